@@ -53,15 +53,28 @@ pub enum ToNode {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ping {
-    /// The node by way of which it was sent.
-    pub via: Option<NodeId>,
+    /// The way that the ping took.
+    pub detour: Option<Detour>,
     /// When, by the clock of the node that pings.
     pub sent: u64,
     /// The sender's own monotonic clock.
     pub clock: u64,
+    /// How many rounds of pings the sender has made. They stop while it is paused.
+    pub rounds: u32,
     /// Of the sender's process.
     pub incarnation: u64,
     pub is_disk_stalled: bool,
+    /// The sender has lost touch with the rest of one of its groups.
+    pub is_stranded: bool,
+}
+
+/// A way round a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Detour {
+    /// The bearer.
+    pub via: NodeId,
+    /// Whether the bearer may use a detour of its own.
+    pub is_far: bool,
 }
 
 /// A message on its way through other nodes, which do not decode it.
@@ -71,13 +84,16 @@ pub struct Forwarded {
     pub to: NodeId,
     /// Whether the next node may forward it through yet another.
     pub may_detour: bool,
+    /// How many nodes have forwarded it.
+    pub hops: u8,
     pub is_bulk: bool,
     contents: Bytes,
 }
 
 impl Forwarded {
     pub fn wrap(from: NodeId, to: NodeId, message: &Message, may_detour: bool) -> Self {
-        Self { from, to, may_detour, is_bulk: message.is_bulk(), contents: encode(message).into() }
+        let (is_bulk, contents) = (message.is_bulk(), encode(message).into());
+        Self { from, to, may_detour, hops: 0, is_bulk, contents }
     }
 
     /// Nothing is ever wrapped twice.

@@ -249,9 +249,12 @@ impl View<'_> {
         self.alive_from(controller, self.placement().replicas(controller).other_than(node).next()?)
     }
 
-    /// The nearest node of `controller` that is not suspect.
+    /// The nearest node of `controller` that is not suspect, and if possible not stranded.
     pub fn nearest_alive(&self, controller: ControllerId) -> Option<NodeId> {
-        self.alive_from(controller, self.nearest(controller))
+        let nearest = self.nearest(controller);
+        let mut ring = self.placement().replicas(controller).starting_at(nearest);
+        ring.find(|&node| !self.peers.is_suspect(node) && !self.peers.is_stranded(node))
+            .or_else(|| self.alive_from(controller, nearest))
     }
 
     /// Its leader, or if that seems dead a node that can name the next.

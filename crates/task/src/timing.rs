@@ -42,6 +42,8 @@ pub struct Timing {
     pub ping_every: Duration,
     /// How long a peer is watched after it was last sent anything.
     pub watch_for: Duration,
+    /// A link that fails twice within this time is gone round until it has been steady for as long.
+    pub avoid_link_for: Duration,
     /// How often replicas are told again of a peer that is still in doubt.
     pub repeat_doubt_every: Duration,
     /// What a commit may take beyond its round trip before it counts as lag. It leaves room for slow
@@ -158,6 +160,7 @@ impl Default for Timing {
         Self {
             ping_every: ms(100),
             watch_for: ms(2_000),
+            avoid_link_for: ms(10_000),
             repeat_doubt_every: ms(1_000),
             commit_slack: ms(200),
             full_disk_lasts: ms(2_000),

@@ -70,6 +70,8 @@ fn draw_timing(vote: Duration, random: &mut impl Rng) -> Timing {
     Timing {
         ping_every: vary(usual.ping_every, vote / 2),
         watch_for: vary(usual.watch_for, ms(1)),
+        // The shortest of these waits leave no time for a detour, once the cluster is healed.
+        avoid_link_for: Duration::ZERO,
         probe_every: vary(usual.probe_every, ms(1)),
         resend_after: vary(usual.resend_after, vote / 4),
         relaunch_after,

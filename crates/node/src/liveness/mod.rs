@@ -4,9 +4,12 @@
 //! round it pings them. Anything heard from a peer shows that it is alive, but only a pong shows that
 //! the way there is open. When pongs stop, the peer is also pinged through third nodes, as in SWIM.
 //! If one of those gets through, everything for that peer takes the same detour. So a broken link
-//! costs a longer way round, and no layer above need know of it.
+//! costs a longer way round, and no layer above need know of it. If no one bearer will do, a bearer is
+//! asked to use its own detour.
 //!
 //! Silence is counted in rounds, and not timed, so that a pause of this node is not blamed on others.
+
+mod way;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -15,12 +18,18 @@ use std::time::Duration;
 
 use hopwire_clock::DriftGauge;
 use hopwire_model::{Moment, NODES_MAX, NodeId, Placement, Standing};
-use hopwire_protocol::{Counter, Forwarded, Message, Ping, ToNode};
+use hopwire_protocol::{Counter, Detour, Forwarded, Message, Ping, ToNode};
 use hopwire_task::{Outputs, Reach, View};
 
-/// Rounds without a direct pong, after which a detour is looked for, and after which one is taken.
-const SEEK_DETOUR_AFTER: u32 = 2;
-const TAKE_DETOUR_AFTER: u32 = 3;
+use self::way::Way;
+
+/// Rounds without a pong by any way, after which far detours are tried too.
+const SEEK_FAR_AFTER: u32 = 5;
+/// After so many rounds of silence a peer is likely to be dead, and is sought less often.
+const SEEK_SELDOM_AFTER: u32 = 100;
+const SEEK_SELDOM_EVERY: u32 = 4;
+/// For how many rounds a ping is answered again, while there is no known way back.
+const OWE_PONG_FOR: u32 = 20;
 /// Rounds in which nothing at all was heard.
 const SUSPECT_SILENT_AFTER: u32 = 4;
 /// Rounds without a pong by any way, from a peer that still speaks.
@@ -50,6 +59,7 @@ pub enum PeerNews {
 
 pub struct Liveness {
     incarnation: u64,
+    rounds: u32,
     is_disk_stalled: bool,
     watched: BTreeMap<NodeId, Peer>,
     /// To be sent as they are, with no detour added.
@@ -61,13 +71,12 @@ pub struct Liveness {
 struct Peer {
     shares_a_group: bool,
     heard_at: Moment,
-    /// Rounds since it was heard, since a direct pong, and since any pong.
+    /// Rounds since it was heard, and since any pong.
     silent: u32,
-    unanswered: u32,
     unreached: u32,
-    via: Option<NodeId>,
-    /// Since the last direct pong.
-    detours_tried: usize,
+    way: Way,
+    /// Its latest ping that came by a detour, and the round in which it did.
+    owed: Option<(Ping, u32)>,
     /// When its connection was reset, unless it has been heard since.
     reset_at: Option<Moment>,
     incarnation: Option<u64>,
@@ -127,7 +136,7 @@ impl Traffic {
 impl Liveness {
     pub fn new(me: NodeId, placement: &Placement, incarnation: u64, now: Moment) -> Self {
         let (is_disk_stalled, watched, packets, news) = Default::default();
-        let mut liveness = Self { incarnation, is_disk_stalled, watched, packets, news };
+        let mut liveness = Self { incarnation, rounds: 0, is_disk_stalled, watched, packets, news };
         liveness.follow(me, placement, now);
         liveness
     }
@@ -153,7 +162,7 @@ impl Liveness {
         view: &View,
         out: &mut Outputs,
     ) {
-        self.is_disk_stalled = is_disk_stalled;
+        (self.is_disk_stalled, self.rounds) = (is_disk_stalled, self.rounds.wrapping_add(1));
         let others = view.placement().nodes().filter(|&node| node != view.me);
         for node in others.filter(|&node| traffic.is_in_use(node, view)) {
             self.watch(node, view.now);
@@ -162,20 +171,40 @@ impl Liveness {
             peer.shares_a_group
                 || traffic.is_in_use(node, view)
                 || view.peers.reach(node) != Reach::Direct
+                || view.peers.is_stranded(node)
+                || peer.way.has_lapsed(view)
         });
+        let answering = self.answering(view);
         for node in Vec::from_iter(self.watched.keys().copied()) {
             let peer = self.watch(node, view.now);
             peer.silent += 1;
-            (peer.unanswered, peer.unreached) = (peer.unanswered + 1, peer.unreached + 1);
+            peer.unreached += 1;
+            peer.way.begin_round(view);
             if peer.unreached == SUSPECT_DEAF_AFTER + 1 && peer.silent < SUSPECT_SILENT_AFTER {
                 out.count(Counter::FoundDeaf);
             }
             self.review(node, traffic, view);
-            self.probe(node, view);
+            self.probe(node, &answering, view);
             if self.watched[&node].silent == SUSPECT_SILENT_AFTER {
                 Self::watch_groups_of(node, traffic, view);
             }
         }
+        view.peers.set_stranded(view.me, Self::is_stranded(view));
+    }
+
+    /// Whether it has lost touch with all the other replicas of a group that it serves.
+    fn is_stranded(view: &View) -> bool {
+        let map = view.placement();
+        map.groups_on(view.me).map(|group| map.replicas(group)).any(|replicas| {
+            let mut others = replicas.hosted.nodes().filter(|&node| node != view.me).peekable();
+            replicas.serves(view.me)
+                && others.peek().is_some()
+                && others.all(|node| view.peers.is_suspect(node))
+        })
+    }
+
+    fn answering(&self, view: &View) -> Vec<NodeId> {
+        self.watched.iter().filter(|(_, it)| it.way.is_sound(view)).map(|(&node, _)| node).collect()
     }
 
     /// A whole group may be gone, and trying its nodes one by one would take seconds.
@@ -190,52 +219,54 @@ impl Liveness {
         self.watched.entry(node).or_insert_with(|| Peer { heard_at: now, ..Peer::default() })
     }
 
-    fn probe(&mut self, node: NodeId, view: &View) {
-        let Peer { unanswered, unreached, via, reset_at, .. } = self.watched[&node];
-        let is_lost =
-            unanswered >= SEEK_DETOUR_AFTER && (via.is_none() || unreached > SEEK_DETOUR_AFTER);
-        let another =
-            (is_lost || reset_at.is_some()).then(|| self.third_node(node, view)).flatten();
-        self.watch(node, view.now).detours_tried += usize::from(another.is_some());
-        let detours = via.into_iter().chain(another.filter(|_| another != via));
-        for via in [None].into_iter().chain(detours.map(Some)) {
-            let ping = ToNode::Ping(self.ping(via, view.now.0, view));
-            self.send(node, via, ping, view);
+    fn probe(&mut self, node: NodeId, answering: &[NodeId], view: &View) {
+        let rounds = self.rounds;
+        let peer = self.watch(node, view.now);
+        let rests = peer.silent > SEEK_SELDOM_AFTER && !rounds.is_multiple_of(SEEK_SELDOM_EVERY);
+        let seeks = peer.way.seeks(rounds, view) && !rests;
+        let candidate = seeks.then(|| peer.way.next_candidate(node, answering, view)).flatten();
+        let reaches: &[_] = if peer.unreached > SEEK_FAR_AFTER { &[false, true] } else { &[false] };
+        let tried = |via| reaches.iter().map(move |&is_far| Detour { via, is_far });
+        let current = peer.way.detour();
+        peer.owed.take_if(|(_, since)| rounds.wrapping_sub(*since) > OWE_PONG_FOR);
+        // The peer may be waiting for us to find a way, as we are for it.
+        let owed = peer.owed.filter(|_| peer.way.is_lost());
+
+        self.send_ping(node, None, view);
+        current.inspect(|_| self.send_ping(node, current, view));
+        for detour in candidate.into_iter().flat_map(tried).map(Some).filter(|&it| it != current) {
+            self.send_ping(node, detour, view);
+            owed.inspect(|(ping, _)| self.send_pong(node, detour, ping, view));
         }
     }
 
-    /// Each in turn, but every other time one in neither end's region, since a link between
-    /// regions fails for all their nodes at once.
-    fn third_node(&self, target: NodeId, view: &View) -> Option<NodeId> {
-        let is_able = |&node: &NodeId| {
-            ![view.me, target].contains(&node) && view.peers.reach(node) == Reach::Direct
-        };
-        let is_apart =
-            |&node: &NodeId| !view.is_near(node) && !view.placement().share_a_region(node, target);
-        let able = Vec::from_iter(view.placement().nodes().filter(is_able));
-        let apart = Vec::from_iter(able.iter().copied().filter(is_apart));
-        let tries = self.watched[&target].detours_tried;
-        let choice = if tries.is_multiple_of(2) && !apart.is_empty() { apart } else { able };
-        // Different nodes start at different places, so that no one node becomes everybody's detour.
-        let turn = tries / 2 + usize::from(view.me.0) + usize::from(target.0);
-        choice.get(turn.checked_rem(choice.len())?).copied()
+    fn send_ping(&mut self, to: NodeId, by: Option<Detour>, view: &View) {
+        self.send(to, by, ToNode::Ping(self.ping(by, view.now.0, view)), view);
     }
 
-    fn ping(&self, via: Option<NodeId>, sent: u64, view: &View) -> Ping {
+    fn send_pong(&mut self, to: NodeId, by: Option<Detour>, ping: &Ping, view: &View) {
+        self.send(to, by, ToNode::Pong(self.ping(ping.detour, ping.sent, view)), view);
+    }
+
+    fn ping(&self, detour: Option<Detour>, sent: u64, view: &View) -> Ping {
         Ping {
-            via,
+            detour,
             sent,
             clock: view.now.0,
+            rounds: self.rounds,
             incarnation: self.incarnation,
             is_disk_stalled: self.is_disk_stalled,
+            is_stranded: view.peers.is_stranded(view.me),
         }
     }
 
-    fn send(&mut self, to: NodeId, via: Option<NodeId>, message: ToNode, view: &View) {
+    fn send(&mut self, to: NodeId, by: Option<Detour>, message: ToNode, view: &View) {
         let message = Message::Node(message);
-        self.packets.push(match via {
+        self.packets.push(match by {
             None => (to, message),
-            Some(via) => (via, Message::Forwarded(Forwarded::wrap(view.me, to, &message, false))),
+            Some(Detour { via, is_far }) => {
+                (via, Message::Forwarded(Forwarded::wrap(view.me, to, &message, is_far)))
+            }
         });
     }
 
@@ -243,16 +274,16 @@ impl Liveness {
         if !Self::is_well_formed(from, ping, view) {
             return;
         }
-        // A ping that came straight is answered by our own best way, which may be a detour. One
-        // that had to go round is a reason to check the way back.
-        let own_way = self.watched.get(&from).and_then(|peer| peer.via);
-        ping.via.inspect(|_| traffic.note_used(from, view.now));
-        self.send(
-            from,
-            ping.via.or(own_way),
-            ToNode::Pong(self.ping(ping.via, ping.sent, view)),
-            view,
-        );
+        let own_way = self.watched.get(&from).and_then(|peer| peer.way.detour());
+        self.send_pong(from, own_way, &ping, view);
+        // One that had to go round is a reason to check the way back.
+        if ping.detour.is_some() {
+            traffic.note_used(from, view.now);
+            self.watch(from, view.now).owed = Some((ping, self.rounds));
+            if ping.detour != own_way {
+                self.send_pong(from, ping.detour, &ping, view);
+            }
+        }
         self.hear(from, ping, traffic, view);
     }
 
@@ -273,27 +304,26 @@ impl Liveness {
         peer.note_round_trip(view.now.since(Moment(pong.sent)));
         if peer.incarnation == Some(pong.incarnation) {
             peer.drift.record(Moment(pong.sent), pong.clock, view.now);
+        } else if peer.incarnation.is_some() {
+            peer.way.note_restart();
         }
-        if pong.via.is_none() {
-            (peer.unanswered, peer.via, peer.detours_tried) = (0, None, 0);
-        } else if peer.unanswered >= TAKE_DETOUR_AFTER
-            && std::mem::replace(&mut peer.via, pong.via).is_none()
-        {
+        if pong.detour.is_none() {
+            peer.way.note_direct_pong(&pong, view);
+        } else if peer.way.note_detoured_pong(from, &pong, view) {
             out.count(Counter::FoundDetour);
         }
         self.hear(from, pong, traffic, view);
     }
 
     fn is_well_formed(from: NodeId, ping: Ping, view: &View) -> bool {
-        from != view.me
-            && ping
-                .via
-                .is_none_or(|via| view.placement().has_node(via) && via != view.me && via != from)
+        let is_third = |via| view.placement().has_node(via) && via != view.me && via != from;
+        from != view.me && ping.detour.is_none_or(|detour| is_third(detour.via))
     }
 
     fn hear(&mut self, from: NodeId, ping: Ping, traffic: &Traffic, view: &View) {
         let Some(peer) = self.watched.get_mut(&from) else { return };
         peer.is_disk_stalled = ping.is_disk_stalled;
+        view.peers.set_stranded(from, ping.is_stranded);
         let before = peer.incarnation.replace(ping.incarnation);
         if before != peer.incarnation && peer.shares_a_group {
             // Its replicas remember nothing of who was asleep.
@@ -303,6 +333,7 @@ impl Liveness {
         if before != peer.incarnation {
             peer.unreached = peer.unreached.min(1);
             peer.drift = DriftGauge::default();
+            before.inspect(|_| peer.way.note_restart());
         }
         self.review(from, traffic, view);
     }
@@ -314,12 +345,12 @@ impl Liveness {
         self.review(node, traffic, view);
         let peer = self.watch(node, view.now);
         // With a detour in use, it was known that this link is broken.
-        if peer.via.is_none() && peer.reset_at.replace(view.now).is_none() {
-            peer.unanswered = peer.unanswered.max(TAKE_DETOUR_AFTER);
+        if peer.way.detour().is_none() && peer.reset_at.replace(view.now).is_none() {
+            peer.way.note_reset();
             let shares_a_group = peer.shares_a_group;
             self.news.extend(shares_a_group.then_some((node, PeerNews::LinkDown)));
             self.review(node, traffic, view);
-            self.probe(node, view);
+            self.probe(node, &self.answering(view), view);
         }
     }
 
@@ -340,7 +371,11 @@ impl Liveness {
             || peer.unreached > SUSPECT_DEAF_AFTER;
         view.peers.set_reach(
             node,
-            if is_suspect { Reach::Suspect } else { peer.via.map_or(Reach::Direct, Reach::Via) },
+            if is_suspect {
+                Reach::Suspect
+            } else {
+                peer.way.detour().map_or(Reach::Direct, Reach::Via)
+            },
         );
         if !peer.shares_a_group {
             return;
