@@ -19,7 +19,7 @@ use crate::host::Host;
 const LULL: Duration = Duration::from_millis(10);
 const SCRUBS_PER_SECOND: u32 = 10;
 /// The scrubber reads the device on this thread, so it takes small steps while writes are coming.
-const BUSY_SCRUB_BYTES: u64 = 64 << 10;
+const BUSY_SCRUB_BYTES: u64 = 256 << 10;
 const SYNC_NOTE_EVERY: Duration = Duration::from_millis(100);
 
 /// It needs no bound of its own: consensus limits what may be in flight before it is synced.

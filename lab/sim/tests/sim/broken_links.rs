@@ -609,9 +609,7 @@ fn a_long_link_that_flaps_is_gone_round_through_the_third_region() {
     assert!(near < 12, "{near} bearers were in the region of one end");
 }
 
-/// Open: see journal/bug-long-link-is-not-kept-avoided.md.
 #[test]
-#[should_panic(expected = "a flapping link was used again")]
 fn a_long_link_that_fails_between_two_knocks_stays_avoided() {
     demand_that_each_lasts(&detours_while_a_long_link_flaps(300, |_| {}));
 }
