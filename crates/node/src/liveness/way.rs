@@ -23,8 +23,8 @@ const IMPROVE_EVERY: u32 = 4;
 pub struct Way {
     /// Rounds since the link last brought a ping there.
     unanswered: u32,
-    /// When that was, and how many rounds the peer had made by then.
-    last_answer: Option<(Moment, u32)>,
+    /// When that was, and its pong.
+    last_answer: Option<(Moment, Ping)>,
     /// When the link's latest lapse began, and whether it followed another.
     lapse: Option<(Moment, bool)>,
     bearer: Option<Bearer>,
@@ -100,10 +100,12 @@ impl Way {
         if Moment(pong.sent) + OUTRUN_BY * view.timing.ping_every <= self.detoured_at {
             return;
         }
-        // A pause of either end stops its rounds, and so is not taken for a lapse.
-        if let Some((began, rounds)) = self.last_answer.replace((view.now, pong.rounds)) {
-            let gap = self.unanswered.min(pong.rounds.saturating_sub(rounds));
-            if gap >= LEAVE_AFTER && (gap <= LAPSE_MAX || self.bearer.is_some()) {
+        if let Some((began, last)) = self.last_answer.replace((view.now, *pong)) {
+            // A pause of either end stops its rounds, and so is not taken for a lapse.
+            let gap = pong.rounds.saturating_sub(last.rounds);
+            let was_held = Moment(pong.sent) < Moment(last.sent) + 2 * view.timing.ping_every;
+            let has_lapsed = gap >= LEAVE_AFTER && (was_held || self.unanswered >= LEAVE_AFTER);
+            if has_lapsed && (gap <= LAPSE_MAX || self.bearer.is_some()) {
                 let follows = |(last, _)| began < last + view.timing.avoid_link_for;
                 self.lapse = Some((began, self.lapse.is_some_and(follows)));
             }
@@ -126,7 +128,10 @@ impl Way {
                 false
             }
             Some(bearer) => bearer.grace == 0 || rank < bearer.rank,
-            None => self.unanswered >= LEAVE_AFTER || self.is_avoided(view),
+            None => {
+                let is_news = self.last_answer.is_none_or(|(at, _)| at <= Moment(pong.sent));
+                (is_news && self.unanswered >= LEAVE_AFTER) || self.is_avoided(view)
+            }
         };
         if is_wanted {
             // The next pong by this way is a whole round trip off.
