@@ -23,8 +23,9 @@ const IMPROVE_EVERY: u32 = 4;
 pub struct Way {
     /// Rounds since the link last brought a ping there.
     unanswered: u32,
-    /// When that was, and its pong.
-    last_answer: Option<(Moment, Ping)>,
+    answered_at: Moment,
+    /// The last pong for a ping that went straight, even if that was too slow to count.
+    last_pong: Option<Ping>,
     /// When the link's latest lapse began, and whether it followed another.
     lapse: Option<(Moment, bool)>,
     bearer: Option<Bearer>,
@@ -93,28 +94,32 @@ impl Way {
 
     /// Its silence was no fault of the link.
     pub fn note_restart(&mut self) {
-        (self.last_answer, self.lapse) = (None, None);
+        (self.last_pong, self.lapse) = (None, None);
     }
 
     pub fn note_direct_pong(&mut self, pong: &Ping, view: &View) {
+        if self.last_pong.replace(*pong).is_some_and(|last| self.lapsed_between(&last, pong, view))
+        {
+            let follows = |(last, _)| self.answered_at < last + view.timing.avoid_link_for;
+            self.lapse = Some((self.answered_at, self.lapse.is_some_and(follows)));
+        }
         if Moment(pong.sent) + OUTRUN_BY * view.timing.ping_every <= self.detoured_at {
             return;
         }
-        if let Some((began, last)) = self.last_answer.replace((view.now, *pong)) {
-            // A pause of either end stops its rounds, and so is not taken for a lapse.
-            let gap = pong.rounds.saturating_sub(last.rounds);
-            let was_held = Moment(pong.sent) < Moment(last.sent) + 2 * view.timing.ping_every;
-            let has_lapsed = gap >= LEAVE_AFTER && (was_held || self.unanswered >= LEAVE_AFTER);
-            if has_lapsed && (gap <= LAPSE_MAX || self.bearer.is_some()) {
-                let follows = |(last, _)| began < last + view.timing.avoid_link_for;
-                self.lapse = Some((began, self.lapse.is_some_and(follows)));
-            }
-        }
-        self.unanswered = 0;
+        (self.unanswered, self.answered_at) = (0, view.now);
         if !self.is_avoided(view) {
             (self.bearer, self.tries) = (None, 0);
         }
         self.bearer.take_if(|bearer| bearer.grace == 0);
+    }
+
+    /// A pause of either end stops its rounds, and so is not taken for a lapse.
+    fn lapsed_between(&self, last: &Ping, next: &Ping, view: &View) -> bool {
+        let gap = next.rounds.saturating_sub(last.rounds);
+        let was_held = Moment(next.sent) < Moment(last.sent) + 2 * view.timing.ping_every;
+        gap >= LEAVE_AFTER
+            && (was_held || self.unanswered >= LEAVE_AFTER)
+            && (gap <= LAPSE_MAX || self.bearer.is_some())
     }
 
     /// Returns whether the link is gone round from now on.
@@ -129,7 +134,7 @@ impl Way {
             }
             Some(bearer) => bearer.grace == 0 || rank < bearer.rank,
             None => {
-                let is_news = self.last_answer.is_none_or(|(at, _)| at <= Moment(pong.sent));
+                let is_news = self.answered_at <= Moment(pong.sent);
                 (is_news && self.unanswered >= LEAVE_AFTER) || self.is_avoided(view)
             }
         };
