@@ -9,6 +9,7 @@
 //!
 //! Silence is counted in rounds, and not timed, so that a pause of this node is not blamed on others.
 
+mod unproven;
 mod way;
 
 use std::collections::BTreeMap;
@@ -21,6 +22,7 @@ use hopwire_model::{Moment, NODES_MAX, NodeId, Placement, Standing};
 use hopwire_protocol::{Counter, Detour, Forwarded, Message, Ping, ToNode};
 use hopwire_task::{Outputs, Reach, View};
 
+use self::unproven::Unproven;
 use self::way::Way;
 
 /// Rounds without a pong by any way, after which far detours are tried too.
@@ -42,6 +44,7 @@ pub struct Traffic {
     times: Box<[[AtomicU64; 2]]>,
     /// How many ids the published map has.
     known: AtomicUsize,
+    pub unproven: Unproven,
 }
 
 /// What the replicas that share a group with a peer are told of it.
@@ -91,7 +94,7 @@ struct Peer {
 impl Traffic {
     pub fn new(placement: &Placement) -> Self {
         let times = (0..NODES_MAX).map(|_| Default::default()).collect();
-        Self { times, known: placement.node_ids().len().into() }
+        Self { times, known: placement.node_ids().len().into(), unproven: Unproven::new() }
     }
 
     /// Only once every task can see that map.
@@ -168,11 +171,18 @@ impl Liveness {
             self.watch(node, view.now);
         }
         self.watched.retain(|&node, peer| {
-            peer.shares_a_group
+            let is_kept = peer.shares_a_group
                 || traffic.is_in_use(node, view)
                 || view.peers.reach(node) != Reach::Direct
                 || view.peers.is_stranded(node)
-                || peer.way.has_lapsed(view)
+                || peer.way.has_lapsed(view);
+            if !is_kept {
+                traffic.unproven.note_idle(node);
+            } else if peer.unreached == SUSPECT_DEAF_AFTER {
+                // Their senders have given up by now.
+                traffic.unproven.take(node);
+            }
+            is_kept
         });
         let answering = self.answering(view);
         for node in Vec::from_iter(self.watched.keys().copied()) {
@@ -309,8 +319,13 @@ impl Liveness {
         }
         if pong.detour.is_none() {
             peer.way.note_direct_pong(&pong, view);
-        } else if peer.way.note_detoured_pong(from, &pong, view) {
+            traffic.unproven.take(from);
+        } else if let Some(detour) = peer.way.note_detoured_pong(from, &pong, view) {
             out.count(Counter::FoundDetour);
+            for mut copy in traffic.unproven.take(from) {
+                copy.may_detour = detour.is_far;
+                self.packets.push((detour.via, Message::Forwarded(copy)));
+            }
         }
         self.hear(from, pong, traffic, view);
     }

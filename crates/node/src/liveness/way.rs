@@ -122,9 +122,9 @@ impl Way {
             && (gap <= LAPSE_MAX || self.bearer.is_some())
     }
 
-    /// Returns whether the link is gone round from now on.
-    pub fn note_detoured_pong(&mut self, from: NodeId, pong: &Ping, view: &View) -> bool {
-        let Some(detour) = pong.detour else { return false };
+    /// Returns the detour, if the link was in use until now.
+    pub fn note_detoured_pong(&mut self, from: NodeId, pong: &Ping, view: &View) -> Option<Detour> {
+        let detour = pong.detour?;
         self.detoured_at = self.detoured_at.max(Moment(pong.sent).min(view.now));
         let (rank, is_new) = (Rank::of(detour, from, view), self.bearer.is_none());
         let is_wanted = match &mut self.bearer {
@@ -144,7 +144,7 @@ impl Way {
             let grace = LEAVE_AFTER + rounds_in(took, view).min(LAPSE_MAX);
             self.bearer = Some(Bearer { detour, rank, grace });
         }
-        is_wanted && is_new
+        (is_wanted && is_new).then_some(detour)
     }
 
     /// Whether another bearer is to be tried in this round.

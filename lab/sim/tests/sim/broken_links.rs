@@ -690,9 +690,7 @@ fn a_link_that_is_throttled_costs_no_more_than_one_that_is_cut() {
     }
 }
 
-/// Open: see journal/bug-first-message-on-an-idle-link-is-lost.md.
 #[test]
-#[should_panic(expected = "left: None")]
 fn the_first_message_on_an_idle_link_that_is_broken_is_not_lost() {
     let mut world = stage();
     let (from, to) = (NodeId(4), NodeId(8));
