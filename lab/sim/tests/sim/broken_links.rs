@@ -706,19 +706,26 @@ fn the_first_message_on_an_idle_link_that_is_broken_is_not_lost() {
     assert_eq!(way.map(|way| (way.0, way.2)), Some((from, to)));
 }
 
+/// No more than its death, after which its controller's votes take longer.
 #[test]
 fn a_replica_with_no_way_to_its_peers_costs_its_region_little() {
     for (controller, seat) in (0..3).flat_map(|c| (0..3).map(move |seat| (c, seat))) {
-        let mut world = stage();
-        let (cells, apart) =
-            (open_cells(&mut world), world.replicas(ControllerId(controller))[seat]);
-        let peers = [1, 2].map(|step| sibling(&world, apart, step));
-        let (others, cut) = (world.others(&[apart]), for_good(&world));
-        world.sever(&[apart], &peers, cut);
-        world.sever(&peers, &[apart], cut);
-        demand_work(&mut world, &others, &cells, &format!("with {apart:?} apart"));
-        let slowest = slowest(&mut world, &others, &cells);
-        assert!(slowest < ms(500) + DATING, "{slowest:?}, with {apart:?} apart");
+        let [if_dead, if_apart] = [true, false].map(|dies| {
+            let mut world = stage();
+            let (cells, apart) =
+                (open_cells(&mut world), world.replicas(ControllerId(controller))[seat]);
+            let peers = [1, 2].map(|step| sibling(&world, apart, step));
+            let (others, cut) = (world.others(&[apart]), for_good(&world));
+            if dies {
+                world.crash(apart, Death::PowerCut, FOR_GOOD);
+            }
+            world.sever(&[apart], &peers, cut);
+            world.sever(&peers, &[apart], cut);
+            demand_work(&mut world, &others, &cells, &format!("with {apart:?} apart"));
+            slowest(&mut world, &others, &cells)
+        });
+        assert!(if_apart < if_dead + ms(30), "{if_apart:?}, and {if_dead:?} if it is dead");
+        assert!(if_apart < ms(650), "{if_apart:?}, in seat {seat} of controller {controller}");
     }
 }
 
