@@ -29,7 +29,7 @@ The released tree had 715 lines for each replica, with knocks of their own. Here
 |---|---|
 | [A ring of one-way links](bug-ring-of-one-way-links.md) | A ping that came by a detour is answered by that way and by our own. While we have none, the answer also goes with each probe |
 | [No one bearer will do](bug-half-connected-leader.md) | After five rounds, bearers are asked to use their own detours. An envelope is forwarded at most four times |
-| [A link flaps](bug-long-link-is-not-kept-avoided.md) | One that lapses twice within 10 s is gone round until it has been steady for as long |
+| [A link flaps](bug-long-link-is-not-kept-avoided.md) | One that lapses twice within 8 s is gone round until it has been steady for as long |
 | A link is congested | Its pong does not count if a detour has already brought back one that left two rounds later |
 | [The third replica bears](bug-third-replica-bears-its-groups-link.md) | A link that failed only once is used as soon as it is back. A bearer of a poor kind is replaced when a better one answers |
 | [A follower is cut off from its group](bug-half-connected-follower.md) | It says so in its pings, is not ready, and is passed over for reads and runs |

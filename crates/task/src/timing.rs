@@ -160,7 +160,7 @@ impl Default for Timing {
         Self {
             ping_every: ms(100),
             watch_for: ms(2_000),
-            avoid_link_for: ms(10_000),
+            avoid_link_for: ms(8_000),
             repeat_doubt_every: ms(1_000),
             commit_slack: ms(200),
             full_disk_lasts: ms(2_000),
