@@ -76,7 +76,7 @@ async fn status_names_the_voter_that_is_needed_although_two_of_three_nodes_are_u
     cluster.restart("east-1").unwrap();
     let status = eventually("status to name it", async || {
         let status = run(&mut cluster.hopwire(["status"]));
-        let line = "for want of west-1: directory, controller 0";
+        let line = "for want of west-1: directory\n";
         (status.stdout.contains(line) && status.stdout.contains("east-1 waits")).then_some(status)
     })
     .await;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopwire_balancer::Rules;
 use hopwire_directory::{Command, Switch};
-use hopwire_model::{ControllerId, GroupId, Layout, NodeId, Placement, Standing};
+use hopwire_model::{ControllerId, GroupId, Layout, NodeId, Placement, Reason, Standing, Step};
 use hopwire_node::Request;
 use hopwire_protocol::Answer;
 use hopwire_sim::world::{Cut, Death, FOUNDER, World};
@@ -79,6 +79,76 @@ fn a_dead_node_is_replaced_in_its_region_and_deletes_its_copy_if_it_returns() {
     world.run_for(2 * REPLACE_AFTER);
     assert_eq!(world.log(NODE, ControllerId(0).into()), Default::default());
     await_drained(&mut world);
+}
+
+#[test]
+fn a_controller_outlives_two_of_its_three_machines_with_no_operator() {
+    for place in 0..3 {
+        let (mut world, [a, b, _]) = stage_apart();
+        settled(world.ask(GATEWAY, append(&[&a, &b], "before")));
+        let survivor = world.replicas(ControllerId(0))[place];
+        let dead = world.replicas(ControllerId(0)).into_iter().filter(|&node| node != survivor);
+        dead.clone().for_each(|node| world.crash(node, Death::PowerCut, FOR_GOOD));
+        world.run_for(3 * REPLACE_AFTER);
+        let replicas = *world.placement().replicas(ControllerId(0));
+        assert!(!replicas.is_moving() && !dead.clone().any(|node| replicas.hosts(node)));
+        settled(world.ask(GATEWAY, append(&[&a, &b], "after")));
+        assert_eq!(history(&mut world, &a), ["open", "before", "after"]);
+    }
+}
+
+#[test]
+fn a_machine_that_is_declared_gone_is_replaced_at_once_and_retired_unless_it_is_heard() {
+    for is_dead in [true, false] {
+        let (mut world, _) = stage_apart();
+        let peer = world.replicas(ControllerId(0))[1];
+        if is_dead {
+            world.crash(NODE, Death::PowerCut, FOR_GOOD);
+        }
+        world.crash(peer, Death::Killed, FOR_GOOD);
+        world.run_for(ms(100));
+        world.start_without(peer, &[NODE]);
+        world.run_for(REPLACE_AFTER - ms(500));
+        assert_eq!(world.placement().replicas(ControllerId(0)).hosts(NODE), !is_dead);
+        world.run_for(ms(2_000));
+        assert_eq!(world.placement().standing(NODE) == Standing::Retired, is_dead);
+    }
+}
+
+/// Every other disk goes back to before the move, and the cluster goes on from there.
+#[test]
+fn a_map_from_before_a_move_does_not_take_the_newcomers_copy() {
+    let mut world = stage();
+    let (group, everyone) = (GroupId::from(ControllerId(0)), world.others(&[]));
+    let (old, before) =
+        (Vec::from_iter(everyone.iter().map(|&it| world.backup(it))), world.replicas(group));
+    let newcomer = world.replicas(ControllerId(1))[0];
+    let (nodes, leader) = (vec![newcomer, before[1], before[2]], before[1]);
+    let order = Step::Order { group, after: 1, nodes, leader, reason: Reason::Load };
+    command(&mut world, Command::Place(order));
+    world.run_for(ms(2_000));
+    assert!(world.replicas(group).contains(&newcomer));
+    everyone.iter().for_each(|&node| world.crash(node, Death::PowerCut, FOR_GOOD));
+    let copy = world.log(newcomer, group);
+    assert!(copy.term_and_vote.is_some());
+
+    world.let_the_directory_diverge();
+    let others = everyone.into_iter().zip(old).filter(|(node, _)| *node != newcomer);
+    for (node, backup) in others.filter(|(node, _)| !before.contains(node)) {
+        world.restore(node, backup);
+        world.start_now(node);
+    }
+    world.run_for(ms(20_000));
+    for is_on in [false, true].repeat(4).into_iter().chain([false]) {
+        command(&mut world, Command::SetSwitch { switch: Switch::Leases, is_on });
+    }
+    for _ in 0..2 {
+        world.start_now(newcomer);
+        world.run_for(ms(5_000));
+        assert!(!world.catalog(newcomer).unwrap().placement().replicas(group).hosts(newcomer));
+        assert_eq!(world.log(newcomer, group).entries, copy.entries);
+        world.crash(newcomer, Death::Killed, FOR_GOOD);
+    }
 }
 
 #[test]
