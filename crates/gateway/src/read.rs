@@ -311,12 +311,13 @@ fn join(lower: &Found, upper: Found) -> Option<Found> {
     let span = |lower: &KeyRange, upper| KeyRange { first: lower.first, ..upper };
     match (lower, upper) {
         (
-            Found::Stretch { keys: below, from: first, stretch: earlier },
-            Found::Stretch { keys, from, stretch },
+            Found::Stretch { keys: below, from: first, stretch: earlier, expired: gone },
+            Found::Stretch { keys, from, stretch, expired },
         ) => Some(Found::Stretch {
             keys: span(below, keys),
             from: from.filter(|_| from == *first),
             stretch: earlier.join(&stretch, SCAN_PAGE_BYTES as usize).ok()?,
+            expired: gone.join(expired),
         }),
         (
             Found::Kind { keys: below, living: earlier, stopped_at: first },

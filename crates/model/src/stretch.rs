@@ -1,12 +1,13 @@
 //! The record in identifier order, as audits, exports and the change feed read it.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Malformed, decode_prefix, encode_into};
-use crate::{Entry, HistoryId, KeyRange, ObjectId, Record};
+use crate::{Entry, HistoryId, KeyRange, ObjectId, Record, Time};
 
 /// One thing that a transaction left on one controller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +61,27 @@ impl Transaction {
         }
         entries.sort_by(|(a, _), (b, _)| a.cmp(b));
         Self { id, records, entries }
+    }
+}
+
+/// Which of a range's receipts have expired. A backup keeps it, since history does not show it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expired {
+    pub before: Time,
+    /// The retention that was set when they expired.
+    pub under: Duration,
+    /// The controller's closed timestamp when this was read.
+    pub as_of: Time,
+}
+
+impl Expired {
+    /// What is true of both ranges. To keep a receipt for longer never repeats a payment.
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            before: self.before.min(other.before),
+            under: self.under.min(other.under),
+            as_of: self.as_of.max(other.as_of),
+        }
     }
 }
 

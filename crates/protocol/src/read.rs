@@ -1,8 +1,8 @@
 //! Reads at a cut. They take no holds, and any replica may answer one.
 
 use hopwire_model::{
-    Caller, ControllerId, Entry, HistoryId, KeyRange, NodeId, ObjectId, Placement, ReceiptKey,
-    Role, Seq, Stretch,
+    Caller, ControllerId, Entry, Expired, HistoryId, KeyRange, NodeId, ObjectId, Placement,
+    ReceiptKey, Role, Seq, Stretch,
 };
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +98,7 @@ pub enum Found {
         keys: KeyRange,
         from: Option<NodeId>,
         stretch: Stretch,
+        expired: Expired,
     },
     /// `stopped_at` is the last id looked at, if there may be more.
     Kind {

@@ -7,13 +7,15 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use hopwire_backup::Backup;
 use hopwire_client::{Client, Cursor, Method, Outcome, fresh_key};
 use hopwire_local::Shape;
 use serde_json::{Value, json};
 
 use crate::audits::audit;
-use crate::harness::{TestCluster, committed, compile, eventually};
+use crate::harness::{Background, TestCluster, committed, compile, eventually};
 use crate::members::client_for;
+use crate::restoring::restore;
 
 const TILL: &str = "till:t";
 const PAY: &str = r#"@message("members") pay(cents: i64, fee: i64 = 0): i64 {
@@ -181,6 +183,22 @@ async fn a_key_is_kept_for_the_configured_retention_and_not_for_the_default() {
         async || client.receipt("account:a", "key").await.unwrap().is_none().then_some(());
     eventually("its expiry", is_gone).await;
     assert!(sent.elapsed() >= config.receipt_retention);
+
+    // History does not show that it has expired, so a backup has to say so.
+    let backup = tempfile::tempdir().unwrap();
+    let mut follow = cluster.hopwire(["backup", "--follow", "--patience=90s", "--to"]);
+    let follower = Background::start(follow.arg(backup.path()));
+    eventually("the backup to hold the expiry", async || {
+        let backup = Backup::open(backup.path()).ok()?;
+        let cut = backup.cut()?;
+        backup.ranges().iter().any(|it| it.expiry_at(cut).expired_before > 0).then_some(())
+    })
+    .await;
+    drop(follower);
+    let restored = restore(&[], &["--from", backup.path().to_str().unwrap()]);
+    let new = cluster.start_another(restored.dir).await;
+    assert_eq!(new.field("account:a", "balance").await, 1);
+    assert!(new.client.receipt("account:a", "key").await.unwrap().is_none(), "it came back");
 }
 
 #[tokio::test]

@@ -140,7 +140,7 @@ impl<S: Store> Replica<S> {
                 scan::list((*keys, kind), after.as_ref(), *limit, cut, &mut self.store)?
             }
             Query::Scan(_, Scan::Stretch { after, bytes }) => {
-                self.scan_pages.begin(read, *after, *bytes, &mut self.store);
+                self.scan_pages.begin(read, (*after, *bytes), &self.state, &mut self.store);
                 return Ok(());
             }
         };

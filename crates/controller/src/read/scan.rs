@@ -3,7 +3,7 @@
 //! stretch is gathered by the store, in the background.
 
 use hopwire_model::{
-    Archive, Entry, Gathering, HistoryId, KeyRange, NodeId, ObjectId, Store, StoreError,
+    Archive, Entry, Expired, Gathering, HistoryId, KeyRange, NodeId, ObjectId, Store, StoreError,
     StoreResult,
 };
 use hopwire_protocol::{Counter, Found, Message, Read, SCAN_PAGE_BYTES, Scan, ToGateway};
@@ -18,18 +18,38 @@ const COLD_READS_AT_ONCE: usize = 32;
 /// Each may hold a block or two in memory, or a few more for a backup.
 const STRETCHES_MAX: usize = 32;
 
-/// The reads whose stretches the store is gathering: each one's ticket and keys, and its node, gateway and serial.
+/// The reads whose stretches the store is gathering.
 #[derive(Default)]
-pub struct ScanPages(Vec<(u64, KeyRange, (NodeId, u8, u64))>);
+pub struct ScanPages(Vec<ScanPage>);
+
+#[derive(Clone, Copy)]
+struct ScanPage {
+    ticket: u64,
+    keys: KeyRange,
+    /// The read's node, gateway and serial.
+    asker: (NodeId, u8, u64),
+    /// Taken while the keys were this controller's.
+    expired: Expired,
+}
 
 impl ScanPages {
     /// A read that finds no room is dropped. Its gateway will ask another replica.
-    pub fn begin(&mut self, read: &Read, after: HistoryId, bytes: u32, archive: &mut impl Archive) {
-        let asker = (read.node, read.gateway, read.serial);
-        let keys = read.query.keys();
-        if self.0.len() < STRETCHES_MAX && self.0.iter().all(|it| (it.1, it.2) != (keys, asker)) {
+    pub fn begin(
+        &mut self,
+        read: &Read,
+        (after, bytes): (HistoryId, u32),
+        state: &StateMachine,
+        archive: &mut impl Archive,
+    ) {
+        let (keys, asker) = (read.query.keys(), (read.node, read.gateway, read.serial));
+        let is_new = self.0.iter().all(|it| (it.keys, it.asker) != (keys, asker));
+        if self.0.len() < STRETCHES_MAX && is_new {
             let gathering = Gathering::new(after, read.at, Scan::BYTES_MAX.min(bytes) as usize);
-            self.0.push((archive.begin_stretch(gathering.within(keys)), keys, asker));
+            let ticket = archive.begin_stretch(gathering.within(keys));
+            let (before, under) =
+                (state.retention().expired_before(), state.retention().expired_under());
+            let expired = Expired { before, under, as_of: state.closed_timestamp() };
+            self.0.push(ScanPage { ticket, keys, asker, expired });
         }
     }
 
@@ -41,10 +61,12 @@ impl ScanPages {
         view: &View,
         out: &mut Outputs,
     ) -> StoreResult<()> {
-        for page @ (ticket, keys, (node, gateway, read)) in std::mem::take(&mut self.0) {
+        for page in std::mem::take(&mut self.0) {
+            let ScanPage { ticket, keys, asker: (node, gateway, read), expired } = page;
             match store.take_stretch(ticket) {
                 Ok(stretch) => {
-                    let found = Box::new(Found::Stretch { keys, from: Some(view.me), stretch });
+                    let found =
+                        Box::new(Found::Stretch { keys, from: Some(view.me), stretch, expired });
                     out.send(node, Message::Gateway(gateway, ToGateway::Found { read, found }));
                 }
                 Err(StoreError::Pending) => self.0.push(page),

@@ -99,7 +99,8 @@ pub async fn history(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>)
     reading.reservation().make_room_for_answer(bytes as usize)?;
     let scan = Query::Scan(keys, Scan::Stretch { after: stored(after), bytes });
     // The read wakes a controller that sleeps, and raises its closed timestamp.
-    let (cut, Found::Stretch { stretch, .. }) = reading.peek(scan, at.map(stored)).await? else {
+    let (cut, Found::Stretch { stretch, expired, .. }) = reading.peek(scan, at.map(stored)).await?
+    else {
         unreachable!("a stretch was asked for")
     };
     if id(cut) < after {
@@ -107,7 +108,11 @@ pub async fn history(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>)
     }
     let rows = stretch.rows().map_err(feed::unsound)?.into_iter().map(|(it, row)| (id(it), row));
     let page = Page::new(KeyRange { first, last }, (after, id(stretch.through)), rows);
-    let expiry = Expiry::default();
+    let expiry = Expiry {
+        as_of: expired.as_of.0,
+        expired_before: expired.before.0,
+        expired_under: expired.under,
+    };
     let delivery = Delivery { identity: identity(&api), cut: id(cut), expiry, page };
     let body = reading.reservation().hold_until_sent(delivery.encode())?;
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use hopwire_model::value::Token;
 use hopwire_model::{
-    Change, Entry, Gathering, HistoryId, Record, Seq, State, Verdict, Version, letter,
+    Change, Entry, Expired, Gathering, HistoryId, Record, Seq, State, Verdict, Version, letter,
 };
 use hopwire_protocol::{Found, Query, Receipt, Scan};
 use tokio::task::JoinHandle;
@@ -162,6 +162,7 @@ fn succeed(asked: Asked) -> Answer {
                 keys,
                 from: None,
                 stretch: Gathering::new(after, after, 0).finish(),
+                expired: Expired::default(),
             },
         }),
         Asked::Now { .. } | Asked::Confirm { .. } => Answer::Now(HistoryId::default()),
