@@ -3,8 +3,6 @@
 **Status.** Fixed. A cold start after over a minute now [starts closed](join-backup.md#the-closed-cold-start), unless the cluster is set to trust its clocks.
 The rest of this entry is the first fix, and why that left the cold start open.
 
-**In the joined node.** As before: see [its dates](join-dates.md).
-
 **Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
 A reader of the code for time who had written none of it showed it on real processes.
 

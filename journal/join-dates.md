@@ -14,7 +14,7 @@ version of a program before a majority has said it. The rebuild's second clock a
 | A send with no date | Its receipt never expires | Refusing it: callers by plain HTTP would break |
 | A leased read | The lease names its deployment, and ends no later than the time that is said allows | The reader's clock alone |
 | A directory whose log hangs | A witness whose renewal has waited 1.25 s dates nothing | A rule of its own for landmarks, as in [the released tree](bug-work-ahead-of-the-directorys-log.md) |
-| Wall clocks | A minute a day, and 3 days at a cold start, as in the released tree | 30 days, as in the rebuild |
+| Wall clocks | A minute a day, as in the released tree. A cold start after longer [is closed](join-backup.md#the-closed-cold-start) | 30 days, as in the rebuild |
 
 ## What it costs
 A request waits one round trip to the third nearest seat before it is launched, and the cluster [stops at once](bug-short-loss-of-the-directory.md)
