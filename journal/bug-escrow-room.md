@@ -74,8 +74,8 @@ grant in its turn, as a commit does, would hold up a hot book for a round trip e
 `a_broker_beside_the_book_does_not_make_a_refusal_hold_it_later`
 and `the_time_that_refusals_take_in_a_lane_does_not_tell_the_room`. Two guard the fix itself:
 `a_refusal_applies_none_of_what_it_holds_whenever_a_leader_dies` and `deposits_with_room_meet_nobody_beside_a_stream_of_refusals`.
-For what is left, `nor_is_room_held_for_an_offer_that_another_guarantor_is_about_to_refuse` is expected to fail, and so is the case
-`security/escrow_room_is_read_with_a_bystanders_escrow`.
+Of these, the ones for asking last went with it. The tests are now `a_deposit_in_a_private_escrow_is_refused_alike_whatever_its_amount_and_holds_nothing`
+and `crates/vm/tests/vm/private_tallies.rs`.
 
 **Cost.** One more round trip for such a transaction, refused or not, unless it is on one controller. In a lane it takes one more, and
 a commit two unless the lane has the room already. Its other

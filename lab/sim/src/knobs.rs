@@ -99,7 +99,7 @@ fn draw_timing(vote: Duration, random: &mut impl Rng) -> Timing {
 fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
     let usual = Limits::default();
     let deliveries = random.pick(&[1, 2, usual.deliveries]);
-    Limits {
+    let limits = Limits {
         // Letters alone must not fill a gateway, or a healed cluster could turn a call away.
         transactions: deliveries * controllers * controllers
             + random.pick(&[1, 4, usual.transactions]),
@@ -123,5 +123,10 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
             batch_bytes: random.pick(&[500, usual.lane.batch_bytes]),
         },
         lease: usual.lease,
+    };
+    // Where eight may wait at each replica, a payer has room for twelve on the whole node.
+    Limits {
+        waiting_bytes: if limits.waiters == 8 { 200_000 } else { usual.waiting_bytes },
+        ..limits
     }
 }
