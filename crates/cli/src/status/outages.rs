@@ -43,6 +43,11 @@ pub fn show(Cluster { outages, .. }: &Cluster) {
     let is_hopeless = |it: &Outage| it.controller.is_none() && it.waiting.is_empty();
     if outages.iter().any(|it| it.at_risk && it.waiting.is_empty() || is_hopeless(it)) {
         say!("If those disks cannot be brought back, make a new cluster with `hopwire restore`.");
+        if outages.iter().all(|it| it.controller.is_some()) {
+            say!(
+                "Run `hopwire halt` now, since that restore would lose what the others commit meanwhile."
+            );
+        }
     }
 }
 

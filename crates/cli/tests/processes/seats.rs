@@ -25,7 +25,7 @@ pub fn replace(cluster: &TestCluster, name: &str, ports: &PortPair) -> Command {
     command
 }
 
-fn restart_without(cluster: &TestCluster, name: &str, gone: &str) {
+pub fn restart_without(cluster: &TestCluster, name: &str, gone: &str) {
     let say_so = |command: &mut Vec<String>| command.extend(["--gone", gone].map(Into::into));
     cluster.restart_with(name, say_so).unwrap();
 }

@@ -13,7 +13,7 @@ use crate::drill::{DIRECTORY, Drill, Loses, Sources, replicas};
 use crate::harness::{
     Background, PATIENCE, TestCluster, apart, copy_dir, eventually, hopwire, packed, run,
 };
-use crate::seats::replace;
+use crate::seats::{replace, restart_without};
 
 async fn get(client: &Client, path: &str) -> (u16, Value) {
     eventually("an answer", async || {
@@ -151,14 +151,11 @@ async fn a_controller_that_loses_both_disks_with_its_last_payments_stops_and_is_
 async fn a_controller_whose_manifests_are_all_lost_stops_and_is_restored() {
     let (mut drill, group) = (Drill::begin().await, replicas(0));
     let data = group.each_ref().map(|name| drill.disk(name).join("data"));
-    let segments = |place: usize| files_named("", &data[place].join("log"));
-    let firsts = [0, 1, 2].map(|place| segments(place).remove(0));
+    let firsts = data.each_ref().map(|data| files_named("0", &data.join("log")).remove(0));
     let filler = drill.cluster.id_on(0, "account:filler@home").await;
     let (_, home) = filler.split_once('@').unwrap();
-    for number in 0.. {
-        if (0..3).all(|place| segments(place) != [firsts[place].clone()]) {
-            break;
-        }
+    // More than one file of the log holds.
+    for number in 0..300 {
         let fields = json!({"balance": 0, "instrument": "x".repeat(60_000)});
         drill.cluster.commit(&format!("account:{number}@{home}"), "open", fields).await;
     }
@@ -345,6 +342,8 @@ async fn after_a_power_cut_an_issued_token_replaces_a_dead_directory_replica_unl
     }
     let status = run(cluster.hopwire(["status"]).env("HOPWIRE_TOKEN", &good.token));
     status.expect_code(0).expect_text("east-1 DOWN");
+    restart_without(&cluster, "west-1", "east-1");
+    as_good.clone().with_patience(PATIENCE).tokens().await.unwrap();
     let ports = PortPair::reserve_any().unwrap();
     let _process =
         Background::start(replace(&cluster, "east-1", &ports).env("HOPWIRE_TOKEN", &good.token));

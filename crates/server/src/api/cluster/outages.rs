@@ -45,10 +45,13 @@ impl<'a> OutageView<'a> {
             it.leader.is_none() && (it.lacks_commits() || it.refusal == Some(Refusal::LacksVotes))
         };
         let is_led = running().any(|it| it.leader.is_some());
+        // Empty disks never found a directory, and none of them can know what it had committed.
+        let is_emptied =
+            group == GroupId::Directory && running().map(|it| it.last.index).max() == Some(0);
         // A controller's laggard says so in any election, so all its replicas must be unable.
         let lacks_commits = !is_led
             && (group == GroupId::Directory || running().all(is_unable))
-            && running().any(|it| it.lacks_commits())
+            && (is_emptied || running().any(|it| it.lacks_commits()))
             && !replicas.hosted.into_iter().any(is_waiting);
         // One replica of a controller that need not wait is enough to claim a term.
         let goes_on = match group {
@@ -64,8 +67,8 @@ impl<'a> OutageView<'a> {
             return None;
         }
 
-        let could_go_on =
-            group != GroupId::Directory || configuration.is_quorum_without(&down, |_| true);
+        let could_go_on = !lacks_commits
+            && (group != GroupId::Directory || configuration.is_quorum_without(&down, |_| true));
         let is_stuck = |&id: &ReplicaId| match group {
             GroupId::Directory => !is_down(id),
             GroupId::Controller(_) => is_waiting(id),
