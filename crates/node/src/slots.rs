@@ -117,19 +117,6 @@ impl<S> Tenant<S> {
         let Self::Running(hosted) = self else { return None };
         Some(hosted)
     }
-}
-
-impl<S: Store> Tenant<S> {
-    /// Closes a replica that runs under a name which the map has given up. Returns whether it did.
-    pub fn dismiss(&mut self, group: GroupId, map: &Placement) -> bool {
-        let (Some(hosted), true) = (self.running(), map.has_group(group)) else { return false };
-        let (tenure, replicas) = (hosted.tenure(), map.replicas(group));
-        let is_gone = replicas.epoch >= tenure.epoch && !replicas.hosted.contains(&tenure.replica);
-        if is_gone {
-            *self = Self::Closed(Some(Found::Log(Some(tenure))));
-        }
-        is_gone
-    }
 
     /// The next thing that the machine is to do for a closed slot.
     pub fn settle(
@@ -156,5 +143,73 @@ impl<S: Store> Tenant<S> {
                 Output::Delete(group)
             })
         }
+    }
+}
+
+impl<S: Store> Tenant<S> {
+    /// Closes a replica that runs under a name which the map has given up. Returns whether it did.
+    pub fn dismiss(&mut self, group: GroupId, map: &Placement) -> bool {
+        let (Some(hosted), true) = (self.running(), map.has_group(group)) else { return false };
+        let (tenure, replicas) = (hosted.tenure(), map.replicas(group));
+        let is_gone = replicas.epoch >= tenure.epoch && !replicas.hosted.contains(&tenure.replica);
+        if is_gone {
+            *self = Self::Closed(Some(Found::Log(Some(tenure))));
+        }
+        is_gone
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{ControllerId, Layout, Reason, Step};
+
+    use super::*;
+
+    const GROUP: GroupId = GroupId::Controller(ControllerId(0));
+
+    fn moved(map: &Placement, from: NodeId, to: NodeId) -> Placement {
+        let (mut map, now) = (map.clone(), map.replicas(GROUP));
+        let nodes = now.nodes().map(|it| if it == from { to } else { it }).collect();
+        let (group, after, reason) = (GROUP, now.epoch, Reason::Dead);
+        map.take(Step::Order { group, after, nodes, leader: to, reason }).unwrap();
+        map.take(Step::Confirm { group, epoch: after + 1 }).unwrap();
+        map
+    }
+
+    /// The maps before a replica leaves a node, after that, and once the group has returned there.
+    fn there_and_back() -> ([Placement; 3], NodeId, NodeId) {
+        let first = Placement::even(4, 1, 1, Layout::Spread).unwrap();
+        let home = first.replicas(GROUP).node(0);
+        let spare = first.nodes().find(|&it| !first.replicas(GROUP).hosts(it)).unwrap();
+        let away = moved(&first, home, spare);
+        let back = moved(&away, spare, home);
+        ([first, away, back], home, spare)
+    }
+
+    fn log_under(map: &Placement, node: NodeId) -> Tenant<()> {
+        let replicas = map.replicas(GROUP);
+        let tenure = Tenure { replica: replicas.hosted.on(node).unwrap(), epoch: replicas.epoch };
+        Tenant::Closed(Some(Found::Log(Some(tenure))))
+    }
+
+    #[test]
+    fn only_a_vouched_map_as_new_as_a_copy_gives_it_up() {
+        let ([first, away, back], _, spare) = there_and_back();
+        let mut tenant = log_under(&away, spare);
+        let mut settle = |map, is_vouched| tenant.settle((GROUP, spare), map, is_vouched, false);
+        assert!(settle(&first, true).is_none());
+        assert!(settle(&back, false).is_none());
+        assert!(matches!(settle(&back, true), Some(Output::Delete(GROUP))));
+    }
+
+    #[test]
+    fn a_replica_opens_neither_its_predecessors_log_nor_its_successors() {
+        let ([first, _, back], home, _) = there_and_back();
+        assert!(log_under(&back, home).settle((GROUP, home), &first, true, false).is_none());
+
+        let mut tenant = log_under(&first, home);
+        let mut settle = || tenant.settle((GROUP, home), &back, true, false);
+        assert!(matches!(settle(), Some(Output::Delete(GROUP))));
+        assert!(matches!(settle(), Some(Output::Open(GROUP))));
     }
 }
