@@ -199,7 +199,7 @@ fn a_gateway_that_has_not_heard_of_the_split_divides_an_attempt_as_its_last_stop
     let gateway = leader(&world, 1);
     order_split(&mut world);
     run_until(&mut world, |world| map_of(world, gateway).is_being_born(CHILD));
-    keep_in_the_dark(&mut world, gateway, ms(1_800));
+    world.lose_polls_of(gateway);
     world.sever(&world.replicas(PARENT), &[gateway], losing_for(&world, ms(500)));
     world.run_for(ms(600));
     assert!(is_confirmed(&world) && !map_of(&world, gateway).has_keys(CHILD));
