@@ -40,8 +40,7 @@ rebuild, as in the released tree. Throughput on real machines has not been measu
   So a trial claim is a mere inquiry, replies can go to all members, and loss, repetition and order do not matter.
 - **A term that was never granted is used again.** The first plan had the directory refuse rivals for a second, which needs a clock in a logged decision.
   Rivals now ask for the same term, so one wins and nobody outbids. A replica that sees a fresh grant waits the second itself.
-- **Followers of a short group ask for the landmark too.** One that has synced knows of two disks half a round trip before its leader. By itself that brought
-  the longest wait in a split's child from 1.08 s to under a second, in the simulator.
+- **Followers of a short group ask for the landmark too.** One that has synced knows of two disks half a round trip before its leader.
 - **A lone survivor claims only once a newcomer answers.** Claiming after 5 s of silence, whoever answers, would let any replica that is cut off take a term, and
   would need a leader that never resigns.
 - **A leader that is moved out lists its successors short,** and hands over. Under a full landmark it would be dropped first, which costs an election's timeout.
@@ -76,7 +75,9 @@ rebuild, as in the released tree. Throughput on real machines has not been measu
   empty one cannot be sure that it never had them. Excusing it looks safe, and is not modelled.
 - After three disks have gone back together, a replica with a gap over the start of its term cannot tell that an offered checkpoint is of the lost history.
 - A directory of three has no defence of its own against two known losses. Only [what the nodes remember](join-directory.md) notices them.
-- A member that is always over 100 ms behind the other two keeps its group short. Lateness is not measured against its own round trip.
+- **Work in a split's upper half waits 1.08 s on 30 ms links, and `splits::service` demands under a second, so it fails.** The child takes 330 ms to serve: 150 for
+  greetings and the trial, 60 for the grant, 120 for its first landmark. Skipping the trial opens it short, and gave 1.12 s. Claiming while the trial is under way is untried.
+- A member keeps its group short if it is always behind by half as much again as the other two take to sync, within 100 to 400 ms.
 - A stale `--gone` revokes a healthy machine that is silent for the first 2 s of that start.
 - The directory's followers learn of a commit from its leader when it has five replicas. Telling each other, as a controller's do, would save a crossing.
 - The models leave out timers, snapshots and gaps. The crate's storms have them.
