@@ -117,7 +117,9 @@ impl Way {
     fn lapsed_between(&self, last: &Ping, next: &Ping, view: &View) -> bool {
         let gap = next.rounds.saturating_sub(last.rounds);
         let was_held = Moment(next.sent) < Moment(last.sent) + 2 * view.timing.ping_every;
-        gap >= LEAVE_AFTER
+        // The peer's rounds may be shorter than ours.
+        let took = rounds_in(Moment(next.clock).since(Moment(last.clock)), view);
+        gap.min(took) >= LEAVE_AFTER
             && (was_held || self.unanswered >= LEAVE_AFTER)
             && (gap <= LAPSE_MAX || self.bearer.is_some())
     }
