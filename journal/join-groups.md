@@ -74,7 +74,7 @@ rebuild, as in the released tree. Throughput on real machines has not been measu
 - **A hole beside an empty disk can stop a full group** until the empty one's real disk is back, if the hole is before entries that never committed and all have restarted. The
   empty one cannot be sure that it never had them. Excusing it looks safe, and is not modelled.
 - After three disks have gone back together, a replica with a gap over the start of its term cannot tell that an offered checkpoint is of the lost history.
-- A directory of three has no defence of its own against two known losses. Only [what the nodes remember](join-directory.md) notices them.
+- A directory of three has no defence of its own against two empty disks. Only [what the nodes remember](join-directory.md) notices them.
 - **Work in a split's upper half waits 1.08 s on 30 ms links, and `splits::service` demands under a second, so it fails.** The child takes 330 ms to serve: 150 for
   greetings and the trial, 60 for the grant, 120 for its first landmark. Skipping the trial opens it short, and gave 1.12 s. Claiming while the trial is under way is untried.
 - A member keeps its group short if it is always behind by half as much again as the other two take to sync, within 100 to 400 ms.

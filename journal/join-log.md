@@ -13,7 +13,7 @@ makes writes wait. A copy that the node no longer runs is set aside, and is dele
 | A replica that has moved | Moved to `set-aside/`, with its log | Deleted, on the directory's word alone. Kept for good: every move would use the disk up. Kept for a day: time proves nothing |
 
 ## The end note
-[The released tree](bug-damage-at-the-end-of-a-log.md) had one for each replica, with its reach. Here it counts the node's batches and
+[The released tree](bug-damage-at-the-end-of-a-log.md) had one for each replica, with its reach. Here it has [only the directory's](trying-to-break-the-join.md), and counts the node's batches and
 segments. A log that ends before it has lost writes of unknown groups, so every group on the node gets a hole at its end. If the trailer of
 the last batch survives, only the groups that it names do. It has [three pages](bug-torn-note.md), and costs one more `pwrite` a batch.
 

@@ -56,6 +56,8 @@ pub struct SavedLog {
     /// The entries as they stood at each place where writes were lost to damage, oldest first.
     /// Those writes may have replaced some, so they cannot simply be joined to what follows.
     pub before_damage: Vec<Vec<LogEntry>>,
+    /// Only for the directory, and only if its end is lost: its last entry, if that is known.
+    pub reach: Option<LogPosition>,
     pub entries: Vec<LogEntry>,
     pub term_and_vote: Option<Bytes>,
 }
@@ -74,6 +76,9 @@ impl SavedLog {
 
     /// The meaning of a write, which every real log must match.
     pub fn apply(&mut self, write: &LogWrite) {
+        if write.clear || !write.entries.is_empty() {
+            self.reach = None;
+        }
         if write.clear {
             self.before_damage.clear();
             self.entries.clear();

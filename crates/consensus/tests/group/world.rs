@@ -552,9 +552,11 @@ impl Disk {
     /// As if the writes of the entries with these indexes could not be read.
     pub fn with_hole(mut self, lost: Range<u64>) -> Self {
         let place = self.log.entries.partition_point(|it| it.position.index < lost.start);
+        let reach = self.log.entries.last().map(|it| it.position).or(self.log.reach);
         let later = self.log.entries.split_off(place);
         self.log.note_lost_writes();
         self.log.entries.extend(later.into_iter().filter(|it| it.position.index >= lost.end));
+        self.log.reach = reach.filter(|_| !self.log.has_its_end());
         self
     }
 }

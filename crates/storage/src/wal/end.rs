@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use hopwire_model::encoding::FORMAT;
-use hopwire_model::{StoreResult, decode_stored};
+use hopwire_model::{LogPosition, StoreResult, decode_stored};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -33,6 +33,8 @@ pub(super) struct End {
     /// How many have been begun.
     pub segments: u64,
     pub owner: Owner,
+    /// The directory's last entry. A controller needs none, since the directory judges its claims.
+    pub reach: Option<LogPosition>,
 }
 
 /// The furthest end that the note beside `log` can be read to name.

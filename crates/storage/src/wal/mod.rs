@@ -20,7 +20,7 @@ use std::mem;
 use std::path::Path;
 use std::sync::Arc;
 
-use hopwire_model::{GroupId, Health, LogWrite, SavedLog, StoreError, StoreResult};
+use hopwire_model::{GroupId, Health, LogPosition, LogWrite, SavedLog, StoreError, StoreResult};
 
 pub use self::end::EndNote;
 use self::findings::Findings;
@@ -87,6 +87,8 @@ pub struct Wal {
     note: EndNote,
     index: Index,
     next_batch: u64,
+    /// The directory's last entry, whether or not it can still be read.
+    reach: Option<LogPosition>,
     buffer: Vec<u8>,
     /// What is left to copy out of the oldest segment, last first.
     to_copy: Vec<(GroupId, Place)>,
@@ -112,17 +114,22 @@ impl Wal {
         // A process that died may have left names that only the page cache knows of.
         fs.sync_path(dir).synced(dir)?;
         let mut findings = Findings::default();
-        let Replayed { index, next_batch, logs } =
+        let Replayed { index, next_batch, mut logs } =
             replay::replay(&mut segments, noted, &mut findings)?;
         if findings.last_segment().is_none() {
             segments.give_back_room()?;
         }
-        let note = EndNote::start(fs, room, dir, segments.end(next_batch))?;
+        let reach = logs.get_mut(&GroupId::Directory).and_then(|log| {
+            log.reach = noted.and_then(|end| end.reach).filter(|_| !log.has_its_end());
+            log.entries.last().map(|entry| entry.position).or(log.reach)
+        });
+        let note = EndNote::start(fs, room, dir, segments.end(next_batch, reach))?;
         let wal = Self {
             segments,
             note,
             index,
             next_batch,
+            reach,
             buffer: Vec::new(),
             to_copy: Vec::new(),
             is_last_batch_marked: false,
@@ -142,6 +149,10 @@ impl Wal {
             }
             let mut batch = wal.begin_batch()?;
             writes.iter().for_each(|(group, write)| wal.index.append(*group, write, &mut batch));
+            for (_, write) in writes.iter().filter(|(group, _)| *group == GroupId::Directory) {
+                let last = write.entries.last().map(|entry| entry.position);
+                wal.reach = last.or(wal.reach.filter(|_| !write.clear));
+            }
             // Copying twice as fast as the log grows keeps up with it, and stalls no write for long.
             let budget = 2 * batch.bytes.len().next_multiple_of(PAGE_BYTES as usize);
             wal.copy_forward(&mut batch, budget)?;
@@ -159,13 +170,15 @@ impl Wal {
     /// it notices every loss: see [`SavedLog::has_its_end`].
     pub fn read(&mut self, group: GroupId) -> StoreResult<SavedLog> {
         self.unless_failed(|wal| {
+            let reach = wal.reach.filter(|_| group == GroupId::Directory);
             let Some(group) = wal.index.group(group) else { return Ok(SavedLog::default()) };
             let mut records = Vec::new();
             for place in &group.places {
                 let record = read_record(&wal.segments, place, &mut wal.findings)?;
                 records.extend(record.map(|record| (place.number, record.into())));
             }
-            Ok(replay::assemble(&group.needed, records))
+            let log = replay::assemble(&group.needed, records);
+            Ok(SavedLog { reach: reach.filter(|_| !log.has_its_end()), ..log })
         })
     }
 
@@ -258,7 +271,7 @@ impl Wal {
         batch.finish(trailer);
         self.segments.append(&batch)?;
         self.next_batch += 1;
-        self.note.write(self.segments.end(self.next_batch))?;
+        self.note.write(self.segments.end(self.next_batch, self.reach))?;
         self.is_last_batch_marked = false;
         self.stats.batches += 1;
         self.stats.written_bytes += batch.bytes.len() as u64;

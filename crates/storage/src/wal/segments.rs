@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hopwire_model::{StoreError, StoreResult};
+use hopwire_model::{LogPosition, StoreError, StoreResult};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::WalOptions;
@@ -122,8 +122,8 @@ impl Segments {
         file.size().and_then(|size| file.truncate(size.min(last.end))).at(&path)
     }
 
-    pub fn end(&self, batches: u64) -> End {
-        End { batches, segments: self.next_number, owner: self.owner }
+    pub fn end(&self, batches: u64, reach: Option<LogPosition>) -> End {
+        End { batches, segments: self.next_number, owner: self.owner, reach }
     }
 
     /// The segment that is being written, if any is.

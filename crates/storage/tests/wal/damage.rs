@@ -274,3 +274,17 @@ fn the_log_spares_a_sector_that_is_refused_at_a_start_or_beside_a_write() {
     node.disk.make_readable(&file);
     assert_eq!(node.restart()[&group(3)].term_and_vote, node.logs[&group(3)].term_and_vote);
 }
+
+#[test]
+fn the_directory_is_told_how_far_its_lost_end_had_reached_until_it_rewrites() {
+    let (mut node, reach) = (taking_turns(3), Some(entry(3, "").position));
+    node.idle();
+    node.zero_page_with("<0/3>");
+    assert_eq!(node.wal.read(group(0)).unwrap().reach, reach);
+    for index in 4..7 {
+        assert_eq!(node.restart()[&group(0)].reach, reach);
+        node.write(&[(group(1), appending(entry(index, "")))]).unwrap();
+    }
+    node.rewrite(group(0));
+    assert_eq!(node.restart()[&group(0)].reach, None);
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use hopwire_disk::Fault;
-use hopwire_model::{GroupId, LogEntry, LogPosition, LogWrite, SavedLog};
+use hopwire_model::{GroupId, LogEntry, LogWrite, SavedLog};
 use hopwire_storage::{Wal, WalOptions};
 use rand::Rng;
 
@@ -85,13 +85,13 @@ impl Disk {
     }
 
     /// Makes the disk of a node that is down hold `log`, with real damage where it has lost writes.
-    pub fn forge_log(&mut self, group: GroupId, log: SavedLog, seed: u64) {
+    pub fn forge_log(&mut self, group: GroupId, mut log: SavedLog, seed: u64) {
         let (mut wal, _) = open(&self.files, WalOptions::new(seed));
         let write = |entries: &[LogEntry]| {
             let (entries, term_and_vote) = (entries.to_vec(), log.term_and_vote.clone());
             (group, LogWrite { entries, term_and_vote, ..LogWrite::default() })
         };
-        let doomed = [LogEntry::command(LogPosition::default(), DOOMED.into())];
+        let doomed = [LogEntry::command(log.reach.unwrap_or_default(), DOOMED.into())];
         wal.remove(group).expect("a sound disk");
         for entries in &log.before_damage {
             wal.write(&[write(entries), write(&doomed)]).expect("a sound disk");
@@ -103,6 +103,7 @@ impl Disk {
                 bytes[start..][..DOOMED.len()].fill(0);
             }
         });
+        log.reach = self.peek().get(&group).and_then(|found| found.reach);
         self.logs.insert(group, log);
         self.logs.retain(|_, log| *log != SavedLog::default());
     }

@@ -59,6 +59,7 @@ impl World {
         let mut log = self.log(node, group);
         let place = |index| log.entries.partition_point(|entry| entry.position.index < index);
         let (start, end) = (place(indexes.start), place(indexes.end));
+        log.reach = log.entries.last().map(|entry| entry.position).or(log.reach);
         let later = log.entries.split_off(end);
         log.entries.truncate(start);
         log.note_lost_writes();

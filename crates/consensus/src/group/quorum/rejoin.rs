@@ -19,6 +19,9 @@
 //! committed configuration that anybody names, of the one before, and of any that is pending. The
 //! placement map only suggests whom to try: unlike a reply, it comes with no term and no position.
 //!
+//! Damage can cut any number of logs short, but a note then says how far each had got: its *reach*.
+//! So the bar also covers whatever a quorum has reached, though no log may have it any more.
+//!
 //! No voter is excused but one that is gone, and a peer shuts that out too before it replies.
 //!
 //! The bar may rest on an entry that was never committed, and that has since vanished or is held
@@ -51,6 +54,8 @@ pub(crate) struct Question {
 pub(crate) struct Report {
     pub term: u64,
     pub last: LogPosition,
+    /// How far its log had got before any loss that it knows of. `None` if it cannot tell.
+    pub reach: Option<LogPosition>,
     /// The newest configuration that the sender knows to be committed,
     pub committed: Logged,
     /// and the later ones in its log.
@@ -58,6 +63,12 @@ pub(crate) struct Report {
     /// The question's.
     pub round: Round,
     pub gone: Vec<NodeId>,
+}
+
+impl Report {
+    fn reach(&self) -> Option<LogPosition> {
+        self.reach.map(|reach| reach.max(self.last))
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -74,6 +85,8 @@ pub(crate) struct Rejoin {
     highest_term: u64,
     /// The newest committed configuration that it knows of.
     committed: Logged,
+    /// What it would report itself.
+    own: Option<Report>,
     /// Whom it must hear. They are fixed once it has.
     electorates: Vec<ReplicaSet>,
     round: Round,
@@ -92,6 +105,7 @@ impl Rejoin {
             reports: BTreeMap::new(),
             highest_term: 0,
             committed: Logged::default(),
+            own: None,
             electorates: Vec::new(),
             round: Round::default(),
             admitted_by: BTreeSet::new(),
@@ -127,7 +141,7 @@ impl Rejoin {
     /// Works out whom it must hear. `own` names the newest committed configuration of all. Returns
     /// whether a new round has begun, in which they must all be asked again.
     pub fn review(&mut self, own: &Report) -> bool {
-        self.committed = own.committed;
+        (self.committed, self.own) = (own.committed, Some(own.clone()));
         if self.is_finished() {
             return false;
         }
@@ -228,8 +242,32 @@ impl Rejoin {
         voter == self.me || self.has_heard(voter)
     }
 
-    /// A learner's log does not count: its leader's does, or else its entries were not committed.
     fn highest_position(&self) -> LogPosition {
+        self.longest_log().max(self.reached_by_a_quorum())
+    }
+
+    /// One that cannot tell how far it had got, or is gone, may have been as far as any.
+    fn reached_by_a_quorum(&self) -> LogPosition {
+        let reach_of = |voter: ReplicaId| match self.reports.get(&voter) {
+            _ if voter == self.me => self.own.as_ref().and_then(Report::reach),
+            _ if self.gone.contains(&voter.node) => None,
+            Some(report) => report.reach(),
+            None => Some(LogPosition::default()),
+        };
+        let all = || self.reports.values().chain(&self.own);
+        let may_be_committed = |end: &LogPosition| {
+            let pending = all().flat_map(|it| &it.pending);
+            let later = pending.filter(|it| it.position > self.committed.position);
+            let has_reached = |voter| reach_of(voter).is_none_or(|reach| reach >= *end);
+            later.chain([&self.committed]).any(|it| it.configuration.is_quorum(has_reached))
+        };
+        // Those that are whole are for `longest_log` to count, or to leave out.
+        let cut_short = all().filter(|it| it.reach > Some(it.last));
+        cut_short.filter_map(Report::reach).filter(may_be_committed).max().unwrap_or_default()
+    }
+
+    /// A learner's log does not count: its leader's does, or else its entries were not committed.
+    pub fn longest_log(&self) -> LogPosition {
         let present = self.committed.configuration.electorates().flat_map(|it| *it);
         let present = BTreeSet::from_iter(present.filter(|&it| self.can_answer(it)));
         let has_said_since = |peer| self.reports.get(peer).is_some_and(|it| it.round == LATER);

@@ -100,6 +100,13 @@ impl Group {
         self.election.start(self.now, &mut self.random);
     }
 
+    /// What a quorum of the directory may have committed, and has lost with the ends of its logs.
+    pub(in crate::group) fn lost_end(&self) -> Option<LogPosition> {
+        let Rules::Quorum(quorum) = &self.rules else { return None };
+        let is_missing = |end: &LogPosition| *end > self.last().max(quorum.rejoin.longest_log());
+        quorum.rejoin.bar().filter(is_missing).filter(|_| self.leader(self.now).is_none())
+    }
+
     fn own_report(&self) -> Report {
         let membership = &self.quorum().membership;
         let committed = *membership.newest();
@@ -110,6 +117,7 @@ impl Group {
         Report {
             term: self.raft.term.max(last.term).max(committed.position.term),
             last,
+            reach: if self.is_incomplete { self.disk.reach() } else { Some(last) },
             committed,
             pending: logged.filter(|it| it.position > committed.position).collect(),
             round: Default::default(),

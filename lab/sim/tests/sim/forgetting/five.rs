@@ -10,7 +10,7 @@ use hopwire_protocol::Counter;
 use hopwire_sim::world::{Backup, Cut, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained, await_service};
 
-use super::{GROUP, is_acknowledged_within, stop_all, token};
+use super::{GROUP, assert_stops_and_says_so, is_acknowledged_within, stop_all, token};
 use crate::stage::*;
 
 /// The directory's members. The last two are the ones that are away when it is short.
@@ -64,6 +64,28 @@ fn the_directory_does_not_forget_a_command_of_its_last_moment() {
     assert!(is_acknowledged_within(&mut world, 900));
     stop(&mut world, [a, b, c]);
     forget(&mut world, [a, b], old);
+    assert_heals_with_the_revocation(&mut world);
+}
+
+/// Damage takes the revocation from every disk that had it, and no other node has heard of it.
+#[test]
+fn a_directory_whose_logs_have_lost_its_last_command_stops_until_one_is_back() {
+    let (mut world, [a, b, c, ..]) = (stage_five(), FIVE);
+    world.record_token(a, 0, false);
+    world.run_for(ms(1_000));
+    let last = world.log(a, GroupId::Directory).entries.pop().unwrap().position.index;
+    world.isolate(&[a, b, c], for_good(&world));
+    world.record_token(a, 0, true);
+    assert!(is_acknowledged_within(&mut world, 900));
+    stop_all(&mut world);
+    let real = world.backup(b);
+    for node in [a, b, c] {
+        world.lose_entries(node, GroupId::Directory, last + 1..u64::MAX);
+    }
+    world.heal();
+    assert_stops_and_says_so(&mut world, GroupId::Directory);
+    stop(&mut world, [b]);
+    world.restore(b, real);
     assert_heals_with_the_revocation(&mut world);
 }
 

@@ -1,0 +1,127 @@
+//! Disks that can tell what they have lost, however many. A group that may have lost a commit so
+//! elects nobody.
+
+use crate::world::{Disk, FOUNDERS, Link, NODES, World};
+
+/// The leader writes `count` entries, and the nodes have so many of them each. No disk notes a commit
+/// of any, since they were all written before the first had committed. Returns the first's index.
+fn leave_a_pipeline(world: &mut World, count: u64, had: &[(u8, u64)]) -> u64 {
+    let first = world.status(0).last.index + 1;
+    for sent in 0..count {
+        for &(node, _) in had.iter().filter(|(_, had)| *had == sent) {
+            world.set_link(0, node, Link::Cut);
+        }
+        world.propose(0);
+        world.run(3);
+    }
+    world.run(80);
+    NODES.into_iter().for_each(|node| world.crash(node));
+    world.open_links();
+    first
+}
+
+fn controller_beyond_its_landmark(count: u64, had: &[(u8, u64)]) -> (World, u64) {
+    let mut world = World::controller(1);
+    world.stop_directory();
+    let first = leave_a_pipeline(&mut world, count, had);
+    world.grantor().cut_off.clear();
+    (world, first)
+}
+
+#[track_caller]
+fn assert_stops_and_says_so(world: &mut World) {
+    for _ in 0..2 {
+        assert_eq!(world.run_until(15_000, |world| world.leader().is_some()), None, "it went on");
+        assert!(world.hosts().into_iter().any(|node| world.status(node).lacks_commits()));
+        world.hosts().into_iter().for_each(|node| world.restart(node));
+    }
+}
+
+#[track_caller]
+fn assert_heals(world: &mut World) {
+    let committed = world.history.count();
+    world.await_leader(10_000);
+    world.commit(1);
+    world.run(2000);
+    assert!(world.hosts().into_iter().all(|node| world.applied(node) > committed));
+}
+
+/// Each hole ends before an entry that the shorter logs never had. So the longest log drops its end,
+/// which makes the next the longest.
+#[test]
+fn logs_that_drop_their_ends_in_turn_do_not_pass_for_whole() {
+    let (mut world, first) = controller_beyond_its_landmark(6, &[(1, 4), (2, 2)]);
+    assert_eq!(world.history.count(), 2);
+    let real = world.disk(2);
+    for node in FOUNDERS {
+        let hole = first..first + 5 - 2 * u64::from(node);
+        world.restart_with(node, world.disk(node).with_hole(hole));
+    }
+    assert_stops_and_says_so(&mut world);
+    world.restart_with(2, real);
+    assert_heals(&mut world);
+}
+
+/// The hole takes a commit too, which the peers then lose with their disks.
+#[test]
+fn a_log_that_has_dropped_its_end_does_not_vouch_for_its_hole() {
+    let (mut world, first) = controller_beyond_its_landmark(3, &[(1, 1), (2, 1)]);
+    assert_eq!(world.history.count(), 1);
+    let real = world.disk(1);
+    world.restart_with(0, world.disk(0).with_hole(first..first + 2));
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_until(2000, |world| world.status(0).counters.gaps_given_up == 1).unwrap();
+    world.run(5);
+    [1, 2].into_iter().for_each(|node| world.restart_with(node, Disk::default()));
+    assert_stops_and_says_so(&mut world);
+    world.restart_with(1, real);
+    assert_heals(&mut world);
+}
+
+/// Every disk that had the last commit has lost it, and knows that it has lost its end.
+#[test]
+fn a_directory_whose_last_quorum_has_lost_its_ends_elects_nobody() {
+    for (members, holders) in [(3, 3), (3, 2), (5, 5), (5, 3)] {
+        let mut world = World::founded_on(&NODES[..members], 1).settle();
+        let laggards = Vec::from_iter(NODES[holders..members].iter().map(|&node| (node, 0)));
+        let first = leave_a_pipeline(&mut world, 1, &laggards);
+        assert_eq!(world.history.count(), 1);
+        let real = world.disk(1);
+        for &node in &NODES[..holders] {
+            world.machine(node).disk = world.disk(node).with_hole(first..first + 1);
+        }
+        NODES.into_iter().for_each(|node| world.start(node));
+        assert_stops_and_says_so(&mut world);
+        world.restart_with(1, real);
+        assert_heals(&mut world);
+    }
+}
+
+/// The reach stops only a directory that may have lost a commit.
+#[test]
+fn a_directory_goes_on_if_a_peer_has_the_lost_ends_or_no_quorum_had_them() {
+    for (members, holders, damaged) in [(3, 3, 2), (3, 1, 1), (5, 5, 4), (5, 3, 2), (5, 2, 2)] {
+        let mut world = World::founded_on(&NODES[..members], 1).settle();
+        let laggards = Vec::from_iter(NODES[holders..members].iter().map(|&node| (node, 0)));
+        let first = leave_a_pipeline(&mut world, 1, &laggards);
+        for &node in &NODES[..damaged] {
+            world.machine(node).disk = world.disk(node).with_hole(first..first + 1);
+        }
+        NODES.into_iter().for_each(|node| world.start(node));
+        assert_heals(&mut world);
+    }
+}
+
+/// The empty disk may have been the second of the quorum.
+#[test]
+fn a_directorys_lost_end_beside_an_empty_disk_elects_no_laggard() {
+    let mut world = World::new(1).settle();
+    let first = leave_a_pipeline(&mut world, 1, &[(2, 0)]);
+    let real = world.disk(1);
+    world.restart_with(0, world.disk(0).with_hole(first..first + 1));
+    world.restart_with(1, Disk::default());
+    world.start(2);
+    assert_stops_and_says_so(&mut world);
+    world.restart_with(1, real);
+    assert_heals(&mut world);
+}
