@@ -20,11 +20,15 @@ const STORE: &str = "data/controller-1";
 
 type Harm = fn(&Path);
 
-/// At `eighths` of the part of the file that is in use.
 fn spoil(path: &Path, eighths: usize) {
+    overwrite(path, eighths, b"spoilt");
+}
+
+/// At `eighths` of the part of the file that is in use.
+fn overwrite(path: &Path, eighths: usize, bytes: &[u8]) {
     let used = fs::read(path).unwrap().iter().rposition(|&byte| byte != 0).unwrap();
     let file = File::options().write(true).open(path).unwrap();
-    file.write_all_at(b"spoilt", (used * eighths / 8) as u64).unwrap();
+    file.write_all_at(bytes, (used * eighths / 8) as u64).unwrap();
 }
 
 fn cut_short(path: &Path) {
@@ -100,7 +104,8 @@ async fn damage_to_a_shared_log_or_a_store_is_named_and_a_salvage_does_without_i
         |disk| cut_short(&files_named("segment-0.", &disk.join(STORE))[0]),
         |disk| files_named("manifest", &disk.join(STORE)).iter().for_each(|it| cut_short(it)),
         |disk| erase(&disk.join(STORE)),
-        |disk| spoil(&files_named("", &disk.join("data/log")).pop().unwrap(), 4),
+        // A few bytes may lie between two batches.
+        |disk| overwrite(&files_named("", &disk.join("data/log")).pop().unwrap(), 4, &[1; 8192]),
         |disk| cut_short(&files_named("", &disk.join("data/log")).pop().unwrap()),
         |disk| erase(&disk.join("data/log")),
         |disk| copy_dir(&disk.with_file_name("east-1").join(STORE), &disk.join(STORE)),

@@ -1,11 +1,12 @@
 //! A restore from the disks of a cluster that has split, moved replicas, or archived its history.
 
 use std::path::Path;
+use std::time::Duration;
 
 use hopwire_local::Shape;
 
 use crate::damage::erase;
-use crate::harness::{TestCluster, copy_dir, eventually, run};
+use crate::harness::{Background, TestCluster, copy_dir, eventually, run};
 use crate::ledger::Ledger;
 use crate::restoring::{
     assert_refused, crash_under_load, crash_with_segments, disks_in, named_apart, restore,
@@ -45,6 +46,45 @@ async fn each_row_is_restored_once_though_splits_lie_between_the_backup_and_the_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_crash_in_the_middle_of_a_split_loses_nothing() {
+    let link_delay = Duration::from_millis(30);
+    let cluster = TestCluster::start_shaped(Shape { link_delay, ..Shape::default() }).await;
+    let ledger = Ledger::open(&cluster, 60).await;
+    for (parent, after_ms) in [(0, 0), (1, 100), (2, 250)] {
+        let traffic = start_traffic(&cluster, &ledger);
+        ledger.wait_for_commits(20).await;
+        let _ordering = Background::start(&mut cluster.hopwire(["split", &parent.to_string()]));
+        let child = 3 + parent;
+        let is_known = async || {
+            let status = cluster.replica_status(&cluster.replicas(parent)[0], child).await;
+            (!status.is_null() || cluster.replica_dir(&cluster.replicas(parent)[0], child).exists())
+                .then_some(())
+        };
+        eventually("the child", is_known).await;
+        tokio::time::sleep(Duration::from_millis(after_ms)).await;
+        cluster.kill_all();
+        traffic.stop().await;
+        let restored = restore(&[cluster.folder().path().into()], &[]);
+        assert_eq!(restored.report["whole"], true, "{}", restored.report);
+        restored.check(&cluster, &ledger).await;
+        if after_ms == 0 {
+            assert_parent_stands_in_for(child, &cluster, &ledger).await;
+        }
+        start_again(&cluster).await;
+    }
+}
+
+/// Until its child is confirmed, a parent keeps the split in its log.
+async fn assert_parent_stands_in_for(child: u16, cluster: &TestCluster, ledger: &Ledger) {
+    let copy = tempfile::tempdir().unwrap();
+    copy_dir(cluster.folder().path(), copy.path());
+    let disks = disks_in(copy.path(), |_| true);
+    let stores = disks.iter().map(|disk| disk.join(format!("data/controller-{child}")));
+    stores.filter(|store| store.exists()).for_each(|store| erase(&store));
+    restore(&disks, &["--salvage"]).check(cluster, ledger).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn disks_from_before_a_split_are_old_even_beside_a_backup_of_both_halves() {
     let (cluster, old) =
         (TestCluster::start_shaped(named_apart(3)).await, tempfile::tempdir().unwrap());
@@ -73,7 +113,7 @@ async fn disks_from_before_a_split_are_old_even_beside_a_backup_of_both_halves()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_copy_that_was_set_aside_is_a_source_and_is_not_taken_for_a_members() {
+async fn a_copy_that_was_set_aside_is_a_source_as_far_as_it_goes() {
     let cluster = TestCluster::start_shaped(Shape { nodes: Some(9), ..Shape::default() }).await;
     let ledger = Ledger::open(&cluster, 60).await;
     let traffic = start_traffic(&cluster, &ledger);

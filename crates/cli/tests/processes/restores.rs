@@ -316,6 +316,26 @@ async fn the_catalog_is_as_the_directory_had_it_with_every_command_that_it_rejec
     assert_eq!(catalog(&cluster.start_another(restored.dir).await).await, before);
 }
 
+#[tokio::test]
+async fn what_a_member_has_stored_still_counts_against_its_quota() {
+    let cluster = TestCluster::start_small().await;
+    let acme = cluster.client.clone().with_token(&cluster.token_for("acme").await).unwrap();
+    cluster.commit("account:main@acme", "open", json!({"balance": 9, "firm": "acme"})).await;
+    cluster.commit("account:bolt", "open", json!({"balance": 0})).await;
+    let payment = json!({"to": "account:bolt", "amount": 1});
+    committed(acme.send_with_key("account:main@acme", "pay", &payment, "one").await);
+    let stored = async |cluster: &TestCluster| {
+        eventually("a count", async || {
+            cluster.client.quotas().await.ok()?.stored_bytes.remove("acme")
+        })
+        .await
+    };
+    let before = stored(&cluster).await;
+    cluster.kill_all();
+    let restored = restore(&[cluster.folder().path().into()], &["--controllers", "3"]);
+    assert_eq!(stored(&cluster.start_another(restored.dir).await).await, before);
+}
+
 /// The log of a new group must not begin at its first entry, or that would be sent instead.
 #[tokio::test]
 async fn an_emptied_replica_of_a_restored_cluster_is_sent_all_that_was_restored() {

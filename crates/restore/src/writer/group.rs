@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopwire_consensus::restored_log;
-use hopwire_model::{Checkpoint, Checkpoints, GroupId, NodeId, Placement, ReplicaId};
+use hopwire_model::{Checkpoint, Checkpoints, GroupId, NodeId, Placement, Repairs, ReplicaId};
 use hopwire_server::DataDir;
 use hopwire_storage::fs::OsFileSystem;
 use hopwire_storage::{FileStore, Options, Storage};
@@ -74,7 +74,7 @@ impl<'a> GroupWriter<'a> {
     pub fn keep_up(&mut self) -> Result<()> {
         self.first.store.keep_itself_up()?;
         self.first.storage.run_jobs();
-        Ok(hopwire_model::Repairs::poll_repairs(&mut self.first.store)?)
+        Ok(self.first.store.poll_repairs()?)
     }
 
     /// `memory` is the state machine that goes with all that the store has been given.

@@ -19,7 +19,7 @@ use hopwire_controller::{StateMachine, outbox_key};
 use hopwire_format12::Listed;
 use hopwire_local::ClusterFolder;
 use hopwire_model::letter::Letter;
-use hopwire_model::{Caller, Charge, Entry, HistoryId, ObjectId, Placement, Time};
+use hopwire_model::{Caller, Charge, Entry, GroupId, HistoryId, ObjectId, Placement, Time};
 use hopwire_server::config::ClusterConfig;
 use hopwire_storage::Room;
 
@@ -27,10 +27,10 @@ use self::controller::ControllerWriter;
 pub use self::directory::{Outdated, program_name};
 use self::draft::Draft;
 use self::group::{GroupWriter, NewDisks};
-use crate::Result;
 use crate::restoring::letter_sent;
 use crate::terms::{history_id, keys_of};
 use crate::transactions::Transaction;
+use crate::{Error, Result};
 
 /// The cluster that is to be made.
 pub struct Destination {
@@ -127,12 +127,14 @@ impl<'a> Writer<'a> {
         let (mut catalog, outdated) = directory::catalog(map.clone(), old, cut)?;
         catalog.set_format12_through(self.format12_through.min(cut));
         let memory = hopwire_directory::restored_memory(catalog.clone(), time);
-        GroupWriter::open(&self.disks, hopwire_model::GroupId::Directory)?.finish(memory)?;
+        GroupWriter::open(&self.disks, GroupId::Directory)?.finish(memory)?;
         self.controllers.iter_mut().try_for_each(|(writer, _)| writer.wait())?;
         for (node, dir) in map.nodes().zip(&self.disks.dirs) {
             let logs = map.groups_on(node).map(|it| (it, restored_log(map.replicas(it).into()).0));
             dir.open_log(Room::default())?.0.write(&Vec::from_iter(logs))?;
-            dir.cache_catalog(&catalog);
+            if !dir.cache_catalog(&catalog) {
+                return Err(Error::NewDisk(format!("the catalog of {}", map.name(node))));
+            }
         }
         self.draft.publish(self.destination)?;
         Ok(Written { letters_waiting: self.letters.len() as u64, outdated })

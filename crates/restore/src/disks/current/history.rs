@@ -19,7 +19,7 @@ use crate::{Error, Result};
 
 const PAGE_BYTES: usize = 2 << 20;
 /// About how much smaller history is on a disk.
-const COMPRESSION: u64 = 2;
+const COMPRESSION: u64 = 3;
 
 #[derive(Clone)]
 pub struct Extended {

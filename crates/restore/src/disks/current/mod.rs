@@ -78,6 +78,8 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
     });
     let mut by_id: BTreeMap<ControllerId, Controller> = read.collect::<Result<_>>()?;
     let is_unborn = |id| has_whole_directory && record(id).is_some_and(|it| it.leader.is_none());
+    let unborn = map.controller_ids().filter(|&id| is_unborn(id) && !by_id.contains_key(&id));
+    let unborn = unborn.filter(|&id| map.parent(id).is_some()).collect();
     let (shares, sources) = shares::divide(&mut by_id, &map, is_unborn);
     Ok(Disks {
         identity: Identity { cluster, key_space: KeySpace::Hashed, item_encoding: ENCODING },
@@ -100,7 +102,7 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
         dated_id_window: config.as_ref().map(|it| it.dated_id_window),
         is_for_rehearsal: config.as_ref().is_some_and(|it| it.rehearsal),
         damage,
-        votes: Box::new(Controllers { by_id, sources, _locks: dirs }),
+        votes: Box::new(Controllers { by_id, unborn, sources, _locks: dirs }),
     })
 }
 

@@ -19,6 +19,8 @@ use crate::{Error, Result};
 
 pub struct Controllers {
     pub by_id: BTreeMap<ControllerId, Controller>,
+    /// Children that have no disk, and have surely never voted.
+    pub unborn: Vec<ControllerId>,
     /// By share.
     pub sources: Vec<Option<Source>>,
     pub _locks: Vec<StoppedDir>,
@@ -106,7 +108,7 @@ impl Controllers {
 
     fn judging(&self, short: &BTreeSet<usize>) -> Judging<'_> {
         let seeming = self.by_id.iter().filter(|(_, controller)| controller.seems_whole);
-        let mut whole = BTreeSet::from_iter(seeming.map(|(&id, _)| id));
+        let mut whole = BTreeSet::from_iter(seeming.map(|(id, _)| id).chain(&self.unborn).copied());
         for (_, id) in self.owned().filter(|(share, _)| short.contains(share)) {
             whole.remove(&id);
         }
