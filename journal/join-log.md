@@ -49,5 +49,4 @@ The directory's replica is not opened or set aside until the map that says so ha
   replicas as workers, the node is silent until there is room.
 - A sector is not asked for again after a pause, as the released tree did at a start. Nothing is written over it, so the next start reads it if it has come back.
 - A log file that is deleted under a running node is noticed by the scrubber, so not at all if that is switched off.
-- `hopwire restore --disks` does not look in `set-aside/`. Move such a copy's folder to `data` first.
 - The cost of the note and of direct reads was not measured under load.

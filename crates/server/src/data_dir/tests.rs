@@ -105,6 +105,7 @@ fn data_in_another_format_stops_the_node_before_its_log_is_opened() {
         stamps.write().unwrap();
         let refusal = assert_refused_and_unchanged(folder.path(), &config, NODE);
         assert!(refusal.contains(&format!("format {format}")) && refusal.contains(advice));
+        assert!(StoppedDir::lock(folder.path()).is_err(), "a restore would misread it");
     }
 }
 
