@@ -9,7 +9,7 @@ use hopwire_audit::{Export, Exporter, Programs, Source};
 use hopwire_model::encoding::decode;
 use hopwire_model::{
     Archive, Checkpoint, Checkpoints, ControllerId, Digest, Entry, Gathering, HistoryId, Item,
-    ObjectId, Placement, Seq, Time, Transaction,
+    ObjectId, Placement, Record, Seq, Time, Transaction,
 };
 use hopwire_storage::fs::OsFileSystem;
 use hopwire_storage::{FileStore, Options, Owner, Storage};
@@ -85,8 +85,16 @@ impl Books {
         std::process::Command::new("cp").arg("-R").arg(dir).arg(&copy).output().unwrap();
         let all = Gathering::new(HistoryId::default(), HistoryId::cut_at(Time::MAX), usize::MAX);
         let Ok(all) = open(&copy, None).1.stretch(all) else { return false };
-        let saved: Vec<Item> =
-            all.rows().unwrap().iter().map(|row| decode(row.1).unwrap()).collect();
+        // An export does not say which send a record was.
+        let as_exported = |item| match item {
+            Item::Record(id, record) => {
+                Item::Record(id, Record { send: Default::default(), ..record })
+            }
+            entry => entry,
+        };
+        let saved = Vec::from_iter(
+            all.rows().unwrap().iter().map(|row| as_exported(decode(row.1).unwrap())),
+        );
         self.share_of(placement, controller).all(|item| saved.contains(&item))
     }
 
