@@ -29,8 +29,14 @@ then had to hear from all the others, so one lost controller [held the rest's ob
 - A participant still asks early about an attempt whose coordinator's node is suspect, as in the rebuild.
 
 ## Tests that were changed
-Limits on latency that came from the rebuild were raised by the rounds that it lacked: dating, the seal, and the third disk. In `splits/`, a vote
-is now left in doubt by losing its referrals too, since otherwise the directory decides it.
+| Tests | Change |
+|---|---|
+| The rebuild's limits on latency, in `leases`, `lease_rules`, `packed`, `contention` and `splits/service` | Raised by the rounds that it lacked: dating, the seal, and the third disk |
+| `lane::two_that_each_need_what_the_other_changes_settle_at_once` | It allows two batches: 600 ms, where it was 520 |
+| `splits/votes`, `detours::doubts_do_not_gather…` | A vote is left in doubt by losing its referrals too, since otherwise the directory decides it |
+| `lane_neighbours`, `dated_ids::so_it_is_in_a_lane…` | Their counts of batches have a little more slack. What clients must see is the same |
+| `full_disks::neither_a_lane_nor_a_retry…` | The followers do not hear of each other's disks, or no send would get as far as a vote |
+| `escrow_room::deposits_with_room_meet_nobody…` | The refusals no longer lose votes either |
 
 ## What is left
 - [A dead follower on the longest links](bug-dead-follower-on-long-links.md) costs a few requests again: `long_links::nor_does_one_in_the_lanes_region` is expected to fail.

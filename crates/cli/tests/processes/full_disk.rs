@@ -195,9 +195,11 @@ async fn a_member_cannot_fill_a_disk_that_is_needed() {
     let flood = cluster.client_of(NODE).with_token(&issued[0].token).unwrap();
     committed(flood.send(&own, "open", &json!({})).await);
 
-    let (ballast, mut writes) = (json!({"ballast": "x".repeat(60_000)}), 0..2_000);
+    let mut writes = 0..2_000;
     let problem = loop {
         assert!(writes.next().is_some(), "it never refused");
+        // What is compressed to nothing fills no disk, and counts against nobody.
+        let ballast = json!({"ballast": String::from_iter((0..1_875).map(|_| fresh_key()))});
         match flood.send_once(&own, "look", &ballast, &fresh_key()).await {
             Outcome::Aborted(problem) if problem.limit.is_some() => break problem,
             _ => cluster.assert_no_node_stopped(),

@@ -5,23 +5,26 @@ use hopwire_model::Layout;
 use hopwire_sim::Cluster;
 use hopwire_sim::{Plan, simulate_at_rate};
 
-use crate::stage::ms;
+use crate::stage::{BACKING, SEALING, ms};
 
 const ACCOUNT: &str = "open gen_mark:{run}-m{tag} | do";
 
-/// Every request of every program settles within a second.
+/// Every request of every program settles within a second, or on shared nodes a seal and two crossings more.
 fn keeps_up(layout: Layout, per_second: f64, setup: &[&str], programs: &[(u32, &str)]) {
     let programs = Vec::from_iter(
         programs.iter().map(|(weight, steps)| (*weight, format!("{ACCOUNT} {steps}"))),
     );
     let programs = Vec::from_iter(programs.iter().map(|(weight, text)| (*weight, text.as_str())));
-    for cluster in [Cluster::apart(6, layout), Cluster::packed(6, layout)] {
+    for (cluster, slack) in
+        [(Cluster::apart(6, layout), ms(0)), (Cluster::packed(6, layout), SEALING + 2 * BACKING)]
+    {
         let plan = Plan { cluster, ..Plan::ordinary(1, 6) };
         let plan = plan.with_programs(Programs::written(setup, &programs));
         let throughput = simulate_at_rate(plan, per_second, ms(2_000));
         println!("{cluster:?}\n{throughput}");
         for figures in throughput.0.values() {
-            let is_in_time = figures.settled_within(1.0).is_some_and(|wait| wait < ms(1_000));
+            let is_in_time =
+                figures.settled_within(1.0).is_some_and(|wait| wait < ms(1_000) + slack);
             assert!(is_in_time, "{cluster:?}\n{throughput}");
         }
     }
