@@ -36,4 +36,5 @@ One member could have another's object leased by reading it often, and each writ
 ## What is left
 - No flood has been run against real processes since the join, so a node's memory under one is not known.
 - Callers take turns at a replica one read at a time, and not by cost. So each of a light caller's reads may wait for one heavy read of every other caller.
+- A request that a lagging controller has turned away is not remembered, so its resend runs as far as that controller again. No storm draws a lag, or a disk that one member fills.
 - [The smallest disk](bug-member-fills-the-disks.md) can still be filled.
