@@ -87,7 +87,10 @@ fn files_below(dir: &Path) -> Vec<PathBuf> {
 fn local_segments(cluster: &TestCluster) -> Vec<PathBuf> {
     let dirs =
         cluster.names().into_iter().map(|name| cluster.folder().data_dir(&name).join("data"));
-    let is_segment = |path: &PathBuf| path.to_str().unwrap().contains("/segment-");
+    // What a start has set aside belongs to no replica.
+    let is_segment = |path: &PathBuf| {
+        path.to_str().is_some_and(|it| it.contains("/segment-") && !it.contains(".lost/"))
+    };
     dirs.flat_map(|dir| files_below(&dir)).filter(is_segment).collect()
 }
 

@@ -41,8 +41,7 @@ async fn a_link_that_is_gone_round_is_shown_until_it_is_mended() {
     let client = cluster.client_of("east-2");
     let is_shown = || {
         let status = run(&mut cluster.hopwire(["status"])).stdout;
-        let line = status.lines().find(|line| line.starts_with("  east-2 to "));
-        line.is_some_and(|line| line.contains("west-1 (through "))
+        status.contains("  east-2 reaches west-1 through ")
     };
     eventually("the status to show it", async || is_shown().then_some(())).await;
     let is_counted = |text: &String| {

@@ -84,13 +84,13 @@ impl Nemesis<'_> {
                     // The one under way may have passed the place before its bit flipped.
                     let is_scrubbed = scrubs.is_some_and(|scrubs| scrubs >= *first + 2);
                     if !is_scrubbed || part["damage"] != json!([]) {
-                        awaited = Some((name, part.clone()));
+                        awaited = Some((name, place, part.clone()));
                     }
                 }
             }
-            let Some((name, disk)) = awaited else { return Ok(()) };
+            let Some((name, place, disk)) = awaited else { return Ok(()) };
             if Instant::now() > deadline {
-                bail!("{name} has not repaired its disk after {:?}: {disk}", self.settle);
+                bail!("{name} has not repaired {place:?} after {:?}: {disk}", self.settle);
             }
             self.revive_the_fallen()?;
             sleep(READY_POLL_INTERVAL).await;
@@ -98,7 +98,7 @@ impl Nemesis<'_> {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Place {
     Log,
     /// A controller's, or the directory's.
