@@ -68,13 +68,16 @@ rebuild, as in the released tree. Throughput on real machines has not been measu
 - Three voters that must all agree split the vote when two stood at once. The later now gives up its trial, once in a term.
 - A second round of asking moved every seed, and one that a test of erratic disks uses made a leader resign. It was no accident of the change: 6 of 100 seeds did.
   Waiting four or five heartbeats left 3 and 2, and was too slow for a disk that is really slow. Judging a follower by its worst sync of 2 s, and not 1 s, left none.
+- With a whole quorum of the directory's disks empty, it elected a laggard, where the released tree stopped. The tests of that had been ported for controllers only.
+  Found by reading. Those disks now vote for nobody, even if the survivor happens to have everything, until a real disk is back. A leader that runs on still fills them.
 - A laggard went on showing that it was below the landmark while the directory was what had stopped.
 
 ## What is left
 - **A hole beside an empty disk can stop a full group** until the empty one's real disk is back, if the hole is before entries that never committed and all have restarted. The
   empty one cannot be sure that it never had them. Excusing it looks safe, and is not modelled.
-- After three disks have gone back together, a replica with a gap over the start of its term cannot tell that an offered checkpoint is of the lost history.
-- A directory of three has no defence of its own against two empty disks. Only [what the nodes remember](join-directory.md) notices them.
+- After three disks have gone back together, a replica with a gap over the start of its term may be unable to tell that an offered checkpoint is of the lost history. No test shows it.
+- A directory of three has no defence of its own against two forgetful disks, if either is old and not empty. Only [what the nodes remember](join-directory.md) notices them.
+- The `quorum` model lacks the reach, and the rule for a quorum of empty disks. Only `known_losses.rs` and the storms test them.
 - **Work in a split's upper half waits 1.08 s on 30 ms links, and `splits::service` demands under a second, so it fails.** The child takes 330 ms to serve: 150 for
   greetings and the trial, 60 for the grant, 120 for its first landmark. Skipping the trial opens it short, and gave 1.12 s. Claiming while the trial is under way is untried.
 - A member keeps its group short if it is always behind by half as much again as the other two take to sync, within 100 to 400 ms.

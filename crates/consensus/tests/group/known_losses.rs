@@ -125,3 +125,31 @@ fn a_directorys_lost_end_beside_an_empty_disk_elects_no_laggard() {
     world.restart_with(1, real);
     assert_heals(&mut world);
 }
+
+/// No note says how far they had got, so nothing shows that the others are not laggards.
+#[test]
+fn a_directory_whose_last_quorum_is_emptied_elects_no_laggard() {
+    for (members, holders) in [(3, 2), (5, 3)] {
+        let mut world = World::founded_on(&NODES[..members], 1).settle();
+        let laggards = Vec::from_iter(NODES[holders..members].iter().map(|&node| (node, 0)));
+        leave_a_pipeline(&mut world, 1, &laggards);
+        assert_eq!(world.history.count(), 1);
+        let real = world.disk(1);
+        NODES[..holders].iter().for_each(|&node| world.machine(node).disk = Disk::default());
+        NODES.into_iter().for_each(|node| world.start(node));
+        assert_stops_and_says_so(&mut world);
+        world.restart_with(1, real);
+        assert_heals(&mut world);
+    }
+}
+
+#[test]
+fn a_directorys_leader_that_runs_on_fills_a_quorum_of_empty_disks() {
+    let mut world = World::new(1).settle();
+    world.commit(1);
+    [1, 2].into_iter().for_each(|node| world.restart_with(node, Disk::default()));
+    world.run(2000);
+    world.crash(0);
+    world.await_leader(5000);
+    world.commit(1);
+}

@@ -20,7 +20,9 @@
 //! placement map only suggests whom to try: unlike a reply, it comes with no term and no position.
 //!
 //! Damage can cut any number of logs short, but a note then says how far each had got: its *reach*.
-//! So the bar also covers whatever a quorum has reached, though no log may have it any more.
+//! So the bar also covers whatever a quorum has reached, though no log may have it any more. An
+//! empty disk cannot tell its reach. **If a quorum cannot, none of them elects anybody:** every
+//! election needs one of them, and nothing shows that the others are not laggards.
 //!
 //! No voter is excused but one that is gone, and a peer shuts that out too before it replies.
 //!
@@ -209,8 +211,8 @@ impl Rejoin {
         self.stage == Stage::Whole
     }
 
-    pub fn note_own_log(&mut self, last: LogPosition) {
-        if self.bar().is_some_and(|bar| last >= bar) {
+    pub fn note_own_log(&mut self, last: LogPosition, has_leader: bool) {
+        if self.bar().is_some_and(|bar| last >= bar) && (has_leader || !self.is_bereft()) {
             self.stage = Stage::Whole;
         }
     }
@@ -222,7 +224,14 @@ impl Rejoin {
     /// Whether this replica may help to elect a log that ends at `last`, its own included.
     /// An empty log is never elected, so empty disks cannot found a group.
     pub fn may_elect(&self, last: LogPosition) -> bool {
-        self.is_finished() && last.index > 0 && self.bar().is_none_or(|bar| last >= bar)
+        let is_enough = self.bar().is_none_or(|bar| last >= bar && !self.is_bereft());
+        self.is_finished() && last.index > 0 && is_enough
+    }
+
+    /// Whether it is one of a quorum of which none can tell how far it had got.
+    pub fn is_bereft(&self) -> bool {
+        let cannot_tell = |voter| self.reach_of(voter).is_none();
+        cannot_tell(self.me) && self.committed.configuration.is_quorum(cannot_tell)
     }
 
     pub fn is_caught_up(&self, applied: LogPosition) -> bool {
@@ -246,19 +255,22 @@ impl Rejoin {
         self.longest_log().max(self.reached_by_a_quorum())
     }
 
-    /// One that cannot tell how far it had got, or is gone, may have been as far as any.
-    fn reached_by_a_quorum(&self) -> LogPosition {
-        let reach_of = |voter: ReplicaId| match self.reports.get(&voter) {
+    fn reach_of(&self, voter: ReplicaId) -> Option<LogPosition> {
+        match self.reports.get(&voter) {
             _ if voter == self.me => self.own.as_ref().and_then(Report::reach),
             _ if self.gone.contains(&voter.node) => None,
             Some(report) => report.reach(),
             None => Some(LogPosition::default()),
-        };
+        }
+    }
+
+    /// One that cannot tell how far it had got, or is gone, may have been as far as any.
+    fn reached_by_a_quorum(&self) -> LogPosition {
         let all = || self.reports.values().chain(&self.own);
         let may_be_committed = |end: &LogPosition| {
             let pending = all().flat_map(|it| &it.pending);
             let later = pending.filter(|it| it.position > self.committed.position);
-            let has_reached = |voter| reach_of(voter).is_none_or(|reach| reach >= *end);
+            let has_reached = |voter| self.reach_of(voter).is_none_or(|reach| reach >= *end);
             later.chain([&self.committed]).any(|it| it.configuration.is_quorum(has_reached))
         };
         // Those that are whole are for `longest_log` to count, or to leave out.

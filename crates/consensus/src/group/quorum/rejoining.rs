@@ -43,8 +43,8 @@ impl Group {
     pub(in crate::group) fn advance_rejoin(&mut self) {
         if !self.is_whole() {
             self.try_rejoin();
-            let last = self.last();
-            self.quorum_mut().rejoin.note_own_log(last);
+            let (last, has_leader) = (self.last(), self.leader(self.now).is_some());
+            self.quorum_mut().rejoin.note_own_log(last, has_leader);
         }
     }
 
@@ -103,7 +103,8 @@ impl Group {
     /// What a quorum of the directory may have committed, and has lost with the ends of its logs.
     pub(in crate::group) fn lost_end(&self) -> Option<LogPosition> {
         let Rules::Quorum(quorum) = &self.rules else { return None };
-        let is_missing = |end: &LogPosition| *end > self.last().max(quorum.rejoin.longest_log());
+        let longest = self.last().max(quorum.rejoin.longest_log());
+        let is_missing = |end: &LogPosition| *end > longest || quorum.rejoin.is_bereft();
         quorum.rejoin.bar().filter(is_missing).filter(|_| self.leader(self.now).is_none())
     }
 
