@@ -26,10 +26,24 @@ The format needed only a new key space. A page can be asked for any range, so a 
 When it hears, the parent's range ends where it is, and the children begin there.
 
 A child has no last transaction until it has stored one. Until then, the check that the cluster still has the backup's past does not cover its keys.
-Reading twice a second keeps every controller awake. What that costs a cluster of many idle controllers was not measured.
+Each page says which receipts had expired. Where the gateway joins two halves, it gives the earlier of their times, since a receipt that is kept too long repeats nothing.
+
+Reading twice a second keeps every controller awake. These are 60 controllers on six nodes, in a test build on 4 shared cores, for 20 s each:
+
+| | Nodes' CPU, of one core | `behind_ms`, median / worst |
+|---|---|---|
+| Idle, three runs | 31 to 32% | |
+| Idle and followed, three runs | 49 to 62% | under 0.1 s / 0.5 s |
+| Followed while the benchmark loads 328,000 objects and sends 500 a second, one run | | 0.5 s / 1.3 s |
+
+`behind_ms` counts from the newest time that the cluster has told the follower, so the cut's true age is more. The drills bound that by 5 s.
 
 The successors of the retired tests strike the same faults, on `dev --apart`. The directory has five members now, so where two of three were destroyed, four of five are.
 The three tests of the benchmark use the usual shape, in which nodes share groups.
+`after_a_power_cut_an_issued_token_replaces_a_dead_directory_replica_unless_revoked` now declares the dead machine `--gone` first, since a stopped directory replaces nobody.
+
+The drills found two faults in `hopwire status`. When the directory had lost commits, it offered a restart with no `--gone` in it, and did not name the restore.
+When all the directory's disks were empty it named no outage at all, since an empty replica cannot know that anything is missing.
 
 ## The closed cold start
 
@@ -50,4 +64,6 @@ The simulator's plans trust the clocks unless a test says otherwise, as `hopwire
 ## What is left
 
 - If most wall clocks are *behind* at a cold start, nothing shows that time has passed. The cluster resumes where it stopped, and is open.
+- No storm in the simulator covers the closed start.
+- The drills take about 14 minutes one at a time, on 4 shared cores.
 - A pause of every machine together with its clock is no cold start. Time is then behind until `hopwire leap`, as before.
