@@ -70,4 +70,9 @@ def balance(cluster, node, account):
 
 
 def newest_segment(node):
-    return sorted((data(node) / "log").iterdir())[-1]
+    """The file that is being written. The next is made ahead of need."""
+    return max((data(node) / "log").iterdir(), key=used)
+
+
+def used(path):
+    return len(path.read_bytes().rstrip(b"\0"))

@@ -28,8 +28,8 @@ with dev("--controllers", "1") as cluster:
 
         # The pool takes back the zeros ahead of the log's end, and then runs out of space.
         if os.environ.get("FAIL") != "0":
-            with open(newest_segment(b)) as segment:
-                for page in range(2, 6):
+            with open(path := newest_segment(b)) as segment:
+                for page in range(first := used(path) // 4096 + 2, first + 4):
                     block, = struct.unpack("I", fcntl.ioctl(segment, 1, struct.pack("I", page)))  # FIBMAP
                     run(f"fallocate --punch-hole -o {block * 4096} -l 4096 {image}")
             run(f"cat /dev/zero > {pool}/ballast || true")
@@ -39,6 +39,8 @@ with dev("--controllers", "1") as cluster:
             print(cluster.log(b).splitlines()[-1])
             (pool / "ballast").unlink()
             cluster.start(b)
+        else:
+            assert os.environ.get("FAIL") == "0", "no sync failed"
         assert commit(cluster, a, *opening)
         time.sleep(2)
         print("acknowledged; c0-c has", view(cluster, c)["consensus"]["last"], "of", view(cluster, a)["consensus"]["last"])

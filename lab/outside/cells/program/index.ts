@@ -7,7 +7,7 @@ const VERSION: i64 = 0x123456789ab;
   n: i64 = 0;
   pad: string = "";
   timer: Timer = new Timer();
-  t: Tally = new Tally();
+  @shared t: Tally = new Tally();
 
   @create("members") open(firm: string): void {
     this.firm = firm;
