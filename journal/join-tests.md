@@ -10,7 +10,7 @@ subject is gone has a line in [replaced-tests.tsv](replaced-tests.tsv), with its
 | Tests of an accepted loss | The same fault, after which the group must stop and lose nothing in silence | Retiring them all |
 | Tests that strike one replica | `hopwire dev --apart` | Looking up which node holds what, in each test |
 | Two checks from outside | One command, `lab/outside/check`, with both workloads | One workload. The cells have 77 faults and judge time, but need root and cannot move a replica. The witness runs anywhere, on any cluster, and through joins, drains and splits |
-| The cases | Nine are in `lab/cases`. Ten were about accepted losses, and went with them | |
+| The cases | Nine came to `lab/cases`. Ten were about accepted losses, and went with them | |
 
 ## What was changed in a fault test
 
@@ -22,6 +22,8 @@ subject is gone has a line in [replaced-tests.tsv](replaced-tests.tsv), with its
 | `forgetting` | Two forgetful disks of the directory meet a directory of five. The override's tests have successors without it | The directory's size and the flag have changed |
 | `forgeries` | The forged store names its node as its owner | A node now refuses another's files before any audit could see them |
 | `as_typed` | A host may have a port, so the bad line has a scheme. `init` with a saved authority stands in for `certify` | The flags have changed |
+| The case of a failed sync | Its holes are punched beyond the log's real end, and it is not set up unless a sync fails | At the old pages no write failed, and it then asked a node that had died of the full pool |
+| The cells' program | Its tally is `@shared` | A firm's bounded add to another's private tally is now refused, which the model does not know |
 | Assertions on aides, and on which controllers a directory awaits | Dropped | Those mechanisms are gone |
 | The cells' faults that take the directory's majority | Three of five replicas, for two of three | The same |
 | The cells' faults with three roles | Given to three of the directory's five, which is weaker there | `hopwire init` gives so many nodes a directory of five |
@@ -41,3 +43,32 @@ subject is gone has a line in [replaced-tests.tsv](replaced-tests.tsv), with its
 - Storms in which three disks of a group forget at once. The way on from there is a restore.
 
 ## What is left
+
+**`.ci/run` has never been run whole on this tree,** so nobody knows how long it takes. These parts have not been run at all: `scripts/test-models`,
+the release build, `scripts/test-clients rust`, the lints of the Rust SDK, and `lab/cases/run --all`.
+
+| Part | Last seen | |
+|---|---|---|
+| The workspace's tests | `51ebd0e7`, on an overloaded machine | 1,523 of 1,792 passed and 56 failed. The 213 of `storage`, `vm` and `tester` did not run, and passed soon after |
+| Seeds, with every trial drawn | `4da50fa1` | 598 of 1000..1600 passed. 1290 gives a 504 under a lasting one-way cut. In 1457 a controller says that it lacks commits after one emptied disk |
+| The witness | `45312492` | It passes, and its self-test too. `--reshape` passed once, at `806248b4` |
+| The cells | `45312492` | Only `one_node`, `directory`, `replace_dead`, `wreck_running` and `override` have been dealt, on a debug build |
+| The clients | `a6716936`, with later fixes | TypeScript passed. Python's two tests of the OpenAPI document failed on the backup's routes, and were not run again after the fix |
+
+The 56, of which most have since had a fix that was not checked here:
+
+| Package | Tests |
+|---|---|
+| Ways round broken links | 19 of `broken_links`, `dated_adds::they_settle_while_two_far_regions_are_cut_apart`, four of `long_links`, `wrong_clocks::storms_of_wild_clocks_keep_every_promise` |
+| Restore | Most of `ways_out`, and three each of `backups` and `lost_deployments` |
+| Storage | `archive::commits_go_on_and_old_reads_say_why_not_while_the_archive_fails`, which failed in all three runs, and `disks::a_write_that_fails_stops_its_node_cleanly_and_the_rest_carry_on` |
+| Shares and commit | `crowding::bodies_of_any_shape_take_little_memory`, `full_disk::a_member_cannot_fill_a_disk_that_is_needed`, `contention::a_tally_that_is_asked_for_four_times_what_it_receives`, two of `splits` |
+| Groups | `membership::status_names_the_voter_that_is_needed_although_two_of_three_nodes_are_up` |
+| Mended and checked since | `forgeries`, and the two fuzzers of the peer port |
+
+Still to do:
+
+- The cells' three faults that use `--gone` bring the retired node back, so they never heal. They should replace it. A replaced or retired node's
+  replica may also move to a node that has one already, which the cells' check of readiness does not expect.
+- The cells never join, drain or split. Only the witness does.
+- No test is marked `awaits` any more, so that line of the workspace's lints can go.
