@@ -52,9 +52,7 @@ impl LaneHints {
         let hosts = || program.hosts(view.placement());
         let lane = |host| Some(LaneId { program, host, node: view.leader_or_alive(host)? });
         let preferred = || hosts().filter(|host| !is_avoided(host));
-        // One alone is most likely electing a leader, whose lane will oust any other.
-        let untried =
-            preferred().filter(|host| passed_over.len() < 2 || !passed_over.contains(host));
+        let untried = preferred().filter(|host| !passed_over.contains(host));
         untried.chain(preferred()).chain(hosts()).find_map(lane)
     }
 }

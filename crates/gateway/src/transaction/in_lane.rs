@@ -30,6 +30,8 @@ pub struct Contention {
     /// The hosts that had no lane for it. The gateway's own memory of them may be too short to get
     /// past several.
     passed_over: Vec<ControllerId>,
+    /// The lanes that have left a hand-over unanswered. Their nodes may not be suspect.
+    silent: Vec<LaneId>,
     /// A run at a cut has failed for a reason that another would meet too.
     needs_a_lane: bool,
     was_handed_over: bool,
@@ -42,6 +44,16 @@ impl Contention {
         // Its key may be reserved for a lane that will never release it. A snapshot transaction must
         // wait for that to lapse, but a lane can take it over.
         self.needs_a_lane |= commit.was_no_query() || is_refused && self.was_handed_over;
+    }
+
+    /// The hosts to try last. One alone that had no lane is most likely electing a leader, whose lane
+    /// will oust any other. But one with two silent nodes has no majority.
+    fn shunned(&self) -> Vec<ControllerId> {
+        let has_no_majority =
+            |host: &ControllerId| self.silent.iter().filter(|it| it.host == *host).count() > 1;
+        let lost = self.silent.iter().map(|lane| lane.host).filter(has_no_majority);
+        lost.chain(self.passed_over.iter().copied().filter(|_| self.passed_over.len() > 1))
+            .collect()
     }
 
     /// Whether this is its first snapshot transaction to run out of time.
@@ -67,6 +79,9 @@ impl InLane {
         {
             // It may be dead, though not yet suspect. If it still leads, the next will say so.
             view.peers.learn_leader(self.lane.host, next);
+        }
+        if !request.contention.silent.contains(&self.lane) {
+            request.contention.silent.push(self.lane);
         }
         turn.out.count(Counter::HandOverUnanswered);
         request.look_for_receipt(turn)
@@ -166,7 +181,7 @@ impl Request {
         }
         let _company = throttle.company(&cause);
         let changes = self.requester.is_traced().then(|| Claim::appended(&plan.finished.claims));
-        let (deployment, passed_over) = (plan.journey.deployment, &self.contention.passed_over);
+        let (deployment, passed_over) = (plan.journey.deployment, &self.contention.shunned());
         match hand_over(plan, cause.clone(), self.attempts, passed_over, turn) {
             Ok((hand_over, lane)) => {
                 self.contention.was_handed_over = true;

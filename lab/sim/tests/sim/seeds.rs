@@ -11,6 +11,7 @@ const SEEDS_THAT_ONCE_FAILED: &[u64] = &[
     5,
     54,
     2550,
+    4211,
     5559,
     6566,
     7119,
