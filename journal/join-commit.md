@@ -40,4 +40,5 @@ then had to hear from all the others, so one lost controller [held the rest's ob
 
 ## What is left
 - [A dead follower on the longest links](bug-dead-follower-on-long-links.md) costs a few requests again: `long_links::nor_does_one_in_the_lanes_region` is expected to fail.
+- A caller's only send can be told `overloaded` by a controller that lags or is splitting, which row F6b of the check from outside does not allow. It saw one, on a loaded machine with ten splits, and the cause was not traced.
 - The commit has not been made faster, and its rate has not been measured.
