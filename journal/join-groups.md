@@ -81,6 +81,8 @@ rebuild, as in the released tree. Throughput on real machines has not been measu
 - **Work in a split's upper half waits 1.08 s on 30 ms links, and `splits::service` demands under a second, so it fails.** The child takes 330 ms to serve: 150 for
   greetings and the trial, 60 for the grant, 120 for its first landmark. Skipping the trial opens it short, and gave 1.12 s. Claiming while the trial is under way is untried.
 - A member keeps its group short if it is always behind by half as much again as the other two take to sync, within 100 to 400 ms.
+- A transfer whose first read outlasts `snapshot_patience` begins again for ever. That is 30 s on real nodes, but 150 ms in some seeds: 3142 failed so at `2f29c15a`,
+  and passed with more patience. Probably the reads of abandoned transfers fill the disk's queue, since nothing cancels them.
 - A stale `--gone` revokes a healthy machine that is silent for the first 2 s of that start.
 - The directory's followers learn of a commit from its leader when it has five replicas. Telling each other, as a controller's do, would save a crossing.
 - The models leave out timers, snapshots and gaps. The crate's storms have them.
