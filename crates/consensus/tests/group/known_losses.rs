@@ -153,3 +153,19 @@ fn a_directorys_leader_that_runs_on_fills_a_quorum_of_empty_disks() {
     world.await_leader(5000);
     world.commit(1);
 }
+
+/// The old disk seems to show that no quorum had the lost end. Only the damaged one knows better.
+#[test]
+fn a_commit_that_a_directorys_lost_end_is_known_to_have_held_outweighs_an_old_disk() {
+    let mut world = World::new(1).settle();
+    let (old, first) = (world.disk(1), world.status(0).last.index + 1);
+    world.isolate(2);
+    world.commit(3);
+    let real = world.disk(1);
+    world.restart_with(0, world.disk(0).with_hole(first..first + 3));
+    world.restart_with(1, old);
+    world.open_links();
+    assert_stops_and_says_so(&mut world);
+    world.restart_with(1, real);
+    assert_heals(&mut world);
+}

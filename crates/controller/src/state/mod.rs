@@ -389,3 +389,22 @@ impl StateMachine {
         self.outbox.measure(footprint);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// Otherwise it would vote for a replaced version, and run a late resend as a new request.
+    #[test]
+    fn a_child_inherits_the_deployment_in_force_and_what_has_expired() {
+        let mut parent = StateMachine {
+            deployment: CatalogVersion(7),
+            retention: Retention::resumed(Time(9), Duration::from_secs(60)),
+            ..StateMachine::new(Some(KeyRange::ALL))
+        };
+        let child = parent.split_off(KeyRange::part(1, 2));
+        assert_eq!((child.deployment(), child.expired_before()), (CatalogVersion(7), Time(9)));
+    }
+}

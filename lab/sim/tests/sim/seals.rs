@@ -30,6 +30,21 @@ fn decisions_kept(world: &World) -> [u32; 3] {
     DIRECTORY.map(|node| replica_on(world, node).remembered)
 }
 
+/// The other participant comes to doubt, and the directory may yet abort the attempt for it.
+#[test]
+fn one_seal_of_two_is_not_acknowledged() {
+    let mut world = stage();
+    let [sealed, unsealed, _] = open_cells(&mut world);
+    world.lose_all(Sign::Referral);
+    let deaf = world.replicas(ControllerId(1)).map(|node| (node, Sign::Seal));
+    world.network.deaf_to.extend(deaf);
+    world.request(GATEWAY, append(&[&sealed, &unsealed], "half sealed"));
+    let notices = world.run_for(ms(3_000));
+    assert_eq!(world.coverage().times(Counter::Sealed), 1);
+    let is_acknowledged = |it: &Notice| matches!(it, Notice::Answered(_, it) if is_committed(it));
+    assert!(!notices.iter().any(is_acknowledged), "{notices:?}");
+}
+
 /// Each program ends across the broken link, sends prepares ahead, and cannot come home.
 #[test]
 fn the_directory_forgets_while_a_link_between_regions_is_broken() {

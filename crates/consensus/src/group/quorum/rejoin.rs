@@ -58,6 +58,8 @@ pub(crate) struct Report {
     pub last: LogPosition,
     /// How far its log had got before any loss that it knows of. `None` if it cannot tell.
     pub reach: Option<LogPosition>,
+    /// How much of such a loss it knows to have been committed, whatever an old disk may say.
+    pub owed: LogPosition,
     /// The newest configuration that the sender knows to be committed,
     pub committed: Logged,
     /// and the later ones in its log.
@@ -252,7 +254,8 @@ impl Rejoin {
     }
 
     fn highest_position(&self) -> LogPosition {
-        self.longest_log().max(self.reached_by_a_quorum())
+        let owed = self.reports.values().chain(&self.own).map(|it| it.owed);
+        owed.fold(self.longest_log().max(self.reached_by_a_quorum()), LogPosition::max)
     }
 
     fn reach_of(&self, voter: ReplicaId) -> Option<LogPosition> {

@@ -119,6 +119,7 @@ impl Group {
             term: self.raft.term.max(last.term).max(committed.position.term),
             last,
             reach: if self.is_incomplete { self.disk.reach() } else { Some(last) },
+            owed: self.disk.reach().unwrap_or_default().min(self.known_commit()),
             committed,
             pending: logged.filter(|it| it.position > committed.position).collect(),
             round: Default::default(),

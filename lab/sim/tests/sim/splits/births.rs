@@ -92,6 +92,23 @@ fn until_the_child_is_confirmed_a_parent_that_lags_is_sent_the_split_and_not_a_s
     assert_eq!(world.coverage().times(Counter::SplitApplied), 3);
 }
 
+/// A checkpoint would let the logs be trimmed, and they are all that can make the child again.
+#[test]
+fn until_the_child_is_confirmed_its_parent_takes_no_checkpoint_past_the_split() {
+    let (mut world, _) = stage_forgetful();
+    let nodes = leader_first(&world, 0);
+    order_split(&mut world);
+    run_until(&mut world, |world| world.coverage().times(Counter::SplitApplied) > 0);
+    world.sever(&nodes, &DIRECTORY, losing_for(&world, ms(2_000)));
+    let status = |world: &World, node| world.replica(node, ControllerId(0)).unwrap().consensus;
+    let split_by = nodes.map(|node| status(&world, node).applied).into_iter().max().unwrap();
+    world.run_for(ms(1_500));
+    assert!(!is_confirmed(&world));
+    for status in nodes.map(|node| status(&world, node)) {
+        assert!(status.applied >= split_by && status.checkpoint < split_by, "{status:?}");
+    }
+}
+
 #[test]
 fn a_node_that_slept_through_two_splits_is_sent_both_children_whole() {
     let (mut world, Cells { lower, upper, .. }) = stage_forgetful();
