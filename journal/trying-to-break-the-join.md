@@ -33,10 +33,10 @@ entries were committed. Its report now says so. A commit that it had not yet sav
 
 ## Rules taken out, one at a time
 59 changes were tried, each behind a switch in one scratch build. Those in `consensus` ran against its stories, less those of service, sleep and slow disks. Most that survived then ran
-against one storm of two forgetful disks, of 100 seeds. The others ran against the unit tests and the simulator's stories on their subject.
+against one storm of two forgetful disks, of 100 seeds or 100 s. The others ran against the unit tests and the simulator's stories on their subject.
 **No change was run against the whole suite or the simulator's seeds,** so a survivor may yet be caught there.
 
-30 were caught. These 13 were not, or only by a storm's luck, and now have a test that fails without them:
+29 were caught. These 13 were not, or only by a storm's luck, and now have a test that fails without them:
 
 | Rule | Test |
 |---|---|
