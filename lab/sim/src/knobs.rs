@@ -67,11 +67,9 @@ fn draw_timing(vote: Duration, random: &mut impl Rng) -> Timing {
         patience: vary(usual.lane.patience, 2 * vote),
         grant_patience: vary(usual.lane.grant_patience, ms(1)),
     };
-    Timing {
+    let timing = Timing {
         ping_every: vary(usual.ping_every, vote / 2),
         watch_for: vary(usual.watch_for, ms(1)),
-        // The shortest of these waits leave no time for a detour, once the cluster is healed.
-        avoid_link_for: Duration::ZERO,
         probe_every: vary(usual.probe_every, ms(1)),
         resend_after: vary(usual.resend_after, vote / 4),
         relaunch_after,
@@ -93,7 +91,12 @@ fn draw_timing(vote: Duration, random: &mut impl Rng) -> Timing {
         ask_copy_every: vary(usual.ask_copy_every, ms(10)),
         archive_retry_after: (2 * inquire_after).min(usual.archive_retry_after),
         ..usual
-    }
+    };
+    // The shortest of these waits leave no time for a detour, once the cluster is healed.
+    let votes =
+        [withdraw_after, lane.patience / 2, timing.run_patience / 2, timing.give_up_after / 4];
+    let allows_detours = votes.into_iter().all(|allowed| allowed >= 2 * vote);
+    if allows_detours { timing } else { Timing { avoid_link_for: Duration::ZERO, ..timing } }
 }
 
 fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {

@@ -48,7 +48,7 @@ impl Census {
     }
 
     /// For two pauses in the load, during one fault.
-    pub fn demand_no_growth_since(&self, earlier: &Self, aborts: usize, returns: usize) {
+    pub fn demand_no_growth_since(&self, earlier: &Self, aborts: usize) {
         let deliveries = self.0.iter().filter_map(|(_, footprint)| footprint.get("deliveries"));
         let slack = 8 + ENTRIES_PER_DELIVERY * deliveries.sum::<usize>();
         for (node, footprint) in &self.0 {
@@ -58,6 +58,15 @@ impl Census {
             for (table, &entries) in footprint {
                 let before = before.get(table).unwrap_or(&0);
                 let is_limited = LIMITED.contains(table) || LIMITED_DURING_A_FAULT.contains(table);
+                // It counts the letters of each line, so an entry without a letter is a leak.
+                if *table == "lines" {
+                    let letters = footprint["letters in lines"];
+                    assert!(
+                        entries <= letters,
+                        "{node:?} has {entries} lines for {letters} letters"
+                    );
+                    continue;
+                }
                 if *table == "letters tried" {
                     let letters = footprint["letters"];
                     assert!(
@@ -68,8 +77,7 @@ impl Census {
                 }
                 // Each recent try that failed leaves an entry for some seconds.
                 let slack = match *table {
-                    "outcomes" | "lane objects" => slack + aborts,
-                    "hand-overs" => slack + aborts + returns,
+                    "outcomes" | "hand-overs" => slack + aborts,
                     _ => slack,
                 };
                 assert!(

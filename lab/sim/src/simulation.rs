@@ -155,11 +155,11 @@ impl Simulation {
         self.begin_burst(30);
         let (began, end) = (self.world.now(), self.world.now() + span);
         let lost = self.storm.strike_lastingly(span, &mut self.world);
-        let failures = |world: &World| {
-            let times = |counter| world.coverage().times(counter) as usize;
-            (times(Counter::Retried) + times(Counter::BatchFell), times(Counter::HandOverReturned))
+        let aborts = |world: &World| {
+            let coverage = world.coverage();
+            (coverage.times(Counter::Retried) + coverage.times(Counter::BatchFell)) as usize
         };
-        let [(first, ..), (second, recent_aborts, recent_returns)] =
+        let [(first, _), (second, recent_aborts)] =
             [began + ms(3_000), end - PAUSE].map(|pause_at| {
                 while self.world.now() + ms(1_000) < pause_at {
                     self.begin_burst(4);
@@ -167,13 +167,12 @@ impl Simulation {
                 }
                 self.arrivals.clear();
                 self.listen_until(pause_at + PAUSE / 2);
-                let before = failures(&self.world);
+                let before = aborts(&self.world);
                 self.listen_until(pause_at + PAUSE - ms(1));
                 self.demand_no_doubt_for_want_of(&lost);
-                let after = failures(&self.world);
-                (Census::take(&self.world), after.0 - before.0, after.1 - before.1)
+                (Census::take(&self.world), aborts(&self.world) - before)
             });
-        second.demand_no_growth_since(&first, recent_aborts, recent_returns);
+        second.demand_no_growth_since(&first, recent_aborts);
     }
 
     /// While the directory is whole, the holds of a controller that is whole wait for no other.
@@ -293,9 +292,9 @@ impl Simulation {
             }
             let exchange = self.clients.record().exchanges.last().expect("a call was made");
             // A leap is the last of a fault of wall clocks, and makes a send in flight seem too
-            // old to vote on. Such a call does not count, and another is made.
+            // old to vote on. If it is told so, or is left in doubt, another is made.
             let unleapt = began_by_cluster + (self.world.now() - began) + LEAP_MIN;
-            if matches!(exchange.call, Call::Send { .. }) && self.world.cluster_time() > unleapt {
+            if is_overtaken_send(exchange) && self.world.cluster_time() > unleapt {
                 continue;
             }
             calls_taken += 1;
@@ -364,6 +363,13 @@ impl Simulation {
             hand_to(&mut self.clients, notice, &mut self.world);
         }
     }
+}
+
+fn is_overtaken_send(exchange: &Exchange) -> bool {
+    let (Call::Send { .. }, Reply::Http { body, .. }) = (&exchange.call, &exchange.reply) else {
+        return false;
+    };
+    body["code"] == "too_old" || body["outcome"] == "unknown"
 }
 
 fn is_contended_post(exchange: &Exchange) -> bool {

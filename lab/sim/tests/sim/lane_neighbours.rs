@@ -77,8 +77,7 @@ fn beside_a_firm_without_room(plan: Plan) -> Duration {
     let longest = appends_beside(&mut world, &hot, flood);
     let [fell, committed] =
         [Counter::BatchFell, Counter::BatchCommitted].map(|it| world.coverage().times(it));
-    // When the appends have ended, one may fall that holds only the firm's own.
-    assert!(2 * fell <= committed + 2, "{fell} batches fell, and {committed} committed");
+    assert!(2 * fell <= committed, "{fell} batches fell, and {committed} committed");
     assert!(world.coverage().times(Counter::LettersTurnedAway) > 0);
     longest
 }

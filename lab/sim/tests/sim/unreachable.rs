@@ -1,10 +1,10 @@
 //! Controller 2 is cut off just as a transaction asks for its vote.
 
 use hopwire_check::{Call, probe};
-use hopwire_model::ControllerId;
+use hopwire_model::{ControllerId, NodeId};
 use hopwire_node::{Limits, Priority, Request};
 use hopwire_protocol::{Answer, Counter, Failure};
-use hopwire_sim::world::{Cut, Death, Notice, Sign};
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained, interface};
 
 use crate::stage::*;
@@ -310,18 +310,31 @@ fn a_controller_that_has_lost_only_the_directory_does_not_make_memory_grow() {
     await_drained(&mut world);
 }
 
-#[test]
-fn a_follower_that_has_lost_the_directory_learns_through_other_nodes_what_to_forget() {
+fn assert_a_follower_forgets_without_the_directory(
+    part: fn(&mut World, &[NodeId], &[NodeId], Cut),
+) {
     let mut world = stage();
     let [first, second, _] = open_cells(&mut world);
     let follower = world.replicas(ControllerId(0))[2];
     let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
-    world.cut(&[follower], &DIRECTORY, cut);
+    part(&mut world, &[follower], &DIRECTORY, cut);
     for key in 0..10 {
         assert!(is_committed(&world.ask(GATEWAY, append(&[&first, &second], &key.to_string()))));
     }
     world.run_for(ms(8_000));
-    assert_eq!(replica_on(&world, follower).remembered, 0);
+    assert_eq!(replica_on(&world, follower).remembered, 0, "it still remembers");
+}
+
+#[test]
+fn a_follower_that_has_lost_the_directory_learns_through_other_nodes_what_to_forget() {
+    assert_a_follower_forgets_without_the_directory(World::cut);
+}
+
+/// Open: see journal/second-reading-of-the-joins-tests.md.
+#[test]
+#[should_panic(expected = "it still remembers")]
+fn a_follower_that_has_lost_the_directory_learns_from_its_siblings_what_to_forget() {
+    assert_a_follower_forgets_without_the_directory(World::sever);
 }
 
 /// Until its next poll is answered, any attempt that it dated would long have been closed.
