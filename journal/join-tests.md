@@ -49,22 +49,19 @@ the release build, `scripts/test-clients rust`, the lints of the Rust SDK, and `
 
 | Part | Last seen | |
 |---|---|---|
-| The workspace's tests | `51ebd0e7`, on an overloaded machine | 1,523 of 1,792 passed and 56 failed. The 213 of `storage`, `vm` and `tester` did not run, and passed soon after |
+| The workspace's tests | `51ebd0e7`, on an overloaded machine | 1,523 of 1,792 passed and 54 failed. Two were stopped after six minutes. The 213 of `storage`, `vm` and `tester` did not run, and passed soon after |
 | Seeds, with every trial drawn | `4da50fa1` | 598 of 1000..1600 passed. 1290 gives a 504 under a lasting one-way cut. In 1457 a controller says that it lacks commits after one emptied disk |
 | The witness | `45312492` | It passes, and its self-test too. `--reshape` passed once, at `806248b4` |
 | The cells | `45312492` | Only `one_node`, `directory`, `replace_dead`, `wreck_running` and `override` have been dealt, on a debug build |
-| The clients | `a6716936`, with later fixes | TypeScript passed. Python's two tests of the OpenAPI document failed on the backup's routes, and were not run again after the fix |
+| The clients | `4da50fa1` and `9f028be4` | TypeScript and Python pass |
 
-The 56, of which most have since had a fix that was not checked here:
+At `9f028be4`, 51 of the failures were run again, and all passed, as `forgeries` had before. Not run again: `wrong_clocks::storms_of_wild_clocks_keep_every_promise`,
+`splits::service::work_in_the_childs_half_waits_under_a_second_and_none…`, whose name had gone, and the two that were stopped, which are
+`seeds::fresh_seeds_keep_every_promise_and_reach_every_rare_path` and `seeds::storms_that_fill_the_room_for_letters_keep_every_promise`.
+The whole workspace has not been run since `51ebd0e7`.
 
-| Package | Tests |
-|---|---|
-| Ways round broken links | 19 of `broken_links`, `dated_adds::they_settle_while_two_far_regions_are_cut_apart`, four of `long_links`, `wrong_clocks::storms_of_wild_clocks_keep_every_promise` |
-| Restore | Most of `ways_out`, and three each of `backups` and `lost_deployments` |
-| Storage | `archive::commits_go_on_and_old_reads_say_why_not_while_the_archive_fails`, which failed in all three runs, and `disks::a_write_that_fails_stops_its_node_cleanly_and_the_rest_carry_on` |
-| Shares and commit | `crowding::bodies_of_any_shape_take_little_memory`, `full_disk::a_member_cannot_fill_a_disk_that_is_needed`, `contention::a_tally_that_is_asked_for_four_times_what_it_receives`, two of `splits` |
-| Groups | `membership::status_names_the_voter_that_is_needed_although_two_of_three_nodes_are_up` |
-| Mended and checked since | `forgeries`, and the two fuzzers of the peer port |
+Eleven of the released tree's tests have neither a successor nor a reason: five of `consensus/tests/group/damage.rs`, five of `store/tests/disk/repair.rs`,
+and `nodes_that_are_likely_to_work_together_connect_before_they_have_anything_to_say`.
 
 Still to do:
 
