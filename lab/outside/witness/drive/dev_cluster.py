@@ -93,8 +93,8 @@ class Node:
         metrics = ask_once(self.url, "GET", "/metrics", self._token)[1].get("text", "")
         return sum(map(int, re.findall(rf'events_total{{event="{event}"}} (\d+)', metrics)))
 
-    def drop_messages_to(self, others):
-        cuts = {"nodes": [other.name for other in others]}
+    def drop_messages_to(self, others, every_way=False):
+        cuts = {"nodes": [other.name for other in others], "every_way": every_way}
         for _ in range(50):
             status, answer = ask_once(self.url, "PUT", "/v1/rehearsal/cuts", self._token, cuts)
             if status == 200 or not self.alive():

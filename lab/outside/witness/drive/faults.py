@@ -350,10 +350,10 @@ class Faults:
             node.resume()
 
     @contextmanager
-    def cut(self, cuts, note):
+    def cut(self, cuts, note, every_way=False):
         self._notes.append(note)
         for node, others in cuts.items():
-            node.drop_messages_to(others)
+            node.drop_messages_to(others, every_way)
         yield
         for node in cuts:
             node.drop_messages_to([])
