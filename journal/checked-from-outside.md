@@ -122,6 +122,52 @@ about one in forty, and in the three records that were searched all had ended. T
 receipts first, and a letter that is 30 s old must have ended whether or not anybody waited. The same record
 and the same corruption then passed.
 
+## On the joined tree
+
+**No data was lost and no result was wrong. One fault is open: three sends were told `overloaded` against F6b.** The tester wrote none of the code.
+The build was the development one, on four cores of a machine whose load was about 100, so these runs say little about time.
+
+| Run | Commit | Seed | Transactions | Faults | Verdict |
+|---|---|---|---|---|---|
+| Witness, `--reshape`, 100 s: 10 splits, 6 joins, 6 drains | `334c3486` | 814201 | 18,123 | 15 | **F6b violated once,** and L2 with it. The rest held |
+| The same with links of 30 ms: 6 splits, 4 joins, 4 drains | `334c3486` | 814203 | 2,897 | 9 | **F6b violated twice,** and L2 with it. The rest held |
+| Witness, `--reshape`, 50 s: 6 splits, 4 joins, 4 drains | `e882f354` | 814206 | 7,315 | 4 | Held. It had neither of the faults under which F6b broke |
+| Witness, six nodes, 170 s | `e882f354` | 814204 | | 5 | None. The check itself crashed |
+| The same, with the check mended, and only 110 s for want of time | `e882f354` | 814204 | 21,584 | 16 | Held |
+| Cells, 120 s, `--rate 200` | `334c3486` | 814202 | 43,941 | 5 | Failed, by a mistake in the check's program |
+| The same, with the program mended | `e882f354` | 814202 | 30,574 | 4 | Held. 45 of 139 s could be timed |
+| Cells, 100 s, `--faults forgetting,rot --rest 2 --rate 150` | `e882f354` | 814205 | 37,225 | 4 | Held. 38 of 109 s could be timed |
+
+The witness had `--processes 2`, and the cells `--controllers 3`.
+
+- **F6b.** Each send was a `sweep`, its caller's only request at that node. It got `overloaded`, naming controller 0, when its deadline of 2 s passed, and was `aborted`.
+  All three came during `kill_majority` or `kill_region`, with a drain under way, and only one during a split of that controller. So `unreachable` may have been the true cause.
+  `Blame::of` says `overloaded` if one replica lags and at most one is suspect, but that is a guess. The machine may also truly have been overloaded.
+- **The cells' first run** had 1,750 transactions that the model did not expect, and its feed has exactly 1,750 refusals with `forbidden`. The program made bounded adds to other firms'
+  tallies without `@shared`, which promise 10 forbids. `678c1436` adds that word and changes no judge, so the check is as strict.
+- **The crash.** `mute_lane` passed an argument that `Faults.cut` had lost in the join. It has it again. On six packed nodes that fault can still cut nobody, as it did here,
+  since every node may share a group with the lane's.
+
+### The restore
+
+The scripts of [the earlier test](trying-to-break-the-restore.md) were fitted to packed nodes, and are not kept. Thirty clients paid on six nodes while controllers split, a node was drained,
+and nodes and the backup were killed or paused. Some nodes were emptied, and some clusters dropped what they had archived. Then every node got `kill -9`, in 8 crashes of 11 just after a split was asked for.
+Seeds 1 to 6 and the chains ran on `334c3486`, and 7 to 11 on `e882f354`.
+
+To judge a restore, it was started and opened, every key was sent again, and every recorded read was repeated. Answers at or below the cut had to be the same,
+each balance had to follow from the clients' record, and the audit had to pass with the right total.
+
+| Tried | Count | Seen |
+|---|---|---|
+| Judged: all disks, subsets, one or two regions, and a following or an old backup, alone or with disks | 35, after 11 crashes with 34,835 answers, at least 24 splits and 13 moved controllers. 117,090 keys sent again | All right. Every restore from all disks was proven whole |
+| Judged: a restore of a restore, three deep, under load. Two of the three chains began on `383fbcbf` | 9, with 17,234 keys | All right |
+| Counted against the feed of the restore from all disks: 14 mixes of sources for each crash, `--at` among them | 154 | 5 were refused, each of two disks, for lack of a controller. 65 were called whole, and no answer lay above their cuts. 142 had the same count up to their cut. 7 had one fewer: 4 of those were judged, and were right |
+
+A first try looked for each key in the restored files' bytes, as the earlier test did, and called nearly all of them lost. It was wrong: the same restores gave every answer back.
+
+**Not tried:** most of the cells' 77 faults, any of the cells' with link delay, `--ext4`, a crowd, a release build, and TLS. For the restore: damaged disks and `--salvage`,
+disks of different ages, nodes that had joined, destroyed objects, and histories of more than 8,300 transactions.
+
 ## Under a crowd
 
 Python cannot load a cluster, so `--crowd` runs the benchmark beside the check's own clients. Modelling its

@@ -62,7 +62,7 @@ emptied replica empties all six nodes. Two others expect today's number of contr
 
 ## What is left
 
-- [Disks of different ages](bug-restore-from-disks-of-different-ages.md) can still lack transactions below the cut. [The independent test](trying-to-break-the-restore.md) has not been run on this node.
+- [Disks of different ages](bug-restore-from-disks-of-different-ages.md) can still lack transactions below the cut. [The independent test](checked-from-outside.md#the-restore) of this node left those out, and damaged disks too.
 - A salvage takes no single block from a sibling, as it does for `FORMAT` 12. If every replica's history is damaged, the restore fails at the first bad block that it needs.
 - All the logs of all the given nodes are in memory at once.
 - Receipts expire by the earliest mark among the old controllers that had those keys, so some that had expired answer again for a retention.
