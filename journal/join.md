@@ -1,0 +1,50 @@
+# Joining the two trees
+
+**The rebuild, `0d372f4`, is the trunk of the server, and the fixes of `383fbcbf` are written into it again.** Every package is built. The
+tree has not replaced `main` yet, because the list below is open.
+
+| Package | Its entry |
+|---|---|
+| Consensus, moves | [Granted terms](join-groups.md) |
+| The directory, dates | [The directory](join-directory.md), [dates](join-dates.md) |
+| The commit | [Seals and doubts](join-commit.md), [letters and lanes](join-letters-and-lanes.md), [shares](join-shares.md) |
+| Storage, peers | [The log](join-log.md), [files](join-files.md), [peers and ways](join-peers.md) |
+| The API | [The API](join-api.md) |
+| Backup, restore, migration | [Backups and the frozen rules](join-backup.md), [the restore](join-restore.md) |
+| Tests and checks | [Porting](join-tests.md), [a second reading](second-reading-of-the-joins-tests.md), [trying to break it](trying-to-break-the-join.md), [from outside](checked-from-outside.md) |
+
+## Seeds
+
+`hopwire-sim --seeds 7300000..7301500` at `8627a422`, with every trial drawn. Of the first 1,000, 995 passed. The last 500 were stopped, with no failure reported but the last row.
+
+| Seed | What failed | What is known |
+|---|---|---|
+| 7300463 | `durability.rs`: a node reports on an entry that is on one disk | The group was in a chain of moves, and the trace has that entry written on at least two other nodes. The judge counts only the reporter's own configuration, so it may be the judge's error. **Not confirmed** |
+| 7300019, 7300184, 7300266 | `progress.rs`: a contended request failed or stalled after a loss | Not traced |
+| 7300660 | A cluster with broken links turned work away | Not traced |
+| 7301399 | **It never ends.** One thread ran for ten minutes | Not traced. It may be why `seeds::fresh_seeds_keep_every_promise…` has never been seen to finish |
+
+## Speed
+
+The sustained rate has not been searched for. `skewed` at scale 0.2, with 30 ms links, members and TLS, was offered 38,000 a second for 20 s,
+three times on each commit in turn. The host withheld 500 to 980 processor-seconds from each run of about 65 s, and both trees collapsed, so this compares nothing.
+
+| | Settled a second | CPU a transaction, µs | Wrong |
+|---|---|---|---|
+| `383fbcbf` | 6,856, 9,849, 8,247 | 2,318, 1,750, 2,074 | 0 |
+| `75c04ce3` | 6,536, 7,783, 9,631 | 1,768, 1,778, 1,432 | 0 |
+
+## What is left before it lands
+
+1. The seeds above, and the older ones in the packages' entries: 1457, where a controller says that it lacks commits after one emptied disk, and the storms that
+   still take a detour after the calm. Then 10,000 fresh ones.
+2. Four mends of silent losses in consensus are new, and only their authors have checked them. The `quorum` model lacks three. Sixteen rules have no test that is known to guard them.
+3. A revocation counts as the old keeper's word, though a revoked machine may only be paused. That could give a stale date. It is reasoned, and has no test.
+4. Twelve tests of the parents are lost: five of consensus and five of the store, about history that every replica has lost, and the two of `processes/eras.rs`.
+5. Three tests are looser than the released ones, and nobody has taken fixes out to see the ported tests fail. The second reading has both.
+6. A lone send can be told `overloaded` where `unreachable` is due (F6b). The cells' three `--gone` faults cannot heal, and most of their 77 have not been dealt.
+7. `.ci/run` has never been run whole.
+8. Documents: the README's figures are the rebuild's, and its known issues are unsorted. `promise-list.md` and `checked-from-outside.md` lack the rows for halts and restores.
+   The halt's message and `recovery.md` must say that a delivery which had begun may still settle. The changelog lacks `restore --apart`, and that a restored cluster has
+   no archive and default switches.
+9. The headline, against `383fbcbf`, and a cluster that grows from three nodes to nine and back under the benchmark.
