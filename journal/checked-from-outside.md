@@ -122,6 +122,56 @@ about one in forty, and in the three records that were searched all had ended. T
 receipts first, and a letter that is 30 s old must have ended whether or not anybody waited. The same record
 and the same corruption then passed.
 
+## With backups, halts and restores, on f2a0613a
+
+A model that wrote none of the code made these runs, of a release build. Up to four clusters shared four cores, on a machine whose load
+was 50 to 220. **So verdicts about time are weak.** No run lost data or gave a wrong result. Every run is here.
+
+| Seed | Check | Links | Transactions | Faults | Seconds not timed | Rows broken |
+|---|---|---|--:|---|--:|---|
+| 813301 | cells | none, spread | 52,421 | 9 | 215 of 279 | none |
+| 813305 | cells | 30ms, homed | 8,624 | 2 | 89 of 119 | O1, and so B13 and L2 |
+| 813310 | cells | 30ms, spread | 73,618 | 11 | 161 of 272 | F3b and F6b, and so B10, O6 and L2 |
+| 813312 | cells | 30ms, homed | 67,821 | 5 | 29 of 138 | none |
+| 813302 | witness | 30ms, spread | 12,060 | 27 | | F6b, and so L2 |
+| 813306 | witness | none, spread | 21,807 | 23 | | none |
+| 813307 | second | 30ms, spread | 40,895 | 6 | 177 of 232 | O1 and F6b, and so B13 and L2 |
+| 813303 | halts | none, spread | 23,296 | 19 halts, 72 kills and pauses | 148 of 177 | R5 |
+| 813308 | halts | 30ms, spread | 42,563 | 22 halts, 102 kills and pauses | 133 of 237 | R5 |
+| 813311 | halts | 30ms, spread | 49,933 | 25 halts, 111 kills and pauses | 56 of 207 | R5 |
+| 813304 | restores | none, spread | 14,710 | 4 restores, 2 restarts while closed | 87 of 149 | R5 not counted |
+| 813309 | restores | 10ms, spread | 94,156 | A restore, then 10 others | 89 of 254 | none |
+
+The second check is the cells' forerunner, which is not in this repository. It was taught `Hopwire-Seen` and N1. For the halts and restores it also put
+three in ten keys in quotes (N2), and learnt the faults below, which `outside/check` then lacked. Its model replayed the whole feed, as in any run.
+
+**Halts** alternated with `open` every few seconds, while replicas of the directory and of two controllers were killed, paused or frozen with their clocks.
+No send or member's request that lay wholly between them was served, and no send that was first made there was ordered before `open` (R4).
+To see these rules fail, one record was told that each halt had returned 2 s sooner. Each was then broken, 7,033 and 7,537 times.
+
+**R5 is broken as worded: a delivery that is under way still commits after `halt` returns.** The documents and the command excuse only sends.
+Such deliveries came up to 2.5 s of cluster time above a cut that was read after the halt, and sends up to 3.8 s. Each letter still arrived once.
+The judge demanded less than R5: that no letter which fell due above that cut be delivered. Seed 813308 broke even that, 23 times, all in one halt.
+Just before it a directory replica had been frozen, and cluster time fell 2.6 s behind the recorder's clock, while other nodes' clocks ran on.
+By those, all 23 were due before `halt` was called, so they were probably under way. That was not shown. Seed 813311 was added, with no frozen clocks, and kept that rule.
+
+**Restores** happened under the running clients, at the same addresses. In three, every node was killed under load and all disks were given: each was proven whole.
+In two, the cluster was halted and backed up, and one controller's disks were withheld. Every answer from before was in the last cluster's feed, and resends, old cuts, letters
+and revocations held. No restore dropped a transaction, so R11 was not tried above a cut, and nor was `backup --follow`.
+
+**Seeds 813305 and 813307 did not heal within 45 s.** They ran side by side and failed in the same minute, at a load of about 160. In each, controller 2 changed its
+leader every few seconds until the clients stopped. Audits and digests then passed. Seed 813312 dealt those two faults again, mostly with the cores to itself, and healed each time.
+That looks like starvation, but no older build was run beside them.
+
+**In seed 813302 one lone send was told `overloaded`,** naming a controller whose three replicas were being killed, where `unreachable` is the true cause.
+It applied nothing. Seed 100013 had shown that twice, on f842873. Seed 813310's breaches came within 7 s after the override of an old controller had healed.
+
+The cells' tightened O14 held, but none of over 600 tries to set a quota was `overtaken`, so only its unit test reaches the excuse.
+
+**The tests that changed between 36a878ec and f2a0613a** were read again, and each is at least as strict. O14 excuses a subset of what it did. The test of a command's version
+keeps 0 and adds 7. `old_disks_that_nothing_betrays…` has the same assertions round a shared setup. `what_old_disks_lack_is_above_the_cut` can pass only by its last
+assertion's panic, and the test of `--module` is new. The witness's module is byte for byte what this build makes of its unchanged source.
+
 ## On the joined tree
 
 **No data was lost and no result was wrong. One fault is open: three sends were told `overloaded` against F6b.** The tester wrote none of the code.

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import ssl
 import subprocess
 import tempfile
 import time
@@ -33,7 +34,8 @@ class Cluster:
     def get(self, path, node=None):
         url = self.nodes[node]["url"] if node else self.url
         headers = {"Authorization": f"Bearer {self.manifest['token']}"}
-        return json.load(urllib.request.urlopen(urllib.request.Request(url + path, headers=headers)))
+        trust = ssl.create_default_context(cafile=ca) if (ca := self.manifest.get("ca")) else None
+        return json.load(urllib.request.urlopen(urllib.request.Request(url + path, headers=headers), context=trust))
 
     def post(self, path, arguments):
         headers = {"Authorization": f"Bearer {self.manifest['token']}", "Idempotency-Key": os.urandom(8).hex()}

@@ -14,7 +14,7 @@ from .judge.record import Record
 
 NAME, PROFILE = "cells", "release"  # A debug build would miss the timings.
 OPTIONS = ("rate", "workers", "rest", "hold", "once", "ext4", "verbose")
-SHARED_OPTIONS = ("commit", "seed", "seconds", "controllers", "link_delay", "placement")
+SHARED_OPTIONS = ("commit", "seed", "seconds", "controllers", "nodes", "link_delay", "placement")
 
 
 def fault_names(_options):
@@ -28,7 +28,8 @@ def fault_names(_options):
 def record(options, folder, names):
     if missing := [tool for tool in ("unshare", "ip", "nft", "cc", "node") if not shutil.which(tool)]:
         raise SystemExit(f"the cells need {', '.join(missing)}; see lab/outside/README.md, or give --workload witness")
-    names = names or [name for name in FAULTS if not options.ext4 or faults.suits_ext4(name)]
+    suitable = [name for name in FAULTS if not options.ext4 or faults.suits_ext4(name)]
+    names = names or [name for name in suitable if not options.nodes or faults.suits_packed_nodes(name)]
     # A build that finishes in the middle of the run must not change what restarted nodes run.
     hopwire = shutil.copy(options.hopwire, folder / "hopwire")
     settings = {name: getattr(options, name) for name in OPTIONS + SHARED_OPTIONS}
@@ -51,9 +52,10 @@ def judge(folder, options):
     record = Record(folder)
     run, verdicts = record.run, promises.judge(record, options.verbose)
     transactions = "no final feed" if record.feed is None else f"{len(record.feed):,} transactions"
+    packed = f" on {run['nodes']} nodes" if run.get("nodes") else ""
     description = (
         f"cells, commit {run['commit']}, seed {run['seed']}, {record.facts['phase'][-1]['t0']:.0f} s, "
-        f"{run['controllers']} controllers, {run['placement']}, links of {run['link_delay']}: "
+        f"{run['controllers']} controllers{packed}, {run['placement']}, links of {run['link_delay']}: "
         f"{transactions}, {len(record.facts['fault'])} faults"
     )
     is_tested = options.self_test and record.feed is not None

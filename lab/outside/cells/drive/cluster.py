@@ -17,7 +17,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 HERE = pathlib.Path(__file__).resolve().parent
-NEVER = "1year"  # A dead node keeps its replica, so that each stays where its name says.
+NEVER = "1year"  # A dead node keeps its replicas, so that they move only when a fault asks for it.
+SPARES = 40  # Machines that may join. The clients are forked early, and must know them all.
 DISK, RESERVE = 2000 << 20, 64 << 20
 clock = time.monotonic
 
@@ -30,7 +31,8 @@ def sh(*command, **options):
 
 class Node:
     def __init__(self, cluster, name, region, index):
-        self.cluster, self.name, self.index, self.group = cluster, name, index, name.split("-")[0]
+        self.cluster, self.name, self.index, self.groups = cluster, name, index, []
+        self.present, self.home = multiprocessing.RawValue("b", 0), cluster.dir / "cluster"
         self.place, self.ghost, self.replacing = (
             multiprocessing.RawValue("i", 1),
             multiprocessing.RawValue("i", 0),
@@ -43,6 +45,10 @@ class Node:
             self.disk.with_suffix(".clock"),
         )
         self.process, self.paused, self.frozen_at, self.region = None, False, None, region
+
+    def install(self):
+        """Gives the machine its disk and its clocks."""
+        cluster, name = self.cluster, self.name
         self.disk.mkdir(parents=True)
         sh("mount", "-t", "tmpfs", "-o", f"size={DISK}", name, self.disk)
         self.image = None
@@ -61,6 +67,11 @@ class Node:
 
     def __repr__(self):
         return self.name
+
+    @property
+    def group(self):
+        """The first of its groups, which is the directory if it holds that. None if it holds nothing."""
+        return next(iter(self.groups), None)
 
     @property
     def ip(self):
@@ -126,7 +137,7 @@ class Node:
                     "--name",
                     self.name,
                     "--config",
-                    c.dir / "cluster" / config,
+                    self.home / config,
                     "--data-dir",
                     self.data,
                 ],
@@ -198,21 +209,26 @@ class Node:
         status, body = self.fetch("GET", "/v1/node") if self.process and not self.paused else (0, {})
         return body if status == 200 else {}
 
-    def replica(self) -> dict:
-        """The status of its only replica. It is empty if the node does not answer."""
-        return next(iter(self.view().get("replicas", [])), {})
+    def leads(self, group: str) -> bool:
+        return any(r["leader"] and group_name(r["controller"]) == group for r in self.view().get("replicas", []))
 
     def scrubs(self) -> int:
         """The passes that have covered both its log and its replica's files."""
         return min(disk.get("scrubs", 0) for disk in disks(self.view()))
 
 
+def group_name(controller: int | None) -> str:
+    return "dir" if controller is None else f"c{controller}"
+
+
 def disks(view: dict) -> list[dict]:
     return [view.get("log") or {}, *(replica["disk"] or {} for replica in view.get("replicas", []))]
 
 
-def layout(controllers: int, placement: str) -> list[tuple[str, int]]:
-    """Each node's name and region, as `hopwire dev --apart` has them. In this order each is given one replica."""
+def layout(controllers: int, placement: str, nodes: int | None) -> list[tuple[str, int]]:
+    """Each node's name and region. Without a number they are those of `hopwire dev --apart`, with one replica each."""
+    if nodes:
+        return [(f"n{i}", i % 3) for i in range(nodes)]
     region = lambda controller, place: (controller if placement == "homed" else place) % 3
     directory = [(f"dir-{letter}", place % 3) for place, letter in enumerate("abcde")]
     replicas = [(f"c{k}-{letter}", region(k, place)) for k in range(controllers) for place, letter in enumerate("abc")]
@@ -226,12 +242,14 @@ class Cluster:
         self.ext4 = options.ext4
         (folder / "logs").mkdir()
         sh("cc", "-O2", "-shared", "-fPIC", "-o", folder / "shim.so", HERE / "shim.c", "-ldl")
-        self.controllers = [f"c{i}" for i in range(options.controllers)]
-        self.groups = ["dir", *self.controllers]
-        self.nodes = [
-            Node(self, name, region, i)
-            for i, (name, region) in enumerate(layout(options.controllers, options.placement))
-        ]
+        self.groups, self.controllers, self.sizes = [], [], {}
+        founders = layout(options.controllers, options.placement, options.nodes)
+        spares = [(f"new{i}", None) for i in range(SPARES)]
+        self.machines = [Node(self, name, region, i) for i, (name, region) in enumerate(founders + spares)]
+        for node in self.machines[: len(founders)]:
+            node.install()
+            node.present.value = 1
+        self.spares = self.machines[len(founders) :]
         self.pool = ThreadPoolExecutor(2 * len(self.nodes))
         self.modules = list(self.pool.map(self.build, ("even", "odd")))
         sh(
@@ -260,9 +278,12 @@ class Cluster:
             node.start()
         assert self.wait_ready(60), "the cluster did not come up"
         self.command("switch", "balancer", "off").check_returncode()
-        for node in self.nodes:
-            (replica,) = node.view()["replicas"]
-            assert replica["controller"] == (None if node.group == "dir" else int(node.group[1:])), node
+        assert options.nodes or all(node.groups == node.name.split("-")[:1] for node in self.nodes)
+
+    @property
+    def nodes(self) -> list[Node]:
+        """Those that have joined, and have not left."""
+        return [node for node in self.machines if node.present.value]
 
     def build(self, parity):
         folder = shutil.copytree(HERE.parent / "program", self.dir / "programs" / parity, copy_function=shutil.copyfile)
@@ -300,26 +321,46 @@ class Cluster:
         )
 
     def members(self, group: str) -> list[Node]:
-        """A controller has three, and the directory five."""
-        return [node for node in self.nodes if node.group == group]
+        """As of when the cluster was last ready."""
+        return [node for node in self.nodes if group in node.groups]
 
     def views(self):
-        return dict(zip(self.nodes, self.pool.map(Node.view, self.nodes)))
+        return dict(zip(nodes := self.nodes, self.pool.map(Node.view, nodes)))
 
     def wait_ready(self, seconds):
-        """Until every node is ready, every group has one leader, and nothing is in doubt or damaged."""
+        """Until every node is ready, every group is whole and has one leader, and nothing is in doubt or damaged."""
         end = clock() + seconds
         while clock() < end:
             views = self.views()
             replicas = [(node, replica) for node, view in views.items() for replica in view.get("replicas", [])]
             if (
                 all(view.get("ready") and not any(d.get("damage") for d in disks(view)) for view in views.values())
-                and not any(replica["in_doubt"] for _, replica in replicas)
-                and sorted(node.group for node, replica in replicas if replica["leader"]) == sorted(self.groups)
+                and not any(replica["in_doubt"] or replica["arriving"] for _, replica in replicas)
+                and self.adopt_placement(replicas)
             ):
                 return True
             time.sleep(0.2)
         return False
+
+    def adopt_placement(self, replicas: list[tuple[Node, dict]]) -> bool:
+        """Only if the nodes run just what it says, each group has one leader, and none has vanished or shrunk."""
+        status, placement = random.choice(self.nodes).fetch("GET", "/v1/placement", timeout=5)
+        if status != 200:
+            return False
+        placed = {group_name(g["id"]): g["replicas"] for g in [placement["directory"], *placement["controllers"]]}
+        sizes = {group: len(names) for group, names in placed.items()}
+        running = {(group_name(replica["controller"]), node.name) for node, replica in replicas}
+        led = sorted(group_name(replica["controller"]) for _, replica in replicas if replica["leader"])
+        if (
+            running != {(group, name) for group, names in placed.items() for name in names}
+            or led != sorted(placed)
+            or sizes != dict.fromkeys(placed, 3) | {"dir": sizes["dir"]} | self.sizes
+        ):
+            return False
+        self.sizes, self.groups, self.controllers = sizes, list(placed), list(placed)[1:]
+        for node in self.machines:
+            node.groups = [group for group, names in placed.items() if node.name in names]
+        return True
 
     def drop(self, rules):
         """Each rule is (senders, receivers, the rest of an nftables rule). They replace those given before."""
@@ -334,7 +375,7 @@ class Cluster:
         )
 
     def remove(self):
-        for node in self.nodes:
+        for node in set(self.machines) - set(self.spares):
             node.kill()
             subprocess.run(["umount", "-l", node.disk, *[node.disk.parent] * bool(node.image)])
         for part in "disks", "programs", "cluster":

@@ -9,6 +9,7 @@ import threading
 import time
 
 from .cluster import clock
+from .probes import find_owners
 
 PAUSE, DETOUR = 2.5, 5  # What "about a second" and "2 to 3 s" are held to.
 
@@ -16,25 +17,30 @@ PAUSE, DETOUR = 2.5, 5  # What "about a second" and "2 to 3 s" are held to.
 class Nemesis:
     def __init__(self, cluster, plan, options):
         self.cluster, self.plan, self.options, self.random = cluster, plan, options, random.Random(options.seed)
-        self.file, self.nodes = open(cluster.dir / "faults.jsonl", "w", buffering=1), cluster.nodes
+        self.file, self.dealt_at = open(cluster.dir / "faults.jsonl", "w", buffering=1), 0
         self.name, self.last, self.rules, self.muted, self.may_exit = "none", {}, [], {}, set()
         self.thawed, self.wall, self.furthest_wall = -99, 0, 0
+        self.owners_among = cluster.controllers
         threading.Thread(target=self.watch, daemon=True).start()
+
+    @property
+    def nodes(self):
+        return self.cluster.nodes
 
     def write(self, kind, **fact):
         self.file.write(
             json.dumps(dict(kind=kind, t0=clock() - self.cluster.zero, fault=self.name, **fact), default=str) + "\n"
         )
 
-    def phase(self, promise, note, down=(), lost=(), grace=PAUSE, **more):
-        """From `grace` seconds on, whatever avoids the nodes `down` and the groups `lost` must settle.
+    def phase(self, promise, note, down=(), harmed=None, grace=PAUSE, **more):
+        """From `grace` seconds on, whatever avoids the nodes `down` and the groups that are lost must settle.
 
-        A promise of None excuses all.
+        A group is lost with most of its nodes: those `harmed`, or else those `down`. A promise of None excuses all.
         """
-        is_lost = lambda members: 2 * len(set(down).intersection(members)) > len(members)
-        lost = {*lost, *(group for group in self.cluster.groups if is_lost(self.cluster.members(group)))}
-        self.last = dict(promise=promise, note=note, down=list(down), lost=sorted(lost), grace=grace, **more)
-        self.write("phase", **self.last)
+        is_lost = lambda members: 2 * len(set(harmed or down).intersection(members)) > len(members)
+        lost = [group for group in self.cluster.groups if is_lost(self.cluster.members(group))]
+        self.last = dict(promise=promise, note=note, down=list(down), harmed=harmed, grace=grace, **more)
+        self.write("phase", lost=sorted(lost), **self.last)
         if self.options.verbose:
             print(f"{clock() - self.cluster.zero:7.1f} {self.name}: {note}", flush=True)
 
@@ -67,7 +73,7 @@ class Nemesis:
     def mend(self, limit=45):
         self.plan.flooded.value = -1
         self.phase(**{**self.last, "note": "mending", "mending": True})
-        self.rules, self.plan.shunned[:] = [], [0] * len(self.nodes)
+        self.rules, self.plan.shunned[:] = [], [0] * len(self.cluster.machines)
         self.cluster.drop([])
         for node in self.nodes:
             self.thawed = clock() if node.frozen_at else self.thawed
@@ -87,6 +93,11 @@ class Nemesis:
         self.may_exit.clear()
         for node in self.nodes if healed else ():
             node.replacing = False
+        if healed:
+            self.open_if_closed()
+            if self.owners_among != self.cluster.controllers:
+                find_owners(self.cluster, self.plan)
+                self.owners_among = self.cluster.controllers
         self.phase("O1" if healed else None, "quiet", quiet=True)
         return healed
 
@@ -101,7 +112,7 @@ class Nemesis:
         while dealt < len(names) if self.options.once else clock() < end:
             dealt += 1
             deck = deck or self.random.sample(names, len(names))
-            self.name = deck.pop()
+            self.name, self.dealt_at = deck.pop(), clock() - self.cluster.zero
             self.write("fault")
             faults[self.name](self)
             if not self.mend():
@@ -112,8 +123,16 @@ class Nemesis:
 
     def group(self, name=None):
         """Its replicas, the leader first."""
-        members = self.cluster.members(name or self.random.choice(self.cluster.controllers))
-        return sorted(self.random.sample(members, len(members)), key=lambda n: not n.replica().get("leader"))
+        members = self.cluster.members(name := name or self.random.choice(self.cluster.controllers))
+        return sorted(self.random.sample(members, len(members)), key=lambda n: not n.leads(name))
+
+    def unrelated(self, nodes):
+        """Leaves out each that shares a group with an earlier one, so that no group is harmed twice."""
+        kept = []
+        for node in nodes:
+            if all(node is not other and set(node.groups).isdisjoint(other.groups) for other in kept):
+                kept.append(node)
+        return kept
 
     def lane(self):
         """The node that has lately done most as a lane, by its counters."""
@@ -244,11 +263,14 @@ class Nemesis:
             node.start()
 
     def some_groups(self, least=1):
-        """Each with its leader first."""
-        return [
-            self.group(name)
-            for name in self.random.sample(self.cluster.groups, self.random.randint(least, len(self.cluster.groups)))
-        ]
+        """Each with its leader first. They share no node, and no other group has nodes in more than two of them."""
+        chosen, names = [], self.cluster.groups
+        for name in self.random.sample(names, self.random.randint(least, len(names))):
+            group = self.group(name)
+            met = lambda other: sum(any(other in node.groups for node in each) for each in [*chosen, group])
+            if all(set(group).isdisjoint(each) for each in chosen) and max(map(met, names)) <= 2:
+                chosen.append(group)
+        return chosen
 
     def take_seat(self, node, patience=40):
         """Runs `hopwire replace` until it serves. It is refused while the old machine is still thought to answer."""
@@ -268,7 +290,18 @@ class Nemesis:
             node.set_clocks(wall=self.wall)
 
     def allow_leap(self):
-        """More than a minute takes the operator's word, from a machine whose clock agrees."""
+        """More than a minute takes the operator's word."""
+        self.operate("leap")
+
+    def open_if_closed(self, halted=None):
+        """As after a halt, which returned at `halted`, or a cold start with the wall clocks far ahead."""
+        if self.cluster.ask("GET", "/v1/cluster")["closed"] or halted:
+            gap = time.time() + self.furthest_wall - self.cluster.ask("GET", "/v1/now")["milliseconds"] / 1000
+            began, code = clock() - self.cluster.zero, self.operate("open")
+            self.write("opened", since=self.dealt_at, halted=halted, gap=gap, began=began, code=code)
+
+    def operate(self, verb):
+        """From a machine whose clock agrees with the nodes'."""
         env = dict(
             os.environ,
             LD_PRELOAD=str(self.cluster.dir / "shim.so"),
@@ -276,16 +309,18 @@ class Nemesis:
             SHIM_CLOCK=str(self.nodes[0].clock_file),
         )
         done = subprocess.run(
-            [self.cluster.hopwire, "leap", "--cluster", self.cluster.dir / "cluster"],
+            [self.cluster.hopwire, verb, "--cluster", self.cluster.dir / "cluster"],
             env=env,
             capture_output=True,
             text=True,
             timeout=90,
             stdin=subprocess.DEVNULL,
         )
-        self.say(f"hopwire leap: {done.returncode} {done.stdout.strip()[:80]} {done.stderr.strip()[:80]}")
+        self.say(f"hopwire {verb}: {done.returncode} {done.stdout.strip()[:200]} {done.stderr.strip()[:200]}")
+        return done.returncode
 
     def keep_config(self):
         """`replace` rewrites only its own machine's cluster.toml. This is the one that the other machines keep."""
-        shutil.copy(self.cluster.dir / "cluster/cluster.toml", self.cluster.dir / "cluster/before.toml")
+        for home in {node.home for node in self.nodes}:
+            shutil.copy(home / "cluster.toml", home / "before.toml")
         return "before.toml"

@@ -13,16 +13,28 @@ from ..judge.model import (
 from .caller import script
 
 PROBES = ("solo", "pair", "get", "now", "letter", "hot", "shared", "get_shared")
+PROBED = ("solo", "s0", "clock", "mail", "hot", *(f"inbox{i}" for i in range(8)))  # The cells, in each home.
+
+
+def find_owners(cluster, plan):
+    """A split may part the cells of one home."""
+    cells = [f"cell:{name}@{home}" for home in plan.homes for name in PROBED]
+    plan.owners[:] = [cluster.ask("GET", f"/v1/objects/{cell}/owner")["controller"] for cell in cells]
 
 
 class Probes:
+    def owner(self, cell):
+        name, home = cell.removeprefix("cell:").split("@")
+        return f"c{self.plan.owners[self.plan.homes.index(home) * len(PROBED) + PROBED.index(name)]}"
+
     async def probe(self):
         random = self.random
         probe, (k, j) = random.choice(PROBES), random.sample(self.controllers, 2)
-        more = dict(probe=probe, needs=[f"c{k}", f"c{j}"][: 2 if probe in ("pair", "letter") else 1], who="prober")
+        more = dict(probe=probe, who="prober")
         solo, inbox = self.cell("solo", k), self.cell(f"inbox{random.randrange(8)}", j)
         if probe.startswith("get"):
-            return await self.get(solo if probe == "get" else self.cell("s0", k), **{**more, "who": "auditor"})
+            target = solo if probe == "get" else self.cell("s0", k)
+            return await self.get(target, probe=probe, needs=[self.owner(target)], who="auditor")
         steps = dict(
             solo=[(ADD, solo, 1)],
             pair=[(ADD, solo, 1), (ADD, self.cell("solo", j), 1)],
@@ -31,6 +43,7 @@ class Probes:
             hot=[(TICKET, self.cell("hot", k), 3)],
             shared=[(TICKET, self.cell("s0", k), 3)],
         )[probe]
+        more["needs"] = [self.owner(step[1]) for step in steps]
         await asyncio.gather(
             *(
                 self.send(steps[0][1], "run", script(steps), self.key(), **more)

@@ -17,7 +17,7 @@ from .cluster import Cluster, clock
 from .load import Load
 from .nemesis import Nemesis
 from .operators import Operators
-from .probes import Probes
+from .probes import PROBED, Probes, find_owners
 from .races import Races
 
 
@@ -61,7 +61,8 @@ def prepare(cluster, options):
         stop=multiprocessing.RawValue("b", 0),
         hasty=multiprocessing.RawValue("b", 0),
         flooded=multiprocessing.RawValue("b", -1),
-        shunned=multiprocessing.RawArray("b", len(cluster.nodes)),
+        shunned=multiprocessing.RawArray("b", len(cluster.machines)),
+        owners=multiprocessing.RawArray("h", len(homes) * len(PROBED)),
     )
 
 
@@ -87,6 +88,7 @@ def record(options, folder):
     cluster = Cluster(options, folder)
     try:
         plan, rate = prepare(cluster, options), options.rate / options.workers
+        find_owners(cluster, plan)
         jobs = {
             f"load{i}": (
                 lambda c: c.steadily(rate, c.transact),

@@ -104,13 +104,13 @@ def leap_over_waiting_sends(nemesis):
 
 @fault
 def cold_leap_forgotten(nemesis):
-    """A cold start leaps by hours.
+    """A cold start leaps by hours, once the operator opens the cluster.
 
     As soon as it serves, all stop again, the wall clocks go back, and one disk of each group is from before.
     """
     random = nemesis.random
     nemesis.begin("leap at a cold start, and forget it")
-    spoilt = [random.choice(nemesis.group(name)) for name in nemesis.cluster.groups]
+    spoilt = nemesis.unrelated(random.choice(nemesis.group(name)) for name in nemesis.cluster.groups)
     for node in spoilt:
         nemesis.copy_disk(node)
     time.sleep(1)
@@ -118,7 +118,8 @@ def cold_leap_forgotten(nemesis):
     before = nemesis.wall
     nemesis.advance_walls(random.choice((70, 4000, 10**5)))
     nemesis.revive(nemesis.nodes)
-    nemesis.ready(nemesis.nodes)
+    if nemesis.ready(nemesis.nodes):
+        nemesis.open_if_closed()
     nemesis.nap(0, 0.3, 1.5)
     nemesis.harm(nemesis.nodes, "kill")
     for node in nemesis.nodes:

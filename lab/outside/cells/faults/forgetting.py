@@ -95,6 +95,7 @@ def behead(nemesis):
     random = nemesis.random
     nemesis.begin("leaders, the lane and the directory at once")
     spoilt = [nemesis.group(name)[0] for name in nemesis.cluster.groups if name != "dir" or random.random() < 0.4]
+    spoilt = nemesis.unrelated(spoilt)
     for node in spoilt:
         nemesis.copy_disk(node)
     for _ in range(4):
@@ -144,7 +145,7 @@ def ancient_disk(nemesis):
     restarted or not.
     """
     random = nemesis.random
-    nodes = [node for node in nemesis.ancient if node.data == nemesis.ancient[node]]
+    nodes = nemesis.unrelated(node for node in nemesis.nodes if node.data == nemesis.ancient.get(node))
     nemesis.begin(f"ancient disks for {nodes}")
     nemesis.harm(nemesis.nodes if random.random() < 0.4 else nodes, "kill")
     for node in nodes:
@@ -231,6 +232,7 @@ def power_cuts(nemesis):
     random = nemesis.random
     nemesis.begin("power cuts")
     spoilt = [random.choice(nemesis.group(name)) for name in nemesis.cluster.groups if random.random() < 0.5]
+    spoilt = nemesis.unrelated(spoilt)
     for node in spoilt:
         nemesis.copy_disk(node)
     for turn in range(3):
@@ -247,7 +249,7 @@ def power_cuts(nemesis):
             node.slow_syncs(random.choice((0, 0, 20, 200)))
         nemesis.nap(0.5, 1.5)
         if random.random() < 0.4:  # a mere crash first, so that it starts on writes that are not yet durable
-            nemesis.harm(crashed := random.sample(nodes, 2), "kill")
+            nemesis.harm(crashed := random.sample(nodes, min(2, len(nodes))), "kill")
             nemesis.revive(crashed)
             nemesis.nap(0.3, 0.8)
         for node in nodes:

@@ -28,9 +28,9 @@ def node_link(nemesis):
     b = nemesis.random.choice(
         nemesis.random.choice(
             (
-                [x for x in nemesis.others([a]) if x.group == a.group],
+                [x for x in nemesis.group(a.group) if x is not a],
                 [x for x in nemesis.others([a]) if x.region == a.region],
-                [nemesis.group(g)[0] for g in nemesis.cluster.groups if g != a.group],
+                [next(x for x in nemesis.group(g) if x is not a) for g in nemesis.cluster.groups if g != a.group],
             )
         )
     )
@@ -123,8 +123,7 @@ def split_amid_seals(nemesis):
         side = [
             node
             for group in random.sample(nemesis.cluster.groups, random.randint(1, 2))
-            for node in nemesis.nodes
-            if node.group == group
+            for node in nemesis.cluster.members(group)
         ]
         side = list({*side} ^ {*random.sample(nemesis.nodes, random.randrange(3))})
         nemesis.cut(side, nemesis.others(side))
@@ -170,14 +169,14 @@ def borne_from_a_former_life(nemesis):
     a, b, c = random.sample(range(3), 3)
     # With homed placement, a controller may have no replica in either region.
     groups = [[x for x in nemesis.group(name) if x.region in (a, b)] for name in nemesis.cluster.controllers]
-    spoilt = [random.choice(group) for group in groups if group]
+    spoilt = nemesis.unrelated([random.choice(group) for group in groups if group])
     nemesis.begin(f"region {c} holds the messages of {a} and {b}, while {spoilt} forget")
     for node in spoilt:
         nemesis.copy_disk(node)
     for _ in range(3):
         nemesis.cut(nemesis.region(a), nemesis.region(b))
         time.sleep(3)
-        nemesis.harm(restarted := random.sample(spoilt, 2), "kill")
+        nemesis.harm(restarted := random.sample(spoilt, min(2, len(spoilt))), "kill")
         nemesis.revive(restarted)
         nemesis.nap(0.3, 1, 2)
         bearers = [x for x in nemesis.region(c) if random.random() < 0.6]

@@ -44,11 +44,12 @@ def majority(nemesis):
         for node in group:
             nemesis.plan.shunned[node.index] = 1
         time.sleep(2)
-    note = nemesis.harm(nemesis.random.sample(group, nemesis.random.choice((2, 2, 3))))
+    note = nemesis.harm(harmed := nemesis.random.sample(group, nemesis.random.choice((2, 2, 3))))
     nemesis.phase(
         "F2b",
         f"{note}; lane on {lane}",
         down=group,
+        harmed=harmed,
         grace=4,
         holds_may_stay=not spare_gateways or lane in group or nemesis.options.placement == "homed",
     )
@@ -77,14 +78,7 @@ def dead_then_restart(nemesis):
     time.sleep(4)
     second.kill()
     second.start()
-    nemesis.phase(
-        "F2b" if second.group != "dir" else None,
-        f"restart {second}",
-        down=group,
-        grace=4,
-        holds_may_stay=True,
-        short_of_brief="X1",
-    )
+    nemesis.phase("X1" if second.group != "dir" else None, f"restart {second}", down=group, harmed=dead, grace=4)
     nemesis.hold(12)
 
 
@@ -108,7 +102,9 @@ def dead_then_pause(nemesis):
 @fault
 def rolling(nemesis):
     """As operating.md says: one replica of each group at a time, and wait for /readyz."""
-    for nodes in zip(*(nemesis.random.sample(nemesis.group(name), 3) for name in nemesis.cluster.groups)):
+    waiting = nemesis.random.sample(nemesis.nodes, len(nemesis.nodes))
+    while nodes := nemesis.unrelated(waiting):
+        waiting = [node for node in waiting if node not in nodes]
         nemesis.phase("O3", nemesis.harm(list(nodes), "kill"), down=nodes, grace=4)
         for node in nodes:
             node.start()
@@ -120,13 +116,14 @@ def all_killed(nemesis):
     """Or only the directory. One disk of each group may come back old or empty, and the wall clocks may be wrong."""
     groups = nemesis.random.choice((nemesis.cluster.groups, nemesis.cluster.groups, ["dir"]))
     spoilt = [nemesis.random.choice(nemesis.group(name)) for name in groups if nemesis.random.random() < 0.5]
+    spoilt = nemesis.unrelated(spoilt)
     nemesis.phase(None, "copying disks")
     for node in spoilt:
         nemesis.copy_disk(node)
     time.sleep(4)
     nemesis.wall = nemesis.furthest_wall + (step := nemesis.random.choice((0, 0, -5, -4000, 100)))
     nemesis.furthest_wall = max(nemesis.wall, nemesis.furthest_wall)
-    nemesis.harm([node for node in nemesis.nodes if node.group in groups], "kill")
+    nemesis.harm([node for node in nemesis.nodes if node.group in groups or len(groups) > 1], "kill")
     nemesis.phase(
         None,
         f"kill {groups}, with other disks for {spoilt} and wall clocks by {step} s",
@@ -158,8 +155,8 @@ def storm(nemesis):
     """Anything at once, within the assumptions. Only right answers and healing are demanded."""
     random = nemesis.random
     nemesis.phase(None, "a storm", down=nemesis.nodes)
-    copied = {node.group: node for node in random.sample(nemesis.nodes, 4)}
-    for node in copied.values():
+    copied = nemesis.unrelated(random.sample(nemesis.nodes, 4))
+    for node in copied:
         nemesis.copy_disk(node)
     end = clock() + (nemesis.options.hold or 20)
     while clock() < end:
@@ -180,7 +177,7 @@ def storm(nemesis):
             note = f"region {node.region} cannot dial {other.region}"
             nemesis.cut(nemesis.region(node.region), nemesis.region(other.region), True)
         elif act in (6, 9):
-            node = random.choice(list(copied.values()))
+            node = random.choice(copied)
             note = f"another disk for {node}"
             nemesis.swap_disk(node, random.random() < 0.7)
             node.start()

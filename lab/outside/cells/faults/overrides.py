@@ -3,6 +3,7 @@
 import shutil
 import time
 
+from ..drive.changes import join, write_off
 from .deck import fault
 
 
@@ -34,11 +35,12 @@ def two_unmounted(nemesis):
 def override(nemesis):
     """O8: beside a dead replica, a second restarts on its current disk, and is told that the first is gone.
 
-    The dead one returns old or empty.
+    A new machine takes its place. The dead one returns old or empty for a while, and clients still reach it.
     """
     random = nemesis.random
     dead, second, third = random.sample(nemesis.group(random.choice(nemesis.cluster.groups)), 3)
     nemesis.begin(f"{dead} is dead, and {second} restarts with the override")
+    join(nemesis, dead.region)
     nemesis.copy_disk(dead)
     third.pause()
     time.sleep(2.5)
@@ -48,6 +50,7 @@ def override(nemesis):
     nemesis.ready([second])
     time.sleep(3)
     nemesis.swap_disk(dead, random.random() < 0.5)
+    write_off(nemesis, dead)
 
 
 def many_old(nemesis, name, how):
@@ -57,6 +60,8 @@ def many_old(nemesis, name, how):
     old = group[random.choice((0, 1, 1)) :]
     nemesis.begin(f"{old} forget together, with {how}")
     witness = random.choice(nemesis.group("dir"))
+    if how == "override":
+        join(nemesis, old[-2].region)
     nemesis.harm(group, "pause")
     for node in group:
         shutil.rmtree(node.copy, ignore_errors=True)
@@ -97,12 +102,16 @@ def many_old(nemesis, name, how):
     nemesis.revive([x for x in nemesis.nodes if how != "override" or x is not old[-2]])
     time.sleep(11)
     ready = [node for node in group if node.fetch("GET", "/readyz")[0] == 200]
-    nemesis.say(f"empty {empties}; ready: {ready}; leader: {[node for node in group if node.replica().get('leader')]}")
+    nemesis.say(f"empty {empties}; ready: {ready}; leader: {[node for node in group if node.leads(name)]}")
     nemesis.harm(old, "kill")
     for node in old:
         shutil.rmtree(node.data)
         shutil.copytree(real(node), node.data)
         shutil.rmtree(real(node))
+    if how == "override":
+        old[-1].start("--gone", old[-2].name)
+        nemesis.revive(nemesis.others([old[-2]]))
+        write_off(nemesis, old[-2])
 
 
 @fault

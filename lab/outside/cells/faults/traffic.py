@@ -8,7 +8,7 @@ from .deck import fault
 
 @fault
 def flood(nemesis):
-    nemesis.plan.flooded.value = nemesis.random.randrange(len(nemesis.cluster.controllers))
+    nemesis.plan.flooded.value = nemesis.random.randrange(len(nemesis.plan.homes))
     quota = nemesis.random.choice(({}, {}, dict(fuel_per_second=2000000)))
     nemesis.cluster.replace("PUT", "/v1/quotas/flooder", quota)
     nemesis.phase("F7" if quota else "F6a", f"a member floods c{nemesis.plan.flooded.value} {quota or ''}", flood=True)

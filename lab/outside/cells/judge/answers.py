@@ -6,7 +6,7 @@ import itertools
 import json
 
 from ..drive.caller import RETENTION, checksum
-from . import timing
+from . import closures, timing
 from .model import ALL, NOW, PAST, Refusal, Run, World, made_up, millis
 
 STATUSES = dict(
@@ -15,6 +15,7 @@ STATUSES = dict(
     overloaded=429,
     unreachable=503,
     not_ready=503,
+    closed=503,
     undecided=504,
     unauthorized=401,
     not_found=404,
@@ -294,6 +295,7 @@ class Judge:
                 self.check(
                     "P6c", ts[index]["arguments"] == send["args"], "the answer to other arguments:", send, ts[index]
                 )
+                self.check("P6f", not index, "a key with no date was forgotten:", *ts[:2])
                 self.check(
                     "P6b",
                     not index
@@ -456,10 +458,14 @@ class Judge:
                 )
             elif status > 0:
                 self.check("S3", status != 401, "a good token was turned away:", call)
+            if call["kind"] == "send" and settled(call):
+                named = [call["answer"].get(part) for part in ("id", "key")]
+                self.check("N1", named == [call["object"], call["key"]], "the answer names another:", call)
             if status > 200 and status != 422:
                 outcome = "unknown" if status == 504 else "aborted" if status in (429, 503) else "rejected"
                 fair = dict(
                     key_reused=call.get("altered"),
+                    closed=closures.may_be_closed(self.record, call),
                     unknown_message=call.get("message") == "rare",
                     not_found=call["kind"] in ("get", "receipt", "early_receipt"),
                     future_identifier=made_up(call.get("at")),

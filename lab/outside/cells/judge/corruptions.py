@@ -65,6 +65,19 @@ def jump_is_called_contention(record):
     )
 
 
+def served_while_halted(record):
+    record.facts["opened"].append(dict(since=0, halted=0.1, began=5, t0=5, gap=0, code=0))
+
+
+def closed_for_nothing(record):
+    record.facts["opened"].append(dict(since=0, halted=None, began=5, t0=5, gap=3, code=0))
+
+
+def undated_key_is_forgotten(record):
+    key = pick(record.facts["send"], lambda s: s["key"].startswith("again") and s["status"] == 200)["key"]
+    record.feed.insert(0, dict(pick(record.feed, lambda t: t["request"] == key), history_id="0" * 31 + "1", entries=[]))
+
+
 def run(t):
     return t["message"] == "run" and t["outcome"] == "committed"
 
@@ -78,6 +91,10 @@ CORRUPTIONS = [
     ("P13", stall),
     ("P11", stall),
     ("P6e", dated_send_runs_twice),
+    ("P6f", undated_key_is_forgotten),
+    ("R4", served_while_halted),
+    ("F13a", closed_for_nothing),
+    ("N1", lambda record: pick(record.facts["send"], lambda s: s["status"] == 200)["answer"].update(key="other")),
     ("P9d", replaced_version_runs),
     ("F14a", jump_is_called_contention),
     ("P2", lambda record: pick(record.feed, lambda t: run(t) and len(t["entries"]) > 1)["entries"].pop()),

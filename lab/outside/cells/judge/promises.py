@@ -2,7 +2,7 @@
 
 from verdicts import Verdicts
 
-from . import jumps, timing
+from . import closures, jumps, timing
 from .answers import Judge
 
 
@@ -21,5 +21,6 @@ def judge(record, verbose=False):
     timing.judge_phases(record, answers, check, verbose)
     timing.judge_aborts(record, check)
     timing.judge_nodes(record, check)
+    closures.judge(record, check)
     jumps.judge(record, check)
     return check

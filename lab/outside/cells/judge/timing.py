@@ -154,8 +154,6 @@ def judge_phases(record, answers, check, verbose):
                 lambda c: outcome(c, 0) in [f"unreachable {g}" for g in lost],
                 "were not told `unreachable`, naming it,",
             )
-        if phase.get("short_of_brief"):
-            demand(phase["short_of_brief"], stopped, settles, "waited for the dead replica")
         if phase.get("surely_full") and full:
             there = [c for c in late(probes) if full & set(c["needs"][: 1 if c["probe"] == "letter" else 2])]
             demand("F8", [c for c in there if c["kind"] == "get"], settles, "reads of a full controller failed")
@@ -233,6 +231,8 @@ def judge_nodes(record, check):
         ).items():
             if re.search(part, damage["note"]):
                 check(promise, damage["repaired"], "not repaired:", damage)
+    for change in facts["change"]:
+        check("C3", change["done"], "this was never done:", change)
     for gone in facts["exit"]:
         check("O2", gone["allowed"], "a node exited by itself:", gone)
     for gauges in facts["gauges"]:

@@ -216,17 +216,17 @@ PROMISES = [
         service.crowd_balances,
     ),
     Promise(
-        "A leased read is the latest", "R1",
+        "A leased read is the latest", "C1",
         "Each version that the feed names as leased is the last before the reader's identifier, while others rewrite it",
         reshaping.leased_reads,
     ),
     Promise(
-        "A dated id is created once, in time", "R2",
+        "A dated id is created once, in time", "C2",
         "Clients race for ids at both edges of the window, and long past it. A refusal for the date is true",
         reshaping.dated_ids,
     ),
     Promise(
-        "Splits, drains and replacements are done", "R3",
+        "Splits, drains and replacements are done", "C3",
         "Each key always has one controller, of three replicas or more. What a command reports stays so. "
         "A dead node is replaced",
         reshaping.changes_are_true,
