@@ -25,6 +25,8 @@ Two wrong guesses were found on the way.
 - **Skipping one record's number is not enough.** A file that the disk only refused may come back. Its first record then filled the gap, and
   the log seemed whole without the rest. A group now skips 2^24 numbers, and no segment's number is used twice. This was found by reasoning.
 
+Ten times a second the log's thread checks that the note and each needed file still have their names. That was left to the scrubber, which can be switched off.
+
 ## Owners and stamps
 An owner is a hash of the cluster, its founding map and the node. A manifest's also covers the group, so a folder that is renamed is refused too.
 A start checks the stamps, every manifest, the log's names and the note before it writes anything. Tools pass no owner, and keep the one they find.
@@ -46,7 +48,6 @@ The directory's replica is not opened or set aside until the map that says so ha
 
 ## What is left
 - A worker thread that finishes an import, or adds to a backlog of 64 MB, waits for a keeper that is waiting for room. With as many such
-  replicas as workers, the node is silent until there is room.
+  replicas as workers, the node is silent until there is room. The released tree's one replica waited for its import in the same way.
 - A sector is not asked for again after a pause, as the released tree did at a start. Nothing is written over it, so the next start reads it if it has come back.
-- A log file that is deleted under a running node is noticed by the scrubber, so not at all if that is switched off.
 - The cost of the note and of direct reads was not measured under load.

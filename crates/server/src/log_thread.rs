@@ -93,6 +93,7 @@ pub fn run(mut wal: Wal, host: &Host, scrub_rate: Option<NonZeroU64>) -> StoreRe
         }
         if next_scrub <= began {
             next_scrub = began + Duration::from_secs(1) / SCRUBS_PER_SECOND;
+            wal.check_names()?;
             if let Some(rate) = scrub_rate {
                 let was_busy = std::mem::replace(&mut batches, wal.stats().batches) < batches;
                 let most = if was_busy { BUSY_SCRUB_BYTES } else { u64::MAX };

@@ -204,11 +204,31 @@ impl Wal {
         self.unless_failed(|wal| {
             let passes = wal.findings.scrubs;
             wal.scrubber.advance(bytes, &wal.segments, &mut wal.findings)?;
-            if wal.findings.scrubs > passes && wal.note.mend()? {
-                wal.findings.note_repaired();
+            if wal.findings.scrubs > passes { wal.mend_note() } else { Ok(()) }
+        })
+    }
+
+    /// Finds the files that have been deleted, without reading any. They are repaired as after a scrub.
+    pub fn check_names(&mut self) -> StoreResult<()> {
+        self.unless_failed(|Self { segments, findings, .. }| {
+            for (&number, segment) in &segments.needed {
+                let path = segment.path(&segments.dir);
+                if !segments.fs.exists(&path).unwrap_or(true) {
+                    findings.note(number, format!("{}: it has been deleted", path.display()));
+                }
             }
             Ok(())
-        })
+        })?;
+        let Segments { fs, dir, .. } = &self.segments;
+        let has_note = fs.exists(&EndNote::path(dir)).unwrap_or(true);
+        if has_note { Ok(()) } else { self.unless_failed(Self::mend_note) }
+    }
+
+    fn mend_note(&mut self) -> StoreResult<()> {
+        if self.note.mend()? {
+            self.findings.note_repaired();
+        }
+        Ok(())
     }
 
     pub fn end_note(&self) -> &EndNote {

@@ -203,6 +203,16 @@ fn a_log_whose_folder_is_deleted_is_written_again() {
     assert_eq!(node.restart(), node.logs);
 }
 
+#[test]
+fn deleted_files_of_the_log_are_noticed_without_a_scrub() {
+    let mut node = taking_turns(3);
+    node.disk.remove(Path::new(DIR)).unwrap();
+    node.wal.check_names().unwrap();
+    node.idle();
+    node.wal.take_damaged().into_iter().for_each(|id| node.rewrite(id));
+    assert_eq!(node.restart(), node.logs);
+}
+
 fn rewritten(terms: &[u64]) -> Node {
     let mut node = Node::new(0);
     for (index, &term) in (1..).zip(terms) {
