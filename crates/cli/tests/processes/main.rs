@@ -35,6 +35,7 @@ mod directory;
 mod disks;
 mod doubt;
 mod draining;
+mod eras;
 mod exports;
 mod feed;
 mod forgeries;
