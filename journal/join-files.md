@@ -34,9 +34,37 @@ A proxy can hold such a send for longer than any retention. Its receipt has the 
 `lasting-A-B`, which is merged and never dropped. A flag in the ordinary runs would have kept each of those for good, for one such key.
 Each key costs a row on disk and its bits of a filter in memory. Each sealed segment costs one more small file.
 
+## History that every replica has lost
+Such a block stopped every transfer of its controller. It is now sent as it is, marked as a hole, once both peers have answered without a sound copy.
+A revoked machine counts as having answered. One that is merely down does not, since it may have the block. Runs and indexes travel as files,
+so the receiver needs none of the keys that [the released tree](bug-lost-entry-keeps-disks-empty.md) sent along.
+
+The receiver may itself hold the last copy, in one of four places.
+
+| Where | What keeps it |
+|---|---|
+| Entries of its log that it has not applied | It takes no hole beyond its own sealed segments until it has applied those that were committed. With a gap, it commits those that the sender has applied |
+| Its open segment, or a damaged one | Before the peer's file replaces its own, each hole is filled from there |
+| `NAME.lost` | The same |
+| Rows that fill no block yet | A part of a block cannot be checked, so they go to `NAME.kept` |
+
+| Passed over | Why |
+|---|---|
+| Waiting for the log at every hole, as the released tree did | The log cannot make old history again. A replica that has lost a run applies nothing, and would have waited for ever |
+| Committing before a gap at every download | Only a hole needs it, so the common path stays as it was |
+| Counting a newcomer's empty answer in place of a dead peer's | The dead peer's copy would be set aside on its return. A restart forgets known damage, so that copy could then be deleted as superseded |
+| Resuming beyond a hole | The receiver would not know of it. A marker beside the staged file has that file sent again |
+
+A wrong guess: the store's tests passed with a newcomer as the second peer, but a node asks only the replicas that serve. A dead machine's successor would never have been filled.
+
+## A file that is put in place of a replica's
+Before a repair first writes to a file, it copies that to `NAME.kept`, if the file has displaced an open one or has no piece that belongs there.
+Moving it aside would have been cheaper, but a copy with damage in every block can still be blended with a peer's.
+A backup that was moved over a file whose repair was stuck went unnoticed until a restart. The repair now begins again on the new file.
+
 ## What is left
-- **A block that all three replicas have lost stops every transfer of that controller,** unless it is archived. So its replicas cannot move or be
-  filled again: see [the released tree's fix](bug-lost-entry-keeps-disks-empty.md). No answer is wrong, and the replicas that have the rest go on.
-  Sending the block as it is would be safe for a newcomer. A laggard's log may still hold its entries, and the store cannot see that.
-- A run that all three have lost is not made again across a block that all three have lost.
-- A file that is put in place of a running replica's is repaired in place, and not kept.
+- A run that all three have lost is [not made again](bug-index-across-a-lost-entry.md) across a block that all three have lost. A laggard whose lost run its
+  peers have merged away applies nothing, in that case, until it has fallen far enough behind to be sent a checkpoint.
+- A hole in a segment that has no runs yet is not sent, since the receiver could not learn its heads.
+- A laggard that has missed over 64 terms, and has entries that were never applied, takes no hole in history that it lacks.
+- Entries that follow a gap in the receiver's log cannot be applied, so a checkpoint with a hole replaces them like any other.

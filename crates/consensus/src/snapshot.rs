@@ -110,13 +110,23 @@ pub(crate) struct Import {
     position: LogPosition,
     taken: u64,
     has_skipped: bool,
+    /// The next chunk has a hole that the log may fill.
+    awaits_log: bool,
     early: BTreeMap<u64, Chunk>,
 }
 
 impl Import {
     pub fn begin(peer: ReplicaId, piece: &Piece) -> Self {
         let Piece { transfer, position, .. } = *piece;
-        Self { peer, transfer, position, taken: 0, has_skipped: false, early: BTreeMap::new() }
+        Self {
+            peer,
+            transfer,
+            position,
+            taken: 0,
+            has_skipped: false,
+            awaits_log: false,
+            early: BTreeMap::new(),
+        }
     }
 
     pub fn transfer(&self) -> u64 {
@@ -127,13 +137,29 @@ impl Import {
         self.has_skipped
     }
 
+    pub fn awaits_log(&self) -> bool {
+        self.awaits_log
+    }
+
     /// Gives the store every chunk that is now in order. True once it has had the last.
-    pub fn take(&mut self, piece: Piece, store: &mut impl Checkpoints) -> StoreResult<bool> {
+    ///
+    /// A checkpoint replaces the log. So one that lacks some history waits while the replica
+    /// `has_entries_to_apply`, which may be the last copy of that history.
+    pub fn take(
+        &mut self,
+        piece: Piece,
+        has_entries_to_apply: bool,
+        store: &mut impl Checkpoints,
+    ) -> StoreResult<bool> {
         let in_window = (self.taken..self.taken + WINDOW).contains(&piece.number);
         if in_window && (piece.transfer, piece.position) == (self.transfer, self.position) {
             self.early.insert(piece.number, piece.chunk);
         }
         while let Some(chunk) = self.early.remove(&self.taken) {
+            self.awaits_log = has_entries_to_apply && store.has_hole_ahead(self.taken, &chunk);
+            if self.awaits_log {
+                break;
+            }
             let next = store.import(self.taken, &chunk)?;
             self.has_skipped |= next > self.taken + 1;
             (self.taken, self.early) = (next, self.early.split_off(&next));

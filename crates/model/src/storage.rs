@@ -164,6 +164,10 @@ pub trait Checkpoints {
 
     fn end_export(&mut self, peer: ReplicaId);
 
+    /// Whether the chunk that is due lacks history that its sender has lost, and that this store has not
+    /// reached. Entries that its replica has yet to apply may then be the last copy.
+    fn has_hole_ahead(&self, number: u64, chunk: &Chunk) -> bool;
+
     /// Takes a peer's chunk, and returns the number of the one that it needs next. That skips
     /// whatever is here already, so a transfer that was interrupted resumes. Chunk zero starts
     /// afresh, and the last is never skipped. The store is unchanged until [`Self::finish_import`].

@@ -13,6 +13,7 @@
 //!   dated-A-B             the same for dated ids, until their windows have closed
 //!   incoming-*            files of a peer's checkpoint, on their way
 //! NAME.lost, beside it    segments that no manifest names, for peers that may need them
+//! NAME.kept, beside it    what a repair or a transfer displaced, for the operator
 //! ```
 //!
 //! Logged commands seal segments and close indexes, so every file is the same on every replica.

@@ -9,7 +9,7 @@ use super::Group;
 use crate::log::Log;
 use crate::message::{Piece, Rpc};
 use crate::snapshot::{Export, Import};
-use crate::summary::Summary;
+use crate::summary::{Summary, contradicts};
 use crate::{Event, SnapshotProgress};
 
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub(super) struct Snapshots {
     transfers_begun: u64,
     recipients: BTreeMap<ReplicaId, Recipient>,
     import: Option<Import>,
+    /// The first entry of this log beyond its commits, if the leader's log is known to lack that.
+    pub superseded: Option<LogPosition>,
 }
 
 #[derive(Default)]
@@ -199,7 +201,8 @@ impl Group {
         if self.raft.raft_log.committed < position.index {
             let current = self.snapshots.import.take().filter(|i| i.transfer() >= piece.transfer);
             let mut import = current.unwrap_or_else(|| Import::begin(leader, &piece));
-            if !import.take(piece, store)? {
+            let next = self.position_of(self.applied.index + 1);
+            if !import.take(piece, next.is_some() && next != self.snapshots.superseded, store)? {
                 let (transfer, count) = (import.transfer(), import.progress().chunks_done);
                 self.send_rpc(leader, Rpc::PiecesTaken { transfer, count });
                 self.snapshots.import = Some(import);
@@ -210,6 +213,19 @@ impl Group {
         }
         self.send_rpc(leader, Rpc::Accepted { index: position.index });
         Ok(())
+    }
+
+    /// For a leader whose latest terms have these `ends`, and whose commits this replica has learned.
+    pub(super) fn note_superseded(&mut self, ends: &[LogPosition]) {
+        let next = self.position_of(self.raft.raft_log.committed + 1);
+        self.snapshots.superseded =
+            next.filter(|&next| next.term < self.raft.term && contradicts(ends, next));
+    }
+
+    /// Whether or not that entry has been written.
+    fn position_of(&self, index: u64) -> Option<LogPosition> {
+        let term = self.raft.raft_log.term(index).ok().filter(|_| index <= self.last().index)?;
+        Some(LogPosition { term, index })
     }
 
     /// A crash before the log is cleared leaves one that `Log::reconcile` drops.

@@ -38,6 +38,7 @@ impl Group {
         // a file that the snapshot needs.
         let ends = term_ends.iter().filter(|end| end.index <= committed.index);
         ends.chain([committed]).for_each(|&end| self.learn_commit(end));
+        self.note_superseded(term_ends);
         if let Rules::Granted(granted) = &mut self.rules {
             granted.note_new_entry(LogPosition { term, index: *new_entry });
         }

@@ -199,3 +199,112 @@ fn with_small_logs() -> World {
     world.run(200);
     world
 }
+
+/// Whether a replica that the log no longer reaches takes a checkpoint that lacks some history. Its
+/// log has three entries that were committed, and then one that was not.
+fn takes_a_hole(spoil: impl FnOnce(&mut World), applies: bool) -> bool {
+    let mut world = World::settled(1, Tuning { retain_bytes: 0, ..Tuning::default() });
+    for _ in 0..3 {
+        world.propose(0);
+        world.run(500);
+    }
+    world.isolate(0);
+    world.propose(0);
+    world.run_until(3000, |world| world.leader() == Some(1)).unwrap();
+    world.crash(0);
+    world.open_links();
+    for _ in 0..5 {
+        world.propose(1);
+        world.run(30_000);
+    }
+    spoil(&mut world);
+    world.start(0);
+    let process = world.machine(0).process.as_mut().unwrap();
+    process.store.is_sent_holes = true;
+    if !applies {
+        process.group.pace_applying();
+    }
+    world.run(10_000);
+    let is_taken = world.status(0).counters.snapshots_installed > 0;
+    world.machine(0).process.as_mut().unwrap().store.is_sent_holes = false;
+    let has_one = |world: &World| world.status(0).counters.snapshots_installed > 0;
+    world.run_until(60_000, has_one).expect("it takes no sound checkpoint either");
+    is_taken
+}
+
+#[test]
+fn history_with_a_hole_replaces_no_log_that_may_fill_it() {
+    assert!(takes_a_hole(|world| world.machine(0).disk = Disk::default(), true));
+    assert!(!takes_a_hole(|_| {}, false));
+}
+
+#[test]
+fn a_laggard_with_entries_that_it_has_not_applied_catches_up_past_a_lost_entry() {
+    assert!(takes_a_hole(|_| {}, true), "it waits");
+}
+
+/// Loses the write that ends with the entry so far before the last.
+fn gap_before_end(entries_back: usize) -> impl FnOnce(&mut World) {
+    move |world| {
+        let entries = &world.machine(0).disk.log.entries;
+        let lost = entries[entries.len() - 1 - entries_back].position;
+        let is_lost = |write: &LogWrite| write.entries.last().is_some_and(|it| it.position == lost);
+        world.machine(0).disk.log = log_without(world, 0, is_lost);
+    }
+}
+
+#[test]
+fn a_laggard_with_a_gap_in_its_log_catches_up_past_a_lost_entry() {
+    for entries_back in 1..=3 {
+        assert!(takes_a_hole(gap_before_end(entries_back), true), "it waits");
+        assert!(!takes_a_hole(gap_before_end(entries_back), false), "its log might fill the hole");
+    }
+}
+
+/// The ledger fails this too, if an entry that was never committed is applied.
+#[test]
+fn of_the_entries_before_a_gap_just_those_that_were_committed_are_applied() {
+    let mut world = World::new(1);
+    (world.tuning.retain_bytes, world.snapshot_chunks) = (0, 2000);
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
+    world.run(1000);
+    for number in 0..7 {
+        if number == 3 {
+            world.isolate(0);
+        }
+        world.propose(0);
+        world.run(100);
+    }
+    world.run_until(3000, |world| world.leader() == Some(1)).unwrap();
+    world.crash(0);
+    world.open_links();
+    for _ in 0..8 {
+        world.propose(1);
+        world.run(30_000);
+    }
+    gap_before_end(1)(&mut world);
+    let log = world.machine(0).disk.log.clone();
+    world.start(0);
+    world.machine(0).process.as_mut().unwrap().store.is_sent_holes = true;
+    world.run(2000);
+    assert!(world.status(0).gap.is_some());
+    assert_eq!(world.applied(0), 3);
+    let kept = &world.machine(0).disk.log;
+    assert_eq!((&kept.before_damage, &kept.entries), (&log.before_damage, &log.entries));
+    world.run_until(60_000, |world| world.applied(0) == 11).expect("it waits");
+}
+
+/// Open: see journal/bug-lost-entry-keeps-disks-empty.md.
+#[test]
+#[should_panic(expected = "it waits")]
+fn a_laggard_that_has_missed_a_thousand_elections_catches_up_past_a_lost_entry() {
+    let elect_again_and_again = |world: &mut World| {
+        for _ in 0..1100 {
+            world.cut_between(1, 2);
+            world.run_until(3000, |world| world.leader().is_none()).unwrap();
+            world.open_links();
+            world.run_until(10_000, |world| world.leader().is_some()).unwrap();
+        }
+    };
+    assert!(takes_a_hole(elect_again_and_again, true), "it waits");
+}

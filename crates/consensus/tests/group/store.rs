@@ -11,6 +11,8 @@ pub struct MemoryStore {
     pub saving: Option<Checkpoint>,
     /// Where its own checkpoint was, if the last snapshot that it took left that out.
     pub left_out: u64,
+    /// Whatever it is sent lacks an entry that its sender has lost.
+    pub is_sent_holes: bool,
     /// Stands in for the bulk of an archive.
     padding_chunks: usize,
     exports: BTreeMap<ReplicaId, Vec<Chunk>>,
@@ -59,6 +61,10 @@ impl Checkpoints for MemoryStore {
 
     fn end_export(&mut self, peer: ReplicaId) {
         self.exports.remove(&peer);
+    }
+
+    fn has_hole_ahead(&self, _: u64, _: &Chunk) -> bool {
+        self.is_sent_holes
     }
 
     /// A store with a checkpoint of its own has half of the padding.

@@ -197,6 +197,11 @@ impl Folder {
         self.change(|fs| fs.rename(&draft, path)).and_then(|()| self.sync_names())
     }
 
+    /// Whether another file has taken the name of one that is still `open`.
+    pub fn has_replaced(&self, open: &dyn File, path: &Path) -> bool {
+        open.names().is_ok_and(|names| names == 0) && self.node.fs.exists(path).unwrap_or(false)
+    }
+
     pub fn has_unwanted(&self) -> bool {
         !lock(&self.unwanted).is_empty()
     }

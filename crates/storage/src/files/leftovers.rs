@@ -7,12 +7,13 @@
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use hopwire_model::{Extent, StoreResult};
+use hopwire_model::{Extent, FileKind, Piece, StoreResult};
 
 use super::folder::Folder;
+use super::stored::{Reach, Stored};
 use crate::node::lock;
 use crate::sectors::read_around;
 
@@ -61,7 +62,7 @@ impl Folder {
     }
 
     /// Unchecked.
-    pub fn read_leftover(&self, segment: u32, extent: Extent) -> Option<Bytes> {
+    fn read_leftover(&self, segment: u32, extent: Extent) -> Option<Bytes> {
         let path = lock(&self.leftovers.0).as_ref()?.get(&segment)?.clone();
         read_at(self, &path, extent)
     }
@@ -80,8 +81,24 @@ impl Folder {
     }
 }
 
+/// What this disk has of `piece`, unchecked: in its `stored` file, or else among the leftovers.
+pub fn copy(folder: &Folder, stored: Option<&Arc<Stored>>, piece: Piece) -> Option<Bytes> {
+    let local = stored.and_then(|stored| stored.local.as_ref());
+    if let Some(stored) = stored.filter(|_| local.is_some())
+        && let Some(own) = stored.extent_of(piece.block, Reach::Disk)
+    {
+        return stored.read(own).ok();
+    }
+    if piece.file.kind != FileKind::Segment {
+        return None;
+    }
+    // It lies beyond this replica's checkpoint, or the table of contents is damaged.
+    let leftover = folder.read_leftover(piece.file.first, piece.extent);
+    leftover.or_else(|| read_at(folder, &local?.name.path, piece.extent))
+}
+
 /// `None` unless the file reaches to the end of `extent`.
-pub fn read_at(folder: &Folder, path: &Path, extent: Extent) -> Option<Bytes> {
+fn read_at(folder: &Folder, path: &Path, extent: Extent) -> Option<Bytes> {
     let file = folder.node.fs.open(path).ok()?;
     let bytes = read_around(&*file, extent.offset..extent.end()).ok()?.bytes;
     (bytes.len() == extent.length as usize).then(|| bytes.into())

@@ -3,6 +3,7 @@
 pub mod catalog;
 mod consistency;
 pub mod folder;
+mod kept;
 pub mod leftovers;
 pub mod manifest;
 mod remote;

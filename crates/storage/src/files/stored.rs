@@ -17,6 +17,7 @@ use crate::format::filter::{Filter, Probe};
 use crate::node::budget::{Charge, Use};
 use crate::node::cache::{Cached, Key};
 use crate::node::descriptors::Held;
+use crate::sectors::read_around;
 
 /// A scan of the archive fetches so many blocks at once.
 const READ_AHEAD_BLOCKS: usize = 32;
@@ -251,6 +252,22 @@ impl Stored {
             let part = &stored[(start - extent.offset) as usize..(end - extent.offset) as usize];
             bytes[(start - range.start) as usize..][..part.len()].copy_from_slice(part);
         }
+        Ok(bytes.into())
+    }
+
+    /// Unchecked, with zeros for whatever is missing or refused.
+    pub fn read_as_it_is(&self, range: Range<u64>) -> StoreResult<Bytes> {
+        let local = self.local.as_ref().expect("only files on this disk are sent");
+        let read = match &local.held {
+            Some(file) => read_around(&**file, range.clone()),
+            None => (self.folder.node.fs.open(&local.name.path))
+                .and_then(|file| read_around(&*file, range.clone())),
+        };
+        let mut bytes = match read {
+            Err(error) if folder::is_damage(&error) => Vec::new(),
+            read => read.map_err(|error| self.unreadable(error))?.bytes,
+        };
+        bytes.resize((range.end - range.start) as usize, 0);
         Ok(bytes.into())
     }
 

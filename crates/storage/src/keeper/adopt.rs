@@ -11,11 +11,12 @@ use super::{Keeper, Task};
 use crate::files::catalog::Catalog;
 use crate::files::manifest::{Manifest, STAGED};
 use crate::files::stored::{Local, Reach};
+use crate::format::row::Address;
 
 /// Where one file of the peer's manifest comes from.
 pub enum Source {
     Own(Local),
-    Staged(PathBuf),
+    Staged { path: PathBuf, has_hole: bool },
     Archive,
 }
 
@@ -44,21 +45,24 @@ impl Keeper {
         paths.filter(|path| !kept.contains(path)).try_for_each(|path| self.folder.delete(&path))
     }
 
+    /// `tail` is this store's rows that fill no block yet.
     pub fn adopt(
         &mut self,
         manifest: Manifest,
         sources: Vec<Source>,
+        tail: &[u8],
         shared: &Arc<Shared>,
     ) -> StoreResult<()> {
         while let Some(task) = shared.next_task() {
             self.handle(task, shared)?;
         }
-        let mut locals = Vec::new();
+        let (mut locals, mut with_holes) = (Vec::new(), Vec::new());
         for ((description, on_disk), source) in manifest.files.iter().zip(sources) {
             locals.push(match source {
                 Source::Own(local) => Some(local),
                 Source::Archive => None,
-                Source::Staged(path) => {
+                Source::Staged { path, has_hole } => {
+                    with_holes.extend(has_hole.then_some(description.id));
                     let name = self.folder.fresh_name(description.id);
                     self.folder.change(|fs| fs.rename(&path, &name.path))?;
                     Some(Local { name, contents: on_disk.and_then(|it| it.contents), held: None })
@@ -76,15 +80,27 @@ impl Keeper {
             return Err(StoreError::damaged(Part::Other, what));
         }
         self.builds.abandon();
-        self.catalog = snapshot.catalog;
+        let former = std::mem::replace(&mut self.catalog, snapshot.catalog);
         let damaged = std::mem::take(&mut self.mendings).into_keys();
+        with_holes.into_iter().try_for_each(|id| self.fill_holes(id, former.get(id), shared))?;
+        self.keep_start_of_lost_block(tail, former.frontier())?;
         self.commit(snapshot.checkpoint, snapshot.tail, shared)?;
+        self.delete_staged_except(&[])?;
         // A file that was kept may be one of those.
         damaged.into_iter().for_each(|id| shared.post(Task::Mend(Part::File(id))));
         found.into_iter().for_each(|damage| shared.report(damage));
         shared.publish(&self.catalog, &self.durable);
         shared.post(Task::Tick);
         Ok(())
+    }
+
+    /// A part of a block cannot be checked, so it repairs nothing. Yet it is all that is left of those rows.
+    fn keep_start_of_lost_block(&self, rows: &[u8], at: Address) -> StoreResult<()> {
+        let id = FileId::segment(at.segment);
+        match self.mendings.get(&id).is_some_and(|mending| mending.lacks(at.block)) {
+            true => self.folder.keep_bytes(rows, &format!("{id}-block-{}", at.block)),
+            false => Ok(()),
+        }
     }
 }
 

@@ -21,11 +21,14 @@ const WANTED_MAX: usize = 32;
 /// A run of so few segments is made again without waiting to hear from a peer.
 const QUICK_REBUILD_SEGMENTS: usize = 4;
 const PEERS: usize = 2;
+/// As the source of a copy: what this disk had before it took a peer's checkpoint.
+pub const FORMER: u8 = u8::MAX - 1;
 
 pub struct Mending {
     id: FileId,
     /// What is under the file's name now, which need not be what readers have open.
     file: Arc<dyn File>,
+    has_written: bool,
     /// `None` until the table of contents is known to be sound.
     contents: Option<Contents>,
     is_sealed: bool,
@@ -49,6 +52,7 @@ impl Mending {
         Ok(Self {
             id: stored.id(),
             file: stored.folder.open_or_create(&local.name.path)?,
+            has_written: false,
             contents: None,
             is_sealed: false,
             is_rearranged: false,
@@ -182,8 +186,21 @@ impl Mending {
     }
 
     fn write(&mut self, bytes: Vec<u8>, offset: u64, stored: &Stored) -> StoreResult<()> {
+        if !std::mem::replace(&mut self.has_written, true) && self.may_be_foreign(stored) {
+            stored.folder.keep_file(&*self.file, &self.id.to_string())?;
+        }
         self.patches.add(offset, bytes);
         self.write_patches(stored)
+    }
+
+    /// An operator may have put the wrong file here, which may be the last copy of something else. It
+    /// has displaced the one that is open, or else has no piece that belongs here.
+    fn may_be_foreign(&self, stored: &Stored) -> bool {
+        let Some(Local { name, held, contents }) = &stored.local else { return false };
+        let blocks = self.contents.iter().flat_map(|it| &it.blocks).map(|block| block.extent);
+        let mut pieces = contents.iter().copied().chain(blocks);
+        held.as_ref().is_some_and(|open| stored.folder.has_replaced(&**open, &name.path))
+            || (self.is_sealed && !pieces.any(|extent| fills(extent, &self.read(extent))))
     }
 
     fn write_patches(&mut self, stored: &Stored) -> StoreResult<()> {
@@ -203,15 +220,23 @@ impl Mending {
     }
 
     pub fn wanted(&self, stored: &Stored) -> Vec<Piece> {
+        self.all_wanted(stored).take(WANTED_MAX).collect()
+    }
+
+    pub fn all_wanted(&self, stored: &Stored) -> impl Iterator<Item = Piece> {
         let from = self.asked_from.filter(|_| self.bad.len() > WANTED_MAX);
-        let in_turn = self.bad.range(from..).chain(self.bad.range(..from)).take(WANTED_MAX);
+        let in_turn = self.bad.range(from..).chain(self.bad.range(..from));
         let extent = |block: Option<u32>| match block {
             Some(number) => Some(self.contents.as_ref()?.blocks.get(number as usize)?.extent),
             None => stored.contents_extent(),
         };
         let piece =
-            |block| Piece { file: self.id, block, extent: extent(block).unwrap_or_default() };
-        in_turn.map(|(&block, _)| piece(block)).collect()
+            move |block| Piece { file: self.id, block, extent: extent(block).unwrap_or_default() };
+        in_turn.map(move |(&block, _)| piece(block))
+    }
+
+    pub fn lacks(&self, block: u32) -> bool {
+        self.bad.contains_key(&Some(block)) || self.bad.contains_key(&None)
     }
 
     pub fn bad_pieces(&self) -> usize {
@@ -225,7 +250,8 @@ impl Mending {
     }
 
     pub fn is_stuck(&self) -> bool {
-        !FileKind::RUNS.contains(&self.id.kind) && self.bad.values().any(|it| it.len() >= PEERS)
+        let mut answers = self.bad.values().map(|it| it.keys().filter(|&&it| it != FORMER).count());
+        !FileKind::RUNS.contains(&self.id.kind) && answers.any(|count| count >= PEERS)
     }
 
     /// After a step that left nothing to check: the file as readers should now see it, if it is sound.

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hopwire_model::{Damage, FileId, FileKind, Part, Piece, StoreError, StoreResult};
 
-use super::mending::Mending;
+use super::mending::{FORMER, Mending};
 use super::shared::Shared;
 use super::{Keeper, Task};
 use crate::files::catalog::SEGMENTS_HELD;
+use crate::files::leftovers;
 use crate::files::stored::{Local, Reach, Resident, Stored};
 use crate::format::filter::Filter;
 use crate::node::jobs::Pool;
@@ -39,6 +40,35 @@ impl Keeper {
         Ok(())
     }
 
+    /// Begins to repair a peer's file that came with holes. The `former` file that it replaces, or one
+    /// that an earlier life left, may have the last sound copy, so those are tried before they go.
+    pub(super) fn fill_holes(
+        &mut self,
+        id: FileId,
+        former: Option<&Arc<Stored>>,
+        shared: &Arc<Shared>,
+    ) -> StoreResult<()> {
+        let damage =
+            self.catalog.get(id).map(|it| it.bad("its sender had no sound copy of a part"));
+        if let Some(StoreError::Damaged(damage)) = damage {
+            shared.report(damage);
+        }
+        self.begin_mending(Part::File(id), shared)?;
+        while self.advance_mending(id, shared)? {}
+        // The first round may only bring the table of contents.
+        for _ in 0..2 {
+            let (Some(mending), Some(stored)) = (self.mendings.get(&id), self.catalog.get(id))
+            else {
+                break;
+            };
+            let copy = |piece| Some((piece, leftovers::copy(&self.folder, former, piece)?));
+            let copies = mending.all_wanted(stored).filter_map(copy).collect();
+            self.take_copies(FORMER, copies)?;
+            while self.advance_mending(id, shared)? {}
+        }
+        Ok(())
+    }
+
     /// True if some file has more to be checked.
     pub(super) fn advance_mendings(&mut self, shared: &Arc<Shared>) -> StoreResult<bool> {
         let mut has_more = false;
@@ -55,6 +85,11 @@ impl Keeper {
             self.finish_repair(id, shared);
             return Ok(false);
         };
+        if let Some(local) = &stored.local
+            && stored.folder.has_replaced(mending.file(), &local.name.path)
+        {
+            mending = Mending::new(&stored, local)?;
+        }
         let has_more = mending.step(&stored)?;
         if !has_more && let Some(sound) = mending.finish(&stored)? {
             let found = self.put_mended(sound)?;

@@ -189,6 +189,10 @@ impl Shared {
         lock(&self.health).is_damaged(part)
     }
 
+    pub fn is_stuck(&self, part: Part) -> bool {
+        lock(&self.health).repairs.iter().any(|it| it.damage.part == part && it.is_stuck)
+    }
+
     pub fn has_repairs(&self) -> bool {
         !lock(&self.health).repairs.is_empty()
     }

@@ -1,5 +1,5 @@
-//! Sends a checkpoint. Jobs read its chunks ahead of the replica, and check them as they do, so no
-//! damage is passed on.
+//! Sends a checkpoint. Jobs read its chunks ahead of the replica, and check them as they do. Damage
+//! waits for its repair. Only if no peer has a sound copy is it sent as it is, and marked as a hole.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -37,6 +37,8 @@ pub struct Export {
     manifest: Vec<u8>,
     files: Vec<Arc<Stored>>,
     streams: Vec<Stream>,
+    /// The receiver must read the segments from here on to learn its heads, so they can have no hole.
+    indexed: u32,
     chunks: Arc<Mutex<Chunks>>,
 }
 
@@ -51,7 +53,8 @@ impl Export {
             is_whole: !options.drops_archived,
         };
         let (files, streams) = (snapshot.catalog.all().cloned().collect(), label.streams(&decoded));
-        Self { label, manifest, files, streams, chunks: Arc::default() }
+        let indexed = decoded.progress.indexed;
+        Self { label, manifest, files, streams, indexed, chunks: Arc::default() }
     }
 
     pub fn chunk(
@@ -96,7 +99,9 @@ impl Export {
             Some(_) => return,
         };
         let kept = &self.files[stream.file];
-        if shared.is_damaged(Part::File(kept.id())) {
+        let part = Part::File(kept.id());
+        let may_have_hole = kept.id().end <= self.indexed && shared.is_stuck(part);
+        if shared.is_damaged(part) && !may_have_hole {
             return;
         }
         // It may have been made again since, with the same bytes.
@@ -108,7 +113,10 @@ impl Export {
         let (label, chunks, shared) = (self.label, self.chunks.clone(), shared.clone());
         let range = label.range(number - stream.chunks.start, stream.size);
         kept.folder.node.jobs.add(Pool::Disk, move || {
-            let reading = match shared.reporting(file.read_checked(range)) {
+            let reading = match shared.reporting(file.read_checked(range.clone())) {
+                Err(StoreError::Damaged(_)) if may_have_hole => Reading::Done(
+                    file.read_as_it_is(range).map(|bytes| label.wrap_with_hole(number, &bytes)),
+                ),
                 Err(StoreError::Damaged(_)) => Reading::Damaged { tries },
                 read => Reading::Done(read.map(|bytes| label.wrap(number, &bytes, false))),
             };

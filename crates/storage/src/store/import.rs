@@ -4,12 +4,11 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use hopwire_model::encoding::{FORMAT, decode, encode};
-use hopwire_model::{Chunk, LogPosition, Part, StoreError, StoreResult, decode_stored};
+use hopwire_model::{Chunk, FileKind, LogPosition, Part, StoreError, StoreResult, decode_stored};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::transfer::{Label, Stream, refused, stream_of};
+use super::transfer::{Label, Payload, Stream, refused, stream_of};
 use crate::files::catalog::Catalog;
 use crate::files::manifest::{Manifest, STAGED};
 use crate::format::contents::Description;
@@ -48,9 +47,9 @@ impl Import {
         let import =
             import.as_mut().filter(|import| (import.label, import.next) == (label, number));
         let import = import.ok_or_else(|| refused(number, "came out of turn"))?;
-        match &import.plan {
+        match &mut import.plan {
             Some(plan) => plan.stage(label, number, payload, shared),
-            None => import.encoded.extend_from_slice(&payload),
+            None => import.encoded.extend_from_slice(&payload.bytes),
         }
         if number + 1 == label.manifest_chunks() {
             import.plan =
@@ -58,6 +57,16 @@ impl Import {
         }
         import.next = import.plan.as_ref().map_or(number + 1, |plan| plan.lacking(number + 1));
         Ok(import.next)
+    }
+
+    /// Whether `chunk` has a hole, in a file that the log has yet to make in the store with `own` files.
+    pub fn has_hole_ahead(&self, number: u64, chunk: &Chunk, own: &Catalog) -> bool {
+        let Some(Plan { manifest, streams, .. }) = &self.plan else { return false };
+        let file = stream_of(streams, number).map(|it| manifest.files[streams[it].file].0.id);
+        file.is_some_and(|id| match id.kind {
+            FileKind::Segment => id.end > own.progress.sealed,
+            _ => own.get(id).is_none(),
+        }) && Label::unwrap(number, chunk).is_ok_and(|(_, payload)| payload.has_hole)
     }
 
     /// The log has brought the replica as far after all.
@@ -107,7 +116,9 @@ impl Plan {
             }
             let path = staged_path(label, &manifest, *file, shared);
             let size_of = |path: &Path| shared.folder.node.fs.open(path).and_then(|it| it.size());
-            if size_of(&path).is_ok_and(|found| found == *size) {
+            if size_of(&hole_marker(&path)).is_ok() {
+                lacking_from.push(chunks.start);
+            } else if size_of(&path).is_ok_and(|found| found == *size) {
                 lacking_from.push(chunks.end);
             } else {
                 // The last chunk that is there may be torn.
@@ -115,17 +126,22 @@ impl Plan {
                 lacking_from
                     .push(chunks.end.min(chunks.start + begun).saturating_sub(1).max(chunks.start));
             }
-            paths.extend([unfinished(&path), path.clone()]);
-            sources[*file] = Source::Staged(path);
+            paths.extend([unfinished(&path), hole_marker(&path), path.clone()]);
+            sources[*file] = Source::Staged { path, has_hole: false };
         }
         shared.post(Task::BeginStaging(paths));
         Ok(Self { manifest, sources, streams, lacking_from })
     }
 
-    fn stage(&self, label: Label, number: u64, bytes: Bytes, shared: &Arc<Shared>) {
+    fn stage(&mut self, label: Label, number: u64, payload: Payload, shared: &Arc<Shared>) {
         if let Some(stream) = stream_of(&self.streams, number).map(|place| &self.streams[place])
-            && let Source::Staged(path) = &self.sources[stream.file]
+            && let Source::Staged { path, has_hole } = &mut self.sources[stream.file]
         {
+            if payload.has_hole && !std::mem::replace(has_hole, true) {
+                let (path, bytes) = (hole_marker(path), Default::default());
+                shared.post(Task::Stage { path, offset: 0, bytes, finishes: None });
+            }
+            let bytes = payload.bytes;
             let offset = label.range(number - stream.chunks.start, stream.size).start;
             let finishes = (number + 1 == stream.chunks.end).then(|| path.clone());
             shared.post_or_help(Task::Stage { path: unfinished(path), offset, bytes, finishes });
@@ -153,7 +169,17 @@ fn staged_path(label: Label, manifest: &Manifest, file: usize, shared: &Shared) 
 
 /// Its name until all of it is durable. So a transfer that resumes skips whole files unasked.
 fn unfinished(staged: &Path) -> PathBuf {
+    with_suffix(staged, "-part")
+}
+
+/// An empty file beside one that has a hole. A transfer that resumes takes such a file again, since
+/// it must know of the hole, and its sender may have none.
+fn hole_marker(staged: &Path) -> PathBuf {
+    with_suffix(staged, "-hole")
+}
+
+fn with_suffix(staged: &Path, suffix: &str) -> PathBuf {
     let mut name = staged.as_os_str().to_owned();
-    name.push("-part");
+    name.push(suffix);
     name.into()
 }

@@ -33,7 +33,6 @@ use self::upkeep::Schedule;
 use crate::files::catalog::Catalog;
 use crate::files::leftovers;
 use crate::files::manifest::Snapshot;
-use crate::files::stored::Reach;
 use crate::format::row::Address;
 use crate::keeper::Task;
 use crate::keeper::shared::Shared;
@@ -178,6 +177,10 @@ impl Checkpoints for FileStore {
         self.exports.remove(&peer);
     }
 
+    fn has_hole_ahead(&self, number: u64, chunk: &Chunk) -> bool {
+        self.import.as_ref().is_some_and(|it| it.has_hole_ahead(number, chunk, &self.catalog))
+    }
+
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<u64> {
         self.take_news()?;
         Import::take(&mut self.import, number, chunk, &self.catalog, &self.shared)
@@ -187,7 +190,9 @@ impl Checkpoints for FileStore {
     fn finish_import(&mut self) -> StoreResult<Checkpoint> {
         let (manifest, sources) = Import::finish(self.import.take())?;
         let checkpoint = manifest.checkpoint.clone().unwrap_or_default();
-        self.shared.with_keeper(|keeper| keeper.adopt(manifest, sources, &self.shared));
+        self.shared.with_keeper(|keeper| {
+            keeper.adopt(manifest, sources, self.recent.tail(), &self.shared)
+        });
         if let Some((catalog, durable)) = self.shared.take_news()? {
             (self.catalog, self.durable) = (catalog, durable);
         }
@@ -237,7 +242,7 @@ impl Repairs for FileStore {
         health
     }
 
-    fn copy(&self, piece @ Piece { file, block, extent }: Piece) -> Bytes {
+    fn copy(&self, piece @ Piece { file, block, .. }: Piece) -> Bytes {
         let address = block
             .filter(|_| file.kind == FileKind::Segment)
             .map(|block| Address { segment: file.first, block });
@@ -246,20 +251,12 @@ impl Repairs for FileStore {
         {
             return Bytes::copy_from_slice(plain);
         }
-        let (folder, is_segment) = (&self.shared.folder, file.kind == FileKind::Segment);
-        let leftover = || folder.read_leftover(file.first, extent).filter(|_| is_segment);
-        let stored = self.catalog.get(file);
-        let copy = match stored.and_then(|stored| Some((stored, stored.local.as_ref()?))) {
-            Some((stored, local)) => match stored.extent_of(block, Reach::Disk) {
-                Some(own) => stored.read(own).ok(),
-                // It lies beyond this replica's checkpoint, or the table of contents is damaged.
-                None if is_segment => {
-                    leftover().or_else(|| leftovers::read_at(folder, &local.name.path, extent))
-                }
-                None => None,
-            },
+        let stored = self.catalog.get(file).filter(|stored| stored.local.is_some());
+        let on_disk = || leftovers::copy(&self.shared.folder, stored, piece);
+        let copy = match stored {
+            Some(_) => on_disk(),
             None if FileKind::RUNS.contains(&file.kind) => None,
-            None if file.end > self.catalog.progress.sealed => leftover(),
+            None if file.end > self.catalog.progress.sealed => on_disk(),
             // A peer that lags may need it in order to apply the command that says where it is
             // archived. It will ask again.
             None => self.cold(Query::Copy(piece), false, move |past| past.copy(piece)).ok(),

@@ -13,6 +13,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::files::manifest::Manifest;
 
 const CHUNK_BYTES_MAX: u64 = 64 << 20;
+const IS_WHOLE: u64 = 1;
+const HAS_HOLE: u64 = 2;
 
 /// Every chunk begins with this, so none fits another transfer.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,6 +24,12 @@ pub struct Label {
     pub chunk_bytes: u64,
     /// Files that are in the archive are sent too.
     pub is_whole: bool,
+}
+
+pub struct Payload {
+    pub bytes: Bytes,
+    /// Some of it is damaged, and the sender's peers have no sound copy.
+    pub has_hole: bool,
 }
 
 /// One file's chunks.
@@ -67,29 +75,46 @@ impl Label {
     }
 
     pub fn wrap(self, number: u64, payload: &[u8], is_last: bool) -> Chunk {
+        Chunk { data: self.encode(number, payload, false), is_last }
+    }
+
+    pub fn wrap_with_hole(self, number: u64, payload: &[u8]) -> Chunk {
+        Chunk { data: self.encode(number, payload, true), is_last: false }
+    }
+
+    fn encode(self, number: u64, payload: &[u8], has_hole: bool) -> Bytes {
+        let flags = u64::from(self.is_whole) * IS_WHOLE + u64::from(has_hole) * HAS_HOLE;
         let mut data = Vec::with_capacity(payload.len() + 40);
         data.extend(
-            [self.manifest_hash, self.manifest_bytes, self.chunk_bytes, self.is_whole.into()]
+            [self.manifest_hash, self.manifest_bytes, self.chunk_bytes, flags]
                 .map(u64::to_le_bytes)
                 .as_flattened(),
         );
         data.extend_from_slice(payload);
         data.extend(xxh3_64_with_seed(&data, number).to_le_bytes());
-        Chunk { data: data.into(), is_last }
+        data.into()
     }
 
-    pub fn unwrap(number: u64, chunk: &Chunk) -> StoreResult<(Self, Bytes)> {
+    pub fn unwrap(number: u64, chunk: &Chunk) -> StoreResult<(Self, Payload)> {
         let parse = || {
             let (body, hash) = chunk.data.split_last_chunk()?;
             let (label, payload) = body.split_first_chunk::<32>()?;
-            let [manifest_hash, manifest_bytes, chunk_bytes, is_whole] =
+            let [manifest_hash, manifest_bytes, chunk_bytes, flags] =
                 [0, 1, 2, 3].map(|it| u64::from_le_bytes(label.as_chunks().0[it]));
             let is_sound = xxh3_64_with_seed(body, number).to_le_bytes() == *hash
                 && (1..=CHUNK_BYTES_MAX).contains(&chunk_bytes);
             is_sound.then(|| {
                 (
-                    Self { manifest_hash, manifest_bytes, chunk_bytes, is_whole: is_whole != 0 },
-                    chunk.data.slice_ref(payload),
+                    Self {
+                        manifest_hash,
+                        manifest_bytes,
+                        chunk_bytes,
+                        is_whole: flags & IS_WHOLE != 0,
+                    },
+                    Payload {
+                        bytes: chunk.data.slice_ref(payload),
+                        has_hole: flags & HAS_HOLE != 0,
+                    },
                 )
             })
         };

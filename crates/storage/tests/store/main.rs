@@ -6,6 +6,7 @@ mod crashes;
 mod damage;
 mod dated;
 mod histories;
+mod holes;
 mod memory;
 mod reference;
 mod repair;

@@ -8,7 +8,7 @@ use hopwire_storage::FileStore;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::replica::Replica;
+use crate::replica::{Replica, is_damage};
 
 const OBJECTS: u32 = 200;
 const KEYS: u64 = 300;
@@ -192,6 +192,25 @@ impl Replica {
 
     pub fn check(&mut self) {
         self.try_check().unwrap();
+    }
+
+    /// Goes on after damage, and returns which histories and receipts it kept from being read.
+    pub fn check_what_is_left(&mut self) -> Vec<bool> {
+        let (reference, mut are_lost) = (self.reference.clone(), Vec::new());
+        is_damage(self.check_votes());
+        for object in reference.objects() {
+            let history = reference.histories.get(&object).map_or(&[][..], Vec::as_slice);
+            let head = self.wait(|store| store.head(&object));
+            are_lost.push(is_damage(head.map(|it| assert_eq!(it.as_ref(), history.last()))));
+            let entries = self.wait(|store| store.entries(&object, Seq(0), usize::MAX));
+            are_lost.push(is_damage(entries.map(|it| assert_eq!(it, history))));
+        }
+        for key in (0..KEYS).map(key) {
+            let receipt = self.wait(|store| store.receipt(key));
+            are_lost.push(is_damage(receipt.map(|it| assert_eq!(it, reference.receipt(key)))));
+        }
+        is_damage(self.check_stretches(&reference));
+        are_lost
     }
 
     /// No job runs, so none of these may be pending.

@@ -1,7 +1,7 @@
 //! Three stores with the same history, all damaged at once, and only each other to turn to.
 
 use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hopwire_disk::Disk;
@@ -321,6 +321,42 @@ fn the_history_of_another_group_is_not_taken_for_its_own_with_that_groups_summar
     let [mut victim, _] = with_a_stranger;
     assert!(is_damage(victim.try_check()));
     group.insert(0, victim);
+    exchange_copies(&mut group);
+    assert_sound(group, Some(&contents));
+}
+
+fn put_in_place_of(path: &Path, bytes: &[u8], disk: &Disk) {
+    let (fs, draft) = (disk.file_system(), path.with_file_name("backup"));
+    fs.create(&draft).unwrap().write_at(bytes, 0).unwrap();
+    fs.rename(&draft, path).unwrap();
+}
+
+/// The store has its newest segments open, and not its oldest.
+#[test]
+fn a_file_that_was_put_in_place_of_the_history_is_not_written_over() {
+    let mut group = group_of(2, 0);
+    let (contents, segments) = (group[0].contents(), group[0].files_named("segment"));
+    let text = |path: &PathBuf| format!("the last sound copy, at {}", path.display()).into_bytes();
+    segments.iter().for_each(|path| put_in_place_of(path, &text(path), &group[0].disk));
+    group[0].save(2).unwrap();
+    exchange_copies(&mut group);
+    let disk = group[0].disk.clone();
+    assert_sound(group, Some(&contents));
+    let kept = disk.files(format!("{DIR}.kept"));
+    let kept = Vec::from_iter(kept.iter().map(|it| disk.file_system().read(it).unwrap()));
+    assert!(segments.len() > 20 && segments.iter().all(|path| kept.contains(&text(path))));
+}
+
+#[test]
+fn a_backup_that_is_moved_over_a_file_whose_repair_is_stuck_ends_that_repair() {
+    let mut group = group_of(3, 0);
+    let contents = group[0].contents();
+    let first = |replica: &Replica| replica.files_named("segment-0.").remove(0);
+    group.iter().for_each(|it| it.disk.corrupt(&first(it), |bytes| bytes[5..25].fill(1)));
+    exchange_copies(&mut group);
+    assert!(group[0].store.health().repairs[0].is_stuck);
+    let path = first(&group[0]);
+    put_in_place_of(&path, &contents[&path.with_extension("")], &group[0].disk);
     exchange_copies(&mut group);
     assert_sound(group, Some(&contents));
 }

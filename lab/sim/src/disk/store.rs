@@ -347,6 +347,10 @@ impl Checkpoints for CheckedStore {
         self.real().end_export(peer);
     }
 
+    fn has_hole_ahead(&self, number: u64, chunk: &Chunk) -> bool {
+        self.real().has_hole_ahead(number, chunk)
+    }
+
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<u64> {
         self.real().import(number, chunk)
     }
