@@ -9,7 +9,7 @@ subject is gone has a line in [replaced-tests.tsv](replaced-tests.tsv), with its
 | Faults that the node could not pass at first | A [`Trial`](../lab/sim/src/trials.rs), which `--trial` gives to every seed. The usual seeds drew each only once it passed, and now draw all five | Seeds that are known to fail, among which a new failure would hide |
 | Tests of an accepted loss | The same fault, after which the group must stop and lose nothing in silence | Retiring them all |
 | Tests that strike one replica | `hopwire dev --apart` | Looking up which node holds what, in each test |
-| Two checks from outside | One command, `lab/outside/check`, with both workloads | One workload. The cells have 77 faults and judge time, but need root and cannot move a replica. The witness runs anywhere, on any cluster, and through joins, drains and splits |
+| Two checks from outside | One command, `lab/outside/check`, with both workloads | One workload. The cells have more faults and judge time, but need root. The witness runs anywhere, on any cluster |
 | The cases | Nine came to `lab/cases`. Ten were about accepted losses, and went with them | |
 
 ## What was changed in a fault test
@@ -65,7 +65,4 @@ and `nodes_that_are_likely_to_work_together_connect_before_they_have_anything_to
 
 Still to do:
 
-- The cells' three faults that use `--gone` bring the retired node back, so they never heal. They should replace it. A replaced or retired node's
-  replica may also move to a node that has one already, which the cells' check of readiness does not expect.
-- The cells never join, drain or split. Only the witness does.
 - No test is marked `awaits` any more, so that line of the workspace's lints can go.
