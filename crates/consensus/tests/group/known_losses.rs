@@ -1,6 +1,10 @@
 //! Disks that can tell what they have lost, however many. A group that may have lost a commit so
 //! elects nobody.
 
+use std::time::Duration;
+
+use hopwire_consensus::Stage;
+
 use crate::world::{Disk, FOUNDERS, Link, NODES, World};
 
 /// The leader writes `count` entries, and the nodes have so many of them each. No disk notes a commit
@@ -157,15 +161,90 @@ fn a_directorys_leader_that_runs_on_fills_a_quorum_of_empty_disks() {
 /// The old disk seems to show that no quorum had the lost end. Only the damaged one knows better.
 #[test]
 fn a_commit_that_a_directorys_lost_end_is_known_to_have_held_outweighs_an_old_disk() {
+    [true, false].into_iter().for_each(assert_a_known_commit_outweighs_an_old_disk);
+}
+
+fn assert_a_known_commit_outweighs_an_old_disk(has_its_note: bool) {
     let mut world = World::new(1).settle();
     let (old, first) = (world.disk(1), world.status(0).last.index + 1);
     world.isolate(2);
     world.commit(3);
     let real = world.disk(1);
-    world.restart_with(0, world.disk(0).with_hole(first..first + 3));
+    let mut damaged = world.disk(0).with_hole(first..first + 3);
+    damaged.log.reach.take_if(|_| !has_its_note);
+    world.restart_with(0, damaged);
     world.restart_with(1, old);
     world.open_links();
     assert_stops_and_says_so(&mut world);
     world.restart_with(1, real);
+    assert_heals(&mut world);
+}
+
+/// The survivor has the entry that ends the promotion, and does not know that it has committed. So it
+/// still thinks that nothing commits without it.
+#[test]
+fn empty_disks_that_were_a_quorum_of_the_next_voters_elect_no_laggard() {
+    let mut world = World::new(1).settle();
+    world.isolate(2);
+    world.run(7000);
+    assert_eq!(world.voters(0), [0, 1]);
+    world.open_links();
+    world.run_until(5000, |world| matches!(world.stage(0), Stage::Joint(_))).unwrap();
+    world.run(10);
+    [0, 2].into_iter().for_each(|node| world.set_link(node, 1, Link::Cut));
+    world.commit(1);
+    assert!(matches!(world.stage(1), Stage::Joint(_)));
+    let real = world.disk(2);
+    [0, 2].into_iter().for_each(|node| world.restart_with(node, Disk::default()));
+    world.open_links();
+    assert_stops_and_says_so(&mut world);
+    world.restart_with(2, real);
+    assert_heals(&mut world);
+}
+
+/// The lost writes had the term too. The leader stood still with its clock, and so has not resigned.
+#[test]
+fn logs_that_have_lost_a_whole_term_do_not_follow_the_leader_that_they_had_deposed() {
+    let mut world = World::new(1);
+    let usual = std::mem::replace(&mut world.tuning.election_timeout, Duration::from_secs(30));
+    world.start(0);
+    world.tuning.election_timeout = usual;
+    let mut world = world.settle();
+    let (old, first) = (FOUNDERS.map(|node| world.disk(node)), world.status(0).last.index + 1);
+    world.isolate(0);
+    world.run_until(3000, |world| world.leader() != Some(0)).unwrap();
+    world.commit(1);
+    let real = world.disk(1);
+    for (node, old) in FOUNDERS.into_iter().zip(old).skip(1) {
+        let mut damaged = world.disk(node).with_hole(first..u64::MAX);
+        damaged.log.term_and_vote = old.log.term_and_vote;
+        world.restart_with(node, damaged);
+    }
+    world.open_links();
+    world.propose(0);
+    world.run(2000);
+    assert_stops_and_says_so(&mut world);
+    world.restart_with(1, real);
+    assert_heals(&mut world);
+}
+
+/// The note says only how far the filling had got, and not what the disk had before it was emptied.
+#[test]
+fn an_empty_disk_that_is_damaged_while_it_is_filled_still_cannot_tell_its_reach() {
+    let mut world = World::new(1).settle();
+    let mut part = world.disk(1);
+    world.isolate(2);
+    world.commit(1);
+    let real = world.disk(0);
+    world.crash(0);
+    world.restart_with(1, Disk::default());
+    world.restart_with(0, Disk::default());
+    world.open_links();
+    world.run_until(3000, |world| world.disk(1).log.term_and_vote.is_some()).unwrap();
+    // As if node 0 had sent it all but the commit first.
+    part.log.term_and_vote = world.disk(1).log.term_and_vote;
+    world.restart_with(1, part.with_hole(2..3));
+    assert_stops_and_says_so(&mut world);
+    world.restart_with(0, real);
     assert_heals(&mut world);
 }

@@ -22,6 +22,7 @@ pub(crate) use self::rejoin::{Question, Report};
 use super::scheme::Rules;
 use super::{Group, Peers};
 use crate::configuration::{Logged, Stage};
+use crate::disk::HardState;
 use crate::summary::Summary;
 
 pub(super) struct Quorum {
@@ -33,12 +34,13 @@ pub(super) struct Quorum {
     /// The last term for which it gave up a trial in favour of a rival.
     yielded_for: u64,
     elects_from: LogPosition,
+    /// The latest commit that its disk knew of at the start.
+    saved_commit: LogPosition,
 }
 
 impl Quorum {
-    /// `saved` is the newest configuration that was known to be committed at the last write.
-    pub fn new(me: ReplicaId, summary: &Summary, saved: Logged) -> Self {
-        let membership = Membership::new(applied(summary), saved);
+    pub fn new(me: ReplicaId, summary: &Summary, saved: &HardState) -> Self {
+        let membership = Membership::new(applied(summary), saved.configuration);
         let adopted = membership.in_force().position;
         Self {
             membership,
@@ -47,6 +49,7 @@ impl Quorum {
             candidacy: None,
             yielded_for: 0,
             elects_from: LogPosition::default(),
+            saved_commit: saved.committed,
         }
     }
 

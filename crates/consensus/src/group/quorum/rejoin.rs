@@ -22,7 +22,8 @@
 //! Damage can cut any number of logs short, but a note then says how far each had got: its *reach*.
 //! So the bar also covers whatever a quorum has reached, though no log may have it any more. An
 //! empty disk cannot tell its reach. **If a quorum cannot, none of them elects anybody:** every
-//! election needs one of them, and nothing shows that the others are not laggards.
+//! election needs one of them, and nothing shows that the others are not laggards. The term of a reach
+//! counts under rule 2, or a leader that was deposed in the lost writes would be followed again.
 //!
 //! No voter is excused but one that is gone, and a peer shuts that out too before it replies.
 //!
@@ -233,7 +234,7 @@ impl Rejoin {
     /// Whether it is one of a quorum of which none can tell how far it had got.
     pub fn is_bereft(&self) -> bool {
         let cannot_tell = |voter| self.reach_of(voter).is_none();
-        cannot_tell(self.me) && self.committed.configuration.is_quorum(cannot_tell)
+        cannot_tell(self.me) && self.may_be_a_quorum(cannot_tell)
     }
 
     pub fn is_caught_up(&self, applied: LogPosition) -> bool {
@@ -267,17 +268,21 @@ impl Rejoin {
         }
     }
 
+    /// A pending configuration counts, since those that knew of its commit may have forgotten it.
+    fn may_be_a_quorum(&self, is_in: impl Fn(ReplicaId) -> bool) -> bool {
+        let pending = self.reports.values().chain(&self.own).flat_map(|it| &it.pending);
+        let later = pending.filter(|it| it.position > self.committed.position);
+        later.chain([&self.committed]).any(|it| it.configuration.is_quorum(&is_in))
+    }
+
     /// One that cannot tell how far it had got, or is gone, may have been as far as any.
     fn reached_by_a_quorum(&self) -> LogPosition {
-        let all = || self.reports.values().chain(&self.own);
         let may_be_committed = |end: &LogPosition| {
-            let pending = all().flat_map(|it| &it.pending);
-            let later = pending.filter(|it| it.position > self.committed.position);
-            let has_reached = |voter| self.reach_of(voter).is_none_or(|reach| reach >= *end);
-            later.chain([&self.committed]).any(|it| it.configuration.is_quorum(has_reached))
+            self.may_be_a_quorum(|voter| self.reach_of(voter).is_none_or(|reach| reach >= *end))
         };
         // Those that are whole are for `longest_log` to count, or to leave out.
-        let cut_short = all().filter(|it| it.reach > Some(it.last));
+        let cut_short =
+            self.reports.values().chain(&self.own).filter(|it| it.reach > Some(it.last));
         cut_short.filter_map(Report::reach).filter(may_be_committed).max().unwrap_or_default()
     }
 
@@ -289,5 +294,44 @@ impl Rejoin {
         let counted = if present.iter().all(has_said_since) { &present } else { &self.voters() };
         let positions = counted.iter().filter_map(|peer| Some(self.reports.get(peer)?.last));
         positions.fold(self.committed.position, LogPosition::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Configuration;
+
+    fn replica(node: u16) -> ReplicaId {
+        ReplicaId::founding(NodeId(node))
+    }
+
+    fn logged(index: u64, voters: u16) -> Logged {
+        let configuration = Configuration::settled(1, (0..voters).map(replica).collect());
+        Logged { position: LogPosition { term: 1, index }, configuration }
+    }
+
+    fn report(round: Round, pending: &[Logged]) -> Report {
+        let (term, last, reach, owed, gone) = Default::default();
+        let (committed, pending) = (logged(1, 3), pending.into());
+        Report { term, last, reach, owed, committed, pending, round, gone }
+    }
+
+    /// The newcomer may lead, and commit on a forgotten acknowledgement until it has been asked.
+    #[test]
+    fn a_voter_that_is_named_in_the_second_round_begins_that_round_again() {
+        let mut rejoin = Rejoin::new(replica(0));
+        let mut hear = |peers: &[u16], pending: &[Logged]| {
+            let round = rejoin.question().round;
+            for &peer in peers {
+                rejoin.handle_report(replica(peer), report(round, pending));
+                rejoin.review(&report(round, &[]));
+            }
+            rejoin.has_heard_enough()
+        };
+        let larger = [logged(2, 4)];
+        assert!(!hear(&[1, 2], &[]));
+        assert!(!hear(&[1, 2, 3], &larger));
+        assert!(hear(&[1, 2, 3], &larger));
     }
 }

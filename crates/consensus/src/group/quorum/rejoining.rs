@@ -115,11 +115,17 @@ impl Group {
         let fragments = self.gap.iter().flat_map(|gap| gap.fragments.entries());
         let logged = fragments.filter_map(|entry| Logged::of(&Change::of(entry)?));
         let logged = logged.chain(membership.pending().copied());
+        let (reach, owed) = match self.disk.reach() {
+            _ if !self.is_incomplete => (Some(last), LogPosition::default()),
+            Some(reach) => (Some(reach), reach.min(self.known_commit())),
+            None => (None, self.quorum().saved_commit),
+        };
+        let latest = last.max(reach.unwrap_or_default()).max(committed.position);
         Report {
-            term: self.raft.term.max(last.term).max(committed.position.term),
+            term: self.raft.term.max(latest.term),
             last,
-            reach: if self.is_incomplete { self.disk.reach() } else { Some(last) },
-            owed: self.disk.reach().unwrap_or_default().min(self.known_commit()),
+            reach,
+            owed,
             committed,
             pending: logged.filter(|it| it.position > committed.position).collect(),
             round: Default::default(),
