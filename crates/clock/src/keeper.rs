@@ -1,6 +1,6 @@
 //! A directory replica's part in cluster time: a [`Witness`] for each seat that it keeps.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use hopwire_model::{Moment, NodeId, ReplicaId, Time};
@@ -34,6 +34,7 @@ pub struct Keeper {
     /// The highest that it has testified to, in case its monotonic clock should ever go back.
     shown: [Time; SEATS],
     next_acknowledgement: Moment,
+    gone: BTreeSet<NodeId>,
     /// `None` while no seat is open to it.
     next_claim: Option<Moment>,
     random: ChaCha8Rng,
@@ -45,7 +46,7 @@ impl Keeper {
     /// start may follow the wall clocks over a long outage.
     pub fn new(me: ReplicaId, seed: u64, trusts_walls: bool) -> Self {
         let (witnesses, walls, next_claim, events) = Default::default();
-        let (moves, keeps, shown, next_acknowledgement) = Default::default();
+        let (moves, keeps, shown, next_acknowledgement, gone) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(seed);
         Self {
             me,
@@ -56,6 +57,7 @@ impl Keeper {
             keeps,
             shown,
             next_acknowledgement,
+            gone,
             next_claim,
             random,
             events,
@@ -108,6 +110,12 @@ impl Keeper {
         self.walls.record(node, wall, now);
     }
 
+    /// The operator's word that a machine will never run again, so this keeper may acknowledge moves
+    /// in its name. A revocation is not enough: a revoked machine may only be paused.
+    pub fn note_gone(&mut self, node: NodeId) {
+        self.gone.insert(node);
+    }
+
     /// `roster` holds committed motions only, and is `None` until the replica has caught up.
     pub fn advance(&mut self, now: Moment, roster: Option<(&Roster, &Census)>) {
         if let Some((roster, census)) = roster {
@@ -152,9 +160,12 @@ impl Keeper {
     }
 
     fn acknowledge_moves(&mut self, roster: &Roster, now: Moment) {
-        if now >= self.next_acknowledgement
-            && let Some(motion) = roster.acknowledgement(self.me)
-        {
+        if now < self.next_acknowledgement {
+            return;
+        }
+        let awaited = roster.seats.iter().filter_map(|seat| seat.released_by);
+        let gone = awaited.filter(|last| self.gone.contains(&last.node));
+        for motion in gone.chain([self.me]).filter_map(|by| roster.acknowledgement(by)) {
             self.next_acknowledgement = now + POLL_INTERVAL;
             self.events.push_back(KeeperEvent::Propose(motion));
         }

@@ -8,6 +8,9 @@
 //! 2. A new keeper answers for a seat only once the log shows that the last one to answer for it
 //!    knows of the move, or that the keepers of three other seats do. Those never name a lower
 //!    number again, so no majority is left that names a number from before the move.
+//!
+//! If the keepers of three seats die before any seat has moved, neither can happen. Only the
+//! operator can then tell death from a pause: see [`crate::Keeper::note_gone`].
 
 use hopwire_model::Time;
 use serde::{Deserialize, Serialize};

@@ -25,13 +25,13 @@ impl Gone {
         Self { nodes, due_at: now + LISTEN_FOR }
     }
 
-    /// Those that have yet to be revoked, if it is time to say so again.
+    /// Those that have not been heard, if it is time to say so again.
     pub fn take_due(&mut self, traffic: &Traffic, view: &View) -> Vec<NodeId> {
         if view.now < self.due_at {
             return Vec::new();
         }
         self.due_at = view.now + REPEAT_EVERY;
-        self.nodes.retain(|&node| view.catalog().is_admitted(node) && !traffic.has_heard(node));
+        self.nodes.retain(|&node| !traffic.has_heard(node));
         self.nodes.clone()
     }
 }

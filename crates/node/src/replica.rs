@@ -223,7 +223,11 @@ impl<S: Store> Hosted<S> {
                 self.group_mut().handle_peer_doubt(peer, silent_for, now)
             }
             PeerNews::Return => self.group_mut().handle_peer_return(peer, now),
-            PeerNews::Gone => self.group_mut().note_gone(peer),
+            PeerNews::Gone => {
+                if let Duty::Directory(directory, _) = &mut self.duty {
+                    directory.note_gone(peer);
+                }
+            }
         }
     }
 
