@@ -179,10 +179,11 @@ def grow(api: Api) -> None:
     machine["protocol"] = int(re.findall(r"speaks protocol (\d+)", mismatch)[0])
     api.expect(200, "POST /v1/join", enrolment, invited)
     api.usual["name"] = "south-1"
-    api.expect(200, "PUT /v1/members/{name}/machine", machine)
-    api.expect(200, "DELETE /v1/members/{name}/machine")
     api.expect(200, "DELETE /v1/nodes/{name}/drain")
     api.expect(200, "PUT /v1/nodes/{name}/drain")
+    # Last, since the cluster retires a revoked node by itself, which would overtake a drain.
+    api.expect(200, "PUT /v1/members/{name}/machine", machine)
+    api.expect(200, "DELETE /v1/members/{name}/machine")
 
 
 def read_everything(api: Api) -> None:
