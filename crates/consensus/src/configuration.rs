@@ -112,6 +112,15 @@ impl Configuration {
         sides.all(|(voters, is_large)| self.are_enough((voters, is_large), gone, &is_in))
     }
 
+    /// Whether these alone may have committed a later entry than this one. The outgoing voters commit a
+    /// joint configuration by themselves, and with it whatever they have of the entries after it.
+    pub(crate) fn may_have_committed(&self, is_in: impl Fn(ReplicaId) -> bool) -> bool {
+        match &self.stage {
+            Stage::Joint(previous) => self.are_enough((previous, self.was_large), &[], is_in),
+            Stage::Left(_) | Stage::Settled => self.is_quorum(is_in),
+        }
+    }
+
     fn is_large(&self) -> bool {
         self.members.len() > QUORUM_MIN
     }

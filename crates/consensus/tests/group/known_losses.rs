@@ -202,6 +202,27 @@ fn empty_disks_that_were_a_quorum_of_the_next_voters_elect_no_laggard() {
     assert_heals(&mut world);
 }
 
+/// Node 2 is back just as its demotion begins, and commits that and the next entry with the leader.
+#[test]
+fn empty_disks_that_were_a_quorum_of_the_last_voters_elect_no_laggard() {
+    let mut world = World::new(1).settle();
+    world.isolate(2);
+    world.run_until(7000, |world| world.status(0).counters.demotions_begun == 1).unwrap();
+    world.run(10);
+    world.open_links();
+    world.cut_between(0, 1);
+    world.commit(1);
+    // Node 2 tells it that the change has committed.
+    world.restart(1);
+    world.run_until(1000, |world| matches!(world.stage(1), Stage::Joint(_))).unwrap();
+    let real = world.disk(0);
+    [0, 2].into_iter().for_each(|node| world.restart_with(node, Disk::default()));
+    world.open_links();
+    assert_stops_and_says_so(&mut world);
+    world.restart_with(0, real);
+    assert_heals(&mut world);
+}
+
 /// The lost writes had the term too. The leader stood still with its clock, and so has not resigned.
 #[test]
 fn logs_that_have_lost_a_whole_term_do_not_follow_the_leader_that_they_had_deposed() {

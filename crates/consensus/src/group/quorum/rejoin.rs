@@ -272,7 +272,7 @@ impl Rejoin {
     fn may_be_a_quorum(&self, is_in: impl Fn(ReplicaId) -> bool) -> bool {
         let pending = self.reports.values().chain(&self.own).flat_map(|it| &it.pending);
         let later = pending.filter(|it| it.position > self.committed.position);
-        later.chain([&self.committed]).any(|it| it.configuration.is_quorum(&is_in))
+        later.chain([&self.committed]).any(|it| it.configuration.may_have_committed(&is_in))
     }
 
     /// One that cannot tell how far it had got, or is gone, may have been as far as any.
