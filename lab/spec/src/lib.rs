@@ -28,3 +28,4 @@ pub mod receipt;
 pub mod rejoin;
 pub mod seats;
 pub mod splits;
+pub mod testimony;

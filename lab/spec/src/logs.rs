@@ -46,7 +46,7 @@ pub struct Tree<T> {
     /// The latest entry that anybody could know to be committed,
     pub answered: EntryId,
     /// and whether one has been answered that is in no log together with it.
-    is_forked: bool,
+    pub is_forked: bool,
 }
 
 impl<T: Copy + Default> Tree<T> {

@@ -5,14 +5,16 @@
 //!
 //! An append and its acknowledgement are one step, but a leader or a candidate goes on counting what
 //! a dead incarnation said until it admits the next. A disk that forgets comes back with a beginning
-//! of its own log.
+//! of its own log. `losses` adds the disks that know that they have lost something.
 
+mod losses;
 mod steps;
 #[cfg(test)]
 mod tests;
 
 use stateright::{Model, Property};
 
+use self::losses::Loss;
 use crate::logs::{EMPTY, EntryId, FOUNDING, Replica, Set, Term, Tree, bit, each, has};
 
 pub const DURABLE: &str = "no answered entry is lost";
@@ -26,6 +28,15 @@ pub enum Rule {
     AnElectionNeedsThree,
     AStartHearsEveryVoter,
     ReportsComeInASecondRound,
+    TheBarCoversAQuorumsReach,
+    AnEmptyDiskMayHaveReachedAnything,
+    AReachTellsItsTerm,
+    AnEmptyDiskNeverLearnsItsReach,
+    AnEmptyQuorumElectsNobody,
+    PendingVotersMayHaveBeenAQuorum,
+    OutgoingVotersMayHaveBeenAQuorum,
+    /// No rule, but the limit of the promise. Only what the nodes remember notices it.
+    NoDeposedLeaderOutlastsAnEmptyQuorum,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +54,8 @@ pub struct Quorum {
     pub terms: Term,
     pub writes: u8,
     pub faults: u8,
+    /// If so, any number of disks may be cut short or emptied, and none comes back old.
+    pub are_losses_known: bool,
     pub without: Option<Rule>,
 }
 
@@ -62,6 +75,7 @@ struct Node {
     has_voted: bool,
     log: EntryId,
     in_force: EntryId,
+    loss: Loss,
     /// The rest is in memory.
     is_asking: bool,
     admitted_by: Set,
@@ -72,6 +86,10 @@ struct Node {
     pending: u16,
     /// It elects no log below this.
     bar: EntryId,
+    /// As reported, by those that could tell.
+    reaches: [Option<EntryId>; REPLICAS_MAX],
+    /// It elects nobody until a leader has filled it.
+    is_bereft: bool,
     votes: Set,
     leads: bool,
     matched: [EntryId; REPLICAS_MAX],
@@ -120,6 +138,11 @@ pub enum Step {
         by: Replica,
         to: EntryId,
     },
+    CutShort {
+        by: Replica,
+        to: EntryId,
+    },
+    Empty(Replica),
     Go(Replica),
 }
 
@@ -187,9 +210,12 @@ impl Model for Quorum {
             }
             if state.faults < self.faults {
                 let pasts = state.tree.ids().filter(|&it| state.tree.contains(node.log, it));
-                steps.extend(
-                    pasts.filter(|_| has(self.faulty, by)).map(|to| Step::Forget { by, to }),
-                );
+                if has(self.faulty, by) && self.are_losses_known {
+                    steps.extend(pasts.map(|to| Step::CutShort { by, to }));
+                    steps.push(Step::Empty(by));
+                } else if has(self.faulty, by) {
+                    steps.extend(pasts.map(|to| Step::Forget { by, to }));
+                }
                 steps.extend((self.may_go == Some(by)).then_some(Step::Go(by)));
             }
         }
@@ -202,8 +228,14 @@ impl Model for Quorum {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(DURABLE, |_, state: &State| state.tree.keeps_what_was_answered()),
-            Property::always(ONE_LEADER, |_, state: &State| state.tree.has_one_leader_a_term()),
+            Property::always(DURABLE, |model: &Self, state: &State| match model.are_losses_known {
+                // A term whose every trace is lost may be used again, or be passed by an earlier one.
+                true => !state.tree.is_forked,
+                false => state.tree.keeps_what_was_answered(),
+            }),
+            Property::always(ONE_LEADER, |model: &Self, state: &State| {
+                model.are_losses_known || state.tree.has_one_leader_a_term()
+            }),
             Property::sometimes("the last term commits", |model: &Self, state: &State| {
                 let answered = state.tree.answered;
                 state.tree.term(answered) == model.terms

@@ -1,6 +1,6 @@
 //! What each step does, and when it can be taken.
 
-use super::{Entry, Node, Quorum, REPLICAS_MAX, Rule, State, Step};
+use super::{Entry, Loss, Node, Quorum, REPLICAS_MAX, Rule, State, Step};
 use crate::logs::{EMPTY, EntryId, FOUNDING, Replica, Set, Term, bit, each, has, need};
 
 impl State {
@@ -8,18 +8,22 @@ impl State {
         self.nodes[usize::from(replica)]
     }
 
-    fn node_mut(&mut self, replica: Replica) -> &mut Node {
+    pub(super) fn node_mut(&mut self, replica: Replica) -> &mut Node {
         &mut self.nodes[usize::from(replica)]
     }
 
     /// The voters of every configuration that an asker knows to be the newest, or to be pending.
     pub(super) fn must_hear(&self, asker: Replica) -> Set {
+        let named = self.configurations(asker).map(|it| self.tree[it]);
+        named.fold(0, |all, it| all | it.voters | it.previous) & !self.gone
+    }
+
+    pub(super) fn configurations(&self, asker: Replica) -> impl Iterator<Item = EntryId> {
         let Node { newest, pending, .. } = self.node(asker);
-        let is_pending = |&it: &EntryId| {
+        let is_pending = move |&it: &EntryId| {
             pending >> it & 1 == 1 && self.tree.position(it) > self.tree.position(newest)
         };
-        let named = self.tree.ids().filter(is_pending).chain([newest]).map(|it| self.tree[it]);
-        named.fold(0, |all, it| all | it.voters | it.previous) & !self.gone
+        self.tree.ids().filter(is_pending).chain([newest])
     }
 
     fn voters(&self, configuration: EntryId) -> Set {
@@ -44,15 +48,16 @@ impl State {
 
     /// One that has reached its bar has made good whatever it forgot.
     fn review_bar(&mut self, replica: Replica) {
-        let Node { is_asking, log, bar, .. } = self.node(replica);
-        if !is_asking && self.tree.position(log) >= self.tree.position(bar) {
+        let Node { is_asking, is_bereft, log, bar, .. } = self.node(replica);
+        if !is_asking && !is_bereft && self.tree.position(log) >= self.tree.position(bar) {
             self.node_mut(replica).bar = EMPTY;
+            self.node_mut(replica).loss = Loss::None;
             self.forgot &= !bit(replica);
         }
     }
 
     /// A change in a log proves that the one before it has committed.
-    fn start(&mut self, replica: Replica, log: EntryId) {
+    pub(super) fn start(&mut self, replica: Replica, log: EntryId) {
         let last = self.tree[log].configuration;
         let in_force = self.tree[self.tree.parent(last)].configuration.max(FOUNDING);
         *self.node_mut(replica) = Node {
@@ -93,6 +98,7 @@ impl Quorum {
                 let in_force = leader.in_force.max(if is_kept { node.in_force } else { EMPTY });
                 (state.node_mut(to).log, state.node_mut(to).in_force) = (leader.log, in_force);
                 state.node_mut(by).matched[usize::from(to)] = leader.log;
+                state.node_mut(to).is_bereft = false;
                 state.review_bar(to);
                 self.commit(state, by);
             }
@@ -101,6 +107,8 @@ impl Quorum {
                 state.forgot |= bit(by);
                 self.count_fault(state)?;
             }
+            Step::CutShort { by, to } => self.cut_short(state, by, to),
+            Step::Empty(by) => self.empty(state, by)?,
             Step::Go(by) => {
                 *state.node_mut(by) = Node { is_asking: true, ..Node::default() };
                 state.gone |= bit(by);
@@ -133,7 +141,8 @@ impl Quorum {
 
     fn vote(&self, state: &mut State, by: Replica, to: Replica) -> Option<()> {
         let (voter, candidate) = (state.node(by), state.node(to));
-        need(!voter.is_asking && (has(state.voters(candidate.in_force), by) || state.gone != 0))?;
+        need(!voter.is_asking && !voter.is_bereft)?;
+        need(has(state.voters(candidate.in_force), by) || state.gone != 0)?;
         need(voter.term < candidate.term || (voter.term == candidate.term && !voter.has_voted))?;
         need(
             state.tree.position(candidate.log)
@@ -221,16 +230,27 @@ impl Quorum {
                     heard: node.heard | bit(by),
                     ..node
                 };
+                self.report_reach(state, by, asker);
             }
             Step::Finish(by) => {
-                let Node { term, log, in_force, newest, bar, heard, .. } = state.node(by);
-                need(self.covers(state, by, heard))?;
+                need(self.covers(state, by, state.node(by).heard))?;
+                self.weigh_reaches(state, by);
+                let Node { term, log, in_force, newest, bar, loss, is_bereft, .. } = state.node(by);
                 let bar = state.tree.later(bar, newest);
                 let in_force =
                     in_force.max(if state.tree.contains(log, newest) { newest } else { EMPTY });
-                let (term, has_voted) = (term.max(state.tree.term(bar)), true);
-                *state.node_mut(by) =
-                    Node { term, has_voted, log, in_force, bar, newest, ..Node::default() };
+                let (term, has_voted) = (term.max(state.tree.term(newest)), true);
+                *state.node_mut(by) = Node {
+                    term,
+                    has_voted,
+                    log,
+                    in_force,
+                    bar,
+                    newest,
+                    loss,
+                    is_bereft,
+                    ..Node::default()
+                };
                 state.review_bar(by);
             }
             Step::AskAgain(by) => {
@@ -240,8 +260,9 @@ impl Quorum {
                     peers.clone().all(|peer| tree.later(node.newest, peer.in_force) == node.newest),
                 )?;
                 let bar = peers.fold(node.newest, |bar, peer| tree.later(bar, peer.log));
-                need(tree.position(bar) < tree.position(node.bar))?;
+                need(tree.position(bar) < tree.position(node.bar) || node.is_bereft)?;
                 state.node_mut(by).bar = bar;
+                self.ask_again_for_reaches(state, by);
                 state.review_bar(by);
             }
             _ => unreachable!("it is no part of a start"),

@@ -12,6 +12,7 @@ const THREE_VOTERS: Quorum = Quorum {
     terms: 2,
     writes: 1,
     faults: 2,
+    are_losses_known: false,
     without: None,
 };
 /// The leader and a follower forget, and the one that was left out of a commit stands.
@@ -20,6 +21,31 @@ const FOUR_VOTERS: Quorum =
 const FIVE_VOTERS: Quorum = Quorum { members: 5, voters: 0b11111, ..FOUR_VOTERS };
 const DEMOTION: Quorum =
     Quorum { next_voters: Some(0b0111), candidates: 0b1100, writes: 0, faults: 1, ..FOUR_VOTERS };
+const KNOWN_LOSSES: Quorum = Quorum { members: 3, are_losses_known: true, ..THREE_VOTERS };
+const THREE_LOSSES: Quorum = Quorum { faults: 3, candidates: 0b100, ..KNOWN_LOSSES };
+const LOSSES_IN_A_PROMOTION: Quorum = Quorum {
+    voters: 0b011,
+    next_voters: Some(0b111),
+    faulty: 0b101,
+    candidates: 0b010,
+    writes: 0,
+    ..KNOWN_LOSSES
+};
+const LOSSES_IN_A_DEMOTION: Quorum = Quorum {
+    next_voters: Some(0b011),
+    faulty: 0b110,
+    candidates: 0b011,
+    writes: 0,
+    ..KNOWN_LOSSES
+};
+
+#[test]
+fn any_number_of_losses_that_are_known_stop_the_directory_or_cost_nothing() {
+    let one_may_go = Quorum { may_go: Some(0), ..KNOWN_LOSSES };
+    [one_may_go, THREE_LOSSES, LOSSES_IN_A_PROMOTION, LOSSES_IN_A_DEMOTION]
+        .into_iter()
+        .for_each(assert_sound);
+}
 
 #[test]
 fn the_directory_outlives_two_forgetful_disks_and_a_demotion() {
@@ -54,6 +80,14 @@ fn every_rule_is_needed() {
         (Rule::AnElectionNeedsThree, THREE_VOTERS, ONE_LEADER),
         (Rule::AStartHearsEveryVoter, FOUR_VOTERS, DURABLE),
         (Rule::ReportsComeInASecondRound, FIVE_VOTERS, DURABLE),
+        (Rule::TheBarCoversAQuorumsReach, KNOWN_LOSSES, DURABLE),
+        (Rule::AnEmptyDiskMayHaveReachedAnything, KNOWN_LOSSES, DURABLE),
+        (Rule::AReachTellsItsTerm, KNOWN_LOSSES, DURABLE),
+        (Rule::AnEmptyDiskNeverLearnsItsReach, THREE_LOSSES, DURABLE),
+        (Rule::AnEmptyQuorumElectsNobody, KNOWN_LOSSES, DURABLE),
+        (Rule::PendingVotersMayHaveBeenAQuorum, LOSSES_IN_A_PROMOTION, DURABLE),
+        (Rule::OutgoingVotersMayHaveBeenAQuorum, LOSSES_IN_A_DEMOTION, DURABLE),
+        (Rule::NoDeposedLeaderOutlastsAnEmptyQuorum, KNOWN_LOSSES, DURABLE),
     ] {
         assert_breaks(Quorum { without: Some(rule), ..bounds }, promise);
     }
