@@ -108,8 +108,9 @@ impl FileStore {
         if let Some(receipt) = self.recent.receipt(key) {
             return Ok(Some(receipt).filter(is_kept));
         }
-        // A key whose receipt has expired may have been used again, with no date.
-        for kind in [FileKind::Receipts, FileKind::LastingReceipts] {
+        // A key whose receipt has expired may have been used again, with no date. That use is its last,
+        // and must win even if a restore has brought the other receipt back.
+        for kind in [FileKind::LastingReceipts, FileKind::Receipts] {
             let found =
                 self.shared.reporting(find_in(self.catalog.of(kind).iter().rev(), &key.0))?;
             let receipt = found.map(|it| decode_stored(&it, "a receipt")).transpose()?;

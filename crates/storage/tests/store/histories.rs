@@ -201,3 +201,20 @@ fn the_receipt_of_a_send_with_no_date_outlives_the_retention_a_restart_and_a_mov
     newcomer.catch_up(&mut replica).unwrap();
     [replica.restarted(), newcomer].iter_mut().for_each(assert_kept);
 }
+
+/// A restore can bring back receipts that had expired, and whose keys were then used again.
+#[test]
+fn the_last_use_of_a_key_answers_though_an_earlier_one_is_kept() {
+    let mut replica = Replica::new(0, 0);
+    let uses = [(0, 16), (1, 17), (0, 32), (1, 39)];
+    for (number, tick) in uses {
+        add_record(&mut replica.store, number, tick).unwrap();
+        seal(&mut replica.store).unwrap();
+    }
+    replica.settle().unwrap();
+    replica.save(1).unwrap();
+    for &(number, tick) in &uses[2..] {
+        let found = replica.wait(|store| store.receipt(key(number))).unwrap();
+        assert_eq!(found.unwrap().0, id_at(tick));
+    }
+}
