@@ -47,7 +47,7 @@ When all the directory's disks were empty it named no outage at all, since an em
 
 ## The closed cold start
 
-A witness that starts with no peer to follow, and finds the middle of the directory's wall clocks over a minute ahead of where it starts, marks its reservation.
+A witness that starts with no peer to follow, and finds the middle of the directory's wall clocks over a minute from where it starts, marks its reservation.
 The entry that grants it also closes the catalog. Every date comes with the catalog's version, so no request is dated in that time and finds the cluster open.
 
 | Option | Verdict |
@@ -58,12 +58,15 @@ The entry that grants it also closes the catalog. Every date comes with the cata
 | Close, and let `open` follow the nodes' clocks | No. The operator's word would add nothing to theirs |
 | **Close, and let `open` leap only if its own machine's clock agrees** | Built. It waits for the leap before it opens |
 
+At first only clocks that were ahead closed it. Clocks that are behind its time are surely wrong, and hid an outage of any length, in which tokens had expired.
+They now close it too, and `open` goes by its own machine's clock.
+
 The simulator's plans trust the clocks unless a test says otherwise, as `hopwire dev` does, since a run has no operator. So its storms do not cover the closed start.
 `a_cold_start_does_not_follow_wall_clocks_that_are_all_an_hour_ahead` was expected to fail. It now runs with the default of `hopwire init`, and passes with its assertions unchanged.
 
 ## What is left
 
-- If most wall clocks are *behind* at a cold start, nothing shows that time has passed. The cluster resumes where it stopped, and is open.
+- If most wall clocks stood still for an outage, to within a minute, nothing shows that time has passed. The cluster resumes where it stopped, and is open.
 - No storm in the simulator covers the closed start.
 - The drills take about 14 minutes one at a time, on 4 shared cores.
 - A pause of every machine together with its clock is no cold start. Time is then behind until `hopwire leap`, as before.

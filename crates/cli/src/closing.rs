@@ -38,8 +38,8 @@ pub struct OpenArgs {
 pub async fn halt(Args { connection }: Args) -> Result<ExitCode> {
     connection.client()?.set_closed(true).await?;
     say!(
-        "The cluster is closed. No new send runs and no letter is delivered, and only operators and
-auditors can read. Sends that were already running may still settle. `hopwire open` ends this."
+        "The cluster is closed. No new send or delivery of a letter runs, though those that had begun may
+still settle. Only operators and auditors can read. `hopwire open` ends this."
     );
     Ok(ExitCode::SUCCESS)
 }
@@ -63,6 +63,8 @@ async fn make_up_for_an_outage(client: &Client) -> Result<()> {
             offset => break offset,
         }
     };
+    // Wall clocks that are far behind the cluster's time say nothing of how long it was down.
+    let offset = offset.filter(|it| it.ahead_ms >= -(MARGIN.as_millis() as i64) / 2);
     let stopped_at = time_of(client).await?;
     let by_own_clock = SystemTime::now().duration_since(stopped_at).unwrap_or_default();
     let by_nodes = offset.map(|it| Duration::from_millis(it.ahead_ms.max(0).unsigned_abs()));
@@ -71,7 +73,8 @@ async fn make_up_for_an_outage(client: &Client) -> Result<()> {
         return Ok(());
     }
     let spell = |span: Duration| humantime::format_duration(Duration::from_secs(span.as_secs()));
-    let nodes = by_nodes.map_or("do not agree".into(), |gap| format!("are {} ahead", spell(gap)));
+    let nodes = by_nodes
+        .map_or("are behind or do not agree".into(), |gap| format!("are {} ahead", spell(gap)));
     let time = humantime::format_rfc3339_seconds(stopped_at);
     say!(
         "The cluster's time is {time}. Its wall clocks {nodes}, and this machine's is {} ahead.",

@@ -134,6 +134,12 @@ async fn after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_sa
     open(2).expect_code(0).expect_text("its wall clocks seem wrong");
     cluster.open_account(0, "later", 0).await;
     assert_eq!(hours_ahead(&cluster.client).await, 2);
+
+    // It is down for three hours, which clocks that are behind its time cannot show.
+    cold_start(&cluster, |_| 0).await;
+    assert!(cluster.client.cluster().await.unwrap().closed, "tokens that have expired would work");
+    open(5).expect_code(1).expect_text("the clocks disagree");
+    open(2).expect_code(0);
 }
 
 #[tokio::test]
