@@ -9,7 +9,7 @@ one set of rules serves a backup, the slots of `FORMAT` 12, and today's ranges. 
 |---|---|
 | Frozen copies of the encodings, as in `format12` | No. This format still changes, and a copy would drift |
 | Copy the folders, and open the copies | No. It doubles the room that a bad day needs |
-| **The server's own log, store and state machines, on a file system that drops every write** | Built. Every test compares the sources' hashes before and after |
+| **The server's own log, store and state machines, on a file system that keeps every write in memory** | Built. Every test compares the sources' hashes before and after |
 
 What the log adds to a store stays in memory. Each replica's files are scrubbed first, and history that has left the disks is read from the archive.
 
@@ -22,11 +22,15 @@ What the log adds to a store stays in memory. Each replica's files are scrubbed 
 | A parent whose log has the split stands in for a child with no disk, up to the split | Beyond it too, if the directory never granted that child a term |
 | A copy that was set aside is a source, but no member's disk | It may be the last one |
 | In a salvage, one replica's log may go on from another's checkpoint | The store is most of what can rot, and the log has the last commits |
+| Failing that, a store takes each bad block from a sibling, by the server's own repair | Every replica may be damaged somewhere. The repairs stay in memory, so no store gets them unless it is needed |
 
 ## Writing
 
 A group begins as a split's child does, with a checkpoint and no entry. One replica is filled, and the others get it by the stores' own
 transfer, so each has its own owner and its own copy. The keys are divided evenly. On a sole machine there are six nodes, so the directory has five members.
+
+Receipts expire by the earliest mark among the old controllers that had those keys, so some that had expired answer again. The promises allow that, and the latest mark would
+forget receipts that were promised. But it exposed a wrong answer: a key that had expired and been used again with no date got the answer to its *first* use. The store now looks among the lasting receipts first.
 
 ## Letters from `FORMAT` 12
 
@@ -62,8 +66,6 @@ emptied replica empties all six nodes. Two others expect today's number of contr
 
 ## What is left
 
-- [Disks of different ages](bug-restore-from-disks-of-different-ages.md) can still lack transactions below the cut. [The independent test](checked-from-outside.md#the-restore) of this node left those out, and damaged disks too.
-- A salvage takes no single block from a sibling, as it does for `FORMAT` 12. If every replica's history is damaged, the restore fails at the first bad block that it needs.
-- All the logs of all the given nodes are in memory at once.
-- Receipts expire by the earliest mark among the old controllers that had those keys, so some that had expired answer again for a retention.
-- No test has a backup whose halves of a split end at different points, beside a parent's disk that goes beyond the lower. The simulator does not restore.
+- [The independent test](checked-from-outside.md#the-restore) of this node left out [disks of different ages](bug-restore-from-disks-of-different-ages.md), and damaged disks.
+- All the logs of all the given nodes are in memory at once, and so are a salvage's repairs.
+- The simulator does not restore.

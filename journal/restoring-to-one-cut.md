@@ -40,9 +40,8 @@ identifier of `/v1/now` stayed good. But with a snapshot of a cluster that ran o
 at them showed another past. An identifier that was read at is logged, and one that never was gets `abandoned_history`, which is safe.
 
 **What cannot be seen.** Without the directory, a controller whose old disks lack only transactions that touched no other controller
-looks whole, so that result is never called proven, and the report says from where on something may be missing. The cut is not lowered
-to there, since one idle controller would then cost the others hours. With the directory, the same holds of copies younger than its last
-landmark, which it logs four times a second.
+looks whole. So does a copy that is younger than the directory's last landmark. The cut is then the lowest end of any controller, and
+[what lies above it is kept under new identifiers](bug-restore-from-disks-of-different-ages.md).
 
 ## Reading without the server
 

@@ -261,8 +261,9 @@ impl Audit {
             findings.extend(chain::check(object, before.get(), entry, programs.migration));
             findings.extend(chain::check_birth(object, entry, self.dated_id_window));
         }
+        let entry_at = &|object: &_, cut| past.entry_at(object, cut);
         let case =
-            Case { transaction, before, past, programs, dated_id_window: self.dated_id_window };
+            Case { transaction, before, entry_at, programs, dated_id_window: self.dated_id_window };
         case.check_whole(&mut findings);
         case.check_nothing_is_missing(&mut findings)?;
         if *id > self.from {

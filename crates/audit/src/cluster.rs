@@ -84,7 +84,9 @@ fn cover_every_key_once(mut ranges: Vec<KeyRange>) -> bool {
 
 async fn fetch_programs(client: &Client) -> Result<Programs> {
     let eras = client.eras().await?;
-    let eras = eras.iter().map(|era| Era::parse(&era.after, &era.tag).map_err(malformed));
+    let eras = eras.iter().map(|era| {
+        Era::parse(&era.after, &era.tag, era.kept_through.as_deref()).map_err(malformed)
+    });
     let eras = Eras::from(eras.collect::<Result<Vec<_>>>()?);
     let cut = match client.format12_through().await? {
         Some(cut) => eras.resolve(cut.parse().map_err(malformed)?)?,

@@ -38,6 +38,7 @@ pub use export::{Export, Exported, Exporter, file_being_decoded};
 pub use finding::{Check, Finding};
 pub use keys::{Reuse, Reuses};
 pub use programs::Programs;
+pub use replay::{EntryAt, replays_as_recorded};
 pub use rules::Migration;
 pub use source::{Headway, Source, Watcher, Window};
 pub use sums::{Sum, Total};

@@ -5,18 +5,37 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use hopwire_model::{
-    Change, Claim, HistoryId, LeasedRead, ObjectId, Record, Revision, Transaction, Verdict,
+    Change, Claim, Entry, HistoryId, LeasedRead, ObjectId, Record, Revision, Transaction, Verdict,
     Version, value,
 };
 use hopwire_rules12::Finished;
 use hopwire_vm::{Invocation, Machine, Need, Step, World};
 use smallvec::SmallVec;
 
-use crate::past::{Before, Past};
+use crate::past::Before;
 use crate::{Check, Error, Finding, Programs, Result};
 
 thread_local! {
     static MACHINE: RefCell<Machine> = RefCell::default();
+}
+
+/// An object's last entry at or below a cut.
+pub type EntryAt<'a> = &'a dyn Fn(&ObjectId, HistoryId) -> Result<Option<Entry>>;
+
+/// Whether a whole transaction, run again on that past, does just what its record and entries say.
+pub fn replays_as_recorded(
+    transaction: &Transaction,
+    entry_at: EntryAt,
+    programs: &Programs,
+    dated_id_window: Duration,
+) -> Result<bool> {
+    let before = transaction.entries.iter().map(|(object, _)| {
+        Ok(entry_at(object, transaction.id.previous())?.map(Before::from).unwrap_or_default())
+    });
+    let (before, mut findings) = (&before.collect::<Result<Vec<_>>>()?, Vec::new());
+    let case = Case { transaction, before, entry_at, programs, dated_id_window };
+    case.check_leased_reads(&mut findings)?;
+    case.replay(&mut findings).map(|()| findings.is_empty())
 }
 
 /// A transaction in its place in the order.
@@ -24,7 +43,7 @@ pub(crate) struct Case<'a> {
     pub transaction: &'a Transaction,
     /// The entry before each of its entries.
     pub before: &'a [Before],
-    pub past: &'a Past,
+    pub entry_at: EntryAt<'a>,
     pub programs: &'a Programs,
     pub dated_id_window: Duration,
 }
@@ -66,7 +85,7 @@ impl Case<'_> {
     pub fn check_leased_reads(&self, findings: &mut Vec<Finding>) -> Result<()> {
         let Transaction { id, records, .. } = self.transaction;
         for LeasedRead { object, seq } in records.iter().flat_map(|record| &record.leased) {
-            let latest = self.past.entry_at(object, *id)?.map_or(0, |entry| entry.seq.0);
+            let latest = (self.entry_at)(object, *id)?.map_or(0, |entry| entry.seq.0);
             if self.programs.migration.covers(*id) {
                 let detail = "it is said to have been read under a lease, before there were any";
                 findings.push(Check::Lease.failed(detail).on(object, *id));
@@ -175,7 +194,7 @@ impl Case<'_> {
 
     /// Adds the number that an entry for `object` would have had.
     fn where_due(&self, finding: Finding, object: &ObjectId) -> Result<Finding> {
-        let before = self.past.entry_at(object, self.transaction.id.previous())?;
+        let before = (self.entry_at)(object, self.transaction.id.previous())?;
         Ok(Finding { seq: Some(before.map_or(0, |before| before.seq.0) + 1), ..finding })
     }
 
@@ -190,7 +209,7 @@ impl Case<'_> {
             (None, Some(place)) => self.before[place].get().map(|entry| entry.version.clone()),
             _ => {
                 let cut = at.map_or(just_before, |at| HistoryId::min(at, just_before));
-                self.past.entry_at(object, cut)?.map(|entry| entry.version)
+                (self.entry_at)(object, cut)?.map(|entry| entry.version)
             }
         };
         Ok(version.unwrap_or_default())

@@ -90,6 +90,8 @@ pub struct Era {
     pub after: Id,
     /// Drawn by the restore. Clients see it at the end of this era's identifiers.
     pub tag: u64,
+    /// The transactions up to here ran before the restore. It is never below `after`.
+    pub kept_through: Id,
 }
 
 impl Catalog {

@@ -74,7 +74,7 @@ pub struct Machines {
     // cluster on a private network. See journal/what-tls-costs.md.
     /// Go without TLS off loopback. Whoever is on the network can then read tokens and move money
     #[arg(long, conflicts_with = "tls")]
-    no_tls: bool,
+    pub no_tls: bool,
     /// How long a node's certificate lasts. It is renewed after a third of that [default: 7days]
     #[arg(long, value_parser = hopwire_model::parse_span)]
     certificate_lifetime: Option<Duration>,

@@ -35,6 +35,12 @@ pub struct Args {
     /// survive
     #[arg(long, value_name = "FOLDER", num_args = 1.., group = "sources")]
     disks: Vec<PathBuf>,
+    // Gains the proof that nothing is lost, and the last identifiers, where the disks are copies. Off
+    // because a copy cannot show that its cluster did not go on. Turn it on when you stopped the
+    // cluster and then copied them. See journal/bug-restore-from-disks-of-different-ages.md.
+    /// Your word that every node had stopped before any of the disks was copied, and none ran again
+    #[arg(long, requires = "disks")]
+    stopped: bool,
     /// A history identifier, or a time in UTC such as 2027-01-31T16:00:00Z [default: the latest
     /// complete cut]
     #[arg(long, value_name = "CUT", value_parser = parse_at)]
@@ -82,7 +88,11 @@ enum At {
     Time(u64),
 }
 
-pub fn run(args: Args) -> Result<ExitCode> {
+pub fn run(mut args: Args) -> Result<ExitCode> {
+    // It lies beside the disks, so `--disks saved/*` names it too.
+    if args.disks.iter().any(|path| path.is_dir()) {
+        args.disks.retain(|path| !path.ends_with("cluster.toml"));
+    }
     let folder = ClusterFolder::new(&args.dir)?;
     Destination::check_folder(&folder, &[args.from.as_slice(), &args.disks].concat())?;
     let read =
@@ -90,7 +100,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let modules = args.modules.iter().map(|path| Ok(read(path)?.into())).collect::<Result<_>>()?;
 
     eprintln!("Checking the sources");
-    let sources = Sources::open(args.from.as_deref(), &args.disks, args.salvage)?;
+    let mut sources = Sources::open(args.from.as_deref(), &args.disks, args.salvage)?;
+    if args.stopped {
+        sources.take_disks_as_last();
+    }
     sources.damage().iter().for_each(|damage| eprintln!("warning: {damage}"));
     let mut destination = destination(&args, folder, &sources)?;
     let mut cut = Cut::latest(&sources)?;
@@ -141,6 +154,9 @@ fn destination(args: &Args, folder: ClusterFolder, sources: &Sources) -> Result<
     let (mut config, operator_token) = args.machines.configure(&nodes, controllers, layout)?;
     if args.apart {
         config.replace_after = hopwire_local::NEVER;
+    }
+    if old.tls && !args.machines.no_tls {
+        config.set_tls(Some(true));
     }
     config.receipt_retention =
         args.receipt_retention.or(old.receipt_retention).unwrap_or(config.receipt_retention);

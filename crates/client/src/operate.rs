@@ -27,6 +27,8 @@ pub struct Era {
     pub after: String,
     /// What the era's history identifiers end with.
     pub tag: String,
+    /// The transactions from the cut up to here ran before the restore, under other identifiers.
+    pub kept_through: Option<String>,
 }
 
 impl Client {

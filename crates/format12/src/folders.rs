@@ -1,6 +1,7 @@
 //! Finds the nodes' data directories, says whose each is, and holds them still while they are read.
 
 use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use crate::error::At;
 use crate::{Error, Result};
 
 const REPLICAS: u16 = 3;
+/// A small file that is copied, or written by a founder, is complete so soon after it is made.
+const WRITTEN_WITHIN: Duration = Duration::from_secs(1);
 
 /// The cluster and the replica that a data directory belongs to.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +38,7 @@ pub struct Folder {
 pub struct Config {
     pub founding_token: Hash,
     pub receipt_retention: Duration,
+    pub tls: bool,
     pub rehearsal: bool,
 }
 
@@ -92,6 +96,19 @@ impl Folder {
         }
     }
 
+    /// Its device, if its node ran in this very folder. That release left no mark, but it wrote its stamp
+    /// once and the end of its log again and again, in place. A copy writes both at once.
+    pub fn device_if_original(&self) -> Option<u64> {
+        let is_rewritten = |file: &fs::Metadata| {
+            let age = file.modified().ok()?.duration_since(file.created().ok()?).ok()?;
+            Some(age > WRITTEN_WITHIN)
+        };
+        let end = fs::metadata(self.path.join("replica/data/log.end")).ok()?;
+        let stamp = fs::metadata(self.path.join("stamp")).ok()?;
+        let has_own_time = (end.ctime(), end.ctime_nsec()) == (end.mtime(), end.mtime_nsec());
+        (has_own_time && is_rewritten(&end)? && !is_rewritten(&stamp)?).then(|| end.dev())
+    }
+
     /// The cluster's configuration, if it lies where `init` and `dev` put it, or right beside.
     pub fn config(&self) -> Option<Config> {
         let read = |above: &Path| {
@@ -101,6 +118,7 @@ impl Folder {
             (text("cluster_id")?.parse().ok() == Some(self.stamp.cluster())).then_some(Config {
                 founding_token: text("operator_token_hash")?.parse().ok()?,
                 receipt_retention: humantime::parse_duration(text("receipt_retention")?).ok()?,
+                tls: table.get("tls").and_then(toml::Value::as_bool) == Some(true),
                 rehearsal: table.get("rehearsal").and_then(toml::Value::as_bool) == Some(true),
             })
         };

@@ -4,6 +4,10 @@
 //! of those. Disks that seem whole set no limit. But old disks can seem so, above all without the
 //! directory. So the end of history is checked, and a controller that lacks its part of a
 //! transaction counts as short from then on.
+//!
+//! Old disks that lack only their own controller's transactions pass even that. Unless the sources rule
+//! them out, the cut that users are given is therefore lower: [`Cut::sure_through`]. What is found between
+//! the two is kept, in the new era.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -19,6 +23,7 @@ use crate::{Error, Result, Sources};
 
 pub struct Cut<'a> {
     pub(crate) sources: &'a Sources,
+    /// Nothing above this is kept.
     pub(crate) at: Id,
     /// Whether the sources are proven to hold all that was ever acknowledged.
     pub(crate) has_whole_sources: bool,
@@ -88,10 +93,9 @@ impl<'a> Cut<'a> {
         (0..self.sources.shares.len()).map(reach).collect()
     }
 
-    /// Nothing at or below this is missing. Without the directory, old disks can pass for whole, and
-    /// what they lack may lie below the cut.
+    /// Nothing at or below this is missing, even if the disks that pass for whole are old.
     pub(crate) fn sure_through(&self) -> Id {
-        let unproven = self.passing_for_whole().filter(|_| !self.sources.has_current_directory());
+        let unproven = self.passing_for_whole().filter(|_| !self.sources.show_old_disks());
         unproven.map(|(_, sure)| sure).fold(self.at, Id::min)
     }
 
@@ -178,7 +182,7 @@ impl<'a> Cut<'a> {
         let mut cut = Self {
             sources,
             at: Id::MAX,
-            has_whole_sources: short.is_empty() && sources.has_current_directory(),
+            has_whole_sources: short.is_empty() && sources.show_old_disks(),
             ranges: ranges.transpose()?.unwrap_or_default(),
             short,
         };
@@ -261,7 +265,7 @@ impl<'a> Cut<'a> {
         self.ranges.iter().enumerate().filter_map(|(share, range)| Some((share, range.as_ref()?)))
     }
 
-    fn eras(&self) -> Eras {
+    pub(crate) fn eras(&self) -> Eras {
         eras_of(&self.sources.catalog.eras)
     }
 }

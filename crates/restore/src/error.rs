@@ -11,6 +11,8 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub enum Error {
     #[error(transparent)]
     Backup(#[from] hopwire_backup::Error),
+    #[error("cannot run a transaction above the cut again ({0}); give an earlier cut with --at")]
+    Replay(#[from] hopwire_audit::Error),
     #[error(transparent)]
     Disks(#[from] hopwire_format12::Error),
     #[error(

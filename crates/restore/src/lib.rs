@@ -1,7 +1,7 @@
 //! Makes a new cluster at one cut, from a backup, from surviving data folders, or from both.
 //!
 //! [`Sources`] opens and checks them, [`Cut`] finds how far all keys are complete, and [`restore`]
-//! streams every transaction once: to the new disks up to the cut, and to the members' lists above it.
+//! streams every transaction once: to the new disks as far as it can be kept, and then to the members' lists.
 //! Only `disks` and `writer` know how a server stores anything. journal/restoring-to-one-cut.md has the reasons.
 
 mod catalog;
@@ -9,6 +9,7 @@ mod cut;
 mod disks;
 mod error;
 mod lists;
+mod replaying;
 mod restoring;
 mod sources;
 mod terms;

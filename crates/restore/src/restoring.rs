@@ -1,17 +1,19 @@
-//! The one pass over history: up to the cut it goes to the new disks, and above it to the lists.
+//! The one pass over history: it goes to the new disks as far as it can be kept, and then to the lists.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, hash_map};
 use std::ops::ControlFlow;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use hopwire_backup::{Hash, Id, KeyRange, KeySpace};
 use hopwire_format12::Listed;
 use hopwire_model::letter::Letter;
-use hopwire_model::{AttemptId, Caller, Entry, Item, ObjectId, PublicId, Record, Seq};
+use hopwire_model::{AttemptId, Caller, Entry, Era, Item, ObjectId, PublicId, Record, Seq};
 
 use crate::lists::{Halves, Lists, Tally};
+use crate::replaying::Replayer;
+use crate::terms::history_id;
 use crate::transactions::Transaction;
 use crate::writer::{self, Destination, Outdated, Writer, Written};
 use crate::{Cut, Error, Result};
@@ -31,19 +33,24 @@ pub struct Progress {
 }
 
 pub struct Restored {
+    /// Nothing at or below this is missing, and identifiers up to here mean what they did.
     pub cut: PublicId,
     /// Proven to have lost nothing that was acknowledged.
     pub is_whole: bool,
-    /// Nothing at or below this is missing. It is the cut, unless the directory is lost or old.
-    pub sure_through: PublicId,
+    /// All that was found up to here is kept. It is as the new cluster shows it, and never below the cut.
+    pub kept_through: PublicId,
     pub transactions: u64,
+    /// How many of those are above the cut, and so have new identifiers.
+    pub kept_above_cut: u64,
     pub letters_waiting: u64,
     pub outdated: Vec<Outdated>,
     /// Those that had anything above the cut.
     pub callers: Vec<Tally>,
     pub halves: Option<Halves>,
-    /// A half-done transaction that no lost disk explains. The cut was lowered to just below it.
+    /// A half-done transaction that no lost disk explains. Nothing from there on is kept.
     pub unexplained_half: Option<PublicId>,
+    /// One that read what no source has. Nothing from there on is kept.
+    pub unfounded: Option<PublicId>,
     /// The new cluster's first time.
     pub resumes_at: SystemTime,
 }
@@ -60,6 +67,7 @@ pub fn restore(
     // Slots say nothing of today's keys, so each new controller has objects of every old one.
     let is_hashed = cut.sources.key_space == KeySpace::Hashed;
     let expiry = |keys| cut.expiry(if is_hashed { keys } else { KeyRange::ALL });
+    let mut replayer = Replayer::new(cut.sources, destination.config.dated_id_window);
     let mut writer = Writer::begin(destination, format12_through, expiry)?;
     let mut lists = Lists::new(writer.report_path());
     let mut programs = Programs::new(cut.sources.catalog.clone(), modules);
@@ -67,6 +75,7 @@ pub fn restore(
     let (mut posters, mut kept, mut unexplained_half) = (Posters::default(), 0, None);
     let mut doubts = BTreeSet::from_iter(cut.doubts().map(|(_, record)| request_of(record)));
     let inherited_through = cut.sources.inherits_halves_through();
+    let (sure_through, mut kept_above_cut, mut unfounded) = (cut.sure_through(), 0, None);
     for transaction in cut.transactions(Id::default()) {
         let transaction = transaction?;
         if progress.transactions.is_multiple_of(PROGRESS_EVERY) && watch(progress).is_break() {
@@ -84,10 +93,17 @@ pub fn restore(
                 (cut.at, unexplained_half) = (id.previous(), Some(cut.publish(id)));
             }
         }
+        if id <= cut.at
+            && let Some(module) = programs.module_of(&transaction)?
+            && id > sure_through.max(inherited_through)
+            && !replayer.follows(&transaction, module, &mut writer)?
+        {
+            (cut.at, unfounded) = (id.previous(), Some(cut.publish(id)));
+        }
         if id <= cut.at {
-            programs.note(&transaction)?;
             writer.put(transaction, payer)?;
             kept += 1;
+            kept_above_cut += u64::from(id > sure_through);
         } else {
             lists.add_dropped(cut.publish(id), &transaction, payer.as_ref())?;
         }
@@ -100,18 +116,22 @@ pub fn restore(
     }
     let (callers, halves) = lists.finish()?;
     let resumes_at = time_above_all_used(&cut);
+    let [after, kept_through] = [cut.sure_through(), cut.at].map(history_id);
+    let eras = cut.eras().followed_by(Era { after, tag: rand::random(), kept_through });
     let Written { letters_waiting, outdated } =
-        writer.finish(programs.finish()?, cut.at, resumes_at)?;
+        writer.finish(programs.finish()?, eras.clone(), resumes_at)?;
     Ok(Restored {
-        cut: cut.publish(cut.at),
+        cut: eras.publish(after),
         is_whole: cut.has_whole_sources && callers.is_empty(),
-        sure_through: cut.publish(cut.sure_through()),
+        kept_through: eras.publish(kept_through),
         transactions: kept,
+        kept_above_cut,
         letters_waiting,
         outdated,
         callers,
         halves,
         unexplained_half,
+        unfounded,
         resumes_at,
     })
 }
@@ -165,7 +185,7 @@ pub(crate) fn letter_sent(entry: &Entry) -> Option<Letter> {
 /// Sees that the catalog has every module that a record names.
 struct Programs {
     catalog: Listed,
-    known: HashSet<[u8; 32]>,
+    known: HashMap<[u8; 32], Bytes>,
     given: BTreeMap<Hash, Bytes>,
     /// Those of the given that have run, in the order in which they began to.
     needed: Vec<Bytes>,
@@ -174,21 +194,22 @@ struct Programs {
 impl Programs {
     fn new(catalog: Listed, given: Vec<Bytes>) -> Self {
         Self {
-            known: catalog.modules.keys().map(|hash| hash.0).collect(),
+            known: catalog.modules.iter().map(|(hash, module)| (hash.0, module.clone())).collect(),
             given: given.into_iter().map(|module| (Hash::of(&module), module)).collect(),
             needed: Vec::new(),
             catalog,
         }
     }
 
-    fn note(&mut self, transaction: &Transaction) -> Result<()> {
-        if let Some(hash) = transaction.record().map(|record| Hash(record.program.0))
-            && self.known.insert(hash.0)
-        {
+    /// `None` if it has no record.
+    fn module_of(&mut self, transaction: &Transaction) -> Result<Option<&Bytes>> {
+        let Some(record) = transaction.record() else { return Ok(None) };
+        let hash = Hash(record.program.0);
+        if let hash_map::Entry::Vacant(unknown) = self.known.entry(hash.0) {
             let missing = Error::ModuleMissing { id: transaction.id, hash };
-            self.needed.push(self.given.remove(&hash).ok_or(missing)?);
+            self.needed.push(unknown.insert(self.given.remove(&hash).ok_or(missing)?).clone());
         }
-        Ok(())
+        Ok(self.known.get(&hash.0))
     }
 
     /// A version that the catalog lacks was deployed after it, so objects may have its fields.

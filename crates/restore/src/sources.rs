@@ -34,6 +34,7 @@ pub struct Settings {
     pub layout: Layout,
     pub receipt_retention: Option<Duration>,
     pub dated_id_window: Option<Duration>,
+    pub tls: bool,
     pub rehearsal: bool,
 }
 
@@ -78,6 +79,7 @@ impl Sources {
                 .max(kept.map(|it| it.receipt_retention)),
             dated_id_window: (disks.and_then(|it| it.dated_id_window))
                 .or(kept.and_then(|it| it.dated_id_window)),
+            tls: disks.is_some_and(|it| it.used_tls),
             rehearsal: disks.is_some_and(|it| it.is_for_rehearsal),
         }
     }
@@ -93,13 +95,29 @@ impl Sources {
         self.disks.iter().flat_map(|disks| &disks.damage).map(describe).collect()
     }
 
+    /// The operator's word that every node had stopped before any disk was copied, and none ran again.
+    pub fn take_disks_as_last(&mut self) {
+        self.disks.iter_mut().for_each(|disks| disks.possible_copy = None);
+    }
+
+    /// A data directory that may have been copied before its cluster stopped for good.
+    pub fn possible_copy(&self) -> Option<&Path> {
+        self.disks.as_ref()?.possible_copy.as_deref()
+    }
+
+    /// Whether a controller's disks that seem whole are so. Only the directory, as it was at the very
+    /// end, tells old disks from those of an idle controller.
+    pub(crate) fn show_old_disks(&self) -> bool {
+        self.has_newest_catalog() && self.possible_copy().is_none()
+    }
+
     /// Whether the catalog is sure to have every revocation and deployment that was acknowledged.
     pub fn has_newest_catalog(&self) -> bool {
         self.has_current_directory() && self.disks.as_ref().is_some_and(|it| it.has_whole_directory)
     }
 
     /// Whether the directory survives, and nothing shows it to be old.
-    pub(crate) fn has_current_directory(&self) -> bool {
+    fn has_current_directory(&self) -> bool {
         let disks = self.disks.as_ref().filter(|disks| disks.has_current_directory);
         disks.is_some_and(|disks| disks.catalogs[0].version == self.catalog.version)
     }
@@ -112,7 +130,7 @@ impl Sources {
     /// Up to here, a transaction that is half done was so in the old cluster too.
     pub(crate) fn inherits_halves_through(&self) -> Id {
         let accepted = self.disks.as_ref().map(|disks| disks.accepted_losses_through);
-        let restored = self.catalog.eras.last().map(|era| era.after);
+        let restored = self.catalog.eras.last().map(|era| era.kept_through);
         let copied = self.backup().and_then(Backup::cut);
         accepted.max(restored).max(copied).unwrap_or_default()
     }

@@ -22,7 +22,11 @@ pub fn hashed_keys(keys: KeyRange) -> hopwire_model::KeyRange {
 }
 
 pub fn eras_of(eras: &[Era]) -> Eras {
-    let era = |era: &Era| hopwire_model::Era { after: history_id(era.after), tag: era.tag };
+    let era = |era: &Era| hopwire_model::Era {
+        after: history_id(era.after),
+        tag: era.tag,
+        kept_through: history_id(era.kept_through),
+    };
     Vec::from_iter(eras.iter().map(era)).into()
 }
 
@@ -64,7 +68,11 @@ pub fn listed(catalog: &Catalog) -> Listed {
         hash: Hash(program.hash.0),
         in_force: catalog.programs().any(|current| current.hash == program.hash),
     });
-    let eras = catalog.eras().iter().map(|era| Era { after: id_of(era.after), tag: era.tag });
+    let eras = catalog.eras().iter().map(|era| Era {
+        after: id_of(era.after),
+        tag: era.tag,
+        kept_through: id_of(era.kept_through),
+    });
     Listed {
         version: catalog.version().0,
         programs: programs.collect(),

@@ -105,6 +105,11 @@ pub enum ConfigError {
     Write { path: PathBuf, cause: io::Error },
     #[error("{path} is not a cluster's configuration: {cause}")]
     Malformed { path: PathBuf, cause: String },
+    #[error(
+        "{0} is of a cluster that an earlier version of Hopwire runs; use that version, or stop the \
+         cluster and make a new one from all its folders with `hopwire restore --disks`"
+    )]
+    EarlierVersion(PathBuf),
     #[error(transparent)]
     Placement(#[from] PlacementError),
     #[error("link_delay may be {LINK_DELAY_MAX:?} at most")]
@@ -199,9 +204,16 @@ impl ClusterConfig {
 
     /// `path` is for errors.
     pub(crate) fn parse(text: &str, path: &Path) -> Result<Self, ConfigError> {
-        let config: Self = toml::from_str(text).map_err(|error| ConfigError::Malformed {
-            path: path.into(),
-            cause: describe_without_quoting(&error, text),
+        let config: Self = toml::from_str(text).map_err(|error| {
+            let table = text.parse::<toml::Table>().unwrap_or_default();
+            // Format 12 had a table of nodes, by the names of their replicas.
+            if table.get("nodes").is_some_and(|nodes| nodes.get("dir-a").is_some()) {
+                return ConfigError::EarlierVersion(path.into());
+            }
+            ConfigError::Malformed {
+                path: path.into(),
+                cause: describe_without_quoting(&error, text),
+            }
         })?;
         config.validate()?;
         Ok(config)

@@ -5,6 +5,7 @@
 //! catalog            a cache of the directory's catalog
 //! landmark           how far the directory had come
 //! certificate        the latest that it was given; losing it is harmless
+//! origin             by which a restore tells this directory from a copy
 //! retired            an empty file: it must never run again
 //! data/
 //!   log/             the write-ahead log of all its replicas
@@ -17,6 +18,7 @@
 //! The log's files and the manifests name their owner too, so lost stamps cost nothing.
 
 mod offline;
+mod origin;
 mod set_aside;
 mod stamps;
 #[cfg(test)]
@@ -120,6 +122,13 @@ impl DataDir {
             self.stamps.write()?;
         }
         self.mend_stamps().map(|()| opened)
+    }
+
+    /// For a node that has opened its log. A founder's disk is not marked, since it is made to be copied.
+    pub fn mark_as_original(&self) {
+        if let Err(error) = origin::note(&self.path) {
+            warn!(%error, "cannot mark the data directory; a restore will take it for a copy");
+        }
     }
 
     /// Where the store of this group's replica is.

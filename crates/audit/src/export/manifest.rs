@@ -55,6 +55,8 @@ struct ManifestJson {
 struct EraJson {
     after: String,
     tag: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    kept_through: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,7 +90,8 @@ impl Manifest {
                 manifest.versions.0.push((first_run, program.parse()?));
             }
         }
-        let eras = eras.iter().map(|era| Era::parse(&era.after, &era.tag));
+        let eras =
+            eras.iter().map(|era| Era::parse(&era.after, &era.tag, era.kept_through.as_deref()));
         manifest.eras = Eras::from(eras.collect::<Result<Vec<_>, _>>()?).up_to(manifest.cut());
         let migrated = format12_through.map(|cut| cut.parse::<PublicId>()).transpose()?;
         manifest.migration.cut = match format {
@@ -112,7 +115,11 @@ impl Manifest {
             programs: self.versions.0.iter().map(|(_, hash)| hash.to_string()).collect(),
             first_runs: self.versions.0.iter().map(|(id, _)| show(id)).collect(),
             parts: self.parts.iter().map(spell).collect(),
-            eras: self.eras.spelled().map(|(after, tag)| EraJson { after, tag }).collect(),
+            eras: self
+                .eras
+                .spelled()
+                .map(|(after, tag, kept_through)| EraJson { after, tag, kept_through })
+                .collect(),
         };
         serde_json::to_vec_pretty(&json).expect("it is only strings and lists")
     }

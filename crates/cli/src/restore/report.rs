@@ -78,7 +78,8 @@ Old tokens work. A new operator's is in {}.",
             "cut": cut.to_string(),
             "cut_time": time_of(*cut),
             "whole": is_whole,
-            "sure_through": self.restored.sure_through.to_string(),
+            "kept_through": self.restored.kept_through.to_string(),
+            "kept_above_cut": self.restored.kept_above_cut,
             "dropped": self.dropped(),
             "in_doubt": self.in_doubt(),
             "transactions": transactions,
@@ -100,25 +101,31 @@ Old tokens work. A new operator's is in {}.",
 
     fn verdict(&self) -> String {
         if self.restored.is_whole {
-            return "It is proven whole: nothing that was acknowledged is lost, provided that no node ran after these disks were taken.".into();
+            return "It is proven whole: nothing that was acknowledged is lost.".into();
         }
         format!(
-            "It is not proven whole. Above the cut, {} transactions were found, and {} more in doubt.
-Others may have left no trace, so members must send again from their own records, with the same keys.",
+            "It is not proven whole. Above the cut, {} transactions are kept under new identifiers, {} are dropped, and {} are in doubt.
+Others may have left no trace, so members must send again all that is above the cut, with the same keys.",
+            self.restored.kept_above_cut,
             self.dropped(),
             self.in_doubt(),
         )
     }
 
     fn warnings(&self) -> Vec<String> {
-        let Restored { cut, sure_through, halves, unexplained_half, .. } = &self.restored;
-        let mut warnings = Vec::new();
-        if sure_through != cut {
-            warnings.push(format!(
-                "without the directory's latest disks, a controller's may be old unnoticed, so transactions above {sure_through} ({}) may be missing even below the cut; tell members to send again from there, or restore with --at {sure_through}, which drops and lists all above it",
-                time_of(*sure_through)
-            ));
-        }
+        let Restored { halves, unexplained_half, unfounded, .. } = &self.restored;
+        let copy = self.sources.possible_copy().filter(|_| self.sources.has_newest_catalog());
+        let mut warnings = Vec::from_iter(copy.map(|path| {
+            format!(
+                "{} may be a copy, and a copy cannot show that its cluster did not go on; if every node had stopped before any disk was copied, and none ran again, delete this cluster and restore with --stopped",
+                path.display()
+            )
+        }));
+        warnings.extend(unfounded.map(|id| {
+            format!(
+                "transaction {id} read what no source has, so nothing from there on is kept; some controller's disks are old, and later ones would lose less"
+            )
+        }));
         warnings.extend(halves.as_ref().map(|Halves { count, file }| {
             format!(
                 "{count} transactions were half done in the old cluster, by an earlier loss, and still are; {} lists them",
@@ -127,7 +134,7 @@ Others may have left no trace, so members must send again from their own records
         }));
         warnings.extend(unexplained_half.map(|id| {
             format!(
-                "transaction {id} is half done on disks that go on past it, so the cut is just below it; a group once went on from old disks, and what it forgot may be earlier still"
+                "transaction {id} is half done on disks that go on past it, so nothing from there on is kept; a group once went on from old disks, and what it forgot may be earlier still"
             )
         }));
         warnings.extend(self.restored.outdated.iter().map(|Outdated { name, refusal }| match refusal {

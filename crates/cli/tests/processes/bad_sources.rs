@@ -66,7 +66,7 @@ fn each_kind_of_damage_is_named_and_a_salvage_does_without_it() {
             let (given, disk) = ([frozen.path.clone()], frozen.path.join("nodes").join(name));
             harm(&disk);
             assert_refused(&given, &[], &disk.join(culprit), "damaged");
-            let report = restore(&given, &["--salvage"]).report;
+            let report = restore(&given, &["--salvage", "--stopped"]).report;
             assert!(report["damage"].to_string().contains(name), "{report}");
             assert_eq!(report["whole"], true, "{report}");
             assert!(expected.contains(&report["transactions"].as_u64()), "{report}");
@@ -81,12 +81,12 @@ async fn a_salvage_joins_histories_that_are_all_damaged_and_cuts_below_a_hole_in
     for (disk, eighths) in disks_in(&frozen.path, |name| name.starts_with("c1")).iter().zip(1..) {
         spoil(&disk.join(HISTORY), eighths);
     }
-    assert_eq!(restore(&given, &["--salvage"]).report["whole"], true);
+    assert_eq!(restore(&given, &["--salvage", "--stopped"]).report["whole"], true);
 
     for disk in disks_in(&frozen.path, |name| name.starts_with("c2")) {
         spoil(&segment_in(&disk), 6);
     }
-    let restored = restore(&given, &["--salvage"]);
+    let restored = restore(&given, &["--salvage", "--stopped"]);
     assert_eq!(restored.report["whole"], false);
     assert_ne!(restored.report["dropped"], 0);
     let cluster = TestCluster::start_restored(restored.dir).await;
@@ -117,7 +117,7 @@ async fn damage_to_a_shared_log_or_a_store_is_named_and_a_salvage_does_without_i
         println!("harm {number}");
         harm(&disk);
         assert_refused(&given, &[], &disk, "damaged");
-        let restored = restore(&given, &["--salvage"]);
+        let restored = restore(&given, &["--salvage", "--stopped"]);
         assert!(restored.report["damage"].to_string().contains(name), "{}", restored.report);
         assert_eq!(restored.report["whole"], true, "{}", restored.report);
         assert!(restored.cut() >= last_paid, "{}", restored.report);
@@ -125,6 +125,22 @@ async fn damage_to_a_shared_log_or_a_store_is_named_and_a_salvage_does_without_i
     let frozen = Frozen::unpack("crashed");
     let (folder, stranger) = (cluster.folder().path().to_owned(), frozen.path.join("nodes/c0-a"));
     assert_refused(&[folder, stranger.clone()], &[], &stranger, "of this cluster");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvage_takes_each_bad_block_from_a_sibling_where_every_replica_is_damaged() {
+    let (cluster, ledger) = crash_with_segments(false).await;
+    let given = [cluster.folder().path().to_owned()];
+    erase(&given[0].join("archive"));
+    for (disk, eighths) in disks_in(&given[0], |_| true).iter().zip([1, 4, 7]) {
+        let segments = files_named("segment-", &disk.join(STORE)).into_iter();
+        let used = segments.filter(|it| fs::read(it).unwrap().iter().any(|&byte| byte != 0));
+        used.for_each(|segment| spoil(&segment, eighths));
+    }
+    assert_refused(&given, &[], Path::new("segment-"), "damaged");
+    let restored = restore(&given, &["--salvage"]);
+    assert_eq!(restored.report["whole"], true, "{}", restored.report);
+    restored.check(&cluster, &ledger).await;
 }
 
 #[test]

@@ -274,7 +274,7 @@ impl Drill {
         let ran = self.try_restore(sources, running, dir.path()).expect_code(0);
         let report: Value = serde_json::from_str(ran.stdout.lines().last().unwrap()).unwrap();
         let cut = report["cut"].as_str().unwrap();
-        let (ledger, dropped) = self.ledger.cut_back_to(cut);
+        let (ledger, dropped) = self.ledger.as_restored(&report);
         if loses == Loses::TheLastSeconds {
             let behind = self.armed_at.saturating_sub(time_of(cut));
             assert!(behind <= BEHIND_MS_MAX, "the cut is {behind} ms before the fault: {report}");

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use crate::audits::audit;
 use crate::harness::{TestCluster, eventually, hopwire, run};
-use crate::restoring::{lines_of, restore};
+use crate::restoring::{disks_in, lines_of, restore};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format12");
 
@@ -68,7 +68,7 @@ async fn assert_has_receipts(cluster: &TestCluster, told: &Value, revoked: &[&Va
 #[tokio::test]
 async fn the_crashed_folder_opens_with_its_digest_receipts_tokens_and_letters() {
     let (frozen, told) = (Frozen::unpack("crashed"), told("crashed"));
-    let restored = restore(std::slice::from_ref(&frozen.path), &[]);
+    let restored = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
     assert_eq!((&restored.report["whole"], &restored.report["dropped"]), (&json!(true), &json!(0)));
     assert!(restored.report["letters_waiting"].as_u64().unwrap() > 150, "{}", restored.report);
     let cluster = TestCluster::start_restored(restored.dir).await;
@@ -107,11 +107,38 @@ async fn the_crashed_folder_opens_with_its_digest_receipts_tokens_and_letters() 
     assert_eq!(audit(&cluster, &sums)["transactions"], transactions, "a request ran again");
 }
 
+#[tokio::test]
+async fn a_copy_of_the_crashed_folder_is_not_proven_whole_and_yet_all_of_it_is_kept() {
+    let frozen = Frozen::unpack("crashed");
+    let given = [frozen.path.clone()];
+    let (copy, vouched) = (restore(&given, &[]), restore(&given, &["--stopped"]));
+    assert!(copy.report["whole"] == false && copy.cut() < vouched.cut(), "{}", copy.report);
+    assert!(copy.report["warnings"].to_string().contains("--stopped"));
+    assert_eq!(copy.report["transactions"], vouched.report["transactions"]);
+    let cluster = TestCluster::start_restored(copy.dir).await;
+    assert_has_digest(&cluster, &told("crashed"));
+    assert_eq!(audit(&cluster, &[])["replayed"], vouched.report["transactions"]);
+
+    // As its founder did once, and then its nodes for as long as they ran there.
+    for stamp in disks_in(&frozen.path, |_| true).iter().map(|disk| disk.join("stamp")) {
+        let bytes = fs::read(&stamp).unwrap();
+        fs::remove_file(&stamp).and_then(|()| fs::write(&stamp, bytes)).unwrap();
+    }
+    eventually("it to pass for the original", async || {
+        for disk in disks_in(&frozen.path, |_| true) {
+            let end = disk.join("replica/data/log.end");
+            fs::write(&end, fs::read(&end).unwrap()).unwrap();
+        }
+        (restore(&given, &[]).report["whole"] == true).then_some(())
+    })
+    .await;
+}
+
 /// An old letter lives at another key than its sender's new ones.
 #[tokio::test]
 async fn new_letters_stay_behind_the_old_ones_of_their_line_through_a_split_and_a_second_restore() {
     let (frozen, told) = (Frozen::unpack("crashed"), told("crashed"));
-    let first = restore(std::slice::from_ref(&frozen.path), &[]);
+    let first = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
     let second = restore(&[first.dir.path().into()], &["--controllers", "8"]);
     let cluster = TestCluster::start_restored(second.dir).await;
     let telling = told["receipts"].as_array().unwrap().iter().find(|it| it["key"] == "tell-many");
@@ -136,7 +163,7 @@ async fn new_letters_stay_behind_the_old_ones_of_their_line_through_a_split_and_
 #[tokio::test]
 async fn a_payment_that_was_stored_under_a_quoted_key_is_made_once_under_either_spelling() {
     let frozen = Frozen::unpack("crashed");
-    let restored = restore(std::slice::from_ref(&frozen.path), &[]);
+    let restored = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
     let cluster = TestCluster::start_restored(restored.dir).await;
     cluster.client.set_closed(false).await.unwrap();
     let (quoted, told) = ("\"invoice-17\"", told("crashed"));
@@ -154,8 +181,8 @@ async fn a_payment_that_was_stored_under_a_quoted_key_is_made_once_under_either_
 #[tokio::test]
 async fn the_halves_of_an_accepted_loss_are_carried_over_and_listed_through_two_restores() {
     let (frozen, told) = (Frozen::unpack("accepted-loss"), told("accepted-loss"));
-    let first = restore(std::slice::from_ref(&frozen.path), &[]);
-    let second = restore(&[first.dir.path().into()], &[]);
+    let first = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
+    let second = restore(&[first.dir.path().into()], &["--stopped"]);
     for report in [&first.report, &second.report] {
         assert_eq!((&report["whole"], &report["dropped"]), (&json!(true), &json!(0)), "{report}");
         let listed = lines_of(&report["halves_file"]).into_iter();
@@ -170,6 +197,17 @@ async fn the_halves_of_an_accepted_loss_are_carried_over_and_listed_through_two_
     assert_has_receipts(&cluster, &told, &[]).await;
     let half = told["halves"][0].as_str().unwrap();
     run(&mut cluster.hopwire(["audit", "--patience", "90s"])).expect_code(6).expect_text(half);
+}
+
+#[test]
+fn the_old_configuration_names_the_restore_and_beside_the_disks_it_keeps_tls_on() {
+    let frozen = Frozen::unpack("crashed");
+    let status = run(hopwire(["status", "--cluster"]).arg(&frozen.path));
+    status.expect_code(1).expect_text("hopwire restore");
+    let config = fs::read_to_string(frozen.path.join("cluster.toml")).unwrap();
+    fs::write(frozen.path.join("nodes/cluster.toml"), format!("tls = true\n{config}")).unwrap();
+    let report = restore(&disks_in(&frozen.path, |_| true), &["--stopped"]).report;
+    assert_eq!(report["nodes"][0]["url"], "https://127.0.0.1:7400");
 }
 
 #[test]

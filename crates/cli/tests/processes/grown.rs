@@ -3,14 +3,16 @@
 use std::path::Path;
 use std::time::Duration;
 
+use hopwire_backup::Id;
 use hopwire_local::Shape;
 
 use crate::damage::erase;
 use crate::harness::{Background, TestCluster, copy_dir, eventually, run};
 use crate::ledger::Ledger;
+use crate::letters::time_of;
 use crate::restoring::{
     assert_refused, crash_under_load, crash_with_segments, disks_in, named_apart, restore,
-    start_again, start_traffic,
+    rewrite_backup, start_again, start_traffic,
 };
 
 async fn order(cluster: &TestCluster, arguments: &[&str]) {
@@ -110,6 +112,40 @@ async fn disks_from_before_a_split_are_old_even_beside_a_backup_of_both_halves()
         restored.check(&cluster, &ledger).await;
     }
     assert!(cuts[0] < cuts[1], "{cuts:?}");
+}
+
+/// The parent's disks go beyond the backup of its lower half, and not as far as that of its upper.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_row_is_restored_once_though_the_backups_halves_of_a_split_end_at_different_points() {
+    let (cluster, old) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let ledger = Ledger::open(&cluster, 60).await;
+    let lower_end: Id = cluster.client.now().await.unwrap().parse().unwrap();
+    let killed_after = crash_under_load(&cluster, &ledger).await;
+    copy_dir(cluster.folder().path(), old.path());
+    start_again(&cluster).await;
+    order(&cluster, &["split", "0"]).await;
+    let traffic = start_traffic(&cluster, &ledger);
+    ledger.wait_for_commits(20).await;
+    traffic.stop().await;
+    let [even, uneven] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    order(&cluster, &["backup", "--patience", "90s", "--to", even.path().to_str().unwrap()]).await;
+    cluster.kill_all();
+    rewrite_backup(even.path(), uneven.path(), |range, rows| {
+        let end = if range.keys.first == 0 { lower_end } else { range.complete_through };
+        rows.retain(|row| row.id <= end);
+        end
+    });
+
+    let from = ["--from", uneven.path().to_str().unwrap()];
+    let alone = restore(&[], &from);
+    assert_eq!(alone.cut(), lower_end.to_string());
+    alone.check(&cluster, &ledger).await;
+    let both = restore(&[old.path().into()], &from);
+    assert!(both.cut() > lower_end.to_string().as_str(), "{}", both.report);
+    assert!(time_of(both.cut()) + 1_000 >= killed_after, "{}", both.report);
+    assert!(both.report["transactions"].as_u64() > Some(110), "{}", both.report);
+    assert!(!both.report["warnings"].to_string().contains("half done"), "{}", both.report);
+    both.check(&cluster, &ledger).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

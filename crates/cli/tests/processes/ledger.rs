@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use futures_util::future::join_all;
 use hopwire_client::{Client, Outcome, fresh_key};
 use rand::seq::IndexedRandom;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::task::JoinHandle;
 
 use crate::harness::{TestCluster, eventually, field};
@@ -78,10 +78,18 @@ impl Ledger {
             .collect()
     }
 
-    /// The record of a cluster that is restored at `cut`, and the committed payments that it must lack.
-    pub fn cut_back_to(&self, cut: &str) -> (Self, Vec<Payment>) {
-        let is_above = |payment: &Payment| matches!(&payment.outcome, Outcome::Committed(commit) if commit.history_id.as_str() > cut);
-        let (dropped, kept) = self.payments.lock().unwrap().iter().cloned().partition(is_above);
+    /// The record of the cluster that a restore's `report` tells of, and the committed payments that it must lack.
+    pub fn as_restored(&self, report: &Value) -> (Self, Vec<Payment>) {
+        let [cut, end] = ["cut", "kept_through"].map(|name| report[name].as_str().unwrap());
+        let ((end, tag), mut kept) = (end.split_at(32), self.payments.lock().unwrap().clone());
+        let dropped = Vec::from_iter(kept.extract_if(.., |payment| {
+            let Outcome::Committed(commit) = &mut payment.outcome else { return false };
+            let is_dropped = &commit.history_id[..32] > end;
+            if !is_dropped && commit.history_id.as_str() > cut {
+                commit.history_id.replace_range(32.., tag);
+            }
+            is_dropped
+        }));
         (Self { accounts: self.accounts.clone(), payments: Arc::new(Mutex::new(kept)) }, dropped)
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use hopwire_check::probe::{MODULE, OPEN, RUN};
 use hopwire_client::{Outcome, Quotas};
 use hopwire_local::Shape;
 use serde_json::json;
@@ -157,7 +158,6 @@ async fn disks_of_two_ages(cluster: &TestCluster, old: &Path) -> (Vec<PathBuf>, 
 
 /// See journal/bug-restore-from-disks-of-different-ages.md.
 #[tokio::test]
-#[should_panic(expected = "is lost below the cut")]
 async fn what_old_disks_lack_is_above_the_cut() {
     let (cluster, old) =
         (TestCluster::start_shaped(named_apart(3)).await, tempfile::tempdir().unwrap());
@@ -170,12 +170,89 @@ async fn old_disks_that_nothing_betrays_are_not_vouched_for_beyond_their_end() {
     let (cluster, old) =
         (TestCluster::start_shaped(named_apart(3)).await, tempfile::tempdir().unwrap());
     let (disks, lost) = disks_of_two_ages(&cluster, old.path()).await;
-    let report = restore(&disks, &[]).report;
-    let sure_through = report["sure_through"].as_str().unwrap();
-    assert!(sure_through < lost.as_str(), "{report}");
-    assert!(report["warnings"].to_string().contains(&format!("--at {sure_through}")), "{report}");
-    let report = restore(&disks, &["--at", sure_through]).report;
-    assert_eq!((&report["cut"], &report["dropped"]), (&report["sure_through"], &json!(1)));
+    let restored = restore(&disks, &[]);
+    let (cut, report) = (restored.cut().to_owned(), &restored.report);
+    assert!(cut < lost, "{report}");
+    assert_eq!((&report["kept_above_cut"], &report["dropped"]), (&json!(1), &json!(0)));
+    let report = restore(&disks, &["--at", &cut]).report;
+    assert_eq!((&report["cut"], &report["dropped"]), (&report["kept_through"], &json!(1)));
+
+    let new = cluster.start_another(restored.dir).await;
+    let (gone, kept) = (new.id_on(0, "account:alone").await, new.id_on(1, "account:alone").await);
+    let error = new.client.get(&gone, Some(&lost)).await.unwrap_err();
+    assert_eq!(error.problem().unwrap().code, "abandoned_history");
+    assert!(error.to_string().contains(&cut), "{error}");
+    assert_eq!(new.field(&kept, "balance").await, 0);
+}
+
+/// Controller 0's disks are old, and it had no vote on the transaction that shows that.
+#[tokio::test]
+async fn above_the_cut_transactions_are_kept_until_one_has_read_what_is_lost() {
+    let (cluster, old) =
+        (TestCluster::start_shaped(named_apart(2)).await, tempfile::tempdir().unwrap());
+    cluster.client.deploy(MODULE).await.unwrap();
+    let (theirs, own) = (cluster.id_on(0, "cell:old").await, cluster.id_on(1, "cell:new").await);
+    let send = async |cluster: &TestCluster, cell: &str, tag: u32, step: &str| {
+        let arguments = json!({"tag": tag, "steps": [step]});
+        committed(cluster.client.send_with_key(cell, RUN, &arguments, &tag.to_string()).await)
+    };
+    for cell in [&theirs, &own] {
+        cluster.commit(cell, OPEN, json!({"tag": 0, "steps": []})).await;
+    }
+    digest(&cluster, &[]);
+    cluster.kill_all();
+    copy_dir(cluster.folder().path(), old.path());
+    start_again(&cluster).await;
+    let first = send(&cluster, &own, 1, &format!("append {own}")).await.history_id;
+    // The audit must run this as it ran, though its identifier is abandoned by then.
+    let recall = format!("recall {own} {first}");
+    let recalled = send(&cluster, &own, 2, &recall).await;
+    let lost = send(&cluster, &theirs, 3, &format!("append {theirs}")).await.history_id;
+    let unfounded = send(&cluster, &own, 4, &format!("recall {theirs} {lost}")).await.history_id;
+    cluster.kill_all();
+
+    let mut disks = disks_in(old.path(), |name| name.starts_with("c0"));
+    disks.extend(disks_in(cluster.folder().path(), |name| name.starts_with("c1")));
+    let restored = restore(&disks, &[]);
+    assert!(restored.report["warnings"].to_string().contains(&unfounded), "{}", restored.report);
+    assert_eq!(Vec::from_iter(restored.listed_keys(None)), ["4"]);
+    assert!(restored.cut() < first.as_str(), "{}", restored.report);
+    let new = cluster.start_another(restored.dir).await;
+    new.client.set_closed(false).await.unwrap();
+    let again = send(&new, &own, 2, &recall).await;
+    assert_eq!((&again.history_id[..32], again.result), (&*recalled.history_id, recalled.result));
+    assert_eq!(audit(&new, &[])["replayed"], 4);
+
+    let [export, backup] = ["export", "backup"].map(|name| old.path().join(name));
+    run(new.hopwire(["export", "--patience=90s"]).arg(&export)).expect_code(0);
+    run(hopwire(["audit", "--export"]).arg(&export)).expect_code(0);
+    run(new.hopwire(["backup", "--patience=90s", "--to"]).arg(&backup)).expect_code(0);
+    new.kill_all();
+    let second = restore(&[], &["--from", backup.to_str().unwrap()]);
+    assert_eq!(audit(&cluster.start_another(second.dir).await, &[])["replayed"], 4);
+}
+
+#[tokio::test]
+async fn copies_are_proven_whole_only_on_the_operators_word_even_where_the_originals_were() {
+    let (cluster, copy) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());
+    cluster.commit("account:acme", "open", json!({"balance": 7})).await;
+    cluster.kill_all();
+    let is_whole = |folder: &Path, arguments: &[&str]| {
+        let report = restore(&[folder.into()], arguments).report;
+        assert_eq!(report["transactions"], 1, "{report}");
+        assert_ne!(report["whole"], report["warnings"].to_string().contains("--stopped"));
+        report["whole"] == true
+    };
+    let original = cluster.folder().path();
+    copy_dir(original, copy.path());
+    assert!(is_whole(original, &[]) && is_whole(copy.path(), &["--stopped"]));
+    start_again(&cluster).await;
+    cluster.commit("account:bolt", "open", json!({"balance": 0})).await;
+    cluster.kill_all();
+    copy_dir(copy.path(), original);
+    assert!(!is_whole(copy.path(), &[]));
+    let report = restore(&[original.into()], &["--salvage"]).report;
+    assert_eq!(report["whole"], false, "{report}");
 }
 
 #[tokio::test]
@@ -189,6 +266,7 @@ async fn what_a_cluster_did_after_a_snapshot_of_it_is_above_the_snapshots_cut() 
     let later = committed(ledger.pay(&cluster.client, payer, payee, 1).await).history_id;
     let restored = restore(&[snapshot.path().into()], &["--salvage"]);
     assert!(restored.cut() < later.as_str(), "{later} {}", restored.report);
+    assert_eq!(restored.report["whole"], false, "{}", restored.report);
 }
 
 /// Once the others have forgotten the outcomes, only the halves themselves can tell.
@@ -389,7 +467,9 @@ async fn disks_of_two_pasts_of_one_cluster_never_give_half_a_payment() {
 
     let theirs = disks_in(other.path(), |name| name.starts_with("c0"));
     let restored = restore(&[here(&|name| !name.starts_with("c0")), theirs].concat(), &[]);
-    assert!(restored.cut() >= shared.as_str(), "{}", restored.report);
+    // Nothing vouches for the idle controller 2, so the cut itself may be at its last transaction.
+    assert!(restored.report["kept_through"].as_str() >= Some(&shared), "{}", restored.report);
+    assert_eq!(restored.report["transactions"], 4, "{}", restored.report);
     assert!(restored.report["warnings"].to_string().contains("half done"), "{}", restored.report);
     assert_eq!(restored.report["whole"], false);
     restored.check(&cluster, &ledger).await;
@@ -410,8 +490,9 @@ async fn with_hosts_it_is_for_other_machines_and_has_a_new_identity() {
     assert_eq!(restored.report["nodes"][1]["url"], "https://two.invalid:7400");
     run(hopwire(["dev", "--dir"]).arg(new.path())).expect_code(1).expect_text("other machines");
 
-    // It has never run, and is a whole source all the same.
-    let again = restore(&[new.path().into()], &["--tls"]);
+    // It has never run here, but its disks were made to be copied to machines where it may have.
+    assert_eq!(restore(&[new.path().into()], &[]).report["whole"], false);
+    let again = restore(&[new.path().into()], &["--tls", "--stopped"]);
     assert_eq!(again.report["whole"], true, "{}", again.report);
     assert_eq!(cluster.start_another(again.dir).await.field("account:acme", "balance").await, 7);
 }

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use hopwire_backup::{Backup, Expiry, Id, Page, Range, Row, Writer};
 use hopwire_local::{ArchiveConfig, Shape};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -70,16 +71,34 @@ impl Restored {
         lines.map(|line| line["key"].as_str().unwrap().to_owned()).collect()
     }
 
-    /// Runs it, and checks that it has each acknowledged payment up to its cut, once and whole, and
-    /// none above. Returns the payments that are lost.
+    /// Runs it, and checks that it has each acknowledged payment up to the end of what it kept, once and
+    /// whole, and none above. Returns the payments that are lost.
     pub async fn check(self, old: &TestCluster, ledger: &Ledger) -> (TestCluster, Vec<Payment>) {
-        let (kept, lost) = ledger.cut_back_to(self.cut());
+        let (kept, lost) = ledger.as_restored(&self.report);
         assert!(lost.is_empty() || self.report["whole"] == false, "{} lacks {lost:?}", self.report);
         let cluster = old.start_another(self.dir).await;
         kept.audit(&cluster.client).await;
         assert_eq!(audit(&cluster, &[])["transactions"], self.report["transactions"]);
         (cluster, lost)
     }
+}
+
+/// Copies a backup that was made in one run. `keep` may take out rows, and says where each range ends.
+pub fn rewrite_backup(from: &Path, to: &Path, keep: impl Fn(&Range, &mut Vec<Row>) -> Id) {
+    let backup = Backup::open(from).unwrap();
+    let mut writer = Writer::open(to, backup.identity()).unwrap();
+    for program in &backup.catalog().programs {
+        writer.add_module(&backup.module(program.hash).unwrap()).unwrap();
+    }
+    writer.set_catalog(backup.catalog().clone()).unwrap();
+    for range in backup.ranges() {
+        let pages = backup.pages(range, Id::default());
+        let mut rows = Vec::from_iter(pages.flat_map(|page| page.unwrap().rows()));
+        let span = (Id::default(), keep(range, &mut rows));
+        let page = Page::new(range.keys, span, rows.iter().map(|row| (row.id, &row.item[..])));
+        writer.append(&page, Expiry::default()).unwrap();
+    }
+    writer.commit().unwrap();
 }
 
 /// Of a file that a report names.

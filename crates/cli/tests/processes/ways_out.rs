@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use hopwire_backup::{Backup, Expiry, Id, Page, Writer};
 use hopwire_client::{Client, Method};
 use hopwire_local::PortPair;
 use hopwire_model::{Caller, Digest, Role, Time, encoding};
@@ -13,6 +12,7 @@ use crate::drill::{DIRECTORY, Drill, Loses, Sources, replicas};
 use crate::harness::{
     Background, PATIENCE, TestCluster, apart, copy_dir, eventually, hopwire, packed, run,
 };
+use crate::restoring::rewrite_backup;
 use crate::seats::{replace, restart_without};
 
 async fn get(client: &Client, path: &str) -> (u16, Value) {
@@ -76,22 +76,10 @@ async fn the_feed_stops_just_before_half_a_transaction_and_can_be_followed_past_
     let [whole, halved, restored] = [(); 3].map(|()| tempfile::tempdir().unwrap());
     run(original.hopwire(["backup", "--patience=90s", "--to"]).arg(whole.path())).expect_code(0);
     original.kill_all();
-    let whole = Backup::open(whole.path()).unwrap();
-    let mut writer = Writer::open(halved.path(), whole.identity()).unwrap();
-    for program in &whole.catalog().programs {
-        writer.add_module(&whole.module(program.hash).unwrap()).unwrap();
-    }
-    writer.set_catalog(whole.catalog().clone()).unwrap();
-    for range in whole.ranges() {
-        let rows = whole.pages(range, Id::default()).flat_map(|page| page.unwrap().rows());
-        let is_lost = |id: Id| range.keys.first == 0 && halves.contains(&id.to_string());
-        let rows = Vec::from_iter(rows.filter(|row| !is_lost(row.id)));
-        let rows = rows.iter().map(|row| (row.id, &row.item[..]));
-        let page = Page::new(range.keys, (Id::default(), range.complete_through), rows);
-        writer.append(&page, Expiry::default()).unwrap();
-    }
-    writer.commit().unwrap();
-    drop(writer);
+    rewrite_backup(whole.path(), halved.path(), |range, rows| {
+        rows.retain(|row| range.keys.first != 0 || !halves.contains(&row.id.to_string()));
+        range.complete_through
+    });
     let mut restore = hopwire(["restore", "--from"]);
     run(restore.arg(halved.path()).arg("--dir").arg(restored.path())).expect_code(0);
     let cluster = original.start_another(restored).await;

@@ -11,7 +11,7 @@ mod tests;
 
 use self::preimage::{Form, Preimage};
 use crate::{
-    Caller, Digest, Entry, Era, Eras, HistoryId, LeasedRead, ObjectId, ReceiptKey, Record, Time,
+    Caller, Digest, Entry, Eras, HistoryId, LeasedRead, ObjectId, ReceiptKey, Record, Time,
     Transaction,
 };
 
@@ -78,8 +78,11 @@ pub fn link(chain: Digest, transaction: Digest) -> Digest {
 pub fn cut(at: HistoryId, transactions: u64, chain: Digest, eras: &Eras) -> Digest {
     let mut preimage = Preimage::new(Form::Cut);
     preimage.id(at).word(transactions).raw(&chain.0);
-    for &Era { after, tag } in eras.up_to(at).iter() {
-        preimage.id(after).word(tag);
+    for era in eras.up_to(at).iter() {
+        // Two eras never share a tag, so a repeated one can only mark the end of what was kept.
+        for id in [era.after].into_iter().chain(era.kept_above_cut()) {
+            preimage.id(id).word(era.tag);
+        }
     }
     preimage.hash()
 }

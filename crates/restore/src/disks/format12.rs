@@ -33,6 +33,7 @@ pub fn open(given: &[PathBuf], salvage: bool) -> Result<Disks> {
     Ok(Disks {
         identity: cluster.identity(),
         path,
+        possible_copy: cluster.possible_copy().map(Into::into),
         shares: shares.collect(),
         catalogs: std::mem::take(&mut cluster.catalogs),
         has_current_directory: cluster.has_current_directory,
@@ -45,6 +46,7 @@ pub fn open(given: &[PathBuf], salvage: bool) -> Result<Disks> {
         founding_token: cluster.founding_token(),
         receipt_retention: cluster.receipt_retention(),
         dated_id_window: None,
+        used_tls: cluster.used_tls(),
         is_for_rehearsal: cluster.is_for_rehearsal(),
         damage: std::mem::take(&mut cluster.damage),
         votes: Box::new(cluster),

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use hopwire_backup::{Expiry, Hash, Id, Identity, KeyRange};
 use hopwire_format12::Listed;
-use hopwire_model::{Item, Layout, Record};
+use hopwire_model::{Archive, Entry, Item, Layout, ObjectId, Record, Revision, StoreResult};
 use hopwire_server::StoppedDir;
 
 use crate::{Error, Result};
@@ -22,6 +22,8 @@ pub struct Disks {
     pub identity: Identity,
     /// One of them.
     pub path: PathBuf,
+    /// One that is not known to be as its node last left it, so that the cluster may have gone on.
+    pub possible_copy: Option<PathBuf>,
     /// They cover all keys. Elsewhere a share is named by its place here.
     pub shares: Vec<Share>,
     /// The directory's, if it survives, and then each different copy that a node had cached.
@@ -38,10 +40,11 @@ pub struct Disks {
     pub accepted_losses_through: Id,
     pub format12_through: Id,
     pub layout: Layout,
-    /// These four are known if `cluster.toml` survives.
+    /// These five are known if `cluster.toml` survives.
     pub founding_token: Option<Hash>,
     pub receipt_retention: Option<Duration>,
     pub dated_id_window: Option<Duration>,
+    pub used_tls: bool,
     pub is_for_rehearsal: bool,
     /// What was done without, in a salvage.
     pub damage: Vec<hopwire_format12::Error>,
@@ -116,4 +119,10 @@ impl Disks {
             false => current::open(stamped, others, salvage),
         }
     }
+}
+
+/// For the head of a dated id that never lived, a store might search its whole past.
+pub fn head(object: &ObjectId, store: &mut impl Archive) -> StoreResult<Option<Entry>> {
+    let is_unborn = store.version(object)?.revision == Revision::UNBORN;
+    if is_unborn { Ok(None) } else { store.head(object) }
 }

@@ -6,9 +6,10 @@ use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
-use hopwire_model::{Archive, ControllerId, Entry, HistoryId, Item, ObjectId, Revision, Seq, Time};
+use hopwire_model::{Archive, ControllerId, Entry, HistoryId, Item, ObjectId, Seq, Time};
 
 use super::group::{GroupWriter, NewDisks};
+use crate::disks::head;
 use crate::terms::id_of;
 use crate::{Error, Result};
 
@@ -17,6 +18,7 @@ const BATCHES_AHEAD: usize = 4;
 
 enum Job {
     Write(Vec<Item>),
+    Read(ObjectId, HistoryId, SyncSender<Option<Entry>>),
     /// With the state machine.
     End(Bytes),
 }
@@ -47,6 +49,15 @@ impl ControllerWriter {
     pub fn put(&mut self, item: Item) -> Result<()> {
         self.batch.push(item);
         if self.batch.len() < BATCH_ITEMS { Ok(()) } else { self.send_batch() }
+    }
+
+    pub fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> Result<Option<Entry>> {
+        if !self.batch.is_empty() {
+            self.send_batch()?;
+        }
+        let (reply, answer) = mpsc::sync_channel(1);
+        self.send(Job::Read(object.clone(), cut, reply))?;
+        answer.recv().or_else(|_| self.wait().and(Err(Error::Interrupted)))
     }
 
     pub fn end_with(&mut self, memory: Bytes) -> Result<()> {
@@ -82,12 +93,21 @@ impl Drop for ControllerWriter {
 }
 
 fn write(mut group: GroupWriter, format12_through: HistoryId, jobs: &Receiver<Job>) -> Result<()> {
+    let mut last = HistoryId::default();
     for job in jobs {
         let batch = match job {
             Job::Write(batch) => batch,
+            Job::Read(object, cut, reply) => {
+                let store = group.store();
+                let entry =
+                    if cut >= last { head(&object, store) } else { store.entry_at(&object, cut) };
+                drop(reply.send(entry?));
+                continue;
+            }
             Job::End(memory) => return group.finish(memory),
         };
         for item in batch {
+            last = item.history_id();
             match item {
                 Item::Entry(object, entry) => {
                     append(&object, entry, format12_through, group.store())?
@@ -106,9 +126,7 @@ fn append(
     format12_through: HistoryId,
     archive: &mut impl Archive,
 ) -> Result<()> {
-    // For the head of a dated id that never lived, the store might search its whole past.
-    let is_unborn = archive.version(object)?.revision == Revision::UNBORN;
-    let head = if is_unborn { None } else { archive.head(object)? };
+    let head = head(object, archive)?;
     let (Seq(length), previous) = head.map_or((Seq(0), None), |head| (head.seq, Some(head.hash)));
     let hash = match entry.history_id <= format12_through {
         true => hopwire_rules12::hashes::entry(previous, object, &entry),

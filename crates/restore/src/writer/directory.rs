@@ -6,9 +6,9 @@ use bytes::Bytes;
 use hopwire_backup::Hash;
 use hopwire_directory::{Catalog, CatalogVersion, Program};
 use hopwire_format12::Listed;
-use hopwire_model::{Digest, HistoryId, Placement};
+use hopwire_model::{Digest, Eras, Placement};
 
-use crate::terms::{credential, eras_of, quota_settings};
+use crate::terms::{credential, quota_settings};
 use crate::{Error, Result};
 
 /// A program in force that must be built again.
@@ -18,11 +18,7 @@ pub struct Outdated {
     pub refusal: Option<String>,
 }
 
-pub fn catalog(
-    map: Arc<Placement>,
-    old: Listed,
-    cut: HistoryId,
-) -> Result<(Catalog, Vec<Outdated>)> {
+pub fn catalog(map: Arc<Placement>, old: Listed, eras: Eras) -> Result<(Catalog, Vec<Outdated>)> {
     let (mut programs, mut outdated) = (Vec::new(), Vec::new());
     for listed in old.programs {
         let (program, refusal) = program(&old.modules[&listed.hash])?;
@@ -34,7 +30,7 @@ pub fn catalog(
     let (tokens, quotas) = (old.tokens.into_iter(), old.quotas.into_iter());
     let (tokens, quotas) = (tokens.map(credential), quotas.map(quota_settings));
     let mut catalog = Catalog::restored(map, CatalogVersion(old.version), programs, tokens, quotas);
-    catalog.begin_era(&eras_of(&old.eras), cut, rand::random());
+    catalog.begin_era(eras);
     Ok((catalog, outdated))
 }
 

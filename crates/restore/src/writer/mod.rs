@@ -19,7 +19,7 @@ use hopwire_controller::{StateMachine, outbox_key};
 use hopwire_format12::Listed;
 use hopwire_local::ClusterFolder;
 use hopwire_model::letter::Letter;
-use hopwire_model::{Caller, Charge, Entry, GroupId, HistoryId, ObjectId, Placement, Time};
+use hopwire_model::{Caller, Charge, Entry, Eras, GroupId, HistoryId, ObjectId, Placement, Time};
 use hopwire_server::config::ClusterConfig;
 use hopwire_storage::Room;
 
@@ -112,10 +112,16 @@ impl<'a> Writer<'a> {
         parts.try_for_each(|item| self.controllers[owner(map, item.object())].0.put(item))
     }
 
-    /// Makes it a cluster, closed, whose time begins at `resumes_at`.
-    pub fn finish(mut self, old: Listed, cut: Id, resumes_at: SystemTime) -> Result<Written> {
+    /// The last that it has been given, at or below `cut`.
+    pub fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> Result<Option<Entry>> {
+        self.controllers[owner(&self.disks.map, object)].0.entry_at(object, cut)
+    }
+
+    /// Makes it a cluster, closed, whose time begins at `resumes_at`, in the last of `eras`.
+    pub fn finish(mut self, old: Listed, eras: Eras, resumes_at: SystemTime) -> Result<Written> {
         let time = Time(0) + resumes_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let (map, cut) = (&self.disks.map, history_id(cut));
+        let map = &self.disks.map;
+        let kept_through = eras.iter().next_back().map(|era| era.kept_through).unwrap_or_default();
         for (id, (letter, sent)) in &self.letters {
             let owner = map.owner_of_key(outbox_key(id, letter));
             self.controllers[usize::from(owner.0)].1.restore_letter(id, letter, *sent);
@@ -124,8 +130,8 @@ impl<'a> Writer<'a> {
             state.resume_at(time);
             writer.end_with(state.save())?;
         }
-        let (mut catalog, outdated) = directory::catalog(map.clone(), old, cut)?;
-        catalog.set_format12_through(self.format12_through.min(cut));
+        let (mut catalog, outdated) = directory::catalog(map.clone(), old, eras)?;
+        catalog.set_format12_through(self.format12_through.min(kept_through));
         let memory = hopwire_directory::restored_memory(catalog.clone(), time);
         GroupWriter::open(&self.disks, GroupId::Directory)?.finish(memory)?;
         self.controllers.iter_mut().try_for_each(|(writer, _)| writer.wait())?;

@@ -146,7 +146,11 @@ fn portable(catalog: &Catalog, settings: Settings) -> hopwire_backup::Catalog {
         hash: Hash(it.hash.0),
         in_force: catalog.programs().any(|current| current.hash == it.hash),
     });
-    let eras = catalog.eras().iter().map(|era| Era { after: id(era.after), tag: era.tag });
+    let eras = catalog.eras().iter().map(|era| Era {
+        after: id(era.after),
+        tag: era.tag,
+        kept_through: id(era.kept_through),
+    });
     hopwire_backup::Catalog {
         version: catalog.version().0,
         settings,

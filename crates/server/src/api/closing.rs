@@ -13,7 +13,7 @@ use super::{Reply, Shared, catalog, input, ok, ok_in};
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Closed {
-    /// While it is, no send runs, no letter is delivered, and members cannot read.
+    /// While it is, no send or delivery of a letter begins, and members cannot read.
     closed: bool,
 }
 
@@ -33,6 +33,11 @@ struct EraView {
     after: String,
     /// What the history identifiers above that cut end with, up to the next era's.
     tag: String,
+    /// The transactions from the cut up to here ran before the restore, under identifiers without
+    /// this tag. Others of that time may be missing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    kept_through: Option<String>,
 }
 
 /// Closes the cluster, or opens it. It holds for every request that is made after the answer.
@@ -53,7 +58,8 @@ pub async fn set(State(api): Shared, head: Parts, body: Body) -> Reply {
 )]
 pub async fn eras(reading: Reading) -> Reply {
     reading.confirm().await?;
-    let eras = reading.eras().await?.spelled().map(|(after, tag)| EraView { after, tag }).collect();
+    let view = |(after, tag, kept_through)| EraView { after, tag, kept_through };
+    let eras = reading.eras().await?.spelled().map(view).collect();
     let catalog = reading.api.node.catalog();
     let migrated = Some(catalog.format12_through()).filter(|&cut| cut != Default::default());
     let format12_through = migrated.map(|cut| catalog.eras().publish(cut).to_string());

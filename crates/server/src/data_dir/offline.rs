@@ -11,7 +11,7 @@ use hopwire_storage::{Bucket, Owner};
 
 use super::set_aside::SET_ASIDE;
 use super::stamps::Stamp;
-use super::{CATALOG, DATA, LANDMARK, LOG, group_of};
+use super::{CATALOG, DATA, DataDir, LANDMARK, LOG, group_of, origin};
 use crate::archive::ObjectArchive;
 use crate::config::{ClusterConfig, ClusterId};
 use crate::{NodeError, frame};
@@ -45,6 +45,11 @@ impl StoppedDir {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Whether its node has retired, or ran in this very directory since this machine last started.
+    pub fn is_its_nodes_last(&self) -> bool {
+        DataDir::is_retired(&self.path) || origin::is_original(&self.path)
     }
 
     pub fn cluster(&self) -> ClusterId {

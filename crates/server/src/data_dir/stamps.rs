@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::config::{ClusterConfig, ClusterId};
 use crate::{NodeError, frame};
 
-const STAMP: &str = "stamp";
+pub(super) const STAMP: &str = "stamp";
 const SPARE_STAMP: &str = "stamp-";
 /// Where format 12 and those before it kept their data.
 const FORMER_DATA: &str = "replica";

@@ -76,7 +76,11 @@ pub async fn check(
 ) -> Result<Findings> {
     let clients = nodes.patient_clients()?;
     let cut = clients[0][0].now().await.context("the check could not get a cut to read at")?;
-    let eras = clients[0][0].eras().await?.into_iter().map(|era| Era::parse(&era.after, &era.tag));
+    let eras = clients[0][0]
+        .eras()
+        .await?
+        .into_iter()
+        .map(|era| Era::parse(&era.after, &era.tag, era.kept_through.as_deref()));
     let eras = Eras::from(eras.collect::<Result<Vec<_>, _>>()?);
     let programs: Vec<Schema> =
         serde_json::from_value(clients[0][0].programs().await?["programs"].take())?;

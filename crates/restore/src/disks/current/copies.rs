@@ -2,17 +2,16 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use hopwire_consensus::Remains;
 use hopwire_format12::Error::{self as DiskError, Damaged, Forked};
-use hopwire_model::{
-    Checkpoint, GroupId, Health, LogPosition, Repairs, ReplicaSet, SavedLog, StoreError,
-};
+use hopwire_model::{GroupId, Health, LogPosition, ReplicaSet, SavedLog, StoreError};
 use hopwire_server::{Copies, StoppedDir};
-use hopwire_storage::{FileStore, Options, Owner, Storage, Wal, WalOptions, folder_name};
+use hopwire_storage::{Options, Owner, Storage, Wal, WalOptions, folder_name};
 
-use super::read_only::ReadOnly;
+use super::overlay::Overlay;
+use super::store::Store;
 use crate::{Error, Result};
 
 /// One replica, which may have been set aside.
@@ -23,14 +22,6 @@ pub struct Copy {
     log: SavedLog,
     /// `None` if it cannot be opened.
     store: Option<Arc<Store>>,
-}
-
-pub struct Store {
-    pub path: PathBuf,
-    pub files: Mutex<FileStore>,
-    pub checkpoint: Checkpoint,
-    is_sound: bool,
-    _storage: Storage,
 }
 
 /// All the copies of one group. Only the best is used, and the others say how far it can be trusted.
@@ -47,12 +38,18 @@ pub struct Group {
 
 /// Damage is added to `found`, and done without.
 pub fn read(dir: &StoppedDir, options: &Options, found: &mut Vec<DiskError>) -> Result<Vec<Copy>> {
-    let (fs, node, mut copies) = (Arc::new(ReadOnly), dir.owner(), Vec::new());
-    let storage = Storage::new(fs.clone(), Options { owner: Some(node), ..options.clone() });
+    let (node, all, mut copies) = (dir.owner(), dir.copies(), Vec::new());
+    let sharers = all.iter().map(|copies| copies.stores.len()).sum::<usize>().max(1);
+    let options = Options {
+        owner: Some(node),
+        memory_bytes: options.memory_bytes / sharers,
+        open_files: options.open_files.div_ceil(sharers),
+        ..options.clone()
+    };
     let mut note = |reason| found.push(Damaged { path: dir.path().into(), reason });
-    for Copies { log, folder, stores } in dir.copies() {
-        let opened =
-            Wal::open(fs.clone(), &log, WalOptions { owner: Some(node), ..WalOptions::new(0) });
+    for Copies { log, folder, stores } in all {
+        let fs = Arc::new(Overlay::default());
+        let opened = Wal::open(fs, &log, WalOptions { owner: Some(node), ..WalOptions::new(0) });
         let Some((wal, mut logs)) = unless_damaged(opened, dir, &mut note)? else { continue };
         findings(wal.health()).for_each(&mut note);
         if logs.is_empty() && !stores.is_empty() && !log.exists() {
@@ -61,13 +58,9 @@ pub fn read(dir: &StoppedDir, options: &Options, found: &mut Vec<DiskError>) -> 
         for group in BTreeSet::from_iter(logs.keys().copied().chain(stores)) {
             let (log, path) =
                 (logs.remove(&group).unwrap_or_default(), folder.join(folder_name(group)));
-            let opened = unless_damaged(storage.open(&path, || ()), dir, &mut note)?;
-            let store = opened.map(|(files, checkpoint)| {
-                files.scrub();
-                let is_sound = findings(files.health()).map(&mut note).count() == 0;
-                let (files, checkpoint) = (Mutex::new(files), checkpoint.unwrap_or_default());
-                Arc::new(Store { path, files, checkpoint, is_sound, _storage: storage.clone() })
-            });
+            let storage = Storage::new(Arc::new(Overlay::default()), options.clone());
+            let store = unless_damaged(Store::open(storage, path), dir, &mut note)?.map(Arc::new);
+            store.iter().flat_map(|store| findings(store.health())).for_each(&mut note);
             let copy = Copy { group, path: dir.path().into(), node, log, store };
             if copy.own_log()?.is_some_and(|log| log.has_gap) {
                 note(format!("the log of {group} does not reach back to its checkpoint"));
@@ -109,9 +102,10 @@ impl Copy {
 impl Group {
     /// `None` if no copy has anything.
     pub fn of(copies: &[Copy]) -> Result<Option<Self>> {
+        repair_needed_stores(copies)?;
         let stores = || copies.iter().filter_map(|copy| copy.store.as_ref());
-        let has_sound_store = stores().any(|it| it.is_sound && it.checkpoint.position.index > 0);
-        let is_usable = |store: &&Arc<Store>| store.is_sound || !has_sound_store;
+        let has_sound_store = stores().any(|it| it.is_sound() && it.checkpoint.position.index > 0);
+        let is_usable = |store: &&Arc<Store>| store.is_sound() || !has_sound_store;
         let mut pairs = Vec::new();
         for copy in copies {
             let own = copy.store.as_ref().filter(is_usable);
@@ -150,6 +144,28 @@ impl Group {
     pub fn has_all_known_commits(&self) -> bool {
         self.known_commits.iter().all(|&commit| self.log.holds(commit))
     }
+}
+
+/// Repairs are kept in memory, so a store gets them only if its log goes on from no sound one.
+fn repair_needed_stores(copies: &[Copy]) -> Result<()> {
+    let mut stores =
+        Vec::from_iter(copies.iter().filter_map(|it| Some((it, it.store.as_deref()?))));
+    stores.sort_by_key(|(_, store)| store.health().repairs.len());
+    for &(copy, store) in stores.iter().filter(|(_, store)| !store.is_sound()) {
+        let siblings = stores.iter().map(|it| it.1).filter(|&it| !std::ptr::eq(it, store));
+        let stands_in = |other: &Store| {
+            other.is_sound()
+                && other.checkpoint.position.index > 0
+                && copy.log_after(other).is_ok_and(|log| !log.has_gap)
+        };
+        if !siblings.clone().any(stands_in) {
+            match store.repair_from(&Vec::from_iter(siblings)) {
+                Ok(()) | Err(StoreError::Damaged(_)) => {}
+                Err(other) => return Err(Error::reading(&store.path)(other)),
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Old disks may use a term again, and then only the entries themselves differ.

@@ -1,19 +1,18 @@
 //! A stopped replica's history: its store, and what its log adds to that, which stays in memory.
 
 use std::fs;
-use std::sync::{Arc, MutexGuard};
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use hopwire_backup::Id;
 use hopwire_model::encoding::decode;
 use hopwire_model::{
     Archive, Claim, Entry, Gathering, HistoryId, Item, KeyRange, Moment, ObjectId, ReceiptKey,
-    Record, RequestKey, Revision, Seq, StoreResult, Stretch, Time, Upkeep,
+    Record, RequestKey, Seq, StoreResult, Stretch, Time, Upkeep,
 };
-use hopwire_storage::FileStore;
 
-use super::copies::Store;
-use crate::disks::{History, Pages};
+use super::store::Store;
+use crate::disks::{History, Pages, head};
 use crate::terms::{history_id, id_of};
 use crate::{Error, Result};
 
@@ -50,17 +49,11 @@ impl Extended {
     }
 }
 
-impl Store {
-    fn files(&self) -> MutexGuard<'_, FileStore> {
-        self.files.lock().expect("no reader has panicked")
-    }
-}
-
 impl Part {
     /// And where it ends.
     fn page(&self, after: HistoryId) -> Result<(Vec<Item>, HistoryId)> {
         let gathering = Gathering::new(after, history_id(Id::MAX), PAGE_BYTES).within(self.keys);
-        let stretch = self.store.files().stretch(gathering);
+        let stretch = self.store.files.lock().stretch(gathering);
         let stretch = stretch.map_err(Error::reading(&self.store.path))?;
         let malformed = |id| Error::Malformed { path: self.store.path.clone(), id: id_of(id) };
         let rows = stretch.rows().map_err(|_| malformed(after))?.into_iter();
@@ -97,10 +90,7 @@ impl Archive for Extended {
         if let Some(head) = self.heads.get(object) {
             return Ok(Some(head.clone()));
         }
-        // For the head of a dated id that never lived, the store might search its whole past.
-        let mut files = self.store.files();
-        let is_unborn = files.version(object)?.revision == Revision::UNBORN;
-        if is_unborn { Ok(None) } else { files.head(object) }
+        head(object, &mut *self.store.files.lock())
     }
 
     fn append(&mut self, object: &ObjectId, entry: Entry) -> StoreResult<()> {

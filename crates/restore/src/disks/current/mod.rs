@@ -3,8 +3,9 @@
 mod controller;
 mod copies;
 mod history;
-mod read_only;
+mod overlay;
 mod shares;
+mod store;
 mod votes;
 
 use std::collections::BTreeMap;
@@ -27,7 +28,7 @@ use crate::terms::{id_of, listed};
 use crate::transactions::ENCODING;
 use crate::{Error, Result};
 
-/// For each node's stores.
+/// For all of a node's stores.
 const MEMORY_BYTES: usize = 64 << 20;
 const OPEN_FILES: usize = 64;
 
@@ -84,6 +85,10 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
     Ok(Disks {
         identity: Identity { cluster, key_space: KeySpace::Hashed, item_encoding: ENCODING },
         path,
+        possible_copy: dirs
+            .iter()
+            .find(|dir| !dir.is_its_nodes_last())
+            .map(|dir| dir.path().into()),
         shares,
         catalogs: catalogs.iter().map(|catalog| listed(catalog)).collect(),
         has_current_directory: current.is_some(),
@@ -100,6 +105,7 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
         founding_token: config.as_ref().map(|it| Hash(it.operator_token_hash.0)),
         receipt_retention: config.as_ref().map(|it| it.receipt_retention),
         dated_id_window: config.as_ref().map(|it| it.dated_id_window),
+        used_tls: config.as_ref().is_some_and(ClusterConfig::uses_tls),
         is_for_rehearsal: config.as_ref().is_some_and(|it| it.rehearsal),
         damage,
         votes: Box::new(Controllers { by_id, unborn, sources, _locks: dirs }),
