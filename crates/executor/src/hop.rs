@@ -272,7 +272,7 @@ fn execute(
                 continuation.read_ahead(invocation);
             }
             if view.placement().owner(&need.object) != first {
-                (run.detours, run.stay.began) = (0, Some(view.now));
+                (run.detours, run.redirections, run.stay.began) = (0, 0, Some(view.now));
             }
             run.suspended = Some((need, continuation));
             match refusal {
@@ -315,7 +315,9 @@ fn obey(mut run: Box<Run>, refusal: Refusal, view: &View, out: &mut Outputs) {
     match refusal {
         Refusal::Elsewhere => {
             out.count(Counter::Hopped);
-            send_on(run, view.nearest_alive(owner).ok_or(Failure::Unreachable(owner)), out);
+            let to = redirect(owner, run.redirections, view);
+            run.redirections = run.redirections.saturating_add(1);
+            send_on(run, to.ok_or(Failure::Unreachable(owner)), out);
         }
         Refusal::Busy => {
             out.count(Counter::FoundBusy);
@@ -343,6 +345,15 @@ fn obey(mut run: Box<Run>, refusal: Refusal, view: &View, out: &mut Outputs) {
             go_home(*run, Ending::Stopped(contended.unwrap_or(Failure::Unreachable(owner))), out);
         }
     }
+}
+
+/// Two nodes whose maps differ may each take the other for the nearest replica. So each time that a
+/// program has been there and back, it is sent to another, until it has been sent to them all.
+fn redirect(controller: ControllerId, redirections: u8, view: &View) -> Option<NodeId> {
+    let Some(place) = (redirections / 2).checked_sub(1) else {
+        return view.nearest_alive(controller);
+    };
+    view.alive_from(controller, view.placement().replicas(controller).nodes().nth(place.into())?)
 }
 
 /// The next replica of `controller` to try, unless the job has been round them all.

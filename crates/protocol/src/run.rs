@@ -38,6 +38,8 @@ pub struct Run {
     pub suspended: Option<(Need, Continuation)>,
     /// How often it was passed between replicas in search of one that could run it.
     pub detours: u8,
+    /// How many nodes have said that its next object is elsewhere. Only one, unless their maps differ.
+    pub redirections: u8,
     #[serde(skip)]
     pub stay: Stay,
 }
@@ -68,6 +70,7 @@ impl Run {
             misfit: None,
             suspended: None,
             detours: 0,
+            redirections: 0,
             stay: Stay::default(),
         }
     }

@@ -6,7 +6,7 @@ use hopwire_balancer::Rules;
 use hopwire_directory::{Command, Switch};
 use hopwire_model::{ControllerId, GroupId, Layout, NodeId, Placement, Reason, Standing, Step};
 use hopwire_node::Request;
-use hopwire_protocol::Answer;
+use hopwire_protocol::{Answer, Counter};
 use hopwire_sim::world::{Cut, Death, FOUNDER, World};
 use hopwire_sim::{Cluster, Plan, await_drained};
 
@@ -243,4 +243,28 @@ fn the_directory_replaces_two_dead_nodes_and_then_survives_two_more() {
         assert!(dead.iter().all(|&node| world.placement().groups_on(node).count() == 0));
         assert_eq!(spread_of_directory(&world), [1, 2, 2]);
     }
+}
+
+/// By the map that the newcomer has, the replica is still where it came from.
+#[test]
+fn a_program_is_not_passed_back_and_forth_between_nodes_whose_maps_differ() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let (group, old, new) = (ControllerId(0).into(), near(&world, 0), near(&world, 1));
+    let replicas = *world.placement().replicas(group);
+    let nodes = Vec::from_iter(replicas.other_than(old).chain([new]));
+    let (after, leader) = (replicas.epoch, nodes[0]);
+    let before = world.backup(new);
+    let order = Step::Order { group, after, nodes, leader, reason: Reason::Load };
+    command(&mut world, Command::Place(order));
+    await_drained(&mut world);
+    world.crash(new, Death::PowerCut, ms(1));
+    world.restore(new, before);
+    world.sever(&[new], &DIRECTORY, for_good(&world));
+    world.run_for(ms(2));
+
+    let answer = world.ask(GATEWAY, append(&[&cell], "astray"));
+    let hops = world.status(new).unwrap().counters[&Counter::Hopped];
+    assert!((1..=2).contains(&hops), "it was sent back {hops} times");
+    settled(answer);
 }
