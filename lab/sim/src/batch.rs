@@ -24,6 +24,8 @@ pub struct Batch {
     settled: usize,
     calls: usize,
     simulated: Duration,
+    /// The most steps that a seed took, and that seed.
+    longest: (u64, u64),
 }
 
 /// Consecutive seeds from a random start, so that one range names them all.
@@ -64,7 +66,7 @@ impl Batch {
     }
 
     fn count(&mut self, seed: u64, summary: Option<Summary>) {
-        let Some(Summary { counts, coverage, simulated, .. }) = summary else {
+        let Some(Summary { counts, coverage, simulated, steps, .. }) = summary else {
             return self.failed.insert(self.failed.partition_point(|other| *other < seed), seed);
         };
         self.passed += 1;
@@ -73,6 +75,7 @@ impl Batch {
         self.settled += counts.committed + counts.refused;
         self.calls += counts.exchanges;
         self.simulated += simulated;
+        self.longest = self.longest.max((steps, seed));
     }
 }
 
@@ -84,10 +87,12 @@ fn run_apart(plan: Plan) -> Option<Summary> {
 
 impl fmt::Display for Batch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { passed, failed, coverage, reached_by, settled, calls, simulated } = self;
+        let Self { passed, failed, coverage, reached_by, settled, calls, simulated, longest } =
+            self;
         let hours = simulated.as_secs_f64() / 3_600.0;
         write!(f, "{coverage}{passed} seeds passed: {calls} calls, {settled} transactions, ")?;
         write!(f, "{hours:.1} simulated hours")?;
+        write!(f, "\nSeed {} took the most steps: {}", longest.1, longest.0)?;
         let seldom = reached_by.reached_less_than(*passed as u64 / SELDOM);
         if !seldom.is_empty() {
             write!(f, "\nReached by few seeds: {seldom:?}")?;

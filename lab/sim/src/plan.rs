@@ -32,6 +32,8 @@ const EAGER: Rules = Rules {
 /// A simulated processor is seldom full. These nodes take any wait for overload, so that they
 /// refuse work in the middle of the faults.
 const TOUCHY: Tolerance = Tolerance { lag: Duration::from_millis(8), trickle: 0.2 };
+/// Several times what the longest seeds take. A batch says how many that was.
+const STEPS_MAX: u64 = 100_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -88,6 +90,8 @@ pub struct Plan {
     /// After the storm, one fault goes on for this long under load.
     pub lasting_fault: Option<Duration>,
     pub trials: Vec<Trial>,
+    /// A run that takes more fails. A limit in real time would fail by the load of the machine.
+    pub steps_max: u64,
     pub is_traced: bool,
 }
 
@@ -253,6 +257,7 @@ impl Plan {
             split_chance: 0.0,
             lasting_fault: None,
             trials: Vec::new(),
+            steps_max: STEPS_MAX,
             is_traced: false,
         }
     }

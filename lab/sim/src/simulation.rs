@@ -49,6 +49,7 @@ pub struct Summary {
     pub counts: Counts,
     pub coverage: Coverage,
     pub simulated: Duration,
+    pub steps: u64,
     pub fingerprint: u64,
 }
 
@@ -93,6 +94,7 @@ pub fn simulate(plan: Plan) -> Summary {
         counts,
         coverage: world.coverage(),
         simulated: world.now(),
+        steps: world.steps(),
         fingerprint: world.fingerprint(),
     }
 }

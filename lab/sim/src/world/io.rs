@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Sign;
 use super::assumptions::Assumptions;
+use super::durability::Landmarks;
 use super::sign::report_in;
 
 pub struct SimulatedIo<'a> {
@@ -21,6 +22,7 @@ pub struct SimulatedIo<'a> {
     pub overtaking: f64,
     pub is_traced: bool,
     pub assumptions: &'a mut Assumptions,
+    pub landmarks: &'a mut Landmarks,
     pub deeds: VecDeque<Deed>,
     /// The controllers whose replicas here have reported on an attempt.
     pub reporters: BTreeSet<ControllerId>,
@@ -80,6 +82,7 @@ impl Io for SimulatedIo<'_> {
 impl SimulatedIo<'_> {
     fn hear(&mut self, message: &Message) -> Option<Sign> {
         self.assumptions.hear(message);
+        self.landmarks.hear(message);
         self.reporters.extend(report_in(message).map(|report| report.from));
         Sign::of(message)
     }

@@ -41,6 +41,7 @@ use xxhash_rust::xxh3::Xxh3;
 
 use self::assumptions::Assumptions;
 use self::commits::Commits;
+use self::durability::Landmarks;
 pub use self::harm::Death;
 use self::machine::Machine;
 use self::network::Network;
@@ -60,6 +61,8 @@ use crate::plan::{Plan, Stream};
 /// The hash of a token that the directory has never been told has ended.
 pub const FOUNDER: Digest = Digest([0; 32]);
 const TRACE_LINE_MAX: usize = 3_000;
+/// Messages that multiply would fill the memory before they had used up a plan's steps.
+const EVENTS_WAITING_MAX: usize = 1_000_000;
 
 pub struct World {
     plan: Plan,
@@ -88,6 +91,7 @@ pub struct World {
     archive: Arc<MemoryBucket>,
     archive_ails_until: Duration,
     assumptions: Assumptions,
+    landmarks: Landmarks,
     watched: Option<Commits>,
     settlements: Settlements,
     revocations: Revocations,
@@ -146,6 +150,7 @@ impl World {
             archive: Arc::default(),
             archive_ails_until: Duration::ZERO,
             assumptions: Assumptions::default(),
+            landmarks: Landmarks::default(),
             watched: None,
             settlements: Settlements::default(),
             revocations: Revocations::default(),
@@ -165,6 +170,11 @@ impl World {
 
     pub fn now(&self) -> Duration {
         self.now
+    }
+
+    /// How many events have been scheduled: turns, arrivals and the like.
+    pub fn steps(&self) -> u64 {
+        self.events_scheduled
     }
 
     /// The newest map that any node has had.
@@ -396,6 +406,11 @@ impl World {
     fn schedule(&mut self, time: Duration, node: NodeId, event: Event) {
         self.events_scheduled += 1;
         self.events.insert((time, self.events_scheduled), (node, event));
+        let (now, steps, waiting) = (self.now, self.events_scheduled, self.events.len());
+        assert!(
+            steps <= self.plan.steps_max && waiting <= EVENTS_WAITING_MAX,
+            "it does not end: {steps} steps by {now:?}, of which {waiting} are waiting"
+        );
     }
 
     pub(crate) fn machine(&self, node: NodeId) -> &Machine {

@@ -121,6 +121,7 @@ impl World {
             overtaking: self.plan.overtaking,
             is_traced: self.plan.is_traced,
             assumptions: &mut self.assumptions,
+            landmarks: &mut self.landmarks,
             deeds: std::mem::take(&mut process.outbox),
             reporters: BTreeSet::new(),
         };

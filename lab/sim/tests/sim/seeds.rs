@@ -108,3 +108,9 @@ fn a_send_that_grew_old_for_want_of_room_is_told_of_the_contention() {
     plan.cells.letters = true;
     simulate(plan);
 }
+
+#[test]
+fn a_seed_that_takes_too_many_steps_fails() {
+    let batch = Batch::run_plans(&[1], |seed| Plan { steps_max: 1_000, ..Plan::draw(seed) }, None);
+    assert_eq!(batch.failed, [1]);
+}
