@@ -11,7 +11,7 @@ from .judge.description import describe
 from .judge.evidence import Evidence
 
 NAME, PROFILE = "witness", "dev"
-OPTIONS = ("processes", "crowd", "crowd_flags", "starve", "hoard", "url", "nodes", "reshape")
+OPTIONS = ("processes", "crowd", "crowd_flags", "starve", "hoard", "url", "reshape")
 
 
 def fault_names(options):

@@ -82,10 +82,14 @@ class Node:
         return f"127.0.{self.ghost.value}.{self.index + 1}" if self.ghost.value and random.random() < 0.5 else self.ip
 
     def move(self, keep_disk=False):
-        """To a new machine with an empty disk. The next start is by `hopwire replace`."""
+        """To a new machine with an empty disk, and its own copy of cluster.toml. The next start is by `hopwire replace`."""
         if not keep_disk:
             shutil.rmtree(self.data)
         self.place.value += 1
+        old_home, self.home = self.home, self.cluster.dir / "cluster" / f"{self.name}.{self.place.value}"
+        self.home.mkdir()
+        for config in old_home.glob("*.toml"):
+            shutil.copy(config, self.home)
         self.data, self.replacing = self.disk / f"data{self.place.value}", True
         self.clock_file = self.disk.with_suffix(f".clock{self.place.value}")
         self.clock_file.write_bytes(bytes(self.clocks))
@@ -126,8 +130,11 @@ class Node:
             SHIM_CLOCK=str(self.clock_file),
             HOPWIRE_DISK_RESERVE=f"{RESERVE >> 20}MiB",
         )
+        path = c.dir / "logs" / f"{self.name}.log"
+        # `replace` says how to start the node from then on.
+        self.replacing = self.replacing and f"--data-dir {self.data}\n" not in path.read_text()
         verb = ["replace", "--address", f"{self.ip}:7400", "--token", c.token] if self.replacing else ["node"]
-        with open(c.dir / "logs" / f"{self.name}.log", "a") as log:
+        with open(path, "a") as log:
             print(f"---- started at {clock() - c.zero:.2f}", file=log, flush=True)
             self.process = subprocess.Popen(
                 [
