@@ -93,6 +93,9 @@ pub fn serve(args: NodeArgs, config: ClusterConfig, gone: Vec<String>) -> Result
     let scrub_bytes_per_second = NonZeroU64::new(u64::from(args.scrub_mib_per_second) << 20);
     let config_folder = args.config.parent().map(Into::into).unwrap_or_default();
     let (keys, NodeArgs { data_dir, listen, threads, .. }) = (args.keys(), args);
+    if let Some(cause) = hopwire_vm::obstacle_to_native_code() {
+        tracing::warn!(cause, "programs are interpreted, which is slow; allow executable memory");
+    }
     hopwire_server::run(NodeOptions {
         config,
         config_folder,

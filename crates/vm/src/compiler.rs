@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use hopwire_model::Digest;
 
-use crate::engine::Native;
+use crate::engine::{Interpreter, Native, obstacle_to_native_code};
 use crate::{InvalidModule, Program};
 
 type Compiled = Result<Arc<Program>, InvalidModule>;
@@ -22,8 +22,10 @@ impl Compiler {
     /// first, and those that ask for another do not.
     pub fn compile(&self, program: Digest, module: &[u8]) -> Compiled {
         let slot = self.programs().entry(program).or_default().clone();
-        let compiled =
-            slot.get_or_init(|| Program::compile(&Native, program, module).map(Arc::new));
+        let compiled = slot.get_or_init(|| match obstacle_to_native_code() {
+            None => Program::compile(&Native, program, module).map(Arc::new),
+            Some(_) => Program::compile(&Interpreter, program, module).map(Arc::new),
+        });
         if compiled.is_err() {
             // The engine may do better next time, and an invalid module is soon found so again.
             self.programs().remove(&program);

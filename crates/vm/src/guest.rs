@@ -24,7 +24,8 @@ impl Guest {
         let mut instance = match self.0.take() {
             Some(instance) => instance,
             None => {
-                let mut instance = program.code.instantiate()?;
+                let code = program.interpreted.get().unwrap_or(&program.code);
+                let mut instance = code.instantiate()?;
                 instance.memory().load(&program.image);
                 instance
             }

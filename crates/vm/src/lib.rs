@@ -44,6 +44,7 @@ use serde::{Deserialize, Serialize};
 pub use compiler::Compiler;
 pub use continuation::{Continuation, InvalidContinuation};
 pub use declaration::parse as parse_schema;
+pub use engine::obstacle_to_native_code;
 pub use machine::Machine;
 pub use module::InvalidModule;
 pub use program::{Program, inspect};

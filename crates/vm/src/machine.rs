@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use hopwire_model::{Digest, Revision, Version};
 
-use crate::engine::Instance;
+use crate::engine::{Instance, OUT_OF_STACK};
 use crate::guest::Guest;
 use crate::program::Entry;
 use crate::refusal::Refusal;
@@ -76,6 +76,20 @@ impl Machine {
         invocation: &Invocation,
         revision: Revision,
         world: &mut impl World,
+    ) -> Step {
+        match self.start_once(invocation, revision, world) {
+            Step::Failed(failure) if failure.0 == OUT_OF_STACK => {
+                self.start_once(invocation, revision, world)
+            }
+            step => step,
+        }
+    }
+
+    fn start_once(
+        &mut self,
+        invocation: &Invocation,
+        revision: Revision,
+        world: &mut dyn World,
     ) -> Step {
         let turn = self.turn(invocation, world).expect("the program is installed");
         let need = Need { object: invocation.call.object.clone(), at: None };
@@ -197,7 +211,13 @@ impl<'a> Turn<'a> {
                 Step::Finished(transaction.finish(ending))
             }
             Ending::Suspended(need, frozen) => transaction.suspend(need, Some(frozen)),
-            Ending::Failed(failure) => Step::Failed(failure),
+            Ending::Failed(failure) => {
+                if failure.0 == OUT_OF_STACK {
+                    program.interpret_from_now_on();
+                    *guest = Guest::default();
+                }
+                Step::Failed(failure)
+            }
         })
     }
 }

@@ -1,11 +1,11 @@
 //! A program: compiled code, and the image that its transactions begin from.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hopwire_model::schema::{Kind, Message};
 use hopwire_model::{Call, Digest, Schema};
 
-use crate::engine::{Code, Engine};
+use crate::engine::{Code, Engine, Interpreter};
 use crate::limits::STACK_BYTES_MAX;
 use crate::memory::{Cell, Image};
 use crate::module::{InvalidModule, Module};
@@ -27,6 +27,9 @@ pub struct Program {
     pub(crate) schema: Arc<Schema>,
     /// It has no data of its own, so programs that differ only in their images can share it.
     pub(crate) code: Arc<dyn Code>,
+    /// Replaces `code` once a run has shown that its native frames can outgrow their counted size.
+    pub(crate) interpreted: OnceLock<Arc<dyn Code>>,
+    metered: Vec<u8>,
     pub(crate) image: Image,
     pub(crate) pages_max: u32,
     pub(crate) asyncify_state: Cell,
@@ -54,15 +57,24 @@ impl Program {
     ) -> Result<Self, InvalidModule> {
         let module = Module::parse(module)?;
         let Interface { schema, entries, asyncify_state } = Interface::of(&module)?;
+        let metered = meter::instrument(&module, &entries)?;
         Ok(Self {
             digest,
             schema: Arc::new(schema),
-            code: engine.compile(&meter::instrument(&module, &entries)?)?,
+            code: engine.compile(&metered)?,
+            interpreted: OnceLock::new(),
+            metered,
             image: module.image(),
             pages_max: module.pages_max,
             asyncify_state,
             places: Places::of(&module),
         })
+    }
+
+    pub(crate) fn interpret_from_now_on(&self) {
+        if let Ok(code) = Interpreter.compile(&self.metered) {
+            self.interpreted.get_or_init(|| code);
+        }
     }
 
     pub(crate) fn entry(&self, call: &Call) -> Option<Entry<'_>> {

@@ -92,3 +92,16 @@ async fn a_paused_leader_is_replaced_and_leaders_return_to_an_even_spread() {
     traffic.stop().await;
     ledger.audit(&cluster.client_of(&sleeper)).await;
 }
+
+#[tokio::test]
+async fn nodes_that_may_make_no_memory_executable_run_programs_and_say_why_they_are_slow() {
+    let cluster = TestCluster::start_shaped(crate::harness::packed(3)).await;
+    cluster.kill_all();
+    for name in cluster.names() {
+        cluster.restart_preloading(&name, "no_exec", "NO_EXEC=1".into());
+    }
+    cluster.wait_ready().await.unwrap();
+    Ledger::open(&cluster, 12).await.audit(&cluster.client).await;
+    let log = cluster.log_of("east-1");
+    assert!(log.contains("allow executable memory") || log.contains("lacks PR_SET_MDWE"));
+}

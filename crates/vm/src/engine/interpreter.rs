@@ -1,4 +1,4 @@
-//! Wasmi, which shares no code generation with Wasmtime, for tests to compare with it.
+//! Wasmi, which shares no code generation with Wasmtime. It runs what cannot run as native code.
 
 use std::sync::Arc;
 
@@ -12,7 +12,7 @@ use crate::memory::Memory;
 use crate::meter::MEMORY_EXPORT;
 use crate::run::Run;
 
-pub(super) struct Interpreter;
+pub(crate) struct Interpreter;
 
 impl wasmi::errors::HostError for Stopped {}
 

@@ -1,10 +1,9 @@
 //! The little that is asked of a WebAssembly engine.
 //!
 //! It runs [metered](crate::meter) modules, so it counts nothing and limits nothing, and none of its
-//! words reach a verdict. It must make NaNs canonical. The tests hold an interpreter to the same
-//! traits, and move running programs between the two.
+//! words reach a verdict. It must make NaNs canonical. So an interpreter can stand in where native
+//! code cannot run, and the tests move running programs between the two.
 
-#[cfg(test)]
 mod interpreter;
 mod lent;
 mod native;
@@ -13,7 +12,9 @@ mod tests;
 
 use std::sync::Arc;
 
-pub(crate) use self::native::Native;
+pub(crate) use self::interpreter::Interpreter;
+pub use self::native::obstacle_to_native_code;
+pub(crate) use self::native::{Native, OUT_OF_STACK};
 use crate::EngineFailure;
 use crate::memory::Memory;
 use crate::run::Run;

@@ -20,7 +20,19 @@ const NATIVE_STACK_BYTES: usize = 4 * STACK_BYTES_MAX;
 /// It never changes, and holds no code: that is freed with its program.
 static LINKER: LazyLock<Result<Linker<Host>, EngineFailure>> = LazyLock::new(|| Ok(linker()?));
 
+pub(crate) const OUT_OF_STACK: &str = "the native stack ran out before the counted one";
+
 pub(crate) struct Native;
+
+/// Why this process cannot run native code, as when it may make no memory executable. It then interprets
+/// every program, which gives the same verdicts more slowly.
+pub fn obstacle_to_native_code() -> Option<&'static str> {
+    /// A module that exports one empty function.
+    const PROBE: &[u8] = b"\0asm\x01\0\0\0\x01\x04\x01\x60\0\0\x03\x02\x01\0\
+        \x07\x05\x01\x01f\0\0\x0a\x04\x01\x02\0\x0b";
+    static FAILURE: LazyLock<Option<EngineFailure>> = LazyLock::new(|| Native.compile(PROBE).err());
+    FAILURE.as_ref().map(|failure| failure.0.as_str())
+}
 
 #[derive(Default)]
 struct Host {
@@ -117,7 +129,7 @@ fn exit(error: wasmtime::Error) -> Result<Exit, EngineFailure> {
         Some(IntegerOverflow | BadConversionToInteger) => Trap::Overflow,
         Some(TableOutOfBounds | IndirectCallToNull | BadSignature) => Trap::BadIndirectCall,
         None if error.is::<Stopped>() => return Ok(Exit::Stopped),
-        // Its own stack overflow is among these.
+        Some(StackOverflow) => return Err(EngineFailure(OUT_OF_STACK.into())),
         _ => return Err(error.into()),
     }))
 }

@@ -140,13 +140,27 @@ fn work_is_counted_even_if_it_ends_in_a_trap() {
 fn the_engines_own_overflow_is_no_verdict_and_leaves_the_machine_working() {
     let store = |n| format!("(i32.store (i32.const 0) (i32.mul (local.get 0) (i32.const {n})))");
     let products = String::from_iter((1001..3000).step_by(2).map(store));
-    let dive = format!("(func $dive (param i32) {products} (call $dive (local.get 0)) {products})");
-    let module = module(&[("OTHER", &dive), ("BODY", "(call $dive (i32.const 1))")]);
-    let (mut machine, mut hoard) = (Machine::new(), invocation("account:a", "hoard", json!({})));
-    hoard.program = Digest::of(&module);
-    machine.load(hoard.program, &module).unwrap();
-    for _ in 0..2 {
-        let step = machine.start(&hoard, REVISION, &mut Ledger::with_accounts().visit(1));
-        assert!(matches!(step, Step::Failed(_)), "{step:?}");
-    }
+    let deeper = "(if (local.get 0) (then (call $dive (i32.sub (local.get 0) (i32.const 1)))))";
+    let dive = format!("(func $dive (param i32) {products} {deeper} {products})");
+    // The counted stack has room for 400 of these frames, and the native one has not.
+    let [shallow, deep, endless] = [1, 400, -1].map(|depth| {
+        let body = format!("(call $dive (i32.const {depth}))");
+        let module = module(&[("OTHER", &dive), ("BODY", &body)]);
+        let (mut machine, mut hoard) =
+            (Machine::new(), invocation("account:a", "hoard", json!({})));
+        hoard.program = Digest::of(&module);
+        machine.load(hoard.program, &module).unwrap();
+        [(); 2].map(|()| {
+            let step = machine.start(&hoard, REVISION, &mut Ledger::with_accounts().visit(2));
+            let Step::Finished(finished) = step else { panic!("at {depth}: {step:?}") };
+            outcome(&finished).err().map(str::to_owned)
+        })
+    });
+    assert_eq!(deep, shallow);
+    assert_eq!(endless.each_ref().map(Option::as_deref), [Some("stack_overflow"); 2]);
+}
+
+#[test]
+fn an_ordinary_process_runs_native_code() {
+    assert_eq!(hopwire_vm::obstacle_to_native_code(), None);
 }
