@@ -37,8 +37,13 @@ impl Repairer {
         for piece in health.repairs.into_iter().flat_map(|repair| repair.wanted) {
             if self.asked.iter().all(|(asked, _)| *asked != piece) {
                 out.count(Counter::CopyAskedFor);
-                for peer in view.placement().replicas(self.id).other_than(view.me) {
-                    self.send(peer, Repair::AskCopy(piece), out);
+                let replicas = view.placement().replicas(self.id);
+                for peer in replicas.other_than(view.me) {
+                    // Its successor is filled past lost history only once every peer has answered.
+                    match replicas.replica_on(peer).filter(|_| view.catalog().is_revoked(peer)) {
+                        Some(revoked) => store.take_copy(revoked, piece, Default::default())?,
+                        None => self.send(peer, Repair::AskCopy(piece), out),
+                    }
                 }
                 self.asked.push((piece, view.now + view.timing.ask_copy_every));
             }

@@ -9,8 +9,9 @@ use serde_json::json;
 use crate::harness::{Background, TestCluster, apart, committed, eventually, packed, run};
 use crate::joining::NewMachine;
 use crate::ledger::Ledger;
+use crate::raw::{Raw, request};
 
-async fn order(cluster: &TestCluster, controller: u16, nodes: [&str; 3]) {
+pub async fn order(cluster: &TestCluster, controller: u16, nodes: [&str; 3]) {
     let body = json!({"controller": controller, "nodes": nodes}).to_string();
     eventually("the order to be saved", async || {
         let answer = cluster.client.request(Method::PUT, "/v1/rehearsal/moves", None, body.clone());
@@ -136,4 +137,50 @@ async fn a_move_keeps_the_old_replica_until_the_new_one_is_ready() {
     ["north-2", "east-2"].into_iter().for_each(|name| cluster.kill(name).unwrap());
     committed(ledger.pay(&cluster.client, payer, payee, 10).await);
     ledger.audit(&cluster.client).await;
+}
+
+pub async fn await_departure(cluster: &TestCluster, name: &str) {
+    let has_left = || cluster.log_of(name).contains("its replica has moved to another node");
+    eventually("a replica to move away", async || has_left().then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_send_outlasts_the_move_of_its_controller_to_a_node_that_joined_after_it_began() {
+    let cluster = TestCluster::start_shaped(packed(1)).await;
+    cluster.client.set_switch("balancer", false).await.unwrap();
+    let issued = cluster.client.issue_tokens("operator", &["slow"], None).await.unwrap();
+    let (mut connection, body) = (Raw::connect(&cluster, "east-1"), r#"{"balance": 5}"#);
+    let whole = request("POST /v1/objects/account:slow/open", &issued[0].token, body);
+    let head = whole.strip_suffix(body).unwrap();
+    connection.write(head.replacen("host:", "expect: 100-continue\r\nhost:", 1));
+    connection.await_continue();
+    let added = cluster.add_node("east").await.unwrap();
+    order(&cluster, 0, [&added.name, "west-1", "north-1"]).await;
+    await_departure(&cluster, "east-1").await;
+    connection.write(body);
+    let told = connection.read();
+    assert_eq!(told.status, 200, "{}", told.body);
+}
+
+/// After a power cut, the node would not know that it has one.
+#[tokio::test]
+async fn a_node_that_cannot_save_the_map_opens_no_replica_of_the_directory() {
+    let cluster = TestCluster::start_shaped(apart(1)).await;
+    let others = cluster.replicas(0);
+    let catalogs = others.each_ref().map(|name| cluster.folder().data_dir(name).join("catalog"));
+    for catalog in &catalogs {
+        while fs::create_dir(catalog).is_err() {
+            fs::remove_file(catalog).unwrap();
+        }
+    }
+    cluster.client.set_switch("balancer", true).await.unwrap();
+    cluster.client.drain("east-1", false).await.unwrap();
+    let has_said_so = |name: &&String| cluster.log_of(name).contains("until the map can be saved");
+    let heir = eventually("a node to say so", async || others.iter().find(has_said_so)).await;
+    let replicas = async || {
+        cluster.client_of(heir).node_status().await.unwrap()["replicas"].as_array().unwrap().len()
+    };
+    assert_eq!(replicas().await, 1);
+    catalogs.iter().for_each(|catalog| fs::remove_dir(catalog).unwrap());
+    eventually("its replica to open", async || (replicas().await == 2).then_some(())).await;
 }

@@ -10,6 +10,7 @@ use crate::checkpoints::{A, B, C, Library, REPLICAS, start};
 use crate::damage;
 use crate::harness::{Background, TestCluster, committed, eventually, field, run};
 use crate::ledger::Ledger;
+use crate::membership::{await_departure, order};
 
 const DIRECTORY: [&str; 3] = ["east-1", "west-1", "north-1"];
 
@@ -290,4 +291,31 @@ async fn the_only_copy_of_a_history_is_mended_by_a_laggard_that_its_log_brings_f
         library.check(&reader).await;
         ledger.audit(&reader).await;
     }
+}
+
+#[tokio::test]
+async fn history_that_all_have_lost_keeps_no_replica_from_being_filled_or_moved() {
+    let cluster = start().await;
+    let library = Library::fill(&cluster).await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    REPLICAS.iter().for_each(|name| cluster.kill(name).unwrap());
+    for name in [A, B] {
+        damage::zero_a_page_of_history(library.text(3), &cluster.replica_dir(name, 1));
+    }
+    damage::erase(&cluster.folder().data_dir(C));
+    REPLICAS.iter().for_each(|name| cluster.restart(name).unwrap());
+    cluster.wait_ready().await.unwrap();
+    assert_eq!(disk(&cluster.client_of(C)).await["damage"].as_array().unwrap().len(), 1);
+
+    let traffic = ledger.start_traffic(&cluster.client, 2);
+    order(&cluster, 1, ["east-2", B, C]).await;
+    await_departure(&cluster, A).await;
+    // A machine that is merely down may have a sound copy, but a revoked one is not waited for.
+    cluster.kill(B).unwrap();
+    cluster.client.revoke_machine(B).await.unwrap();
+    order(&cluster, 1, ["east-2", "west-2", "north-2"]).await;
+    await_departure(&cluster, C).await;
+    ledger.wait_for_commits(20).await;
+    traffic.stop().await;
+    ledger.audit(&cluster.client_of("west-2")).await;
 }
