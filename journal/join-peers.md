@@ -47,5 +47,5 @@ bearer cost sends. Two of its tests that were expected to fail now pass. The pri
 - Nodes connect when they first have something to say, so the first request between two of them pays for a handshake.
 - Bearers are chosen by region, and not by how quick they are.
 - The simulator's drawn timings turn avoidance off, since their shortest waits leave no time for a detour.
-- A survey of the cluster locks each replica in turn on the housekeeping task. One that is slow to give way delays that node's pings.
+- A node with a stuck replica answers no survey until that replica's turn ends. Surveys have a task of their own, which waits 100 ms at a time, so pings go on.
 - Ways have been run in the simulator and on one machine, but not between real regions.

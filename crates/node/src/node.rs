@@ -1,5 +1,6 @@
 //! A node's parts, and the ways into it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -28,7 +29,7 @@ use crate::tasks::{HOUSEKEEPING, Input, Tasks};
 use crate::{Found, Io, Output, Request, Saved, Settings};
 
 /// Each part is behind a lock of its own. A thread holds at most one of those at a time, but that
-/// housekeeping may look at the others.
+/// housekeeping and the inspector may look at the others.
 pub struct Node<S> {
     pub(crate) settings: Settings,
     pub(crate) knowledge: Knowledge,
@@ -44,6 +45,8 @@ pub struct Node<S> {
     pub(crate) slots: Slots<S>,
     pub(crate) gatherer: Mutex<Gatherer>,
     pub(crate) lease_keeper: Mutex<LeaseKeeper>,
+    /// The latest survey of each node that has yet to be answered.
+    pub(crate) surveyors: Mutex<BTreeMap<NodeId, u64>>,
     pub(crate) compilations: Mutex<Compilations>,
     pub(crate) jobs: Mutex<Queue>,
     /// A copy of [`Queue::threads_wanted`].
@@ -95,6 +98,7 @@ impl<S: Store> Node<S> {
             slots: Slots::new(),
             gatherer: Mutex::default(),
             lease_keeper: Mutex::default(),
+            surveyors: Mutex::default(),
             compilations: Mutex::default(),
             jobs: Queue::new(settings.program_threads, limits.waiters).into(),
             threads_for_jobs: 0.into(),

@@ -14,7 +14,8 @@ pub const HOUSEKEEPING: TaskId = TaskId(0);
 pub const GATHERER: TaskId = TaskId(1);
 pub const COMPILER: TaskId = TaskId(2);
 pub const LEASE_KEEPER: TaskId = TaskId(3);
-const FIRST_GATEWAY: usize = 4;
+pub const INSPECTOR: TaskId = TaskId(4);
+const FIRST_GATEWAY: usize = 5;
 
 pub enum Input {
     Message(NodeId, Message),
@@ -39,6 +40,7 @@ pub enum Kind {
     Gatherer,
     Compiler,
     LeaseKeeper,
+    Inspector,
     Gateway(usize),
     Replica(GroupId),
     Lanes(GroupId),
@@ -85,6 +87,7 @@ impl Tasks {
             (GATHERER, _) => Kind::Gatherer,
             (COMPILER, _) => Kind::Compiler,
             (LEASE_KEEPER, _) => Kind::LeaseKeeper,
+            (INSPECTOR, _) => Kind::Inspector,
             (TaskId(id), None) => Kind::Gateway(id - FIRST_GATEWAY),
             (_, Some(number)) if number % 2 == 0 => Kind::Replica(group_at(number / 2)),
             (_, Some(number)) => Kind::Lanes(group_at(number / 2)),

@@ -119,6 +119,7 @@ impl<S: Store> Node<S> {
         match kind {
             Kind::Replica(_) => unreachable!("it has had its turn"),
             Kind::Housekeeping => self.housekeeping.lock().turn(inputs, self, view, out, io),
+            Kind::Inspector => self.answer_surveys(inputs, view, out),
             Kind::Compiler => {
                 inputs.for_each(|input| self.compile(input, view, out, io));
                 Moment::MAX
