@@ -28,8 +28,10 @@ pub(crate) struct Origin {
     /// Its own replicas, followers first. Asking them keeps bulk off the links between nodes.
     direct: Client,
     direct_failures: u8,
-    /// Any node can pass a request on. `None` if only one replica's disk will do.
-    relay: Option<Client>,
+    /// Any node can pass a request on.
+    relay: Client,
+    /// If only one replica's disk will do: its place among the three, and its URL.
+    only: Option<(u8, String)>,
 }
 
 pub(crate) struct Stream {
@@ -52,19 +54,21 @@ impl Origin {
         client: &Client,
         only: Option<u8>,
     ) -> Result<Self> {
-        let (direct, relay) = match only {
-            Some(only) => {
-                (client.with_nodes(replicas.get(usize::from(only)).map(|r| &r.url))?, None)
+        let (direct, only) = match only {
+            Some(place) => {
+                let url = replicas.get(usize::from(place)).map(|replica| &replica.url);
+                (client.with_nodes(url)?, url.map(|url| (place, url.clone())))
             }
             None => {
                 replicas.sort_by_key(|replica| (!replica.ready, replica.leader));
                 let direct = client.with_nodes(replicas.iter().map(|replica| &replica.url))?;
-                (direct.with_patience(Duration::ZERO), Some(client.clone()))
+                (direct.with_patience(Duration::ZERO), None)
             }
         };
         let [first, last] = [&range.first, &range.last].map(|key| key.parse().map_err(malformed));
         let keys = KeyRange { first: first?, last: last? };
-        Ok(Self { controller: ControllerId(id), keys, range, direct, direct_failures: 0, relay })
+        let (controller, relay) = (ControllerId(id), client.clone());
+        Ok(Self { controller, keys, range, direct, direct_failures: 0, relay, only })
     }
 
     /// Goes on until `end`, the first error, or the reader's leaving.
@@ -87,10 +91,13 @@ impl Origin {
     }
 
     async fn fetch(&mut self, after: &str, end: &str) -> Result<Bytes> {
-        let range = &self.range;
-        let Some(relay) = &self.relay else {
-            return Ok(self.direct.scan_page(range, after, end, true).await?);
-        };
+        while self.only.is_some() {
+            let page = self.direct.scan_page(&self.range, after, end, true).await;
+            if page.is_ok() || self.follow_move().await.is_none() {
+                return Ok(page?);
+            }
+        }
+        let (range, relay) = (&self.range, &self.relay);
         if self.direct_failures < DIRECT_FAILURES_MAX {
             if let Ok(bytes) = self.direct.scan_page(range, after, end, false).await {
                 self.direct_failures = 0;
@@ -99,6 +106,17 @@ impl Origin {
             self.direct_failures += 1;
         }
         Ok(relay.scan_page(range, after, end, false).await?)
+    }
+
+    /// Turns to the successor of the one replica that is read. `None` if it has none.
+    async fn follow_move(&mut self) -> Option<()> {
+        let (place, url) = self.only.as_mut()?;
+        let controllers = self.relay.controllers().await.ok()?.controllers;
+        let controller = controllers.into_iter().find(|it| it.id == self.controller.0)?;
+        let successor = controller.replicas.get(usize::from(*place)).filter(|it| it.url != *url)?;
+        self.direct = self.relay.with_nodes([&successor.url]).ok()?;
+        url.clone_from(&successor.url);
+        Some(())
     }
 }
 

@@ -2,10 +2,12 @@
 
 use std::fs;
 
+use hopwire_audit::Source;
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, copy_dir, hopwire, run};
+use crate::harness::{TestCluster, apart, copy_dir, hopwire, run};
 use crate::ledger::Ledger;
+use crate::membership::{await_departure, order};
 
 const MONEY: &str = "account.balance+escrow.balance";
 
@@ -100,4 +102,22 @@ async fn an_audit_under_load_goes_on_from_its_place_and_agrees_with_a_fresh_one(
     run(&mut wrong_total).expect_code(6).expect_text("account.balance is 12000, and not 11999");
     let mut other_terms = cluster.hopwire(["audit", arguments[2], arguments[3]]);
     run(&mut other_terms).expect_code(1).expect_text("cannot be resumed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_of_one_replica_goes_on_with_its_successor_if_it_moves() {
+    let cluster = TestCluster::start_shaped(apart(1)).await;
+    cluster.client.set_switch("balancer", false).await.unwrap();
+    cluster.open_account(0, "a", 1).await;
+    let (client, outer) = (cluster.client.clone(), tokio::runtime::Handle::current());
+    let window = tokio::task::block_in_place(|| {
+        let mut source = hopwire_audit::Cluster::open(&client, None, Some(0)).unwrap();
+        outer.block_on(async {
+            let [first, second, third] = cluster.replicas(0);
+            order(&cluster, 0, ["east-1", &second, &third]).await;
+            await_departure(&cluster, &first).await;
+        });
+        source.read(Default::default(), source.end())
+    });
+    assert_eq!(window.unwrap().transactions.len(), 1);
 }
