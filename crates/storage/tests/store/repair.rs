@@ -351,11 +351,12 @@ fn a_file_that_was_put_in_place_of_the_history_is_not_written_over() {
 fn a_backup_that_is_moved_over_a_file_whose_repair_is_stuck_ends_that_repair() {
     let mut group = group_of(3, 0);
     let contents = group[0].contents();
-    let first = |replica: &Replica| replica.files_named("segment-0.").remove(0);
-    group.iter().for_each(|it| it.disk.corrupt(&first(it), |bytes| bytes[5..25].fill(1)));
+    let prefix = format!("segment-{}.", group[0].store.open_segment() - 1);
+    let newest = |replica: &Replica| replica.files_named(&prefix).remove(0);
+    group.iter().for_each(|it| it.disk.corrupt(&newest(it), |bytes| bytes[5..25].fill(1)));
     exchange_copies(&mut group);
     assert!(group[0].store.health().repairs[0].is_stuck);
-    let path = first(&group[0]);
+    let path = newest(&group[0]);
     put_in_place_of(&path, &contents[&path.with_extension("")], &group[0].disk);
     exchange_copies(&mut group);
     assert_sound(group, Some(&contents));

@@ -294,3 +294,24 @@ fn a_leader_whose_map_lacks_the_child_recovers_an_attempt_that_names_it() {
     world.run_for(ms(5_000));
     assert_eq!(history(&mut world, &other), ["open", "named"]);
 }
+
+#[test]
+fn a_healthy_controller_that_is_splitting_is_not_called_unreachable() {
+    use hopwire_protocol::{Answer, Failure};
+    let (mut world, Cells { upper, other, .. }) = stage_with_halves();
+    let cells = Vec::from_iter(upper_cells(&world).skip(1).take(30));
+    leave_in_doubt(&mut world, append(&[&other, &upper], "stuck"));
+    keep_in_doubt(&mut world);
+    order_split(&mut world);
+    let mut failures = Vec::new();
+    for (cell, patience) in cells.iter().zip((100..).step_by(7)) {
+        let open = crate::stage::within(ms(patience), send(cell, probe::OPEN, &[], "barred"));
+        if let Answer::Failed(failure) = world.ask(OTHER_GATEWAY, open) {
+            failures.push(failure);
+        }
+    }
+    // Those whose time ran out during a vote name nobody.
+    failures.retain(|failure| *failure != Failure::Unknown);
+    failures.dedup();
+    assert_eq!(failures, [Failure::Overloaded(Some(PARENT))]);
+}
