@@ -178,7 +178,8 @@ async fn a_node_that_cannot_save_the_map_opens_no_replica_of_the_directory() {
     let has_said_so = |name: &&String| cluster.log_of(name).contains("until the map can be saved");
     let heir = eventually("a node to say so", async || others.iter().find(has_said_so)).await;
     let replicas = async || {
-        cluster.client_of(heir).node_status().await.unwrap()["replicas"].as_array().unwrap().len()
+        let status = cluster.client_of(heir).node_status().await.unwrap();
+        status["replicas"].as_array().unwrap().iter().filter(|it| it["running"] == true).count()
     };
     assert_eq!(replicas().await, 1);
     catalogs.iter().for_each(|catalog| fs::remove_dir(catalog).unwrap());
