@@ -60,9 +60,6 @@ At `9f028be4`, 51 of the failures were run again, and all passed, as `forgeries`
 `seeds::fresh_seeds_keep_every_promise_and_reach_every_rare_path` and `seeds::storms_that_fill_the_room_for_letters_keep_every_promise`.
 The whole workspace has not been run since `51ebd0e7`.
 
-Eleven of the released tree's tests have neither a successor nor a reason: five of `consensus/tests/group/damage.rs`, five of `store/tests/disk/repair.rs`,
-and `nodes_that_are_likely_to_work_together_connect_before_they_have_anything_to_say`.
-
 Still to do:
 
 - No test is marked `awaits` any more, so that line of the workspace's lints can go.

@@ -8,7 +8,7 @@ tree has not replaced `main` yet, because the list below is open.
 | Consensus, moves | [Granted terms](join-groups.md) |
 | The directory, dates | [The directory](join-directory.md), [dates](join-dates.md) |
 | The commit | [Seals and doubts](join-commit.md), [letters and lanes](join-letters-and-lanes.md), [shares](join-shares.md) |
-| Storage, peers | [The log](join-log.md), [files](join-files.md), [peers and ways](join-peers.md) |
+| Storage, peers | [The log](join-log.md), [files](join-files.md), [peers and ways](join-peers.md), [the rebuild's own bugs](join-bugs-of-the-rebuild.md) |
 | The API | [The API](join-api.md) |
 | Backup, restore, migration | [Backups and the frozen rules](join-backup.md), [the restore](join-restore.md) |
 | Tests and checks | [Porting](join-tests.md), [a second reading](second-reading-of-the-joins-tests.md), [trying to break it](trying-to-break-the-join.md), [from outside](checked-from-outside.md) |
@@ -40,7 +40,7 @@ three times on each commit in turn. The host withheld 500 to 980 processor-secon
    still take a detour after the calm. Then 10,000 fresh ones.
 2. Four mends of silent losses in consensus are new, and only their authors have checked them. The `quorum` model lacks three. Sixteen rules have no test that is known to guard them.
 3. A revocation counts as the old keeper's word, though a revoked machine may only be paused. That could give a stale date. It is reasoned, and has no test.
-4. Twelve tests of the parents are lost: five of consensus and five of the store, about history that every replica has lost, and the two of `processes/eras.rs`.
+4. No test of the parents is lost. One that passed is now [expected to fail](bug-index-across-a-lost-entry.md), which is a stall.
 5. Three tests are looser than the released ones, and nobody has taken fixes out to see the ported tests fail. The second reading has both.
 6. A lone send can be told `overloaded` where `unreachable` is due (F6b). The cells' three `--gone` faults cannot heal, and most of their 77 have not been dealt.
 7. `.ci/run` has never been run whole.

@@ -64,10 +64,7 @@ The tests of two forgetful disks of the directory moved from three members to fi
 
 ## What is left
 - **A follower with no way to the directory forgets no outcome,** since its siblings no longer tell it what is settled. That costs only memory.
-- Ten tests of the released tree do not exist here, so no `open:` line can cover them.
-  Nine are of [history that all replicas have lost](join-files.md#what-is-left), which is a stall. Of those, `history_with_a_hole_replaces_no_log_that_may_fill_it`
-  guards data, and must come back with any fix that sends such a block. In the tenth, a file that an operator puts in place of a running replica's is written over.
-- The two tests of `processes/eras.rs`, which came after `383fbcbf` and guard against wrong answers, were not ported at `8627a422`.
+- The ten tests of [lost history and a displaced file](join-files.md#history-that-every-replica-has-lost), and the two of `processes/eras.rs`, were ported after this reading, and have had none.
 - No storm makes three disks of a group forget, though the group must then still stop and say so. Only scripted tests and the crate's storm of a controller's known losses check that.
 - A storm's `BrokenLinks` breaks single links. The released tree's also parted a node from a group, and two regions.
 - `old_disks_are_noticed_though_the_directory_has_lost_its_own` demands that the controller stops, but no longer that anybody says why.
