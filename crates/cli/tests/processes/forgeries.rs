@@ -49,6 +49,7 @@ struct Forgery {
 impl Scene {
     async fn play() -> Self {
         let cluster = TestCluster::start().await;
+        cluster.client.set_switch("balancer", false).await.unwrap();
         let alice = cluster.open_account(0, "alice", 1000).await;
         let bob = cluster.open_account(1, "bob", 1000).await;
         let carol = cluster.open_account(2, "carol", 1000).await;

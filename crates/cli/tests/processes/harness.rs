@@ -81,7 +81,13 @@ impl TestCluster {
 
     pub async fn start_with(binary: &Path, shape: Shape, archive: Option<ArchiveConfig>) -> Self {
         let turn = Arc::new(turn().await);
-        Self::start_in(tempfile::tempdir().unwrap(), binary, shape, archive, turn).await
+        let dir = tempfile::tempdir().unwrap();
+        let cluster = Self::start_in(dir, binary, shape, archive, turn).await;
+        if shape.small_directory && shape.nodes == apart(shape.controllers).nodes {
+            // On a busy machine it would take a node for slow, and move that one's replica in with another.
+            cluster.client.set_switch("balancer", false).await.unwrap();
+        }
+        cluster
     }
 
     /// Runs the cluster that is in `dir`, such as a restored one, in this one's turn.

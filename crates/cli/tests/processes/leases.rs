@@ -71,8 +71,11 @@ async fn a_leased_read_names_the_latest_version_through_writes_and_a_lost_leader
 
 #[tokio::test]
 async fn an_operator_switches_leases_and_the_balancer_off_and_on() {
+    let defaults = TestCluster::start_small().await.client.switches().await.unwrap();
+    assert_eq!(json!(defaults), json!({"balancer": true, "leases": true}));
     let scene = Scene::start().await;
     scene.await_lease_of(1).await;
+    scene.switch(&["balancer", "on"]);
     assert_eq!(scene.switch(&["leases", "off"]), json!({"balancer": true, "leases": false}));
     eventually("the end of the lease", async || {
         scene.read().await;

@@ -85,15 +85,16 @@ async fn a_broken_link_between_two_regions_is_bypassed_through_the_third() {
         ledger.audit(&client).await;
     }
     for controller in 0..3 {
-        let committed = async |name: &String| {
-            cluster.replica_status(name, controller).await["consensus"]["committed"].as_u64()
+        // Every node is asked, since the balancer may have moved a replica.
+        let committed = async || {
+            let names = cluster.names();
+            let all = join_all(names.iter().map(|it| cluster.replica_status(it, controller))).await;
+            let replicas = all.iter().filter_map(|it| it["consensus"]["committed"].as_u64());
+            <[u64; 3]>::try_from(Vec::from_iter(replicas)).ok()
         };
-        let replicas = cluster.replicas(controller);
-        let furthest = join_all(replicas.iter().map(committed)).await.into_iter().max().unwrap();
-        for name in &replicas {
-            let has_it_all = async || (committed(name).await >= furthest).then_some(());
-            eventually("every replica to keep up", has_it_all).await;
-        }
+        let furthest = eventually("three replicas", committed).await.into_iter().max();
+        let have_it_all = async || (committed().await?.into_iter().min() >= furthest).then_some(());
+        eventually("every replica to keep up", have_it_all).await;
     }
 
     cluster.heal().await;

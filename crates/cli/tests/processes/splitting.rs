@@ -8,12 +8,17 @@ use serde_json::Value;
 
 use crate::audits::audit;
 use crate::feed::follow;
-use crate::harness::{TestCluster, hopwire, run};
+use crate::harness::{TestCluster, eventually, hopwire, run};
 use crate::ledger::Ledger;
 
-async fn split(cluster: &TestCluster, controller: u16) -> Value {
-    let mut command = cluster.hopwire(["split", "--json", &controller.to_string()]);
-    tokio::task::spawn_blocking(move || run(&mut command)).await.unwrap().expect_code(0).json()
+/// The balancer may be moving it, above all just after a split, and the order is then refused.
+pub async fn split(cluster: &TestCluster, controller: u16) -> Value {
+    let order = async || {
+        let mut command = cluster.hopwire(["split", "--json", &controller.to_string()]);
+        let told = tokio::task::spawn_blocking(move || run(&mut command)).await.unwrap();
+        (!told.stderr.contains("is being split or moved")).then_some(told)
+    };
+    eventually("the controller to be at rest", order).await.expect_code(0).json()
 }
 
 #[tokio::test(flavor = "multi_thread")]
