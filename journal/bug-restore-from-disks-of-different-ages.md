@@ -24,7 +24,7 @@ Only the directory's landmarks tell them apart, and a copy that is made within a
 
 Two things followed from keeping.
 
-- **A kept transaction may have read a lost write.** It is whole, its record does not say what it read, and a vote that would betray the old disks is forgotten at a checkpoint. A read of the past has no vote at all.
+- **A kept transaction may have read a lost write.** It is whole, its record does not say what it read, and a vote that would betray the old disks is forgotten at a checkpoint. A read under a lease has no vote at all.
   The new cluster's audit would fail for ever. So the restore runs each transaction above the cut again, with the audit's code and against the new stores, and stops keeping at the first that differs.
   That is one thread, with a message to a writer for each read. It was not timed. The span is long only if a controller was idle and no backup followed it.
 - **A kept transaction ran before its era.** If it read at an identifier that is now abandoned, a replay would refuse it. So an era has a second mark, `kept_through`, and a replay gets the era only above that.

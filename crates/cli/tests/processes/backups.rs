@@ -240,6 +240,8 @@ async fn settles_again(lost: impl Fn(&TestCluster) -> Vec<String>, sources: Sour
         command
     };
     let mut drill = Drill::begin_shaped(Default::default()).await;
+    // Otherwise a controller may have left the nodes that are struck for it.
+    drill.cluster.client.set_switch("balancer", false).await.unwrap();
     run(&mut bench(&drill, &["--load-only"])).expect_code(0);
     let loaded = drill.cluster.client.now().await.unwrap();
     let load = Background::start(&mut bench(&drill, &["--skip-load", "--seconds=600"]));

@@ -15,6 +15,13 @@ use crate::restoring::{
     rewrite_backup, start_again, start_traffic,
 };
 
+/// The balancer would move replicas, and a controller that is being moved cannot be split.
+async fn start_unbalanced(shape: Shape) -> TestCluster {
+    let cluster = TestCluster::start_shaped(shape).await;
+    cluster.client.set_switch("balancer", false).await.unwrap();
+    cluster
+}
+
 async fn order(cluster: &TestCluster, arguments: &[&str]) {
     let mut command = cluster.hopwire(arguments);
     tokio::task::spawn_blocking(move || run(&mut command)).await.unwrap().expect_code(0);
@@ -22,7 +29,8 @@ async fn order(cluster: &TestCluster, arguments: &[&str]) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_row_is_restored_once_though_splits_lie_between_the_backup_and_the_disks() {
-    let (cluster, scratch) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let (cluster, scratch) =
+        (start_unbalanced(Shape::default()).await, tempfile::tempdir().unwrap());
     let ledger = Ledger::open(&cluster, 60).await;
     let traffic = start_traffic(&cluster, &ledger);
     let backups = ["early", "late"].map(|name| scratch.path().join(name).display().to_string());
@@ -50,7 +58,7 @@ async fn each_row_is_restored_once_though_splits_lie_between_the_backup_and_the_
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_crash_in_the_middle_of_a_split_loses_nothing() {
     let link_delay = Duration::from_millis(30);
-    let cluster = TestCluster::start_shaped(Shape { link_delay, ..Shape::default() }).await;
+    let cluster = start_unbalanced(Shape { link_delay, ..Shape::default() }).await;
     let ledger = Ledger::open(&cluster, 60).await;
     for (parent, after_ms) in [(0, 0), (1, 100), (2, 250)] {
         let traffic = start_traffic(&cluster, &ledger);
@@ -117,7 +125,7 @@ async fn disks_from_before_a_split_are_old_even_beside_a_backup_of_both_halves()
 /// The parent's disks go beyond the backup of its lower half, and not as far as that of its upper.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_row_is_restored_once_though_the_backups_halves_of_a_split_end_at_different_points() {
-    let (cluster, old) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let (cluster, old) = (start_unbalanced(Shape::default()).await, tempfile::tempdir().unwrap());
     let ledger = Ledger::open(&cluster, 60).await;
     let lower_end: Id = cluster.client.now().await.unwrap().parse().unwrap();
     let killed_after = crash_under_load(&cluster, &ledger).await;

@@ -100,10 +100,13 @@ async fn only_the_very_module_that_was_lost_will_do_and_no_older_one_is_put_in_f
     let refused = try_restore(&disks, &["--module", &first], &old.path().join("new"));
     refused.expect_code(1).expect_text("which no source has");
     let restored = restore(&disks, &["--module", &second, "--module", &first]);
+    let cut = restored.cut().to_owned();
     let new = cluster.start_another(restored.dir).await;
     run(&mut new.hopwire(["open", "--patience=90s"])).expect_code(0);
     let resent = committed(new.client.send_with_key("bell:a", "open", &json!({}), "k").await);
-    assert_eq!(resent.history_id, opened.history_id);
+    // Beside an old directory, the last transaction may be kept above the cut, with the new era's tag.
+    assert_eq!(resent.history_id[..32], opened.history_id);
+    assert_eq!(resent.history_id == opened.history_id, opened.history_id <= cut);
     new.commit("bell:b", "open", json!({})).await;
     assert_eq!(new.field("bell:b", "pitch").await, 2);
     assert_eq!(audit(&new, &[])["replayed"], 2);

@@ -9,6 +9,7 @@ use hopwire_client::{Outcome, Quotas};
 use hopwire_local::Shape;
 use serde_json::json;
 
+use crate::archive::await_checkpoints;
 use crate::audits::audit;
 use crate::damage::erase;
 use crate::harness::{TestCluster, committed, compile, copy_dir, eventually, hopwire, run};
@@ -185,7 +186,7 @@ async fn old_disks_that_nothing_betrays_are_not_vouched_for_beyond_their_end() {
     assert_eq!(new.field(&kept, "balance").await, 0);
 }
 
-/// Controller 0's disks are old, and it had no vote on the transaction that shows that.
+/// Controller 0's disks are old, and the one transaction that shows it stored nothing there.
 #[tokio::test]
 async fn above_the_cut_transactions_are_kept_until_one_has_read_what_is_lost() {
     let (cluster, old) =
@@ -207,15 +208,20 @@ async fn above_the_cut_transactions_are_kept_until_one_has_read_what_is_lost() {
     // The audit must run this as it ran, though its identifier is abandoned by then.
     let recall = format!("recall {own} {first}");
     let recalled = send(&cluster, &own, 2, &recall).await;
-    let lost = send(&cluster, &theirs, 3, &format!("append {theirs}")).await.history_id;
-    let unfounded = send(&cluster, &own, 4, &format!("recall {theirs} {lost}")).await.history_id;
+    send(&cluster, &theirs, 3, &format!("append {theirs}")).await;
+    let unfounded = send(&cluster, &own, 4, &format!("read {theirs}")).await.history_id;
+    // Until a checkpoint, controller 1's log shows that controller 0 voted on that.
+    digest(&cluster, &[]);
+    until_outcomes_are_forgotten(&cluster).await;
+    send(&cluster, &own, 5, &format!("append {own}")).await;
+    await_checkpoints(&cluster).await;
     cluster.kill_all();
 
     let mut disks = disks_in(old.path(), |name| name.starts_with("c0"));
     disks.extend(disks_in(cluster.folder().path(), |name| name.starts_with("c1")));
     let restored = restore(&disks, &[]);
     assert!(restored.report["warnings"].to_string().contains(&unfounded), "{}", restored.report);
-    assert_eq!(Vec::from_iter(restored.listed_keys(None)), ["4"]);
+    assert_eq!(Vec::from_iter(restored.listed_keys(None)), ["4", "5"]);
     assert!(restored.cut() < first.as_str(), "{}", restored.report);
     let new = cluster.start_another(restored.dir).await;
     new.client.set_closed(false).await.unwrap();
@@ -269,6 +275,19 @@ async fn what_a_cluster_did_after_a_snapshot_of_it_is_above_the_snapshots_cut() 
     assert_eq!(restored.report["whole"], false, "{}", restored.report);
 }
 
+async fn until_outcomes_are_forgotten(cluster: &TestCluster) {
+    eventually("the outcomes to be forgotten", async || {
+        for name in [cluster.replicas(0), cluster.replicas(1)].concat() {
+            let metrics = cluster.client_of(&name).metrics().await.unwrap();
+            metrics
+                .lines()
+                .find(|line| line.contains("remembered_outcomes") && line.ends_with(" 0"))?;
+        }
+        Some(())
+    })
+    .await;
+}
+
 /// Once the others have forgotten the outcomes, only the halves themselves can tell.
 #[tokio::test]
 async fn without_the_directory_old_disks_are_found_by_a_missing_entry_or_a_missing_record() {
@@ -287,16 +306,7 @@ async fn without_the_directory_old_disks_are_found_by_a_missing_entry_or_a_missi
         cluster.commit(&object, "open", json!({"balance": 0})).await;
     }
     let half = committed(ledger.pay(&cluster.client, payer, payee, 2).await).history_id;
-    eventually("the outcomes to be forgotten", async || {
-        for name in [cluster.replicas(0), cluster.replicas(1)].concat() {
-            let metrics = cluster.client_of(&name).metrics().await.unwrap();
-            metrics
-                .lines()
-                .find(|line| line.contains("remembered_outcomes") && line.ends_with(" 0"))?;
-        }
-        Some(())
-    })
-    .await;
+    until_outcomes_are_forgotten(&cluster).await;
     cluster.kill_all();
 
     for rolled_back in ["c0", "c1"] {
