@@ -3,7 +3,7 @@
 //!
 //! Only a controller with a majority can vote, whereas any replica answers a ping. So votes that keep
 //! coming, too late, show overload. They are late after an election too, hence all its nodes must be up.
-//! A node that says that it lags shows overload too, as long as the controller has a majority.
+//! A node that says that it lags shows overload too, as long as the controller has a leader and a majority.
 
 use std::time::Duration;
 
@@ -42,11 +42,18 @@ impl Blame {
         let nodes = || view.placement().replicas(controller).nodes();
         let lags = nodes().any(|it| view.peers.lags(it, view.now));
         let is_late = late_at.is_some_and(|at| view.now < at + SILENCE);
-        let suspects = nodes().filter(|&it| view.peers.is_suspect(it)).count();
-        if is_late && suspects == 0 || lags && suspects <= 1 {
+        let is_whole = view.suspects_of(controller) == 0;
+        // A follower's node may lag for other groups, while this one lacks its third replica.
+        let leader_lags = view.peers.lags(view.leader(controller), view.now);
+        if is_whole && (is_late || lags) || leader_lags && !seems_lost(controller, view) {
             Failure::Overloaded(Some(controller))
         } else {
             Failure::Unreachable(controller)
         }
     }
+}
+
+/// Whether its leader or its majority is silent.
+pub fn seems_lost(controller: ControllerId, view: &View) -> bool {
+    view.peers.is_suspect(view.leader(controller)) || view.suspects_of(controller) > 1
 }

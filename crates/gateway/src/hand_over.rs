@@ -48,6 +48,7 @@ impl LaneHints {
     ) -> Option<LaneId> {
         let is_avoided = |host: &ControllerId| {
             self.avoided_until.get(host).is_some_and(|&until| view.now < until)
+                || view.suspects_of(*host) > 1
         };
         let hosts = || program.hosts(view.placement());
         let lane = |host| Some(LaneId { program, host, node: view.leader_or_alive(host)? });

@@ -20,10 +20,12 @@ impl ProgramId {
     }
 
     /// The controllers whose leaders may run its lane. Gateways use the first that they can reach.
-    /// They are the founders, so that no split moves a lane.
-    pub fn hosts(self, placement: &Placement) -> impl Iterator<Item = ControllerId> + use<> {
+    /// The founders come first, so that no split moves a lane.
+    pub fn hosts(self, placement: &Placement) -> impl Iterator<Item = ControllerId> {
         let count = u32::from(placement.founders());
-        (0..count).map(move |step| ControllerId(((self.0 % count + step) % count) as u16))
+        let founder = move |step| ControllerId(((self.0 % count + step) % count) as u16);
+        let children = placement.controller_ids().skip(count as usize);
+        (0..count).map(founder).chain(children.filter(|&child| placement.has_keys(child)))
     }
 }
 
@@ -39,7 +41,8 @@ impl LaneId {
     /// Whether its controller comes earlier among the program's hosts. Two lanes serve one program
     /// only around a fault, and leaders then grant to the earlier.
     pub fn precedes(self, other: Self, placement: &Placement) -> bool {
-        let place = |lane: Self| self.program.hosts(placement).position(|host| host == lane.host);
+        let hosts = || self.program.hosts(placement);
+        let place = |lane: Self| hosts().take_while(|&host| host != lane.host).count();
         place(self) < place(other)
     }
 }

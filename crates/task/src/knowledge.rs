@@ -238,6 +238,12 @@ impl View<'_> {
         }
     }
 
+    /// How many of the nodes that serve `controller` are suspect.
+    pub fn suspects_of(&self, controller: ControllerId) -> usize {
+        let nodes = self.placement().replicas(controller).nodes();
+        nodes.filter(|&node| self.peers.is_suspect(node)).count()
+    }
+
     /// `node`, or the next one of `controller` that is not suspect.
     pub fn alive_from(&self, controller: ControllerId, node: NodeId) -> Option<NodeId> {
         let mut ring = self.placement().replicas(controller).starting_at(node);

@@ -11,9 +11,10 @@ use crate::View;
 const USUAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// The longest on a single link that the defaults suit.
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(200);
-/// The most that the wait for votes allows for syncs. With four of the longest round trips it makes
-/// the second within which a stuck transaction lets go of its objects.
-pub(crate) const VOTE_SYNCS_MAX: Duration = Duration::from_millis(200);
+/// The most that the wait for votes allows for syncs.
+pub(crate) const VOTE_SYNCS_MAX: Duration = Duration::from_millis(300);
+/// Links and syncs together never make a stuck transaction keep its objects for longer.
+const SHORT_VOTE_MAX: Duration = Duration::from_secs(1);
 /// The most that any wait grows by. A hand-over is remembered for as long as its wait lasts.
 const STRETCH_MAX: Duration = Duration::from_secs(5);
 
@@ -44,11 +45,12 @@ impl View<'_> {
     ///
     /// But a group that is short of a replica needs three round trips and a half: to its leader, to its
     /// follower and to the directory. A shorter wait would abort every try, so it is at least four. That group
-    /// also needs four syncs in a row, and each may wait for one that is under way.
+    /// also needs four syncs in a row, and each may wait for one that is under way. Syncs vary, so those
+    /// eight get twice their usual time.
     pub fn vote_patience(&self) -> Duration {
         let usual = self.timing.withdraw_after;
-        let syncs = (8 * self.peers.usual_sync()).min(VOTE_SYNCS_MAX);
-        let least = 4 * self.round_trip().min(ROUND_TRIP_MAX) + syncs;
+        let syncs = (16 * self.peers.usual_sync()).min(VOTE_SYNCS_MAX);
+        let least = (4 * self.round_trip().min(ROUND_TRIP_MAX) + syncs).min(SHORT_VOTE_MAX);
         self.stretched(usual).min(usual * 5 / 3).max(least)
     }
 

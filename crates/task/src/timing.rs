@@ -40,7 +40,7 @@ const GRACE_MAX: Duration = ms(60_000);
 pub struct Timing {
     /// How often a watched peer is pinged. It is avoided after a few rounds of silence.
     pub ping_every: Duration,
-    /// How long a peer is watched after it was last sent anything.
+    /// How long a peer is watched after it was last sent anything, if its link answers.
     pub watch_for: Duration,
     /// A link that fails twice within this time is gone round until it has been steady for as long.
     pub avoid_link_for: Duration,

@@ -10,6 +10,7 @@ use hopwire_protocol::{Answer, Failure};
 use hopwire_task::View;
 
 use super::{Answered, Phase, Request, Turn};
+use crate::blame::seems_lost;
 
 /// Cluster time that has gained this much on the monotonic clock has leapt.
 const LEAP_SEEN_FROM: Duration = Duration::from_secs(1);
@@ -43,6 +44,14 @@ impl Failing {
             // A dispatcher waits for the controller in either case.
             Failure::Unreachable(controller) if !request.call.object.is_letter() => {
                 turn.memory.blame.of(controller, view)
+            }
+            // It was busy or splitting at an earlier try, and has been lost since.
+            Failure::Overloaded(Some(controller))
+                if self.failure == request.patience.obstacle
+                    && view.placement().has_controller(controller)
+                    && seems_lost(controller, view) =>
+            {
+                Failure::Unreachable(controller)
             }
             failure => failure,
         };

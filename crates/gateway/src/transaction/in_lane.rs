@@ -30,6 +30,8 @@ pub struct Contention {
     /// The hosts that had no lane for it. The gateway's own memory of them may be too short to get
     /// past several.
     passed_over: Vec<ControllerId>,
+    /// The host that had no leader for its last hand-over. A run can outlast that memory too.
+    just_passed_over: Option<ControllerId>,
     /// The lanes that have left a hand-over unanswered. Their nodes may not be suspect.
     silent: Vec<LaneId>,
     /// A run at a cut has failed for a reason that another would meet too.
@@ -46,13 +48,15 @@ impl Contention {
         self.needs_a_lane |= commit.was_no_query() || is_refused && self.was_handed_over;
     }
 
-    /// The hosts to try last. One alone that had no lane is most likely electing a leader, whose lane
-    /// will oust any other. But one with two silent nodes has no majority.
-    fn shunned(&self) -> Vec<ControllerId> {
+    /// The hosts for the next hand-over to try last. One alone that had no lane is most likely
+    /// electing a leader, whose lane will oust any other, so it gets every other try. But one with
+    /// two silent nodes has no majority.
+    fn take_shunned(&mut self) -> Vec<ControllerId> {
         let has_no_majority =
             |host: &ControllerId| self.silent.iter().filter(|it| it.host == *host).count() > 1;
         let lost = self.silent.iter().map(|lane| lane.host).filter(has_no_majority);
         lost.chain(self.passed_over.iter().copied().filter(|_| self.passed_over.len() > 1))
+            .chain(self.just_passed_over.take())
             .collect()
     }
 
@@ -133,7 +137,9 @@ impl InLane {
             }
             Return::NoLane(leader) => {
                 let is_leaderless = turn.memory.lanes.note_no_lane(self.lane, leader, view);
-                let Contention { object, passed_over, .. } = &mut request.contention;
+                let Contention { object, passed_over, just_passed_over, .. } =
+                    &mut request.contention;
+                *just_passed_over = is_leaderless.then_some(self.lane.host);
                 if is_leaderless && !passed_over.contains(&self.lane.host) {
                     passed_over.push(self.lane.host);
                     // Nothing has contended with it there.
@@ -181,7 +187,7 @@ impl Request {
         }
         let _company = throttle.company(&cause);
         let changes = self.requester.is_traced().then(|| Claim::appended(&plan.finished.claims));
-        let (deployment, passed_over) = (plan.journey.deployment, &self.contention.shunned());
+        let (deployment, passed_over) = (plan.journey.deployment, &self.contention.take_shunned());
         match hand_over(plan, cause.clone(), self.attempts, passed_over, turn) {
             Ok((hand_over, lane)) => {
                 self.contention.was_handed_over = true;

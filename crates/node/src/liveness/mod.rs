@@ -132,7 +132,9 @@ impl Traffic {
 
     fn is_in_use(&self, node: NodeId, view: &View) -> bool {
         let used_at = self.times[usize::from(node.0)][1].load(Relaxed);
-        used_at > 0 && view.now < Moment(used_at) + view.timing.watch_for
+        // Some round must see it.
+        let watch_for = view.timing.watch_for.max(2 * view.timing.ping_every);
+        used_at > 0 && view.now < Moment(used_at) + watch_for
     }
 }
 
@@ -175,6 +177,7 @@ impl Liveness {
                 || traffic.is_in_use(node, view)
                 || view.peers.reach(node) != Reach::Direct
                 || view.peers.is_stranded(node)
+                || peer.way.awaits_a_pong()
                 || peer.way.has_lapsed(view);
             if !is_kept {
                 traffic.unproven.note_idle(node);

@@ -62,6 +62,11 @@ impl Way {
         self.unanswered < SEEK_AFTER && self.recent_lapse(view).is_none()
     }
 
+    /// Whether the link has brought no ping there since the last round.
+    pub fn awaits_a_pong(&self) -> bool {
+        self.unanswered > 0
+    }
+
     pub fn has_lapsed(&self, view: &View) -> bool {
         self.recent_lapse(view).is_some()
     }

@@ -7,7 +7,7 @@ use hopwire_check::probe;
 use hopwire_directory::Command;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{ControllerId, Layout, NodeId, Standing};
-use hopwire_node::Request;
+use hopwire_node::{Request, Timing};
 use hopwire_protocol::{Answer, Counter, Forwarded, Message, ToNode};
 use hopwire_sim::world::{Cut, Death, FOUNDER, Notice, World};
 use hopwire_sim::{Cluster, Plan, await_drained};
@@ -360,6 +360,23 @@ fn the_first_program_to_meet_idle_broken_links_is_held_up_only_once() {
         let took = world.now() - began;
         assert!(is_committed(&answer) && took < ms(2_000), "{answer:?} after {took:?}");
     }
+}
+
+/// Nothing else is sent on it for longer than a link is watched.
+#[test]
+fn a_link_that_has_lost_a_program_is_watched_until_there_is_a_way() {
+    let timing = Timing { watch_for: ms(50), ..Timing::default() };
+    let mut world = stage_planned(Plan { timing, ..Plan::ordinary(1, 5) });
+    let [first, second] = [3, 4].map(|it| cells(&world, it).next().unwrap());
+    for cell in [&first, &second] {
+        settled(world.ask(GATEWAY, send(cell, probe::OPEN, &[], "open")));
+    }
+    world.run_for(ms(3_000));
+    world.cut(&[near(&world, 3)], &[near(&world, 4)], for_good(&world));
+    let began = world.now();
+    let answer = world.ask(GATEWAY, append(&[&first, &second], "lost"));
+    let took = world.now() - began;
+    assert!(is_committed(&answer) && took < ms(1_000), "{answer:?} after {took:?}");
 }
 
 /// Between the first region and either other, no way works in both directions.

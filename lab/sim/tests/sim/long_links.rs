@@ -426,3 +426,23 @@ fn nor_does_one_in_the_lanes_region() {
     assert!(failed.len() < 50 && failed.iter().all(is_slow), "{failed:#?}");
     assert!(failed.is_empty(), "a few timed out: {failed:#?}");
 }
+
+/// Three nodes hold every group, so each sync of a vote waits for another group's.
+#[test]
+fn no_vote_is_withdrawn_for_the_syncs_of_groups_that_share_their_disks() {
+    let timing = Timing { withdraw_after: ms(180), ..Timing::default() };
+    let cluster = Cluster { nodes: 3, regions: 3, controllers: 3, layout: Layout::Spread };
+    let (link_delay, sync_delay) = (ms(1), ms(20));
+    let plan = Plan { timing, cluster, link_delay, sync_delay, ..Plan::ordinary(1, 3) };
+    let mut world = stage_planned(plan);
+    let cells = open(&mut world, 0, 30);
+    world.crash(OTHER_GATEWAY, Death::Killed, FOR_GOOD);
+    world.run_for(ms(6_000));
+    let before = world.coverage().times(Counter::Withdrawn);
+    for turn in 0..300 {
+        let cells = [0, 30, 60].map(|first| &cells[first + turn % 30]);
+        world.request(GATEWAY, append(&cells, &turn.to_string()));
+        world.run_for(ms(40));
+    }
+    assert_eq!(world.coverage().times(Counter::Withdrawn), before);
+}

@@ -2,12 +2,12 @@
 
 use hopwire_check::probe;
 use hopwire_lane::ProgramId;
-use hopwire_model::ControllerId;
 use hopwire_model::encoding::encode;
-use hopwire_node::Request;
+use hopwire_model::{ControllerId, Layout};
+use hopwire_node::{Request, Timing};
 use hopwire_protocol::{Answer, AttemptStatus, Found, LeaderRequest, Report, Task};
-use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
+use hopwire_sim::{Cluster, Plan};
 
 use crate::stage::*;
 
@@ -134,10 +134,27 @@ fn a_gateway_that_finds_one_host_of_the_lane_lost_after_another_tries_the_next()
         }
     }
     world.run_for(ms(3_000));
-    for key in ["one", "other"] {
-        world.request(GATEWAY, append(&[&cell], key));
+    assert_both_commit(&mut world, &[&cell]);
+}
+
+/// By the time that the program has run again, the gateway has forgotten that the host had no lane.
+#[test]
+fn a_slow_program_gets_past_a_host_of_the_lane_that_cannot_elect() {
+    let timing = Timing { avoid_lane_for: ms(15), ..Timing::default() };
+    for dies in [true, false] {
+        let cluster = Cluster::apart(3, Layout::Homed);
+        let mut world = stage_planned(Plan { timing, cluster, ..Plan::ordinary(1, 3) });
+        let hosts = Vec::from_iter(ProgramId::named("probe").hosts(&world.placement()));
+        let cells = open_cells(&mut world);
+        let needed = [1, 2].map(|place| &cells[usize::from(hosts[place].0)]);
+        let leader = leader(&world, hosts[0].0);
+        let [one, other] = [1, 2].map(|step| sibling(&world, leader, step));
+        world.crash(leader, Death::Killed, FOR_GOOD);
+        match dies {
+            true => world.crash(one, Death::Killed, FOR_GOOD),
+            false => world.sever(&[one], &[other], for_good(&world)),
+        }
+        world.run_for(ms(3_000));
+        assert_both_commit(&mut world, &needed);
     }
-    let notices = world.run_for(ms(5_100));
-    let is_done = |notice: &Notice| matches!(notice, Notice::Answered(_, it) if is_committed(it));
-    assert!(notices.len() == 2 && notices.iter().all(is_done), "{notices:?}");
 }

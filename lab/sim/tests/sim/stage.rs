@@ -113,6 +113,17 @@ pub fn append(cells: &[&String], key: &str) -> Request {
     send(cells[0], probe::RUN, &steps, key)
 }
 
+/// Of two sends at once, one needs a lane.
+#[track_caller]
+pub fn assert_both_commit(world: &mut World, cells: &[&String]) {
+    for key in ["one", "other"] {
+        world.request(GATEWAY, append(cells, key));
+    }
+    let notices = world.run_for(ms(5_100));
+    let is_done = |notice: &Notice| matches!(notice, Notice::Answered(_, it) if is_committed(it));
+    assert!(notices.len() == 2 && notices.iter().all(is_done), "{notices:?}");
+}
+
 pub fn get(object: &str) -> Request {
     interface::request(&Call::Get { object: object.into(), at: None }, Priority::FIRST, ms(5_000))
 }

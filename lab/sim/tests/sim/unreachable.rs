@@ -1,9 +1,10 @@
 //! Controller 2 is cut off just as a transaction asks for its vote.
 
 use hopwire_check::{Call, probe};
+use hopwire_model::encoding::encode;
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_node::{Limits, Priority, Request};
-use hopwire_protocol::{Answer, Counter, Failure};
+use hopwire_protocol::{Answer, Counter, Failure, Message, ToNode};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use hopwire_sim::{Plan, await_drained, interface};
 
@@ -216,6 +217,24 @@ fn a_controller_with_little_work_that_loses_replicas_is_never_called_overloaded(
             .retain(|it| matches!(it, Notice::Answered(_, Answer::Failed(Failure::Overloaded(_)))));
         assert!(notices.is_empty(), "without {seats}, in {timeout} ms: {notices:?}");
     }
+}
+
+/// A node lags for all that it hosts, so that shows nothing of a controller which has no leader.
+#[test]
+fn a_controller_without_a_leader_is_not_called_overloaded_for_a_node_that_lags() {
+    let mut world = stage();
+    let ([near, _, far], first) = (open_cells(&mut world), leader(&world, LOST.0));
+    let [busy, other] = [1, 2].map(|step| sibling(&world, first, step));
+    world.crash(first, Death::Killed, FOR_GOOD);
+    world.sever(&[busy], &[other], for_good(&world));
+    world.request(GATEWAY, within(ms(2_000), append(&[&far, &near], "alone")));
+    let notice = loop {
+        world.forge(busy, GATEWAY, &encode(&Message::Node(ToNode::Lag(busy, ms(50)))));
+        if let Some(notice) = world.run_for(ms(50)).pop() {
+            break notice;
+        }
+    };
+    assert!(matches!(&notice, Notice::Answered(_, it) if names_the_lost(it)), "{notice:?}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopwire_balancer::{ReplicaLoad, Report, Rules};
+use hopwire_model::Reason;
 use hopwire_model::encoding::encode;
 use hopwire_protocol::{Message, ToNode};
 use hopwire_sim::Plan;
@@ -132,4 +133,19 @@ fn the_balancer_splits_a_controller_whose_turns_are_nearly_full() {
         world.run_for(ms(10));
     }
     assert_eq!(world.placement().parent(CHILD), Some(PARENT));
+}
+
+#[test]
+fn a_child_hosts_the_lane_if_no_founder_can() {
+    let (mut world, cells) = stage_with_halves();
+    split(&mut world);
+    let (group, after) = (CHILD.into(), world.placement().replicas(CHILD).epoch);
+    let (nodes, leader, reason) = (DIRECTORY.into(), GATEWAY, Reason::Load);
+    take_step(&mut world, Step::Order { group, after, nodes, leader, reason });
+    await_drained(&mut world);
+    for node in world.others(&DIRECTORY) {
+        world.crash(node, Death::Killed, FOR_GOOD);
+    }
+    world.run_for(ms(3_000));
+    assert_both_commit(&mut world, &[&cells.upper]);
 }
