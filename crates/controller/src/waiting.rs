@@ -101,7 +101,11 @@ impl WaitQueue {
                 Waiter::Job(job) => job.stay().began.unwrap_or_default(),
                 Waiter::Read(_, began, _) => *began,
             };
-            view.now >= began + view.timing.run_patience
+            let patience = match waiter {
+                Waiter::Job(Job::Run(run)) => view.run_patience(&run.journey),
+                _ => view.timing.run_patience,
+            };
+            view.now >= began + patience
         };
         self.waiting.retain(|_, waiters| {
             self.roused.extend(waiters.extract_if(.., is_impatient));

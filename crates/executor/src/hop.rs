@@ -311,7 +311,7 @@ fn obey(mut run: Box<Run>, refusal: Refusal, view: &View, out: &mut Outputs) {
     let object = run.next_object().clone();
     let owner = view.placement().owner(&object);
     let is_patient =
-        run.stay.began.is_some_and(|began| view.now < began + view.timing.run_patience);
+        run.stay.began.is_some_and(|began| view.now < began + view.run_patience(&run.journey));
     match refusal {
         Refusal::Elsewhere => {
             out.count(Counter::Hopped);

@@ -320,11 +320,12 @@ impl Housekeeping {
         }
     }
 
-    /// A node that cannot be heard may still hear. Its replicas then get outcomes from their
-    /// leaders, and would never learn that they may forget them.
+    /// A node that cannot be heard, here or by the directory, may still hear. Its replicas then get
+    /// outcomes from their leaders, and would never learn that they may forget them.
     fn tell_marks_to_the_unheard(&self, view: &View, out: &mut Outputs) {
         for peer in self.liveness.peers() {
-            if view.peers.is_suspect(peer) && self.liveness.shares_a_group(peer) {
+            let is_unheard = view.peers.is_suspect(peer) || self.liveness.lacks_time(peer);
+            if is_unheard && self.liveness.shares_a_group(peer) {
                 out.send(peer, Message::Node(ToNode::SettledMarks(self.settled.to_vec())));
             }
         }

@@ -66,6 +66,8 @@ pub struct Ping {
     pub is_disk_stalled: bool,
     /// The sender has lost touch with the rest of one of its groups.
     pub is_stranded: bool,
+    /// The sender cannot tell the time, and so may be out of touch with the directory.
+    pub lacks_time: bool,
 }
 
 /// A way round a link.

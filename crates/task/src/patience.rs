@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use hopwire_model::{Moment, Time};
+use hopwire_protocol::Journey;
 
 use crate::View;
 
@@ -46,12 +47,27 @@ impl View<'_> {
     /// But a group that is short of a replica needs three round trips and a half: to its leader, to its
     /// follower and to the directory. A shorter wait would abort every try, so it is at least four. That group
     /// also needs four syncs in a row, and each may wait for one that is under way. Syncs vary, so those
-    /// eight get twice their usual time.
+    /// eight get half as long again.
     pub fn vote_patience(&self) -> Duration {
         let usual = self.timing.withdraw_after;
-        let syncs = (16 * self.peers.usual_sync()).min(VOTE_SYNCS_MAX);
+        let syncs = (12 * self.peers.usual_sync()).min(VOTE_SYNCS_MAX);
         let least = (4 * self.round_trip().min(ROUND_TRIP_MAX) + syncs).min(SHORT_VOTE_MAX);
         self.stretched(usual).min(usual * 5 / 3).max(least)
+    }
+
+    /// The least that a gateway waits for a run at a cut. That may wait for a whole vote of a lane,
+    /// which on long links outlasts the usual.
+    pub fn snapshot_patience(&self) -> Duration {
+        let usual = self.timing.withdraw_after;
+        self.stretched(usual).clamp(usual, usual + self.timing.run_patience)
+    }
+
+    /// How long a program waits in one place. Another run at a cut would cost two votes, so such a
+    /// one waits for as long as it can still be home in time.
+    pub fn run_patience(&self, journey: &Journey) -> Duration {
+        let at_a_cut =
+            journey.cut.map(|_| self.snapshot_patience().saturating_sub(self.round_trip() / 2));
+        self.timing.run_patience.max(at_a_cut.unwrap_or_default())
     }
 
     /// What to add to a lead that has proved too short. On long links another miss would cost much

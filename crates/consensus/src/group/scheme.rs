@@ -98,6 +98,7 @@ impl Group {
 
     /// A new incarnation of `peer` has been admitted, so what the last one said no longer counts.
     pub(super) fn note_admission(&mut self, peer: ReplicaId) {
+        self.acceptances.forget(peer);
         match &mut self.rules {
             Rules::Quorum(quorum) => quorum.forget_vote(peer),
             Rules::Granted(granted) => granted.forget(peer),

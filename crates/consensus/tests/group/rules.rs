@@ -224,3 +224,25 @@ fn a_later_leaders_commit_of_a_members_entry_commits_nothing_after_it() {
     world.run(2000);
     assert_eq!((world.history.count(), world.applied(2)), (1, 1));
 }
+
+/// The leader never hears node 1, so only node 2 can know of three copies.
+#[test]
+fn a_voter_commits_on_anothers_word_unless_that_one_has_started_again() {
+    for restarts in [false, true] {
+        let mut world = World::founded_on(&[0, 1, 2, 3, 4], 1).settle();
+        let old = world.disk(1);
+        [3, 4].into_iter().for_each(|node| world.isolate(node));
+        world.set_link(1, 0, Link::Cut);
+        world.set_link(0, 2, Link::Holding);
+        world.propose(0);
+        world.run(50);
+        if restarts {
+            world.restart_with(1, old);
+        }
+        world.run(50);
+        world.set_link(0, 2, Link::Open);
+        world.release_held();
+        world.run(100);
+        assert_eq!(world.history.count(), u64::from(!restarts));
+    }
+}

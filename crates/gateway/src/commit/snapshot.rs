@@ -50,10 +50,7 @@ impl Commit {
         out: &mut Outputs,
     ) -> Self {
         out.count(Counter::RanAtSnapshot);
-        // At the cut it may wait for a whole vote of a lane, which on long links outlasts the usual.
-        let usual = view.timing.withdraw_after;
-        let patience =
-            2 * took + view.stretched(usual).saturating_sub(usual).min(view.timing.run_patience);
+        let patience = 2 * took + (view.snapshot_patience() - view.timing.withdraw_after);
         let mut attempt = Attempt::new(record.attempt, Origin::Snapshot(patience), None);
         let home = view.placement().owner(&record.call.object);
         attempt.push(plan.submission(&record), (Vec::new(), &[home]), []);

@@ -84,6 +84,7 @@ struct Peer {
     reset_at: Option<Moment>,
     incarnation: Option<u64>,
     is_disk_stalled: bool,
+    lacks_time: bool,
     /// While it is in doubt: when to say so again.
     doubt_due: Option<Moment>,
     pongs: u32,
@@ -158,6 +159,10 @@ impl Liveness {
 
     pub fn shares_a_group(&self, node: NodeId) -> bool {
         self.watched.get(&node).is_some_and(|peer| peer.shares_a_group)
+    }
+
+    pub fn lacks_time(&self, node: NodeId) -> bool {
+        self.watched.get(&node).is_some_and(|peer| peer.lacks_time)
     }
 
     pub fn round(
@@ -270,6 +275,7 @@ impl Liveness {
             incarnation: self.incarnation,
             is_disk_stalled: self.is_disk_stalled,
             is_stranded: view.peers.is_stranded(view.me),
+            lacks_time: view.fresh_time().is_none(),
         }
     }
 
@@ -340,7 +346,7 @@ impl Liveness {
 
     fn hear(&mut self, from: NodeId, ping: Ping, traffic: &Traffic, view: &View) {
         let Some(peer) = self.watched.get_mut(&from) else { return };
-        peer.is_disk_stalled = ping.is_disk_stalled;
+        (peer.is_disk_stalled, peer.lacks_time) = (ping.is_disk_stalled, ping.lacks_time);
         view.peers.set_stranded(from, ping.is_stranded);
         let before = peer.incarnation.replace(ping.incarnation);
         if before != peer.incarnation && peer.shares_a_group {

@@ -742,7 +742,7 @@ fn a_replica_with_no_way_to_its_peers_costs_its_region_little() {
             slowest(&mut world, &others, &cells)
         });
         assert!(if_apart < if_dead + ms(30), "{if_apart:?}, and {if_dead:?} if it is dead");
-        assert!(if_apart < ms(650), "{if_apart:?}, in seat {seat} of controller {controller}");
+        assert!(if_apart < ms(500), "{if_apart:?}, in seat {seat} of controller {controller}");
     }
 }
 

@@ -75,9 +75,13 @@ fn two_that_each_need_what_the_other_changes_settle_at_once() {
             world.request(gateway, send(changed, probe::RUN, &steps, "crossed"));
             world.run_for(ms(lead_ms));
         }
-        // A vote that is lost, and a batch for each. A reservation's life alone is 500 ms.
-        let batch = ms(60) + SEALING + 2 * BACKING;
-        assert_eq!(attempts(&world.run_for(DATING + ms(180) + 2 * batch)).len(), 2);
+        // A reservation's life alone is 500 ms.
+        let mut settled = attempts(&world.run_for(DATING + 2 * BACKING + ms(400)));
+        // Sent at one instant, both may lose their votes. Each then takes a batch: 584 ms in all.
+        if lead_ms == 0 && world.coverage().times(Counter::HandedOver) == 2 {
+            settled.extend(attempts(&world.run_for(ms(80))));
+        }
+        assert_eq!(settled.len(), 2);
     }
 }
 

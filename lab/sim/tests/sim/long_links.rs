@@ -408,7 +408,6 @@ fn mix_beside_a_dead_follower(controller: u16, seat: u8) -> Vec<String> {
     })
 }
 
-/// Unless it is the one beside the lane, which would have reported the votes.
 #[test]
 fn a_dead_follower_costs_no_request_for_a_hot_object() {
     for (controller, seat) in [(0, 1), (0, 2), (1, 1), (2, 2)] {
@@ -417,13 +416,10 @@ fn a_dead_follower_costs_no_request_for_a_hot_object() {
     }
 }
 
-/// Open: see journal/bug-dead-follower-on-long-links.md.
+/// It would have reported the votes.
 #[test]
-#[should_panic(expected = "a few timed out")]
 fn nor_does_one_in_the_lanes_region() {
     let failed = [(1, 2), (2, 1)].map(|(of, seat)| mix_beside_a_dead_follower(of, seat)).concat();
-    let is_slow = |it: &String| it.contains("Unknown") || it.contains("Contended");
-    assert!(failed.len() < 50 && failed.iter().all(is_slow), "{failed:#?}");
     assert!(failed.is_empty(), "a few timed out: {failed:#?}");
 }
 
@@ -445,4 +441,26 @@ fn no_vote_is_withdrawn_for_the_syncs_of_groups_that_share_their_disks() {
         world.run_for(ms(40));
     }
     assert_eq!(world.coverage().times(Counter::Withdrawn), before);
+}
+
+/// Every group is then short. A vote or a seal crosses four times: to its leader, to the follower, to the
+/// directory and back.
+#[test]
+fn a_payment_takes_five_round_trips_while_a_region_is_lost() {
+    for lost in 0..3 {
+        let mut world = stage_planned(Plan { has_small_directory: false, ..Plan::ordinary(1, 3) });
+        let (cells, dead) = (open_cells(&mut world), region(&world, lost));
+        dead.iter().for_each(|&node| world.crash(node, Death::Killed, FOR_GOOD));
+        world.run_for(ms(8_000));
+        for gateway in world.others(&dead) {
+            world.run_for(ms(300));
+            let began = world.now();
+            settled(world.ask(gateway, append(&cells.each_ref(), &format!("{gateway:?}"))));
+            let took = world.now() - began;
+            assert!(
+                took < DATING + ms(2 * 4 * 30 + 30),
+                "{took:?} at {gateway:?}, without region {lost}"
+            );
+        }
+    }
 }

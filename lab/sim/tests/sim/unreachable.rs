@@ -349,9 +349,7 @@ fn a_follower_that_has_lost_the_directory_learns_through_other_nodes_what_to_for
     assert_a_follower_forgets_without_the_directory(World::cut);
 }
 
-/// Open: see journal/second-reading-of-the-joins-tests.md.
 #[test]
-#[should_panic(expected = "it still remembers")]
 fn a_follower_that_has_lost_the_directory_learns_from_its_siblings_what_to_forget() {
     assert_a_follower_forgets_without_the_directory(World::sever);
 }

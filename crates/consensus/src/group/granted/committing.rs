@@ -15,7 +15,6 @@ use super::listings::Listing;
 use super::{COPIES_WHEN_SHORT, Granted};
 use crate::group::Group;
 use crate::group::scheme::Rules;
-use crate::message::Rpc;
 use crate::{GroupRequest, Landmark};
 
 /// Longer than the directory takes to replace its own leader.
@@ -62,31 +61,6 @@ impl Group {
                 self.learn_commit(LogPosition { term, index });
             }
         }
-    }
-
-    /// A follower has just told its leader that it has synced up to `index`. It tells the other
-    /// followers too, which then know of the commit as soon as the leader does.
-    pub(in crate::group) fn spread_acceptance(&mut self, index: u64) {
-        let (me, term) = (self.settings.me, self.raft.term);
-        let Rules::Granted(granted) = &mut self.rules else { return };
-        let (members, position) = (&granted.listings.latest().members, LogPosition { term, index });
-        if members.names(me, self.fences.own()) && position > granted.told_accepted {
-            granted.told_accepted = position;
-            let leader = ReplicaId::from_u64(self.raft.leader_id);
-            for follower in members.replicas.without(&[me, leader]) {
-                self.send_rpc(follower, Rpc::AlsoAccepted { index });
-            }
-        }
-    }
-
-    pub(in crate::group) fn handle_also_accepted(&mut self, from: ReplicaId, at: LogPosition) {
-        let Rules::Granted(granted) = &mut self.rules else { return };
-        match granted.also_accepted.iter_mut().find(|(peer, _)| *peer == from) {
-            Some((_, known)) => *known = at.max(*known),
-            None => granted.also_accepted.push((from, at)),
-        }
-        granted.also_accepted.retain(|(peer, _)| self.peers.contains(peer));
-        self.review_commit();
     }
 
     /// A landmark that commits something is asked for at once. The others only bound what is lost
@@ -157,19 +131,5 @@ impl Group {
         let is_on_enough =
             |index: &u64| synced().filter(|it| it >= index).count() >= COPIES_WHEN_SHORT;
         synced().filter(is_on_enough).max().unwrap_or(0)
-    }
-
-    /// By its admitted incarnation, and in this term.
-    fn synced_by(&self, member: ReplicaId) -> u64 {
-        if self.leadership.is_some() || member == self.settings.me {
-            return self.matched(member);
-        }
-        // A leader sends only what it has synced.
-        if member.as_u64() == self.raft.leader_id {
-            return u64::MAX;
-        }
-        let mut accepted = self.granted().also_accepted.iter();
-        let found = accepted.find(|(peer, at)| *peer == member && at.term == self.raft.term);
-        found.map_or(0, |(_, at)| at.index)
     }
 }

@@ -13,7 +13,6 @@ mod listing;
 mod listings;
 
 use hopwire_model::{LogPosition, Moment, ReplicaId};
-use smallvec::SmallVec;
 
 use self::claiming::Campaign;
 pub(crate) use self::claiming::Canvass;
@@ -46,10 +45,6 @@ pub(super) struct Granted {
     new_entry: Option<LogPosition>,
     /// It has applied such an entry, and so all that was committed before it began.
     pub has_caught_up: bool,
-    /// How far the other followers' admitted incarnations have synced a leader's log,
-    also_accepted: SmallVec<[(ReplicaId, LogPosition); 2]>,
-    /// and how far they have been told that this replica has.
-    told_accepted: LogPosition,
 
     landmarks: Landmarks,
     /// It means something only while this replica leads.
@@ -68,8 +63,6 @@ impl Granted {
             led_in: 0,
             new_entry: None,
             has_caught_up: false,
-            also_accepted: SmallVec::new(),
-            told_accepted: LogPosition::default(),
             landmarks: Landmarks::default(),
             watch: Watch::default(),
         }
@@ -108,7 +101,6 @@ impl Granted {
     }
 
     pub fn forget(&mut self, peer: ReplicaId) {
-        self.also_accepted.retain(|(it, _)| *it != peer);
         self.campaign.iter_mut().for_each(|it| it.forget(peer));
     }
 

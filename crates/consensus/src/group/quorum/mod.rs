@@ -121,10 +121,27 @@ impl Group {
             // Raft's rule: a leader counts the copies of its own entries only.
             self.raft.raft_log.maybe_commit(index, term);
             self.follow_log(&[]);
-        } else if leader != raft::INVALID_ID && self.commits_early_with(ReplicaId::from_u64(leader))
+        } else if leader != raft::INVALID_ID
+            && let Some(index) = self.synced_by_a_quorum()
         {
-            self.learn_commit(LogPosition { term, index: self.raft.raft_log.persisted });
+            self.learn_commit(LogPosition { term, index });
         }
+    }
+
+    /// On a follower. It counts as its leader does, and only if it is a voter: a replica that starts
+    /// asks no others, so no others are sure to have forgotten its earlier word.
+    fn synced_by_a_quorum(&self) -> Option<u64> {
+        let membership = &self.quorum().membership;
+        let configuration = &membership.in_force().configuration;
+        if membership.pending().is_some() || !configuration.voters.contains(&self.settings.me) {
+            return None;
+        }
+        let synced = |voter: ReplicaId| match self.gone().contains(&voter.node) {
+            true => 0,
+            false => self.synced_by(voter).min(self.raft.raft_log.persisted),
+        };
+        let indexes = configuration.voters.into_iter().map(synced);
+        indexes.filter(|&index| configuration.is_quorum(|it| synced(it) >= index)).max()
     }
 
     /// A leader syncs an entry before it sends it. If with a follower it is a quorum, the follower
