@@ -372,7 +372,7 @@ class Cluster:
     def drop(self, rules):
         """Each rule is (senders, receivers, the rest of an nftables rule). They replace those given before."""
         ips = lambda nodes: "{" + ",".join(n.ip for n in nodes) + "}"
-        body = "".join(f"ip saddr {ips(a)} ip daddr {ips(b)} {match}\n" for a, b, match in rules)
+        body = "".join(f"ip saddr {ips(a)} ip daddr {ips(b)} {match}\n" for a, b, match in rules if a and b)
         sh(
             "nft",
             "-f",

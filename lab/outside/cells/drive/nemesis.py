@@ -294,13 +294,13 @@ class Nemesis:
         self.operate("leap")
 
     def open_if_closed(self, halted=None):
-        """As after a halt, which returned at `halted`, or a cold start with the wall clocks far ahead."""
+        """As after a halt, which returned at `halted`, or a cold start with the wall clocks far ahead or behind."""
         if self.cluster.ask("GET", "/v1/cluster")["closed"] or halted:
-            gap = time.time() + self.furthest_wall - self.cluster.ask("GET", "/v1/now")["milliseconds"] / 1000
-            began, code = clock() - self.cluster.zero, self.operate("open")
+            gap = time.time() + self.wall - self.cluster.ask("GET", "/v1/now")["milliseconds"] / 1000
+            began, code = clock() - self.cluster.zero, self.operate("open", *["--keep-time"] * (gap < -30))
             self.write("opened", since=self.dealt_at, halted=halted, gap=gap, began=began, code=code)
 
-    def operate(self, verb):
+    def operate(self, verb, *flags):
         """From a machine whose clock agrees with the nodes'."""
         env = dict(
             os.environ,
@@ -309,7 +309,7 @@ class Nemesis:
             SHIM_CLOCK=str(self.nodes[0].clock_file),
         )
         done = subprocess.run(
-            [self.cluster.hopwire, verb, "--cluster", self.cluster.dir / "cluster"],
+            [self.cluster.hopwire, verb, *flags, "--cluster", self.cluster.dir / "cluster"],
             env=env,
             capture_output=True,
             text=True,

@@ -122,11 +122,13 @@ def cold_leap_forgotten(nemesis):
         nemesis.open_if_closed()
     nemesis.nap(0, 0.3, 1.5)
     nemesis.harm(nemesis.nodes, "kill")
+    nemesis.wall = before
     for node in nemesis.nodes:
         node.set_clocks(wall=before)
     for node in spoilt:
         nemesis.swap_disk(node, True)
     nemesis.revive(nemesis.nodes)
-    nemesis.ready(nemesis.nodes)
+    if nemesis.ready(nemesis.nodes):
+        nemesis.open_if_closed()
     time.sleep(2)
     nemesis.advance_walls(0)

@@ -16,7 +16,7 @@ def judge(record: Record, check: Verdicts) -> None:
     for span in record.facts["opened"]:
         check("R6", span["code"] == 0, "it could not be opened:", span)
         if not span["halted"]:
-            check("F13a", span["gap"] > LONG_GAP, "it started closed, after no long gap:", span)
+            check("F13a", abs(span["gap"]) > LONG_GAP, "it started closed, after no long gap:", span)
             continue
         for call in barred:
             if span["halted"] < call["t0"] and call["t1"] < span["began"]:
