@@ -62,7 +62,8 @@ pub struct Tuning {
     pub landmark_every: Duration,
     /// A controller's replica that has heard no member for this long may lead without them.
     pub alone_after: Duration,
-    /// A snapshot that makes no progress for this long is given up, and frees the log.
+    /// A snapshot that makes no progress for this long is given up, and frees the log. The next
+    /// is given twice as long.
     pub snapshot_patience: Duration,
     /// A checkpoint is taken about this often if anything has changed,
     pub checkpoint_every: Duration,

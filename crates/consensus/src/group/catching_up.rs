@@ -12,6 +12,9 @@ use crate::snapshot::{Export, Import};
 use crate::summary::{Summary, contradicts};
 use crate::{Event, SnapshotProgress};
 
+/// Of the patience with a transfer that makes no progress.
+const DOUBLINGS_MAX: u32 = 5;
+
 #[derive(Default)]
 pub(super) struct Snapshots {
     transfers_begun: u64,
@@ -33,6 +36,9 @@ struct Recipient {
     /// How many transfers it has taken in a row, and when it last gained on the log after one.
     transfers: u32,
     gained_at: Moment,
+    /// How many were given up in a row. Each doubles the patience: the next starts with the same
+    /// read, and would be given up too if the disk or the link is merely slow.
+    abandoned: u32,
 }
 
 impl Recipient {
@@ -146,14 +152,16 @@ impl Group {
             }
             return;
         };
+        let patience = self.settings.tuning.snapshot_patience * (1 << recipient.abandoned);
         if recipient.is_cancelled {
             *recipient = Recipient::default();
         } else if !is_needed || matched >= export.progress().position.index {
             let (transfers, gained_at) = (recipient.transfers + 1, self.now);
             *recipient =
                 Recipient { backlog: behind, transfers, gained_at, ..Recipient::default() };
-        } else if export.idle_for(self.now) >= self.settings.tuning.snapshot_patience {
-            *recipient = Recipient::default();
+        } else if export.idle_for(self.now) >= patience {
+            let abandoned = DOUBLINGS_MAX.min(recipient.abandoned + 1);
+            *recipient = Recipient { abandoned, ..Recipient::default() };
             self.counters.snapshots_abandoned += 1;
             let progress = self.progress_mut(peer);
             progress.snapshot_failure();

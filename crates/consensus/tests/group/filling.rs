@@ -1,5 +1,7 @@
 //! An empty follower is filled while the load goes on.
 
+use std::time::Duration;
+
 use hopwire_consensus::Tuning;
 
 use crate::world::{Disk, FOUNDERS, World};
@@ -26,4 +28,28 @@ fn commits_go_on_at_the_pace_of_a_slow_follower_while_the_other_is_filled() {
         }
         assert_eq!((world.status(0).term, world.status(0).counters.snapshots_begun), (term, 1));
     }
+}
+
+#[test]
+fn a_follower_is_filled_though_each_transfers_first_read_outlasts_the_patience() {
+    let mut world = World::new(1).granted();
+    let snapshot_patience = Duration::from_millis(150);
+    world.tuning =
+        Tuning { checkpoint_every_bytes: 1000, retain_bytes: 0, snapshot_patience, ..world.tuning };
+    world.weather.load = 0.2;
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
+    world.run(3000);
+    world.restart_with(2, Disk::default());
+    let (mut transfer, mut read_at) = (0, u64::MAX);
+    while world.status(2).counters.snapshots_installed == 0 {
+        let leader = world.status(0);
+        if leader.counters.snapshots_begun > transfer {
+            (transfer, read_at) = (leader.counters.snapshots_begun, world.now_ms + 1000);
+        }
+        let is_reading = leader.sending.is_empty() || world.now_ms < read_at;
+        world.machine(0).process.as_mut().unwrap().store.is_reading = is_reading;
+        world.run(1);
+        assert!(transfer < 10 && world.now_ms < 60_000, "it begins again for ever");
+    }
+    assert!(transfer > 1, "none was given up");
 }

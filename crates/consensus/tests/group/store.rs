@@ -13,6 +13,8 @@ pub struct MemoryStore {
     pub left_out: u64,
     /// Whatever it is sent lacks an entry that its sender has lost.
     pub is_sent_holes: bool,
+    /// No chunk of any export is ready meanwhile.
+    pub is_reading: bool,
     /// Stands in for the bulk of an archive.
     padding_chunks: usize,
     exports: BTreeMap<ReplicaId, Vec<Chunk>>,
@@ -56,7 +58,8 @@ impl Checkpoints for MemoryStore {
     }
 
     fn export(&mut self, peer: ReplicaId, number: u64) -> StoreResult<Option<Chunk>> {
-        Ok(self.exports.get(&peer).and_then(|chunks| chunks.get(number as usize)).cloned())
+        let chunks = self.exports.get(&peer).filter(|_| !self.is_reading);
+        Ok(chunks.and_then(|chunks| chunks.get(number as usize)).cloned())
     }
 
     fn end_export(&mut self, peer: ReplicaId) {
