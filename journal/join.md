@@ -19,10 +19,10 @@ tree has not replaced `main` yet, because the list below is open.
 
 | Seed | What failed | What is known |
 |---|---|---|
-| 7300463 | `durability.rs`: a node reports on an entry that is on one disk | The group was in a chain of moves, and the trace has that entry written on at least two other nodes. The judge counts only the reporter's own configuration, so it may be the judge's error. **Not confirmed** |
+| 7300463 | `durability.rs`: a node reports on an entry that is on one disk | [The judge's error](join-seeds.md) |
 | 7300019, 7300184, 7300266 | `progress.rs`: a contended request failed or stalled after a loss | Not traced |
 | 7300660 | A cluster with broken links turned work away | Not traced |
-| 7301399 | **It never ends.** One thread ran for ten minutes | Not traced. It may be why `seeds::fresh_seeds_keep_every_promise…` has never been seen to finish |
+| 7301399 | **It never ends.** One thread ran for ten minutes | [Mended](join-seeds.md) |
 
 ## Speed
 
@@ -36,7 +36,7 @@ three times on each commit in turn. The host withheld 500 to 980 processor-secon
 
 ## What is left before it lands
 
-1. The seeds above, and the older ones in the packages' entries: 1457, where a controller says that it lacks commits after one emptied disk, and the storms that
+1. The seeds above, and the older ones in the packages' entries: the storms that
    still take a detour after the calm. Then 10,000 fresh ones.
 2. Four mends of silent losses in consensus are new, and only their authors have checked them. The `quorum` model lacks three. Sixteen rules have no test that is known to guard them.
 3. A revocation counts as the old keeper's word, though a revoked machine may only be paused. That could give a stale date. It is reasoned, and has no test.

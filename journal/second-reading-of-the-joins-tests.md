@@ -65,7 +65,6 @@ The tests of two forgetful disks of the directory moved from three members to fi
 ## What is left
 - **A follower with no way to the directory forgets no outcome,** since its siblings no longer tell it what is settled. That costs only memory.
 - The ten tests of [lost history and a displaced file](join-files.md#history-that-every-replica-has-lost), and the two of `processes/eras.rs`, were ported after this reading, and have had none.
-- No storm makes three disks of a group forget, though the group must then still stop and say so. Only scripted tests and the crate's storm of a controller's known losses check that.
-- A storm's `BrokenLinks` breaks single links. The released tree's also parted a node from a group, and two regions.
+- [The storms of three disks and of parted groups, and the new judge of durability,](join-seeds.md) came after this reading.
 - `old_disks_are_noticed_though_the_directory_has_lost_its_own` demands that the controller stops, but no longer that anybody says why.
 - [A gap over the start of a term](join-groups.md#what-is-left), after three disks have gone back, has no test.

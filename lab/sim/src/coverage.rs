@@ -26,9 +26,23 @@ pub const DIRECTORY_MOVED: &str = "directory_moved";
 pub const LOSS_MADE_GOOD: &str = "losses_made_good";
 /// One stopped until a real disk was back.
 pub const STOPPED_FOR_A_LOSS: &str = "stops_for_a_loss";
+/// All the replicas of a controller forgot, and it stopped until two real ones were back.
+pub const STOPPED_FOR_THREE_DISKS: &str = "stops_for_three_disks";
 
-const NOTED: [&str; 5] =
-    [KEY_USED_AGAIN, REPLICA_RESTARTED, DIRECTORY_MOVED, LOSS_MADE_GOOD, STOPPED_FOR_A_LOSS];
+/// Faults that no counter of a node shows.
+pub const WILD_CLOCKS: &str = "wild_clocks";
+pub const LASTING_FAULT: &str = "lasting_faults";
+
+const NOTED: [&str; 8] = [
+    KEY_USED_AGAIN,
+    REPLICA_RESTARTED,
+    DIRECTORY_MOVED,
+    LOSS_MADE_GOOD,
+    STOPPED_FOR_A_LOSS,
+    STOPPED_FOR_THREE_DISKS,
+    WILD_CLOCKS,
+    LASTING_FAULT,
+];
 const DISK: [&str; 5] = [
     "cold_reads",
     "files_repaired",

@@ -42,7 +42,8 @@ pub enum Fault {
     Isolation,
     /// Of a region, a whole group, or any set of nodes; perhaps one way only.
     Partition,
-    /// A few single links, for long enough that detours are found.
+    /// A few single links, or those from a node to a group, or between two regions, for long
+    /// enough that detours are found.
     BrokenLinks,
     /// A node or a whole group is away for longer than the others keep an attempt open.
     LongOutage,
@@ -310,6 +311,7 @@ impl Storm {
         let region = placement.nodes_in(placement.region(member));
         let crowd = self.random.pick(&[group.clone(), group, majority, region.collect()]);
         self.remove(&crowd, span, world);
+        world.note(crate::coverage::LASTING_FAULT);
         crowd
     }
 

@@ -116,6 +116,9 @@ impl Plan {
         if seed % 24 == 11 {
             plan.faults.extend([Fault::SlowHops; 3]);
         }
+        if matches!(seed % 11, 1 | 3 | 8) {
+            plan.faults.extend([Fault::BrokenLinks; 2]);
+        }
         if seed % 40 == 9 {
             // Witnesses agree to within a far trip only if that takes some time.
             plan.redraw_cluster(plan.cluster.controllers, 3);

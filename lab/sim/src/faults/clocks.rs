@@ -28,6 +28,7 @@ impl Storm {
 
     pub(super) fn upset_clocks(&mut self, victim: NodeId, span: Duration, world: &mut World) {
         let witnesses = world.members(GroupId::Directory);
+        world.note(crate::coverage::WILD_CLOCKS);
         let [one, majority] = [1, witnesses.len() / 2 + 1]
             .map(|count| witnesses.choose_multiple(&mut self.random, count).copied().collect());
         let crowds = [vec![victim], one, majority, self.crowd(victim, world)];

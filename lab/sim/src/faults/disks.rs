@@ -109,6 +109,17 @@ impl Storm {
         real
     }
 
+    /// Restarts `node` with an old or empty replica of `group`, and all else as it was. Returns the real disk.
+    pub fn make_replica_forget(&mut self, node: NodeId, group: GroupId, world: &mut World) -> Disk {
+        let span = self.random.span(&[1, 100, 1_000]);
+        self.crash(&[node], span, world);
+        let (real, old) =
+            (world.machine(node).disk.clone(), self.random.pick(&self.backups[&node]));
+        let is_emptied = self.random.random_bool(0.25);
+        world.restore_replica(node, group, &if is_emptied { Disk::default() } else { old });
+        real
+    }
+
     /// One of `depths` says how far before the last entry the gap ends.
     pub(super) fn make_gap(
         &mut self,

@@ -36,6 +36,12 @@ impl Storm {
     }
 
     pub(super) fn break_links(&mut self, node: NodeId, span: Duration, world: &mut World) {
+        if self.random.random() {
+            let until = world.now() + self.random.span(&[1_000, 4_000, 12_000]);
+            let cut = Cut { until, holds_messages: self.random.random_bool(0.4) };
+            let part = self.random.pick(&[World::cut, World::cut, World::sever]);
+            return self.part_sides(node, part, cut, world);
+        }
         for _ in 0..self.random.pick(&[1, 2, 5]) {
             let holds_messages = self.random.random_bool(0.4);
             let cut = Cut { until: world.now() + span, holds_messages };
@@ -65,7 +71,19 @@ impl Storm {
 
     /// Every node can still reach every other, through a third.
     pub fn break_links_for_good(&mut self, world: &mut World) {
-        let (one, other) = (self.victim(world), self.victim(world));
+        let (one, cut) = (self.victim(world), Cut { until: Duration::MAX, holds_messages: false });
+        self.part_sides(one, World::cut, cut, world);
+    }
+
+    /// Parts `one` from a node, a group or a region, or else two regions. Some node is on neither side.
+    fn part_sides(
+        &mut self,
+        one: NodeId,
+        part: fn(&mut World, &[NodeId], &[NodeId], Cut),
+        cut: Cut,
+        world: &mut World,
+    ) {
+        let other = self.victim(world);
         let [own_group, other_group] =
             [one, other].map(|it| world.members(self.group_on(it, world)));
         let map = world.placement();
@@ -83,12 +101,11 @@ impl Storm {
         choices.retain(|(these, those)| these.len() + those.len() < map.nodes().count());
         let (these, those) = self.random.pick(&choices);
         let (outward, inward) = self.random.pick(&[(true, true), (true, false), (false, true)]);
-        let cut = Cut { until: Duration::MAX, holds_messages: false };
         if outward {
-            world.cut(&these, &those, cut);
+            part(world, &these, &those, cut);
         }
         if inward {
-            world.cut(&those, &these, cut);
+            part(world, &those, &these, cut);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Two nodes' disks forget at once, in the midst of a second storm.
+//! Two nodes' disks forget at once, or all the replicas of a controller, in the midst of a second storm.
 //!
 //! Each group must go on with every commit, or stop and say so. If one has stopped, a real disk
 //! comes back, and then all must go on. Meanwhile the world watches that no leader lacks a commit.
@@ -42,6 +42,9 @@ impl Simulation {
             self.world.sever(&members[..2], &members[2..], cut);
         }
         self.begin_burst(self.plan.burst);
+        if self.random.random_bool(0.4) && must_notice_any_loss(&self.world, group) {
+            return self.make_every_replica_forget(group);
+        }
         if self.random.random_bool(0.3) {
             members.shuffle(&mut self.random);
         }
@@ -69,6 +72,25 @@ impl Simulation {
         self.world.crash(node, Death::Killed, ms(1));
         self.world.restore(node, disk);
         assert!(self.goes_on(), "it stays stopped, though {node:?} has its real disk back");
+    }
+
+    /// The group goes on only if some old copy happens to have every commit.
+    fn make_every_replica_forget(&mut self, group: GroupId) {
+        let Self { storm, world, .. } = self;
+        let members = world.members(group).into_iter();
+        let mut real =
+            Vec::from_iter(members.map(|it| (it, storm.make_replica_forget(it, group, world))));
+        if self.goes_on() {
+            return;
+        }
+        self.world.note(crate::coverage::STOPPED_FOR_THREE_DISKS);
+        // One alone may be a laggard's.
+        real.shuffle(&mut self.random);
+        for (node, disk) in &real[1..] {
+            self.world.crash(*node, Death::Killed, ms(1));
+            self.world.restore_replica(*node, group, disk);
+        }
+        assert!(self.goes_on(), "it stays stopped, though only {:?} lacks its disk", real[0].0);
     }
 
     /// Replicas hear each other, save what they have heard, and restart, before anybody else can tell them more.
@@ -135,4 +157,13 @@ fn bears_both(world: &World, nodes: [NodeId; 2]) -> bool {
     let directory = *world.placement().replicas(GroupId::Directory);
     directory.serving.len().min(directory.wanted.len()) > 3
         || !nodes.into_iter().all(|node| directory.hosts(node))
+}
+
+/// If all three disks forget, only the loss of what is under a landmark is promised to be noticed.
+/// In a move there are more than three, and a split's child may have yet to be made from this log.
+fn must_notice_any_loss(world: &World, group: GroupId) -> bool {
+    let map = world.placement();
+    world.is_every_commit_marked()
+        && !map.replicas(group).is_moving()
+        && map.split_orders().is_empty()
 }

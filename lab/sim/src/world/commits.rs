@@ -38,6 +38,16 @@ impl World {
         }
     }
 
+    /// Whether the watched group is a controller, and the directory has a landmark of its last commit.
+    pub(crate) fn is_every_commit_marked(&self) -> bool {
+        self.watched.as_ref().is_some_and(|Commits { group, by_term }| {
+            let landmark = group.controller().and_then(|it| self.landmarks.of(it));
+            landmark
+                .zip(by_term.values().max())
+                .is_some_and(|(it, &last)| it.position.index >= last)
+        })
+    }
+
     /// Whether `group` has no leader, and one of its replicas says that commits are missing.
     pub fn has_stopped_for_a_loss(&self, group: GroupId) -> bool {
         let nodes = self.members(group).into_iter();

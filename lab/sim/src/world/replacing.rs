@@ -1,6 +1,7 @@
 //! What an operator may do to a node: give it another disk, or another machine.
 
 use hopwire_model::{GroupId, NodeId};
+use rand::Rng;
 
 use super::machine::Machine;
 use super::{Event, World};
@@ -26,6 +27,15 @@ impl World {
         assert!(self.process(node).is_none(), "{node:?} is running");
         self.trace(format_args!("FAULT {node:?} is given another disk"));
         self.machine_mut(node).disk = backup.0;
+    }
+
+    /// The same for the log and the store of one group.
+    pub(crate) fn restore_replica(&mut self, node: NodeId, group: GroupId, from: &Disk) {
+        assert!(self.process(node).is_none(), "{node:?} is running");
+        self.trace(format_args!("FAULT {node:?} is given another copy of {group}"));
+        let disk = &mut self.machines[usize::from(node.0)].disk;
+        disk.replace_store(group, from);
+        disk.forge_log(group, from.log(group), self.random.random());
     }
 
     /// For a scene in which the directory is bound to begin another history, and must notice that later.

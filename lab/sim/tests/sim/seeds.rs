@@ -37,13 +37,14 @@ fn fresh_seeds_keep_every_promise_and_reach_every_rare_path() {
 
 #[test]
 fn storms_that_fill_the_room_for_letters_keep_every_promise() {
-    let turned_away = fresh_seeds(40).map(|seed| {
-        println!("seed {seed}");
+    let draw = |seed| {
         let mut plan = Plan::draw(seed);
         (plan.limits.letters, plan.cells.letters) = (4, true);
-        simulate(plan).coverage.times(Counter::LettersTurnedAway)
-    });
-    assert!(turned_away.sum::<u64>() > 0);
+        plan
+    };
+    let batch = Batch::run_plans(&Vec::from_iter(fresh_seeds(40)), draw, None);
+    assert!(batch.failed.is_empty(), "{batch}");
+    assert!(batch.coverage.times(Counter::LettersTurnedAway) > 0);
 }
 
 #[track_caller]
@@ -113,4 +114,22 @@ fn a_send_that_grew_old_for_want_of_room_is_told_of_the_contention() {
 fn a_seed_that_takes_too_many_steps_fails() {
     let batch = Batch::run_plans(&[1], |seed| Plan { steps_max: 1_000, ..Plan::draw(seed) }, None);
     assert_eq!(batch.failed, [1]);
+}
+
+/// That they also take effect is shown by the paths that fresh seeds must reach.
+#[test]
+fn drawn_seeds_have_every_sort_of_cluster_and_trial() {
+    let plans = Vec::from_iter((0..1_000).map(Plan::draw));
+    let count = |has: fn(&Plan) -> bool| plans.iter().filter(|plan| has(plan)).count();
+    let counts = [
+        ("packed nodes", count(|it| it.cluster.nodes < 3 * it.cluster.controllers)),
+        ("a node for each replica", count(|it| it.cluster.nodes >= 3 * it.cluster.controllers + 3)),
+        ("moves", count(|it| it.has_moves)),
+        ("splits", count(|it| it.split_chance > 0.0)),
+        ("forgetful disks", count(|it| it.trials.contains(&Trial::ForgetfulDisks))),
+        ("wild clocks", count(|it| it.trials.contains(&Trial::WildClocks))),
+        ("lasting faults", count(|it| it.lasting_fault.is_some())),
+    ];
+    println!("{counts:?}");
+    assert!(counts.iter().all(|(_, seeds)| *seeds >= 30));
 }

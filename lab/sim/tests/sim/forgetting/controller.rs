@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use hopwire_model::NodeId;
-use hopwire_sim::await_service;
+use hopwire_model::{Layout, NodeId};
 use hopwire_sim::world::{Backup, Death, Notice, World};
+use hopwire_sim::{Cluster, Plan, await_service};
 
 use super::{GROUP, assert_stops_and_says_so, stop_all};
 use crate::stage::*;
@@ -319,4 +319,22 @@ fn a_power_cut_of_everything_loses_no_answer_in_silence_whichever_two_disks_forg
             assert_eq!(history(&mut world, &own), ["open", "last"], "at {gateway:?}");
         }
     }
+}
+
+/// On three nodes the directory stops too, until the empty one has made its replica again.
+#[test]
+fn one_empty_disk_beside_a_restarted_laggard_is_not_called_a_loss_and_heals() {
+    let cluster = Cluster::packed(3, Layout::Spread);
+    let mut world = stage_planned(Plan { cluster, ..Plan::ordinary(1, 3) });
+    let ([cell, ..], [emptied, laggard, whole]) = (open_cells(&mut world), DIRECTORY);
+    world.cut(&[emptied, whole], &[laggard], for_good(&world));
+    settled(world.ask(whole, append(&[&cell], "paid")));
+    world.crash(laggard, Death::Killed, FOR_GOOD);
+    world.crash(emptied, Death::Killed, FOR_GOOD);
+    world.empty_disk(emptied);
+    world.heal();
+    world.run_for(ms(2_000));
+    assert!(!world.has_stopped_for_a_loss(GROUP.into()));
+    await_service(&mut world, |_, _| {});
+    assert_eq!(history(&mut world, &cell), ["open", "paid"]);
 }

@@ -1,0 +1,64 @@
+# The joined tree's seeds
+
+**Decision.** A seed fails past a budget of steps. The judge of durability demands the commit rule itself. Storms also make
+all three disks of a controller forget, and break links between whole groups and regions. This entry has the failures that were not stalls of requests.
+
+| Seed | What was seen | Cause | Fix |
+|---|---|---|---|
+| 7301399, at `35bfb3a4` | It never ended | Two nodes passed a program back and forth | A program counts its redirections |
+| 7300463, at `35bfb3a4` | A report on an entry that is on one disk | The judge counted the wrong members | A stricter judge |
+| 1457, at `4da50fa1` | A loss was shown after one emptied disk | A laggard showed an old refusal while the directory was silent | `9015ac79` had mended it |
+| 3142, at `2f29c15a` | A transfer began again for ever | Each try had the same patience | It doubles |
+
+## A program that went back and forth
+A node restarted on an empty disk, with an old map, by which a controller lay on its neighbour. By the neighbour's map the controller had moved to that
+node. Detours between replicas were counted, but a hop to where an object should be was not. The link duplicated one message in five, so the copies
+multiplied, and a million events were waiting after 0.75 simulated seconds. With no duplication, a scripted scene sent one program back 2,526 times.
+
+| Option | Against | |
+|---|---|---|
+| Count such a hop as a detour | The first detour also decides whether a slow disk is waited for, and three are too few | Not built |
+| Go home after a few | The gateway launches it to the same node again, and a healthy controller is called unreachable | Not built |
+| **After each round trip try another replica, and go home after all three** | One more byte in a program | Built |
+
+A run now fails after 100 million events, or with a million waiting. The second stopped this seed in 28 s. Neither stops a loop within one turn.
+
+## An entry that seemed to be on one disk
+Entry 77 had been written on five nodes, and the directory had logged a landmark at 78. That entry listed new members, and two of them had synced it. The leader's
+disk then lost 78. After its restart it knew 77 to be committed, but had the earlier members, of which it alone had 77. Nothing was lost.
+
+The judge had demanded two disks among the reporter's members, which was the rebuild's rule. It now demands all of those members, or else two members of a landmark
+that covers the entry and that the directory has been heard to tell. So a commit on two disks with no landmark fails too, which passed before.
+
+## A loss that was none
+The seed needs `--trial forgetful-disks --trial broken-links` at that commit. On three nodes, one lagged and restarted, and another came back empty.
+The directory was silent from 13.9 s, and waited for the empty node to make its replica again. The laggard's logs were below their landmarks, and the judge gave its verdict at 19.9 s.
+No log had a hole. `one_empty_disk_beside_a_restarted_laggard…` plays that scene, and it heals.
+
+The first guess was [a hole beside an empty disk](join-groups.md#what-is-left). That stop stays. It takes two damaged disks, and to excuse the empty one would
+discard the last copy of a commit if the third disk were old.
+
+## A transfer that began again
+Each transfer that is given up doubles the patience with the next, up to 32 times. Waiting for the leader's own read without limit was not built, since a
+store relies on being given up when a file has been replaced under its export. The seed was not replayed. A scripted first read of 1 s, with a patience of 150 ms, fails without the fix.
+
+## What the seeds draw
+| Of seeds 0 to 999 | |
+|---|---|
+| Fewer nodes than controllers' replicas | 409 |
+| Moves | 401 |
+| Splits | 589 |
+| Forgetful disks | 254 |
+| Wild clocks | 118 |
+| A fault that lasts minutes | 59 |
+
+A thousand fresh seeds at `de4ed1d0` granted 6,511 leases, applied 11,042 splits on replicas, and began 3,529 moves.
+
+Three disks forget only at a moment when a landmark covers every commit, since a later one may be lost in silence. Of 200 seeds that were all put through the
+trial, 26 stopped for three disks, said so, and went on with every commit once two were back.
+
+A profile is flat: copying takes 6%, allocating about as much, and no other function 3%. There is no cheap way to make seeds much faster.
+
+## What is left
+- A replica with a gap gives up a peer's checkpoint after 2 s without progress, and that does not double.
+- Nothing cancels the reads of a transfer that was given up.
