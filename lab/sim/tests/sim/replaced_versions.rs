@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopwire_check::probe;
 use hopwire_directory::Command;
-use hopwire_model::{ControllerId, Digest, NodeId};
+use hopwire_model::{ControllerId, Digest, GroupId, NodeId};
 use hopwire_node::{Request, Timing};
 use hopwire_protocol::{Answer, Counter, Failure, Receipt, Ticket};
 use hopwire_sim::Plan;
@@ -304,4 +304,29 @@ fn a_request_that_a_deployment_overtakes_in_a_lane_is_run_again_too() {
             }
         }
     }
+}
+
+/// Only one follower of the directory knows that the deployment has committed. The other two could
+/// still date a later request, for the old version.
+#[test]
+fn the_new_version_runs_nothing_until_a_majority_of_the_witnesses_has_it() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let leader = world.leader(GroupId::Directory).unwrap();
+    let ([knowing, other], gateway) = ([1, 2].map(|it| sibling(&world, leader, it)), spread(2)[0]);
+    let cut = Cut { until: world.now() + HELD, holds_messages: true };
+    world.sever(&[knowing], &[leader, other], cut);
+    world.sever(&[leader], &[other], cut);
+    let deployed = |world: &World| world.catalog(gateway).unwrap().last_deployment();
+    let (before, module) = (deployed(&world), probe::NEXT_MODULE.into());
+    world.request(leader, Request::Command(Command::Deploy { module }, FOUNDER));
+    while deployed(&world) == before {
+        assert!(world.run_for(ms(1)).is_empty() && world.now() + ms(500) < cut.until);
+    }
+    let ticket = world.request(gateway, append(&[&cell], "early")).unwrap();
+    while world.now() < cut.until {
+        world.run_for(ms(1));
+        assert!(world.messages_in_flight().all(|(.., it)| Sign::of(&it) != Some(Sign::Hop)));
+    }
+    assert!(is_new(&await_receipt(&mut world, ticket)));
 }

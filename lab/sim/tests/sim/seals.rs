@@ -3,8 +3,8 @@
 use hopwire_check::{Programs, probe};
 use hopwire_model::{ControllerId, Layout, NodeId};
 use hopwire_node::Limits;
-use hopwire_protocol::{Answer, Counter, Found};
-use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
+use hopwire_protocol::{Answer, Counter, Found, LeaderRequest};
+use hopwire_sim::world::{Cut, Death, Notice, Sign, World, request_in};
 use hopwire_sim::{Cluster, Figures, Plan, simulate_at_rate};
 
 use crate::stage::*;
@@ -43,6 +43,24 @@ fn one_seal_of_two_is_not_acknowledged() {
     assert_eq!(world.coverage().times(Counter::Sealed), 1);
     let is_acknowledged = |it: &Notice| matches!(it, Notice::Answered(_, it) if is_committed(it));
     assert!(!notices.iter().any(is_acknowledged), "{notices:?}");
+}
+
+/// No coordinator asks for that. The withdrawal comes before the seal has committed.
+#[test]
+fn a_sealed_yes_is_not_withdrawn() {
+    let mut world = stage();
+    let [one, other, _] = open_cells(&mut world);
+    world.request(GATEWAY, append(&[&one, &other], "sealed"));
+    run_until_sent(&mut world, Sign::Seal);
+    let (.., message) = in_flight(&world, |message| Sign::of(message) == Some(Sign::Seal));
+    let Some((_, &LeaderRequest::Seal(attempt, time, asker))) = request_in(&message) else {
+        unreachable!()
+    };
+    for request in [LeaderRequest::Seal(attempt, time, asker), LeaderRequest::Withdraw(attempt)] {
+        forge_request(&mut world, gateway_on(GATEWAY), 0, request);
+    }
+    world.run_for(ms(3_000));
+    assert_eq!([&one, &other].map(|cell| history(&mut world, cell).len()), [2, 2]);
 }
 
 /// Each program ends across the broken link, sends prepares ahead, and cannot come home.
