@@ -17,7 +17,7 @@ pub struct Args {
     #[command(flatten)]
     node: NodeArgs,
     /// Say that this other node's machine is gone for good, so that nothing waits for it. The cluster then revokes it.
-    /// `hopwire status` says when that is needed. May be given several times
+    /// `hopwire status` says when that is needed. May be given several times. Ignored if the last start had it too
     #[arg(long, value_name = "NODE")]
     gone: Vec<String>,
 }

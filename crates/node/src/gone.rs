@@ -2,7 +2,7 @@
 //!
 //! The node tells its replica of the directory, which then no longer waits for them, and asks the
 //! directory to revoke them. A controller's claims then need no votes of theirs. A machine that is
-//! heard from is plainly not gone, so the word is dropped: it may be left over from an earlier start.
+//! heard from is plainly not gone, so the word is dropped.
 
 use std::time::Duration;
 

@@ -6,6 +6,7 @@
 //! landmark           how far the directory had come
 //! certificate        the latest that it was given; losing it is harmless
 //! origin             by which a restore tells this directory from a copy
+//! gone               what `--gone` said at its last start
 //! retired            an empty file: it must never run again
 //! data/
 //!   log/             the write-ahead log of all its replicas
@@ -50,6 +51,7 @@ use crate::{NodeError, frame};
 const CATALOG: &str = "catalog";
 const LANDMARK: &str = "landmark";
 const CERTIFICATE: &str = "certificate";
+const GONE: &str = "gone";
 const RETIRED: &str = "retired";
 const DATA: &str = "data";
 const LOG: &str = "log";
@@ -173,6 +175,29 @@ impl DataDir {
 
     pub fn cache_landmark(&self, landmark: Landmark) {
         self.cache(LANDMARK, &landmark);
+    }
+
+    /// Those of the names given with `--gone` that the last start was not given too. A flag that is left
+    /// in a supervisor's command would otherwise revoke a healthy machine after the next power cut.
+    pub fn newly_gone<'a>(&self, names: &'a [String], has_logs: bool) -> Vec<&'a String> {
+        let last: Option<Vec<String>> = match fs::read(self.path.join(GONE)) {
+            Ok(bytes) => frame::decode(&bytes).ok(),
+            // An empty disk cannot tell how its node was last started.
+            Err(_) => has_logs.then(Vec::new),
+        };
+        let is_new = |name: &&String| last.as_ref().is_some_and(|last| !last.contains(name));
+        let (new, stale): (Vec<_>, Vec<_>) = names.iter().partition(is_new);
+        for name in stale {
+            warn!(
+                "ignoring --gone {name}, which may be left over from an earlier start; \
+                 if you mean it, start this node once without it, and then with it"
+            );
+        }
+        new
+    }
+
+    pub fn note_gone(&self, names: &[String]) {
+        self.cache(GONE, &names);
     }
 
     pub fn cached_certificate(&self) -> Option<Chain> {

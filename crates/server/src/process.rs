@@ -177,7 +177,8 @@ impl Running {
             let node = catalog.placement().node_named(name).filter(|&node| node != me);
             node.ok_or_else(|| NodeError::NotAnotherNode(name.clone()))
         };
-        let gone = options.gone.iter().map(other).collect::<Result<_, _>>()?;
+        let gone = directory.newly_gone(&options.gone, !logs.is_empty());
+        let gone = gone.into_iter().map(other).collect::<Result<_, _>>()?;
         let remembered = directory.cached_landmark().unwrap_or_default();
         let settings =
             Settings { remembered, log_memory_bytes, timing, limits, balancing, gone, ..usual };
@@ -233,6 +234,7 @@ impl Running {
         };
 
         let replicas = Replicas::new(host.clone(), directory.clone(), running.storage.clone());
+        directory.note_gone(&options.gone);
         running.waits_for_room.store(true, Relaxed);
         host.pool.start(&host)?;
         let note = wal.end_note().clone();

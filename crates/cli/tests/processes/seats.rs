@@ -175,3 +175,20 @@ async fn with_a_peer_dead_a_restarted_node_waits_until_the_operator_writes_that_
     committed(ledger.pay(&cluster.client, payer, payee, 10).await);
     ledger.audit(&cluster.client).await;
 }
+
+/// As if it had been put in a supervisor's command, and the healthy machine were slow to boot.
+#[tokio::test]
+async fn a_gone_that_is_left_over_from_an_earlier_start_revokes_nobody() {
+    let cluster = TestCluster::start_shaped(packed(3)).await;
+    restart_without(&cluster, "west-1", "east-1");
+    cluster.wait_ready().await.unwrap();
+
+    cluster.kill("east-1").unwrap();
+    restart_without(&cluster, "west-1", "east-1");
+    // Nothing is to happen, for far longer than the node listens before it acts on the word.
+    tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+    run(&mut cluster.hopwire(["status"])).expect_text("west-1 waits to hear from east-1");
+    assert!(cluster.log_of("west-1").contains("ignoring --gone east-1"));
+    cluster.restart("east-1").unwrap();
+    cluster.wait_ready().await.unwrap();
+}
