@@ -139,12 +139,13 @@ fn a_group_that_has_gone_short_needs_a_landmark_even_for_what_all_three_have() {
     let mut world = World::controller(1);
     let before = world.status(0).counters.demotions_begun;
     world.stop_directory();
-    world.set_link(0, 2, Link::Holding);
+    [0, 1].into_iter().for_each(|node| world.set_link(2, node, Link::Cut));
     world.propose(0);
     world.run_until(1000, |world| world.status(0).counters.demotions_begun > before).unwrap();
     world.propose(0);
+    world.run(100);
     world.open_links();
-    world.release_held();
+    world.propose(0);
     world.run(1000);
     assert_eq!(FOUNDERS.map(|node| world.status(node).last), [world.status(0).last; 3]);
     assert_eq!(world.history.count(), 1);
@@ -218,6 +219,8 @@ fn a_later_leaders_commit_of_a_members_entry_commits_nothing_after_it() {
     world.run(100);
     world.crash(0);
     world.isolate(2);
+    // They then meet anew, and the introduction comes before any heartbeat.
+    world.restart(3);
     world.run_until(10_000, |world| world.leader() == Some(3)).unwrap();
     world.open_links();
     world.commit(1);

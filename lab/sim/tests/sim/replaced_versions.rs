@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hopwire_check::probe;
+use hopwire_consensus::Tuning;
 use hopwire_directory::Command;
 use hopwire_model::{ControllerId, Digest, GroupId, NodeId};
 use hopwire_node::{Request, Timing};
@@ -306,27 +307,31 @@ fn a_request_that_a_deployment_overtakes_in_a_lane_is_run_again_too() {
     }
 }
 
-/// Only one follower of the directory knows that the deployment has committed. The other two could
-/// still date a later request, for the old version.
+/// Only one follower of the directory knows that the deployment has committed. The other two could still
+/// date a later request, for the old version.
 #[test]
 fn the_new_version_runs_nothing_until_a_majority_of_the_witnesses_has_it() {
-    let mut world = stage();
+    let mut world = stage_tuned(Tuning { election_timeout: 2 * HELD, ..Tuning::default() });
     let [cell, ..] = open_cells(&mut world);
-    let leader = world.leader(GroupId::Directory).unwrap();
-    let ([knowing, other], gateway) = ([1, 2].map(|it| sibling(&world, leader, it)), spread(2)[0]);
-    let cut = Cut { until: world.now() + HELD, holds_messages: true };
-    world.sever(&[knowing], &[leader, other], cut);
-    world.sever(&[leader], &[other], cut);
+    let (leader, directory) =
+        (world.leader(GroupId::Directory).unwrap(), world.members(GroupId::Directory));
+    let gateway = world.others(&[&directory[..], &spread(0)].concat())[0];
     let deployed = |world: &World| world.catalog(gateway).unwrap().last_deployment();
     let (before, module) = (deployed(&world), probe::NEXT_MODULE.into());
     world.request(leader, Request::Command(Command::Deploy { module }, FOUNDER));
+    // A command takes two round trips, and is logged in the second.
+    world.run_for(ms(55));
+    let cut = Cut { until: world.now() + HELD, holds_messages: true };
+    let [knowing, other] = [1, 2].map(|steps| sibling(&world, leader, steps));
+    world.sever(&[knowing], &[leader, other], cut);
+    world.sever(&[leader], &[other], cut);
     while deployed(&world) == before {
         assert!(world.run_for(ms(1)).is_empty() && world.now() + ms(500) < cut.until);
     }
     let ticket = world.request(gateway, append(&[&cell], "early")).unwrap();
-    while world.now() < cut.until {
-        world.run_for(ms(1));
-        assert!(world.messages_in_flight().all(|(.., it)| Sign::of(&it) != Some(Sign::Hop)));
-    }
+    world.ambush = Some((Sign::Prepare, 0));
+    let early = world.run_until(cut.until);
+    assert!(early.is_none(), "{early:?}");
+    world.ambush = None;
     assert!(is_new(&await_receipt(&mut world, ticket)));
 }
