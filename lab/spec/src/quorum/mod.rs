@@ -56,6 +56,8 @@ pub struct Quorum {
     pub faults: u8,
     /// If so, any number of disks may be cut short or emptied, and none comes back old.
     pub are_losses_known: bool,
+    /// Whether followers commit on each other's word, as they do in the code. It widens the search.
+    pub followers_count: bool,
     pub without: Option<Rule>,
 }
 
@@ -94,6 +96,8 @@ struct Node {
     leads: bool,
     matched: [EntryId; REPLICAS_MAX],
     committed: EntryId,
+    /// What the others' admitted incarnations have said that they have synced.
+    words: [EntryId; REPLICAS_MAX],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -101,6 +101,9 @@ impl Quorum {
                 state.node_mut(to).is_bereft = false;
                 state.review_bar(to);
                 self.commit(state, by);
+                if self.followers_count {
+                    self.spread_acceptance(state, bit(by) | bit(to), leader.log);
+                }
             }
             Step::Forget { by, to } => {
                 state.start(by, to);
@@ -197,6 +200,29 @@ impl Quorum {
         }
     }
 
+    /// A word arrives at once, which is the worst case. A voter with no change pending counts it.
+    fn spread_acceptance(&self, state: &mut State, holders: Set, synced: EntryId) {
+        for follower in 0..self.members {
+            each(holders).for_each(|it| state.node_mut(follower).words[usize::from(it)] = synced);
+            let Node { term, log, in_force, is_asking, words, .. } = state.node(follower);
+            let counts = !is_asking
+                && has(state.tree[in_force].voters, follower)
+                && state.tree[log].configuration == in_force;
+            for entry in state.tree.ids().filter(|_| counts) {
+                let tree = &state.tree;
+                let covers = |word| tree.term(word) == term && tree.contains(word, entry);
+                let with_it = (0..self.members).filter(|&it| covers(words[usize::from(it)]));
+                let with_it = with_it.fold(bit(follower), |set, it| set | bit(it));
+                if tree.term(entry) == term
+                    && covers(log)
+                    && self.is_quorum(state, in_force, with_it, Rule::ACommitNeedsThree)
+                {
+                    state.tree.answer(entry);
+                }
+            }
+        }
+    }
+
     fn covers(&self, state: &State, asker: Replica, some: Set) -> bool {
         let excused = u32::from(!self.keeps(Rule::AStartHearsEveryVoter));
         (state.must_hear(asker) & !some).count_ones() <= excused
@@ -209,6 +235,7 @@ impl Quorum {
                 state.node_mut(asker).admitted_by |= bit(by);
                 state.node_mut(by).votes &= !bit(asker);
                 state.node_mut(by).matched[usize::from(asker)] = EMPTY;
+                state.node_mut(by).words[usize::from(asker)] = EMPTY;
                 match has_two_rounds {
                     true => state.node_mut(asker).heard = bit(asker),
                     false => self.ask(state, Step::Report { by, asker })?,

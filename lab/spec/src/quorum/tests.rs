@@ -13,6 +13,7 @@ const THREE_VOTERS: Quorum = Quorum {
     writes: 1,
     faults: 2,
     are_losses_known: false,
+    followers_count: false,
     without: None,
 };
 /// The leader and a follower forget, and the one that was left out of a commit stands.
@@ -49,7 +50,9 @@ fn any_number_of_losses_that_are_known_stop_the_directory_or_cost_nothing() {
 
 #[test]
 fn the_directory_outlives_two_forgetful_disks_and_a_demotion() {
-    [THREE_VOTERS, FOUR_VOTERS, DEMOTION].into_iter().for_each(assert_sound);
+    for bounds in [THREE_VOTERS, FOUR_VOTERS, DEMOTION] {
+        assert_sound(Quorum { followers_count: true, ..bounds });
+    }
 }
 
 #[test]
@@ -68,9 +71,13 @@ fn a_demoted_member_of_three_may_stand_in_for_a_voter_that_is_gone() {
 fn it_outlives_them_with_five_voters_and_whoever_forgets_or_stands() {
     let anybody = Quorum { faulty: !0, candidates: !0, ..FOUR_VOTERS };
     let promotion = Quorum { next_voters: Some(0b1111), writes: 0, faults: 1, ..anybody };
-    [FIVE_VOTERS, anybody, Quorum { voters: 0b0111, ..promotion }]
-        .into_iter()
-        .for_each(assert_sound);
+    [
+        Quorum { followers_count: true, ..FIVE_VOTERS },
+        anybody,
+        Quorum { voters: 0b0111, ..promotion },
+    ]
+    .into_iter()
+    .for_each(assert_sound);
 }
 
 #[test]
