@@ -36,9 +36,10 @@ Each rule was taken out in turn.
 ## What went wrong
 - A transaction that calls `now()` missed its time again and again across a leap. Each try learnt a lead that was only as long as the last miss:
   13, 52, 76, 98 and 129 ms. From the second miss on, it is dated by the way home of its last run.
-- A revoked machine never acknowledges a move, so its seats stayed silent. Its revocation now counts as its word.
+- A revoked machine never acknowledges a move, so its seats stayed silent. Its revocation was made to count as its word, which [gave a stale date](trying-to-break-the-mends.md#the-stale-date). Only `--gone` does now.
 - A test had a frozen node's request outlive its token, but the request bore none, so it showed nothing.
 
 ## What is left
+- If the keepers of three seats die before any seat has moved, time waits for one of them or for `--gone`. `hopwire status` names that flag only if the directory is stopped too.
 - A run of a replaced version may still read a leased object that has not changed since, as [the promises](../docs/promises.md) say.
 - `wrong_clocks::storms_of_wild_clocks_keep_every_promise` last failed 3 seeds of 100 (14, 63 and 84): a node still took [a detour](join-peers.md) after 10 s of calm.

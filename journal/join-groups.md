@@ -75,12 +75,11 @@ rebuild, as in the released tree. Throughput on real machines has not been measu
 ## What is left
 - **A hole beside an empty disk can stop a full group** until the empty one's real disk is back, if the hole is before entries that never committed and all have restarted. The
   empty one cannot be sure that it never had them. Excusing it [would lose a commit](join-seeds.md#a-loss-that-was-none) if the third disk were old.
-- After three disks have gone back together, a replica with a gap over the start of its term may be unable to tell that an offered checkpoint is of the lost history. No test shows it.
 - A directory of three has no defence of its own against two forgetful disks, if either is old and not empty. Only [what the nodes remember](join-directory.md) notices them.
-- The `quorum` model lacks the reach, and the rule for a quorum of empty disks. Only `known_losses.rs` and the storms test them.
+- A quorum of the directory's disks that are empty follow a leader that they had deposed, if it was paused with its clock. The model shows it. Only the nodes notice that, too.
 - Work in a split's upper half waits 1.08 s on 30 ms links. The rebuild took under a second, and the limit in `splits::service` was raised. The child takes 330 ms to serve: 150 for
   greetings and the trial, 60 for the grant, 120 for its first landmark. Skipping the trial opens it short, and gave 1.12 s. Claiming while the trial is under way is untried.
 - A member keeps its group short if it is always behind by half as much again as the other two take to sync, within 100 to 400 ms.
-- A stale `--gone` revokes a healthy machine that is silent for the first 2 s of that start.
+- A stale `--gone` counts again on a disk that is restored from before the flag was first given.
 - The directory's followers learn of a commit from its leader when it has five replicas. Telling each other, as a controller's do, would save a crossing.
 - The models leave out timers, snapshots and gaps. The crate's storms have them.

@@ -38,8 +38,8 @@ three times on each commit in turn. The host withheld 500 to 980 processor-secon
 
 1. The seeds above, and the older ones in the packages' entries: the storms that
    still take a detour after the calm. Then 10,000 fresh ones.
-2. Four mends of silent losses in consensus are new, and only their authors have checked them. The `quorum` model lacks three. Sixteen rules have no test that is known to guard them.
-3. A revocation counts as the old keeper's word, though a revoked machine may only be paused. That could give a stale date. It is reasoned, and has no test.
+2. [Six more mends](trying-to-break-the-mends.md) of silent losses in consensus are new, and only their author has read them. The `quorum` model has four.
+3. `hopwire status` does not say when time [waits for the keepers of three seats](join-dates.md#what-is-left).
 4. No test of the parents is lost. One that passed is now [expected to fail](bug-index-across-a-lost-entry.md), which is a stall.
 5. Three tests are looser than the released ones, and nobody has taken fixes out to see the ported tests fail. The second reading has both.
 6. A lone send can be told `overloaded` where `unreachable` is due (F6b). The cells' three `--gone` faults cannot heal, and most of their 77 have not been dealt.

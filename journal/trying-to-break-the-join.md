@@ -50,7 +50,7 @@ against one storm of two forgetful disks, of 100 seeds or 100 s. The others ran 
 | A parent takes no checkpoint until its child is confirmed. The test that was meant for this passes without it | `splits::births::until_the_child_is_confirmed_its_parent_…` |
 | A child inherits the deployment in force, and what has expired | `state::tests::a_child_inherits_…` |
 
-These 16 are still unguarded, as far as was run. Some are second defences, which cannot fail alone.
+These 16 were left unguarded. [A later reading](trying-to-break-the-mends.md#the-unguarded-rules) gave twelve a test, and found four to be second defences.
 
 - **A voter adopts the claim's term,** and its vote leaves only once that is durable. It matters only if the claimant is no member.
 - A vote is withheld from a log below a known commit.
@@ -65,7 +65,7 @@ These 16 are still unguarded, as far as was run. Some are second defences, which
 
 The run for `halt` as part of a date's version timed out, and says nothing.
 
-## Reasoned, and not mended
+## Reasoned, and [mended later](trying-to-break-the-mends.md#the-stale-date)
 **A revocation counts as the old keeper's word,** though a revoked machine may only be paused. Say that two keepers stand still with their clocks, and one is replaced
 within the 15 s before their seats move anyway. A third stands still just as the seat moves. When all wake, they are a majority that names the old count of moves,
 and can give a stale date to a node that has not heard of the revocation. It was not shown by a test. Waiting for three other seats would stop time for good when three keepers are dead.
