@@ -277,10 +277,7 @@ impl Housekeeping {
                 self.has_news = true;
                 self.subscriber.learn(split);
             }
-            ToNode::AskStatus { survey } => {
-                let status = Box::new(node.status_in(view));
-                out.send(from, Message::Node(ToNode::Status { survey, status }));
-            }
+            ToNode::AskStatus { .. } => unreachable!("it is for the inspector"),
             ToNode::Status { survey, status } if status.node == from => {
                 self.surveys.handle_status(survey, *status)
             }

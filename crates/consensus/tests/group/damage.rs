@@ -203,7 +203,12 @@ fn with_small_logs() -> World {
 /// Whether a replica that the log no longer reaches takes a checkpoint that lacks some history. Its
 /// log has three entries that were committed, and then one that was not.
 fn takes_a_hole(spoil: impl FnOnce(&mut World), applies: bool) -> bool {
-    let mut world = World::settled(1, Tuning { retain_bytes: 0, ..Tuning::default() });
+    takes_a_hole_in(World::new(1), spoil, applies)
+}
+
+fn takes_a_hole_in(mut world: World, spoil: impl FnOnce(&mut World), applies: bool) -> bool {
+    world.tuning = Tuning { retain_bytes: 0, ..Tuning::default() };
+    let mut world = world.settle();
     for _ in 0..3 {
         world.propose(0);
         world.run(500);
@@ -258,6 +263,20 @@ fn a_laggard_with_a_gap_in_its_log_catches_up_past_a_lost_entry() {
     for entries_back in 1..=3 {
         assert!(takes_a_hole(gap_before_end(entries_back), true), "it waits");
         assert!(!takes_a_hole(gap_before_end(entries_back), false), "its log might fill the hole");
+    }
+}
+
+#[test]
+fn a_controller_too_takes_a_hole_only_once_it_has_applied_its_log() {
+    for applies in [true, false] {
+        let controller = || World::new(1).granted();
+        assert_eq!(takes_a_hole_in(controller(), |_| {}, applies), applies);
+        for entries_back in 1..=3 {
+            assert_eq!(
+                takes_a_hole_in(controller(), gap_before_end(entries_back), applies),
+                applies
+            );
+        }
     }
 }
 
