@@ -41,5 +41,9 @@ After its first native overflow, a program is interpreted on that thread, and in
 A run that overflows after a hop is lost, and is launched again. How much slower the interpreter is was not measured.
 
 ## What is left
-- Of the released tree's own stalls and refusals, these were not looked into: a log pipe that nobody reads, slow name lookups, an authority with repeated
-  name parts, a client that shuts its side early, and the command behind a proxy that speaks only HTTP/1.
+These are the released tree's faults too. The first three were reproduced on the joined tree, and have no test yet.
+
+- A node whose standard error is a full pipe stops serving at its next log line, and does not stop on SIGTERM.
+- A client that shuts its side of the connection after its request gets no answer, though the send may commit.
+- No node starts under an operator's own authority whose name repeats a part, as in `DC=com, DC=example`.
+- Not tried here: name lookups of 2 s, which kept nodes from connecting, and the command behind a proxy that speaks only HTTP/1.
