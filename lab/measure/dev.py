@@ -20,11 +20,11 @@ class Cluster:
         self.nodes = {node["name"]: node for node in self.manifest["nodes"]}
         self.url = self.manifest["nodes"][0]["url"]
 
-    def begin(self, *arguments, under=()):
+    def begin(self, *arguments, under=(), in_json=True):
         """Starts a subcommand, as the operator. `figures` waits for it."""
         access = {"HOPWIRE_TOKEN": self.manifest["token"], "HOPWIRE_CA": self.manifest.get("ca")}
         environment = os.environ | {name: value for name, value in access.items() if value}
-        command = [*under, *map(str, [self.binary, *arguments, "--json"])]
+        command = [*under, *map(str, [self.binary, *arguments]), *["--json"] * in_json]
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
         return subprocess.Popen(command, env=environment, **pipes)
 
