@@ -42,17 +42,19 @@ impl View<'_> {
     }
 
     /// How long a coordinator waits for votes. The other participants hold their objects meanwhile,
-    /// so it grows by two thirds at most.
-    ///
-    /// But a group that is short of a replica needs three round trips and a half: to its leader, to its
-    /// follower and to the directory. A shorter wait would abort every try, so it is at least four. That group
-    /// also needs four syncs in a row, and each may wait for one that is under way. Syncs vary, so those
-    /// eight get half as long again.
+    /// so it grows by two thirds at most, unless that would abort every try.
     pub fn vote_patience(&self) -> Duration {
         let usual = self.timing.withdraw_after;
+        self.stretched(usual).min(usual * 5 / 3).max(self.short_vote())
+    }
+
+    /// How long a group that is short of a replica may take over a vote or a seal. That is three round
+    /// trips, and one to spare: to its leader, to its follower and to the directory. It also needs four
+    /// syncs in a row, and each may wait for one that is under way. Syncs vary, so those eight get half
+    /// as long again.
+    pub fn short_vote(&self) -> Duration {
         let syncs = (12 * self.peers.usual_sync()).min(VOTE_SYNCS_MAX);
-        let least = (4 * self.round_trip().min(ROUND_TRIP_MAX) + syncs).min(SHORT_VOTE_MAX);
-        self.stretched(usual).min(usual * 5 / 3).max(least)
+        (4 * self.round_trip().min(ROUND_TRIP_MAX) + syncs).min(SHORT_VOTE_MAX)
     }
 
     /// The least that a gateway waits for a run at a cut. That may wait for a whole vote of a lane,

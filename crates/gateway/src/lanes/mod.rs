@@ -10,7 +10,7 @@ use hopwire_lane::{
     HandOver, HandOverId, Intake, Lane, LaneId, Note, Output, ProgramId, Reply, Return, Runner,
     Scout,
 };
-use hopwire_model::{ControllerId, Moment, ObjectId, RequestKey, Role};
+use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, RequestKey, Role};
 use hopwire_protocol::{
     Address, Counter, Ending, Failure, Job, Journey, LeaderRequest, Message, Run, RunResult, Task,
     ToGateway, ToLane, TransactionId,
@@ -69,13 +69,12 @@ impl Lanes {
         if !self.intake.admits(&request, view.now) {
             return out.count(Counter::HandOverIgnored);
         }
-        let leader = view.leader(self.host);
         if !view.programs.has(request.invocation.program) {
             out.tell(Local::Compile(request.invocation.program));
         } else if let Some(lane) = self.open(request.program, view) {
             return lane.handle_hand_over(request, view.now);
         }
-        reply(request.id, Reply::Returned(Return::NoLane(Some(leader))), out);
+        reply(request.id, Reply::Returned(Return::NoLane(known_leader(self.host, view))), out);
     }
 
     fn handle_scout(&mut self, RunResult { journey, ending }: RunResult, view: &View) {
@@ -139,7 +138,7 @@ impl Lanes {
             false => votes.began().is_none_or(|at| view.now >= at + view.timing.inquire_after),
         };
         for (program, Hosted { lane, .. }) in self.hosted.extract_if(.., is_over) {
-            let last_words = lane.end(Some(view.leader(self.host)));
+            let last_words = lane.end(known_leader(self.host, view));
             last_words.for_each(|output| obey(output, (program, me), view, out));
         }
         let wakeups = self.hosted.values().map(|Hosted { lane, votes }| match time {
@@ -166,6 +165,11 @@ impl Lanes {
         }
         footprint
     }
+}
+
+/// A node that has ceased to lead may have heard of no successor.
+fn known_leader(host: ControllerId, view: &View) -> Option<NodeId> {
+    Some(view.leader(host)).filter(|&leader| leader != view.me || view.peers.leads_here(host))
 }
 
 fn reply(id: HandOverId, reply: Reply, out: &mut Outputs) {

@@ -126,7 +126,7 @@ impl Votes {
                 out.count(Counter::BatchCommitted);
                 let receipts = (0..).map(|place| id.of_place(place)).zip(records);
                 lane.handle_commit(coordinator.attempt(), receipts, view.now);
-                lane.handle_silence(coordinator.silent());
+                lane.handle_silence(coordinator.silent_after_commit(view));
                 self.previous = Some((coordinator, decision));
                 return;
             }

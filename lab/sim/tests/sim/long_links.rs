@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hopwire_check::probe;
 use hopwire_directory::Command;
+use hopwire_lane::ProgramId;
 use hopwire_model::{ControllerId, Layout};
 use hopwire_node::{Request, Timing};
 use hopwire_protocol::{Answer, Counter};
@@ -462,5 +463,27 @@ fn a_payment_takes_five_round_trips_while_a_region_is_lost() {
                 "{took:?} at {gateway:?}, without region {lost}"
             );
         }
+    }
+}
+
+/// The lane's host seals at once, and has the directory decide before the short group's seal is in.
+#[test]
+fn a_lane_does_not_take_a_short_group_for_silent() {
+    let timing = Timing { withdraw_after: ms(150), inquire_after: ms(160), ..Timing::default() };
+    let plan = Plan { timing, cluster: Cluster::apart(3, Layout::Homed), ..Plan::ordinary(1, 3) };
+    for place in [1, 2] {
+        let mut world = stage_planned(Plan { sync_delay: ms(5), ..plan.clone() });
+        let short = ProgramId::named("probe").hosts(&world.placement()).nth(place).unwrap().0;
+        let cell = &open_cells(&mut world)[usize::from(short)];
+        world.crash(sibling(&world, leader(&world, short), 1), Death::Killed, FOR_GOOD);
+        world.throttle(&world.replicas(ControllerId(short)), &DIRECTORY, ms(30));
+        world.run_for(ms(6_000));
+        for turn in 0..50 {
+            world.request(GATEWAY, append(&[cell], &turn.to_string()));
+            world.run_for(ms(100));
+        }
+        let counts = [Counter::HandOverReturned, Counter::BatchFell, Counter::BatchCommitted];
+        let counts = counts.map(|it| world.coverage().times(it));
+        assert!(matches!(counts, [0, 0, (1..)]), "{counts:?}");
     }
 }

@@ -141,18 +141,17 @@ fn a_gateway_that_finds_one_host_of_the_lane_lost_after_another_tries_the_next()
 #[test]
 fn a_slow_program_gets_past_a_host_of_the_lane_that_cannot_elect() {
     let timing = Timing { avoid_lane_for: ms(15), ..Timing::default() };
-    for dies in [true, false] {
+    for deaths in 0..3 {
         let cluster = Cluster::apart(3, Layout::Homed);
         let mut world = stage_planned(Plan { timing, cluster, ..Plan::ordinary(1, 3) });
         let hosts = Vec::from_iter(ProgramId::named("probe").hosts(&world.placement()));
         let cells = open_cells(&mut world);
         let needed = [1, 2].map(|place| &cells[usize::from(hosts[place].0)]);
         let leader = leader(&world, hosts[0].0);
-        let [one, other] = [1, 2].map(|step| sibling(&world, leader, step));
-        world.crash(leader, Death::Killed, FOR_GOOD);
-        match dies {
-            true => world.crash(one, Death::Killed, FOR_GOOD),
-            false => world.sever(&[one], &[other], for_good(&world)),
+        let nodes = [0, 1, 2].map(|step| sibling(&world, leader, step));
+        nodes[..deaths].iter().for_each(|&node| world.crash(node, Death::Killed, FOR_GOOD));
+        for (one, other) in [(0, 1), (1, 2), (2, 0)] {
+            world.sever(&[nodes[one]], &[nodes[other]], for_good(&world));
         }
         world.run_for(ms(3_000));
         assert_both_commit(&mut world, &needed);
