@@ -1,8 +1,6 @@
 # One dead follower made its controller unreachable for its region
 
-**Status.** Partly fixed. Since the directory commits on three disks, a short group's vote takes three round trips and a half if its dead follower is
-the one beside the coordinator. A batch then takes 1.4 s on links of 100 ms, and 30 of 2,200 requests timed out or were told `contended`.
-`long_links::nor_does_one_in_the_lanes_region` is expected to fail. A replica of the directory that told the leader beside it of a landmark would save that half.
+**Status.** Fixed. It came back in the join, where a short group's vote took three round trips and a half, and 30 of 2,200 requests failed. That is [mended too](join-stalls.md).
 
 **Found by.** The check of the promises from outside. The simulator found the same with a short wait for votes, in seeds 1771 and 2282 of `--no-storm`.
 

@@ -81,5 +81,4 @@ rebuild, as in the released tree. Throughput on real machines has not been measu
   greetings and the trial, 60 for the grant, 120 for its first landmark. Skipping the trial opens it short, and gave 1.12 s. Claiming while the trial is under way is untried.
 - A member keeps its group short if it is always behind by half as much again as the other two take to sync, within 100 to 400 ms.
 - A stale `--gone` counts again on a disk that is restored from before the flag was first given.
-- The directory's followers learn of a commit from its leader when it has five replicas. Telling each other, as a controller's do, would save a crossing.
 - The models leave out timers, snapshots and gaps. The crate's storms have them.

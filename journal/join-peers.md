@@ -42,8 +42,6 @@ pongs show no gap. A link that lost or held pings leaves one.
 bearer cost sends. Two of its tests that were expected to fail now pass. The price is that a link which begins to flap loses messages twice.
 
 ## What is left
-- While one replica is dead or cut off, a transaction on three controllers takes up to 610 ms on links of 30 ms. The released tree's test allowed 500.
-  The time goes to votes on two disks, so the test now compares a replica that is cut off with one that is dead.
 - Nodes connect when they first have something to say, so the first request between two of them pays for a handshake.
 - Bearers are chosen by region, and not by how quick they are.
 - The simulator's drawn timings turn avoidance off, since their shortest waits leave no time for a detour.

@@ -20,8 +20,8 @@ tree has not replaced `main` yet, because the list below is open.
 | Seed | What failed | What is known |
 |---|---|---|
 | 7300463 | `durability.rs`: a node reports on an entry that is on one disk | [The judge's error](join-seeds.md) |
-| 7300019, 7300184, 7300266 | `progress.rs`: a contended request failed or stalled after a loss | Not traced |
-| 7300660 | A cluster with broken links turned work away | Not traced |
+| 7300019, 7300184, 7300266 | `progress.rs`: a contended request failed or stalled after a loss | [Mended](join-stalls.md) |
+| 7300660 | A cluster with broken links turned work away | [Mended](join-stalls.md) |
 | 7301399 | **It never ends.** One thread ran for ten minutes | [Mended](join-seeds.md) |
 
 ## Speed
@@ -41,8 +41,8 @@ three times on each commit in turn. The host withheld 500 to 980 processor-secon
 2. [Six more mends](trying-to-break-the-mends.md) of silent losses in consensus are new, and only their author has read them. The `quorum` model has four.
 3. `hopwire status` does not say when time [waits for the keepers of three seats](join-dates.md#what-is-left).
 4. No test of the parents is lost. One that passed is now [expected to fail](bug-index-across-a-lost-entry.md), which is a stall.
-5. Three tests are looser than the released ones, and nobody has taken fixes out to see the ported tests fail. The second reading has both.
-6. A lone send can be told `overloaded` where `unreachable` is due (F6b). The cells' three `--gone` faults cannot heal, and most of their 77 have not been dealt.
+5. Nobody has taken fixes out to see the ported tests fail.
+6. The [mend of F6b](join-stalls.md) has not been checked from outside. The cells' three `--gone` faults cannot heal, and most of their 77 have not been dealt.
 7. `.ci/run` has never been run whole.
 8. Documents: the README's figures are the rebuild's, and its known issues are unsorted. `promise-list.md` and `checked-from-outside.md` lack the rows for halts and restores.
    The halt's message and `recovery.md` must say that a delivery which had begun may still settle. The changelog lacks `restore --apart`, and that a restored cluster has

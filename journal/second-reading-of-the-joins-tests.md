@@ -30,7 +30,7 @@ No fix was taken out to see a ported test fail.
 | The judge of memory | It excused a lane's objects and returned hand-overs again, and did not count lines | As before |
 | Drawn timings | None avoided a link | Those that leave time for a detour do, as before |
 | `beside_a_firm_without_room` | One more batch could fall | As before, and it passes |
-| `a_follower_that_has_lost_the_directory_learns_from_its_siblings_what_to_forget` | Its successor has `cut` for `sever`, so a detour does the work. With `sever` it fails | Kept, and expected to fail |
+| `a_follower_that_has_lost_the_directory_learns_from_its_siblings_what_to_forget` | Its successor has `cut` for `sever`, so a detour does the work. With `sever` it failed | [Mended](join-stalls.md) |
 
 Seeds 0 to 159 pass under the stricter judges.
 
@@ -47,9 +47,9 @@ On links of 30 ms, a date costs 60 ms, a seal 60, and the third disk 30 for each
 | `work_in_the_childs_half…`, and `contention` on packed nodes | 1,000 | 1,120 | The seal, and the third disk twice | 1,000 on nodes apart, which stands |
 | `a_gateway_or_a_hop_goes_round…` | 100 | 270 | The released tree's own limit | The same |
 | `two_that_each_need…` | 400 | 600 | The date and two batches | **520, which fails here** |
-| `a_replica_with_no_way_to_its_peers…` | | 650 | [A short group's votes](join-peers.md#what-is-left) | **500** |
+| `a_replica_with_no_way_to_its_peers…` | | 650 | [A short group's votes](join-stalls.md#a-short-groups-vote) | **500** |
 
-`a_dead_follower_costs_no_request_for_a_hot_object` has lost two of its six cases to [an expected failure](bug-dead-follower-on-long-links.md). It and the two in bold are looser than they were, but concern only time.
+`a_dead_follower_costs_no_request_for_a_hot_object` had lost two of its six cases to an expected failure. It and the two in bold [have since been seen to](join-stalls.md#the-limits-that-had-been-raised).
 
 ## Retirements
 They hold: accepted losses, inherited seats, salvage, summaries, the search for frames and aides are gone, and their faults mostly have successors that stop.
@@ -63,7 +63,6 @@ The tests of two forgetful disks of the directory moved from three members to fi
   even without its fix. Why was not found, so that scene was not kept.
 
 ## What is left
-- **A follower with no way to the directory forgets no outcome,** since its siblings no longer tell it what is settled. That costs only memory.
 - The ten tests of [lost history and a displaced file](join-files.md#history-that-every-replica-has-lost), and the two of `processes/eras.rs`, were ported after this reading, and have had none.
 - [The storms of three disks and of parted groups, and the new judge of durability,](join-seeds.md) came after this reading.
 - `old_disks_are_noticed_though_the_directory_has_lost_its_own` demands that the controller stops, but no longer that anybody says why.

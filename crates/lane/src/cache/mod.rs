@@ -140,6 +140,10 @@ impl Cache {
         now: Moment,
     ) -> Vec<Ticket> {
         let Grant { subject, reservation, version, after } = grant;
+        // A split has overtaken it. Its slot would go on asking the parent for as long as it was in use.
+        if subject.object().is_some_and(|object| self.placement.owner(object) != from) {
+            return Vec::new();
+        }
         let committed = after.filter(|after| self.commits.contains(&after.0));
         let slot = self.slots.entry(subject.clone()).or_insert_with(|| Slot::new(from));
         let was_unused = slot.is_unused();
@@ -337,5 +341,30 @@ impl Cache {
 fn note_change(slot: &mut Slot, subject: &Subject, changed: &mut Vec<Subject>) {
     if !std::mem::replace(&mut slot.is_changed, true) {
         changed.push(subject.clone());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Layout, NodeId, Split};
+
+    use super::*;
+    use crate::ProgramId;
+
+    #[test]
+    fn a_parents_late_grant_does_not_make_it_the_owner_of_what_has_gone_to_its_child() {
+        let (object, now): (ObjectId, _) = ("cell:hot".parse().unwrap(), Moment(1));
+        let [parent, child] = [0, 1].map(ControllerId);
+        let mut map = Placement::even(3, 3, 1, Layout::Spread).unwrap();
+        map.take(map.split_step(parent, None)).unwrap();
+        assert!(map.learn(Split { parent, child, at: object.key() }));
+        let lane = LaneId { program: ProgramId::named("probe"), host: parent, node: NodeId(0) };
+        let mut cache = Cache::new(lane, map.into(), Timing::default(), 1);
+        let (subject, (version, after)) = (Subject::Object(object), Default::default());
+        let grant =
+            Grant { subject: subject.clone(), reservation: Reservation::READ, version, after };
+        cache.take_grant(parent, grant, 0, now);
+        cache.pin(0, &subject, &Reservation::Exclusive, parent, now);
+        assert_eq!(Vec::from_iter(cache.take_news(now).into_keys()), [child]);
     }
 }
