@@ -68,5 +68,6 @@ The simulator's plans trust the clocks unless a test says otherwise, as `hopwire
 
 - If most wall clocks stood still for an outage, to within a minute, nothing shows that time has passed. The cluster resumes where it stopped, and is open.
 - No storm in the simulator covers the closed start.
-- The drills take about 14 minutes one at a time, on 4 shared cores.
+- The 29 drills took 286 s three at a time on 4 shared cores, and six at a time were no quicker. Their times add up to about 14 minutes, and the longest takes 76 to 93 s.
+  On 32 cores eight run at once, which should take about two minutes. That was not measured.
 - A pause of every machine together with its clock is no cold start. Time is then behind until `hopwire leap`, as before.
