@@ -66,7 +66,8 @@ def jump_is_called_contention(record):
 
 
 def served_while_halted(record):
-    record.facts["opened"].append(dict(since=0, halted=0.1, began=5, t0=5, gap=0, code=0))
+    end = pick(record.facts["send"], lambda send: send["status"] == 200)["t1"] + 0.1
+    record.facts["opened"].append(dict(since=0, halted=0.1, began=end, t0=end, gap=0, code=0))
 
 
 def closed_for_nothing(record):
