@@ -218,6 +218,60 @@ A first try looked for each key in the restored files' bytes, as the earlier tes
 **Not tried:** most of the cells' 77 faults, any of the cells' with link delay, `--ext4`, a crowd, a release build, and TLS. For the restore: damaged disks and `--salvage`,
 disks of different ages, nodes that had joined, destroyed objects, and histories of more than 8,300 transactions.
 
+## Every fault of the cells, on 35bfb3a4
+
+**All 83 faults were dealt, and no run lost data or gave a wrong result.** A model that wrote none of the server made these runs, of a release build. Up to four clusters shared
+four cores, on a machine whose load was 130 to 280, so **verdicts about time are weak.** Most faults met only one link delay and one layout.
+The cells had `--once --controllers 3 --rate 100`, and rests of 1 or 2 s. Every run is here.
+
+| Seed | Faults | Nodes | Links | Transactions | Seconds not timed | Rows broken |
+|---|---|---|---|--:|--:|---|
+| 815201 | `shapes`, `halts`, the three with `--gone` | apart | none | 52,921 | 242 of 268 | none |
+| 815202 | `forgetting` | apart | 30ms | 52,548 | 317 of 357 | none |
+| 815203 | `seats`, `crossings`: 6 of 9 | apart | 100ms | 57,173 | 281 of 345 | O1, O11: a |
+| 815203 | The same: 7 of 9 | apart | 100ms | 58,464 | 264 of 345 | O1, O2, O11: b |
+| 815203 | The same: all | apart | 100ms | 40,812 | 551 of 608 | none |
+| 815204 | `rot`, `space` | apart | none | 43,445 | 191 of 204 | none |
+| 815205 | The other `overrides` | apart | 30ms | 47,836 | 212 of 307 | none |
+| 815206 | `outages` | 6 | none | 81,165 | 157 of 321 | F11a, which is known to be lost |
+| 815207 | `links`, `syncs` | 6 | 100ms | | | Not judged: c |
+| 815207 | The same | 6 | 100ms | 82,781 | 213 of 390 | **O4, P8d, F6b** |
+| 815208 | `clocks` | 6 | 30ms | 34,047 | 211 of 250 | none |
+| 815209 | `shapes`, `halts`, `override`, `traffic` | 9 | 30ms | 40,385 | 362 of 383 | none |
+| 815210 | The witness, `--reshape`: 14 faults, 12 splits, 5 joins, 5 drains | 9 | 30ms | 5,320 | | **F6b,** six times |
+| 815211 | `hasty_deploys`, with `--self-test` | apart | none | 4,685 | 14 of 28 | none, but: d |
+
+In 815207, requests were slow or failed until 13 s into `throttled` and 6.6 s into `node_link`, where 5 are allowed. Letters were late under `node_link` and `one_way`. That was not traced.
+
+| | The check's own mistake | What was done |
+|---|---|---|
+| a, b | Machines that replaced at once shared one `cluster.toml`, and overwrote each other's lines. In a, `replace` was run again and refused its own data. In b, a node started under its retired id. The digests failed for want of that node | Each has its own copy, and is started with `hopwire node` once `replace` says so |
+| c | On six nodes one side of a partition was empty, which `nft` refused | That rule is left out |
+| d | Three of 24 corruptions were not caught. R4's halt lay before the first request. Those of O1 and P13 fall in the first 6 s, of which too little was timed, which is the likely cause | R4's is aimed properly. The other two are unchanged |
+
+**What changed in the check.** Nobody but its author has read these changes yet.
+
+| Change | Why |
+|---|---|
+| Readiness follows `/v1/placement`, and also demands each group's full size | It had gone by the nodes' names |
+| A node that is declared gone has a successor. It still comes back, for 4 s, where clients reach it | A retired node is never ready |
+| Faults that strike one node of each group choose nodes that share none | Otherwise packed nodes would lose more disks than is promised. With one replica on each, nothing is left out |
+| `dead_then_restart` demands that every probe settles | It demanded both that and `unreachable`, and so could not pass |
+| `closed` is a right answer after a halt, or a cold start with a gap of over 50 s, until `open` | It was always wrong |
+| `rolling` restarts all five of the directory. R4, R6, P6f, N1, F13a and C3 are judged | They were not |
+
+### Growing, and losing machines for good
+
+[`lab/measure/growth`](../lab/measure/growth) ran on the same build and cores, with `--rate 500 --scale 0.005`, members, TLS and links of 30 ms. The benchmark's check found nothing wrong in any.
+
+| Change | Done after | Requests checked | Cold requests that did not settle |
+|---|---|--:|---|
+| Three nodes to nine, and back to three others | 18 s, and 62 s | 100,677 | 5.7%. Two other clusters had the same cores, and the cause was not traced |
+| One machine of nine killed | 70 s | 55,759 | None. The worst took 1.6 s |
+| Two of a controller's three killed | 77 s | 60,788 | 32%. Their controllers stop until `replace_after` has passed |
+
+A first growth reached nine nodes in 45 s, and ended because the script gave `drain` a `--json` that it lacks.
+
 ## Under a crowd
 
 Python cannot load a cluster, so `--crowd` runs the benchmark beside the check's own clients. Modelling its

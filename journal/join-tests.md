@@ -52,7 +52,7 @@ the release build, `scripts/test-clients rust`, the lints of the Rust SDK, and `
 | The workspace's tests | `51ebd0e7`, on an overloaded machine | 1,523 of 1,792 passed and 54 failed. Two were stopped after six minutes. The 213 of `storage`, `vm` and `tester` did not run, and passed soon after |
 | Seeds, with every trial drawn | `4da50fa1` | 598 of 1000..1600 passed. 1290 gives a 504 under a lasting one-way cut. In 1457 a controller says that it lacks commits after one emptied disk |
 | The witness | `45312492` | It passes, and its self-test too. `--reshape` passed once, at `806248b4` |
-| The cells | `45312492` | Only `one_node`, `directory`, `replace_dead`, `wreck_running` and `override` have been dealt, on a debug build |
+| The cells | `35bfb3a4` | [Every fault was dealt](checked-from-outside.md#every-fault-of-the-cells-on-35bfb3a4) |
 | The clients | `4da50fa1` and `9f028be4` | TypeScript and Python pass |
 
 At `9f028be4`, 51 of the failures were run again, and all passed, as `forgeries` had before. Not run again: `wrong_clocks::storms_of_wild_clocks_keep_every_promise`,

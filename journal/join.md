@@ -42,9 +42,9 @@ three times on each commit in turn. The host withheld 500 to 980 processor-secon
 3. `hopwire status` does not say when time [waits for the keepers of three seats](join-dates.md#what-is-left).
 4. No test of the parents is lost. One that passed is now [expected to fail](bug-index-across-a-lost-entry.md), which is a stall.
 5. Nobody has taken fixes out to see the ported tests fail.
-6. The [mend of F6b](join-stalls.md) has not been checked from outside. The cells' three `--gone` faults cannot heal, and most of their 77 have not been dealt.
+6. The [mend of F6b](join-stalls.md) has not been checked from outside.
 7. `.ci/run` has never been run whole.
-8. Documents: the README's figures are the rebuild's, and its known issues are unsorted. `promise-list.md` and `checked-from-outside.md` lack the rows for halts and restores.
+8. Documents: the README's figures are the rebuild's, and its known issues are unsorted.
    The halt's message and `recovery.md` must say that a delivery which had begun may still settle. The changelog lacks `restore --apart`, and that a restored cluster has
    no archive and default switches.
 9. The headline, against `383fbcbf`, and a cluster that grows from three nodes to nine and back under the benchmark.
