@@ -1,12 +1,12 @@
 # The joined tree's stalls
 
-**Decision.** Each stall that the simulator found in the joined tree was mended in the product. No judge was changed, nor what the seeds draw.
+**Decision.** The stalls that the simulator found in the joined tree were mended in the product. No judge was changed, nor what the seeds draw.
 A short group now hears of its landmark from the directory's replica in its own region.
 
 ## What the seeds found
 
 About three seeds in 1,000 failed [the demand for progress](progress-during-a-fault.md), or the one for work on broken links. A seed's story changes with the code,
-so each cause has a scripted test, which failed before its fix. The first three rows were seen only with drawn timeouts.
+so each cause but the last has a scripted test, which failed before its fix. The first three rows were seen only with drawn timeouts.
 
 | Cause | Seeds | Fix | Test |
 |---|---|---|---|
@@ -16,6 +16,8 @@ so each cause has a scripted test, which failed before its fix. The first three 
 | Every hand-over went to a host of the lane that could not elect. The run outlasted the gateway's memory of that, or the deposed leader still named itself | 7300266, 884519020887 | It names nobody. No such host gets two tries in a row, and one without a majority comes last | `a_slow_program_gets_past_a_host…` |
 | Only founders hosted lanes, and the only one was lost | 7300184 | Children host them next | `a_child_hosts_the_lane…` |
 | A parent's grant came after the lane had heard of its split. The lane then asked the parent for that object for as long as it stayed hot | 650006403085 | Only the owner's grant counts | `a_parents_late_grant…` |
+| A sleeping leader ignored an order for the same members, since it had heard nobody lately | 79, with wild clocks | An order keeps it awake | `a_controller_that_has_long_slept…` |
+| Beside a witness with a slow clock, a gateway allowed a short group too little time for the links. That the clock was why is a guess | 646537332165 | It goes by its pings too | **None** |
 
 **A wrong guess.** Allowing sixteen syncs took the test's withdrawals from 120 to 3, and not to none. The last three were the average's doing.
 
@@ -32,6 +34,8 @@ back, to the members, and to the coordinator.
 
 Those are counted. Measured in the simulator, with both, on links of 30 ms and with a directory of five: a payment on three controllers takes 318 to 327 ms from any gateway while any region is lost.
 That is a date and eight crossings. The two were not measured apart. Each entry of a directory of five costs twelve more small messages.
+
+**What went wrong.** At first a replica looked up its own region in the map of the entry that it was applying. A machine that has just joined is not on the older maps.
 
 A voter counts another's word as a leader would: only in the entry's own term, from the admitted incarnation, not from a gone machine, and with no change pending.
 A learner counts none, since a replica that starts does not ask it. The `quorum` model has this.
@@ -59,4 +63,5 @@ A node says in its pings that it cannot tell the time. Those that share a group 
 
 ## What is left
 - The three sends that [broke F6b](checked-from-outside.md) were never traced, so the cause above is only the likely one.
-- A node judges its peers' syncs by its own, and the links by its way to the witnesses.
+- A node judges its peers' syncs by its own.
+- [Time can stop if a seat moves just after a loss](bug-seat-moves-just-after-a-loss.md).

@@ -54,7 +54,9 @@ impl View<'_> {
     /// as long again.
     pub fn short_vote(&self) -> Duration {
         let syncs = (12 * self.peers.usual_sync()).min(VOTE_SYNCS_MAX);
-        (4 * self.round_trip().min(ROUND_TRIP_MAX) + syncs).min(SHORT_VOTE_MAX)
+        // A witness whose clock is wrong can make the links seem shorter than they are.
+        let round_trip = self.round_trip().max(self.peers.ping());
+        (4 * round_trip.min(ROUND_TRIP_MAX) + syncs).min(SHORT_VOTE_MAX)
     }
 
     /// The least that a gateway waits for a run at a cut. That may wait for a whole vote of a lane,

@@ -323,3 +323,16 @@ fn groups_with_a_dead_follower_keep_their_logs_within_one_budget() {
     drop(worlds);
     assert_eq!(budget.used(), 0);
 }
+
+/// An order that is overtaken may leave one for the very same members.
+#[test]
+fn a_controller_that_has_long_slept_carries_out_an_order_that_adds_nobody() {
+    let mut world = World::new(1).granted();
+    world.may_sleep = true;
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
+    world.run_until(10_000, World::is_asleep).unwrap();
+    world.run(5000);
+    world.order(&FOUNDERS);
+    let is_done = |world: &World| world.status(0).configuration.epoch == world.map.epoch;
+    world.run_until(2000, is_done).expect("it sleeps on");
+}

@@ -208,6 +208,7 @@ impl Liveness {
             }
         }
         view.peers.set_stranded(view.me, Self::is_stranded(view));
+        view.peers.set_ping(self.round_trip());
     }
 
     /// Whether it has lost touch with all the other replicas of a group that it serves.

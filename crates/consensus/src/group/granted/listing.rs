@@ -83,10 +83,13 @@ impl Group {
         deadlines.fold(Moment::MAX, Moment::min)
     }
 
-    /// A short group rests only while a member is in doubt.
+    /// A short group rests only while a member is in doubt. So does one with an order to carry out: its
+    /// leader must have heard the others lately for that, and asleep it hears nobody.
     pub(in crate::group) fn are_members_at_rest(&self) -> bool {
-        let members = &self.granted().listings.latest().members;
-        (members.is_full() || members.replicas.iter().any(|&it| self.is_doubted(it)))
+        let (aim, members) = (&self.settings.aim, &self.granted().listings.latest().members);
+        let has_a_doubt = |set: &ReplicaSet| set.iter().any(|&it| self.is_doubted(it));
+        (members.is_full() || has_a_doubt(&members.replicas))
+            && (aim.epoch <= members.epoch || has_a_doubt(&aim.wanted))
             && !self.is_leaving()
             && self.next_members().is_none()
     }
