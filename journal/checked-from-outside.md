@@ -272,6 +272,16 @@ In 815207, requests were slow or failed until 13 s into `throttled` and 6.6 s in
 
 A first growth reached nine nodes in 45 s, and ended because the script gave `drain` a `--json` that it lacks.
 
+### Again, on 7e631c65
+
+Only two short runs followed the later changes of protocol. Neither lost data or gave a wrong result, but **in both, a node that had just joined aborted,**
+in `Directory::apply`, on an index beyond its placement's nodes. No run of `35bfb3a4` showed that.
+
+| Seed | Run | Transactions | Rows broken |
+|---|---|--:|---|
+| 815212 | The cells, `--nodes 6 --faults split_and_forget,drain_and_forget,override` | 25,174 | O2, by one abort |
+| 815213 | The witness, `--reshape --seconds 45 --processes 1`: 6 faults, 7 splits, 5 joins, 5 drains | 9,841 | O2, O1 and F3b, by two aborts |
+
 ## Under a crowd
 
 Python cannot load a cluster, so `--crowd` runs the benchmark beside the check's own clients. Modelling its
