@@ -11,7 +11,7 @@ lab/postgres/compare
 ## Results
 
 On `skewed` at 12 shards, one run each, on a 32-core machine that was also building.
-That was at `21bc596`. [A later run](../docs/results-against-postgresql.md), on a quiet machine and with Hopwire at 540 µs,
+That was at `21bc596`. [A later run](results-against-postgresql.md), on a quiet machine and with Hopwire at 540 µs,
 gave 6.3 times per core without delay and 15.5 with. The reasons below still hold.
 
 | | PostgreSQL | Hopwire | Ratio | The aim |

@@ -13,6 +13,6 @@ while the old leader did not know that it was deposed. Filling them from it woul
 **Fix.** None. It needs a witness outside the group that no later leader has committed. Until then the operator brings a real disk back, or
 [accepts a loss](../docs/operating.md), which gives up only what none of the three disks has.
 
-**Test.** [`storage/complete_leader_cannot_fill_two_followers`](../cases/storage/complete_leader_cannot_fill_two_followers.py), expected to fail.
+**Test.** `storage/complete_leader_cannot_fill_two_followers` was its case, until it was closed.
 
 **Cost.** None, since nothing has changed.

@@ -1,7 +1,7 @@
 # Measurements of the old node
 
 These are of the design in which a process was one replica on one thread. Other entries rest on them.
-[The present figures](../docs/results-one-machine.md) have their own page.
+[The present figures](../docs/results.md) have their own page.
 
 The comparison with the first version and the sustained rate are of commit `331a3a3`. The rest is of
 `8bb1e5d` unless said. All the nodes and the generator shared one
@@ -10,7 +10,7 @@ Its host had other tenants, so each section gives the seconds that the vCPUs, al
 for it. Every run is shown, in the order run. **The benchmark's check found nothing wrong in any.**
 
 These runs are older than lanes. For `rewrite`, `tangle` and the ceiling of rewrites, see
-[the results under contention](../docs/results-contention.md).
+[the results under contention](results-contention.md).
 
 | Aim | Result | |
 |---|---|---|
@@ -157,7 +157,7 @@ hopwire bench --scale 0.2 --link-delay 30ms --seconds 30 --rate RATE
 | 40,000 | 40,035 | Yes, all | 140 / 272 | 72 | 526 | 0 |
 
 So **40,000 kept up in six runs of seven**, on a quiet host. On an Intel Xeon of the same size, `--find-rate` at `aad67ff`
-[confirmed 38,466](../docs/results-against-postgresql.md), and failed 45,255.
+[confirmed 38,466](results-against-postgresql.md), and failed 45,255.
 
 Earlier commits kept up with 40,000 in [one run](cpu-per-transaction.md) of five. `8bb1e5d` settled 98.9% within 2 s while
 the vCPUs waited 17 s in 58, so how much of the gain since is the code's, and how much the host's, is not known.

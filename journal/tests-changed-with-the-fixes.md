@@ -144,7 +144,7 @@ They were only read, except where a row tells of a run.
 | `forgetting::nor_is_it_if_every_controller_was_down…` | As strict about time going back, since it judges the highest time that was told. But the old one also demanded that the time be told after a minute without controllers. The fix gives that up, as its entry records. **Mended** for what remains, which nothing demanded any more: `a_node_knows_the_date_after_a_minute_without_any_controller` |
 | `forgetting::not_even_the_first_time…` | The same steps, of which two moved out of the shared function |
 | `lane`: `a_firm_is_taken_to_lack_room…` | Accepted. The old scene had asserted [the bug](bug-lane-refuses-a-lone-post.md). Both outcomes are still demanded, and two tests of `lane_neighbours` have the lone post |
-| `cases/storage/a_later_accepted_loss_leaves_no_leader.py` | It was not wrong, and was deleted with its fix, as [cases are](../cases/README.md). Run again, it shows its bug at f842873, and passed three times of three at 9113aa3. Its two successors in `forgetting` also demand a commit and the whole history. They do not run on processes, and ask one node for its leader where it asked all whether they were ready |
+| `cases/storage/a_later_accepted_loss_leaves_no_leader.py` | It was not wrong, and was deleted with its fix, as [cases are](../lab/cases/README.md). Run again, it shows its bug at f842873, and passed three times of three at 9113aa3. Its two successors in `forgetting` also demand a commit and the whole history. They do not run on processes, and ask one node for its leader where it asked all whether they were ready |
 | `World::let_the_directory_diverge` | Accepted. Only one new test calls it, once. It forgets what the directory had written until then, and what follows is judged as ever. No storm and no older test is touched. That the directory can diverge there is [an open limit](bug-founding-disks-found-it-again.md) |
 | The simulator's assumptions: `Unarbitrated` and `Unopposed` | New reports, which are passed over as `Doubting` is. Every commit and abort is still held to one outcome |
 | No longer expected to fail: two of `forgetting`, `escrow_room::nor_does_a_timeout_tell…`, `node`'s `nor_is_one_that_was_replaced…`, and the SDK's `assert` with a sum | Stricter. Only the SDK's body changed, and it demands more |

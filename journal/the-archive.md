@@ -44,7 +44,7 @@ made at a time and the rest fail at once. Otherwise a silent archive would hold 
 | The archive's indexes | 173 | 332 | 497 | 751 | 924 |
 
 So the archive takes 339 bytes of segment for each transaction. Each closed index lists every living object, so at so short a period they outweigh the segments. Tombstones
-of ordinary ids grow for ever. [A later run](../docs/results-long-runs.md) has dated ids, and lasts 38 minutes at peak.
+of ordinary ids grow for ever. [A later run](results-long-runs.md) has dated ids, and lasts 38 minutes at peak.
 
 ## What we got wrong
 

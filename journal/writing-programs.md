@@ -95,7 +95,7 @@ price is that a Rust author needs Node.js.
 ## The tutorial
 
 A test runs the page's shell blocks, and looks in their output for the lines that the page shows.
-From a fresh clone, with empty npm, pip and SDK caches and a nearby registry, they took 23 s in all,
+From a fresh clone, with empty npm, pip and SDK caches and a fast network, they took 23 s in all,
 15 s of it the Python environment. That is a machine pasting. No person has been timed.
 
 Trying it by hand found: `hopwire new my-app` was refused for its hyphen; `hopwire test` in the

@@ -188,7 +188,7 @@ pub struct Args {
     #[arg(long, help_heading = TUNING)]
     pub accept_overloaded: bool,
     // Gains the worst clients: after 120,000 a second the cluster had not recovered within 8 s,
-    // against 1 to 5 s without it (docs/results-overload.md). Off because the project's clients
+    // against 1 to 5 s without it (journal/results-overload.md). Off because the project's clients
     // obey Retry-After. Turn it on to test overload. See journal/overload.md.
     /// Resend such a request after 0.2 to 0.6 s, with no regard for Retry-After or for a budget
     #[arg(long, conflicts_with = "accept_overloaded", help_heading = TUNING)]
@@ -197,7 +197,7 @@ pub struct Args {
     #[arg(long, value_name = "RATE", value_parser = between(1.0, 1e7), help_heading = TUNING)]
     pub flood: Option<f64>,
     // Gains a check that nobody starves: the worst of the five waited 1,196 ms
-    // (docs/results-one-machine.md). Off because they disturb the traffic that is measured. Turn it
+    // (journal/results-one-machine.md). Off because they disturb the traffic that is measured. Turn it
     // on after a change to locks or tallies. See journal/adds-share-an-object.md.
     /// Beside the traffic, keep sending five transactions that it could starve, and time them
     #[arg(long, help_heading = TUNING)]

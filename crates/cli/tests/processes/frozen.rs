@@ -119,19 +119,22 @@ async fn a_copy_of_the_crashed_folder_is_not_proven_whole_and_yet_all_of_it_is_k
     assert_has_digest(&cluster, &told("crashed"));
     assert_eq!(audit(&cluster, &[])["replayed"], vouched.report["transactions"]);
 
-    // As its founder did once, and then its nodes for as long as they ran there.
+    // A file system's snapshot has the original's times: of a stamp that was written once, and of a
+    // log's end that was written in place for as long as the node ran.
     for stamp in disks_in(&frozen.path, |_| true).iter().map(|disk| disk.join("stamp")) {
         let bytes = fs::read(&stamp).unwrap();
         fs::remove_file(&stamp).and_then(|()| fs::write(&stamp, bytes)).unwrap();
     }
-    eventually("it to pass for the original", async || {
-        for disk in disks_in(&frozen.path, |_| true) {
-            let end = disk.join("replica/data/log.end");
+    for end in disks_in(&frozen.path, |_| true).iter().map(|it| it.join("replica/data/log.end")) {
+        eventually("it to have an original's times", async || {
             fs::write(&end, fs::read(&end).unwrap()).unwrap();
-        }
-        (restore(&given, &[]).report["whole"] == true).then_some(())
-    })
-    .await;
+            let file = fs::metadata(&end).unwrap();
+            let age = file.modified().unwrap().duration_since(file.created().unwrap()).ok()?;
+            (age.as_secs() > 1).then_some(())
+        })
+        .await;
+    }
+    assert_eq!(restore(&given, &[]).report["whole"], false, "a snapshot passed for the original");
 }
 
 /// An old letter lives at another key than its sender's new ones.

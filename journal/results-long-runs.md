@@ -1,7 +1,9 @@
 # Long runs, and long pasts
 
-What history costs to keep, and whether a cluster stays the same size while it works. [Sizing](sizing.md) draws the
-consequences, and [the journal](../journal/what-a-long-run-showed.md) tells what these runs changed.
+These runs are of code from before [the join](join.md), which lacked [the fixes and their cost](what-the-fixes-cost.md). [Today's figures](../docs/results.md) have their own page.
+
+What history costs to keep, and whether a cluster stays the same size while it works. [Sizing](../docs/sizing.md) draws the
+consequences, and [the journal](what-a-long-run-showed.md) tells what these runs changed.
 
 **With an archive, disk and memory stayed flat for half an hour at 40,000 a second. But only 97.7% of that run's requests were in time.**
 
@@ -69,7 +71,7 @@ heavily shared. `lab/measure/footprint` gave the sizes, and the CPU of the threa
 |---|---|---|---|
 | Segments, bytes | 335 | 437 | 377 |
 | Receipts | 29 | 29 | |
-| An index that closes every hour, [from made-up traffic](../journal/sealed-segments.md#what-it-costs) | 31 | 63 | |
+| An index that closes every hour, [from made-up traffic](sealed-segments.md#what-it-costs) | 31 | 63 | |
 | **In the archive** | **366** | **500** | 408 with such an index, and 643 as it was run |
 | **Over three replicas, without an archive** | **1.19 KB** | **1.59 KB** | 1.31 KB with such an index |
 | Storage's threads, of all CPU | 64 of 655 µs | 76 of 689 | 75 of 650 |
@@ -94,7 +96,7 @@ on the one with 58 million receipts was stopped, since each of its checks reads 
 ## Reads at old cuts
 
 `store_costs DIR old-reads 8760` closes a year of hourly indexes, and counts the requests that must follow each other, with nothing cached. A read at a cut takes at most 5.
-A page of a quiet object's history [takes up to 285](../journal/sealed-segments.md#what-it-costs).
+A page of a quiet object's history [takes up to 285](sealed-segments.md#what-it-costs).
 
 ## Filling an empty replica
 

@@ -1,5 +1,7 @@
 # Results on one machine
 
+These runs are of code from before [the join](join.md), which lacked [the fixes and their cost](what-the-fixes-cost.md). [Today's figures](../docs/results.md) have their own page.
+
 With 30 ms links, six nodes with twelve controllers keep up with **50,000 transactions a second at 434 µs of CPU each**. With no link delay
 they keep up with 60,000, at 415. The old node, in which a process was one replica on one thread, sustains 31,000 to 37,600 at
 560 to 650 µs. The aim was twice the rate at half the CPU.
@@ -22,8 +24,8 @@ To keep up is to settle 99.9% of hot and of cold within 2 s. Waits are p50 / p99
 | Endless loops, a large deployment and old history cause no election, and raise the others' p99 by under 20% | No election, and no rise | Met |
 | The same for a flood | The p99 went from 78 to 200 ms, and there were two new terms | **Missed** |
 
-[Contention](results-contention.md) has its own page, and [the journal](../journal/tails-and-ticks.md) says what was tried. The audit's speed and the
-cost of TLS were last measured [on the old node](../journal/measurements-of-the-old-node.md).
+[Contention](results-contention.md) has its own page, and [the journal](tails-and-ticks.md) says what was tried. The audit's speed and the
+cost of TLS were last measured [on the old node](measurements-of-the-old-node.md).
 
 ## The sustained rate
 

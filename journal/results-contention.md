@@ -1,6 +1,8 @@
 # Results under contention
 
-What [lanes](contention.md) cost and gain. At 8,000 a second every workload settles within 2 s, and all but `zipf` meet their aims for the waits. **The aims for overload are missed.**
+These runs are of code from before [the join](join.md), which lacked [the fixes and their cost](what-the-fixes-cost.md). [Today's figures](../docs/results.md) have their own page.
+
+What [lanes](../docs/contention.md) cost and gain. At 8,000 a second every workload settles within 2 s, and all but `zipf` meet their aims for the waits. **The aims for overload are missed.**
 
 All the nodes and the generator shared one virtual machine: 32 vCPUs (AMD EPYC), release builds. Each figure is from
 **one run of 30 s**. The benchmark's check found nothing wrong in any.
@@ -27,7 +29,7 @@ At `ab13dcd`, one after another on one cluster, which had the whole machine.
 | `queue` | 3.49 / 5.20 (6) | 1.18 / 1.26 | 3.61 / 5.35, 1.18 / 1.59 | 9.5% |
 | `fills` | 3.77 / 5.10 (6) | 1.18 / 4.70, since cold traffic really conflicts | 3.88 / 6.30, 1.17 / 4.89 | 1.1% |
 
-Before [files were synced as they grew](../journal/tails-and-ticks.md), only `dry` met its aim. `rewrite` had a p99 of 4.93 and `tangle` of 4.57 on the whole
+Before [files were synced as they grew](tails-and-ticks.md), only `dry` met its aim. `rewrite` had a p99 of 4.93 and `tangle` of 4.57 on the whole
 machine, and the last three had 7.2 to 9.0 on half of it. The sections that name no commit are from that time, and have not been repeated.
 
 A transaction that has just missed a batch waits for that batch's vote and then for its own, and one that finds an
@@ -94,7 +96,7 @@ At `ab13dcd`. Add `--rate 0 --beside SHAPE:RATE`, or run `lab/measure/figures sh
 
 Every request settled, and all within 2 s but for the sum, of which 65% did. It hops across regions to each of its 30 objects
 in turn, meets a payment, and does so again at a cut. A program avoids that by
-[asking for the objects together](guest-abi.md#reading-many-objects).
+[asking for the objects together](../docs/guest-abi.md#reading-many-objects).
 
 `--beside payroll:0.5` pays 10,000 accounts in one transaction, beside `skewed`. It took 1.98 / 2.48 round trips,
 and the cold traffic's p99 was 1.59.
@@ -103,4 +105,4 @@ and the cold traffic's p99 was 1.59.
 
 `cargo run --profile sim -p hopwire-sim --example cliffs -- --rate 2000` tries sixteen patterns of generated programs
 in the simulator. These are of the old node. With spread placement all are wholly in time at 2,000 a second. With `--homed --rate 300`,
-the sum has a p99 of 2 s. [Writing for contention](contention.md#what-a-lane-cannot-do) lists the shapes to avoid.
+the sum has a p99 of 2 s. [Writing for contention](../docs/contention.md#what-a-lane-cannot-do) lists the shapes to avoid.

@@ -1,5 +1,7 @@
 # Results: against PostgreSQL
 
+These runs are of code from before [the join](join.md), which lacked [the fixes and their cost](what-the-fixes-cost.md). [Today's figures](../docs/results.md) have their own page.
+
 | Aim, on `skewed` | With 30 ms links | Without delay |
 |---|---|---|
 | 8 times the sustained rate per core | 15.5 times, but only because hot rows leave PostgreSQL nearly idle | **Missed:** 6.3 times |
@@ -7,7 +9,7 @@
 
 Commit `aad67ff`, a release build, and Debian's PostgreSQL 15, on one virtual machine that ran nothing else:
 32 vCPUs (Intel Xeon), 125 GB and one disk. Scale 0.2: 12 shards of three replicas, and 4 million
-objects. [The journal](../journal/against-postgresql.md) has the set-up, and what makes it fair.
+objects. [The journal](against-postgresql.md) has the set-up, and what makes it fair.
 All the figures are from one run of this, in which both systems were checked and had nothing wrong:
 
 ```sh

@@ -1,10 +1,12 @@
 # On 183 small machines
 
-These runs are of the first design, in which a process was one replica and nothing moved. [Twenty-four machines](results-twenty-four-machines.md) has today's.
+These runs are of code from before [the join](join.md), which lacked [the fixes and their cost](what-the-fixes-cost.md). [Today's figures](../docs/results.md) have their own page.
+
+These runs are of the first design, in which a process was one replica and nothing moved. [Twenty-four machines](results-twenty-four-machines.md) has the rebuild's.
 
 **Sixty controllers settle 40,000 a second for ten minutes, at twice the wait that was aimed at.** The
-limit is the one controller that has the largest firm. [The journal](../journal/sixty-controllers.md)
-tells how it went, and [Sizing](sizing.md) what follows.
+limit is the one controller that has the largest firm. [The journal](sixty-controllers.md)
+tells how it went, and [Sizing](../docs/sizing.md) what follows.
 
 | Aim, at 40,000 a second | Measured | |
 |---|---|---|
@@ -51,7 +53,7 @@ found nothing wrong in 24,404,471 requests. A transaction took 1,855 µs of CPU 
 ![The rate and p99 over ten minutes](plots/ten-minutes.svg)
 
 About 26 ms of a wait is the program's travels and 100 its vote, which lasts as long as the slowest of
-four. Both are long because [every machine is nearly full of packets](../journal/packets.md). At 20,000
+four. Both are long because [every machine is nearly full of packets](packets.md). At 20,000
 a second, an earlier build had a p50 of 97 ms.
 
 ## The sustained rate
@@ -114,7 +116,7 @@ sending an archive as well. Nothing was wrong in 3,398,632 requests.
 
 ## Faults on twelve controllers
 
-Since then a lagging replica is [sent only what it lacks](../journal/catching-up.md). That was measured on the twelve
+Since then a lagging replica is [sent only what it lacks](catching-up.md). That was measured on the twelve
 controllers above, whose busiest does more at 40,000 a second than the busiest of sixty. A region was cut off for 20 s.
 
 | Offered | Fault | Within 2 s, over the next 6 s | 90% of the rate after |
@@ -130,7 +132,7 @@ The busiest replica had its missing history 4 s after the return, and led again 
 
 **The plot ends in a failure.** A follower of the busiest controller was emptied, and 8 s later nothing that needed
 that controller settled any more. Its 1.9 GB took 64 s to send, and the leader grew to 1.5 GB. On other hosts the same
-fault, with 550 MB to send, left every request in time. Two causes [were found and mended](../journal/catching-up.md#the-run-that-was-to-confirm-it-found-two-more-faults):
+fault, with 550 MB to send, left every request in time. Two causes [were found and mended](catching-up.md#the-run-that-was-to-confirm-it-found-two-more-faults):
 the leader kept log without limit, and admission did not see slow commits.
 
 ## An hour at 8,000 a second
@@ -150,5 +152,5 @@ The aim names one machine of 32, but ours had no room for 89 GB. The link's roun
   The p50 was 100 ms, for those machines were crowded.
 - A transaction keeps 3.0 KB of disk over all replicas.
 - The busiest replica, with 5.9 GB of history and no log since its checkpoint, restarted in 0.7 s.
-- A read at an old identifier took 17 µs in a history of a million entries, and 3 in one of ten. History is [now kept otherwise](../journal/sealed-segments.md).
+- A read at an old identifier took 17 µs in a history of a million entries, and 3 in one of ten. History is [now kept otherwise](sealed-segments.md).
   That is six times as much and not the same, though no client could tell.

@@ -1,7 +1,9 @@
 # Results: overload, restarts and disk
 
+These runs are of code from before [the join](join.md), which lacked [the fixes and their cost](what-the-fixes-cost.md). [Today's figures](../docs/results.md) have their own page.
+
 **Offered three times what it sustains, the cluster goes on settling about nine tenths of that.** Before
-[the second design](../journal/overload.md#the-second-design) it fell to 5%. No run had a wrong answer.
+[the second design](overload.md#the-second-design) it fell to 5%. No run had a wrong answer.
 
 | The aim | Clients that obey `Retry-After` | Clients that do not |
 |---|---|---|

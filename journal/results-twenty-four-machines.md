@@ -1,7 +1,9 @@
 # On twenty-four machines
 
+These runs are of code from before [the join](join.md), which lacked [the fixes and their cost](what-the-fixes-cost.md). [Today's figures](../docs/results.md) have their own page.
+
 **`skewed` sustains 120,000 a second once the balancer has had half a minute, and `even` 130,000. The aim was 200,000.** `ed27496` sustained
-40,000 and 100,000 on such machines. [The journal](../journal/the-balancer.md) says what the runs taught us.
+40,000 and 100,000 on such machines. [The journal](the-balancer.md) says what the runs taught us.
 
 | Aim | Measured | |
 |---|---|---|
