@@ -1,6 +1,6 @@
 # A restore from disks of different ages lacks transactions below its cut
 
-**Status.** Fixed, but for one kind of snapshot of `FORMAT` 12.
+**Status.** Fixed, with [two limits](#what-is-left).
 
 **Found by.** [An independent test of the restore](trying-to-break-the-restore.md), on real processes.
 
@@ -41,7 +41,8 @@ Nothing in a copy can show what its cluster did afterwards. Its bytes are those 
 | **Know the original, and take the operator's word for a copy** | Built, as `--stopped`. Without either, the restore is as if the directory were lost: all is kept, and nothing is claimed |
 
 A starting node notes the device, inode and birth of its log's end, the change time of its stamp, and the system's boot id. A founder does not, since its disks are made to be copied.
-`FORMAT` 12 left no note. But it wrote its log's end in place for as long as it ran, and its stamp once, which the files' times show and `cp -R`, `cp -a` and `tar` do not imitate.
+`FORMAT` 12 left no note, so its folders always need `--stopped`. At first they did not: that release wrote its log's end in place for as long as it ran, and its stamp once, which the files' times show and `cp -R`, `cp -a` and `tar` do not imitate.
+But a file system's snapshot of a running one-machine cluster has the same times, and was called *proven whole*. The test that demanded a proof from such times now demands none, and failed until that guess was removed.
 
 A wrong guess: every folder needs the note. A retired node has set its log aside, and cannot go on anyway.
 
@@ -49,7 +50,6 @@ The proof also needs most of the directory now. With one of its disks, the other
 
 ## What is left
 
-- A snapshot of the one file system that holds a whole `FORMAT` 12 cluster has the original's times, and passes for it.
 - If every node is moved onto a copy, the folders that they left are still originals, until that machine restarts.
 - `--stopped` is believed.
 

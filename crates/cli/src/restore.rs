@@ -38,7 +38,8 @@ pub struct Args {
     // Gains the proof that nothing is lost, and the last identifiers, where the disks are copies. Off
     // because a copy cannot show that its cluster did not go on. Turn it on when you stopped the
     // cluster and then copied them. See journal/bug-restore-from-disks-of-different-ages.md.
-    /// Your word that every node had stopped before any of the disks was copied, and none ran again
+    /// Your word that every node had stopped before any of the disks was copied, and none ran again.
+    /// Folders of FORMAT 12 are proven whole only with it
     #[arg(long, requires = "disks")]
     stopped: bool,
     /// A history identifier, or a time in UTC such as 2027-01-31T16:00:00Z [default: the latest

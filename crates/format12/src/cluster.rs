@@ -106,13 +106,6 @@ impl Cluster {
         self.folders.iter().map(|folder| folder.path.as_path())
     }
 
-    /// One of them that may be a copy. On several devices they may be snapshots of different moments.
-    pub fn possible_copy(&self) -> Option<&Path> {
-        let first = self.folders[0].device_if_original();
-        let mut folders = self.folders.iter();
-        Some(&folders.find(|it| first.is_none() || it.device_if_original() != first)?.path)
-    }
-
     pub fn identity(&self) -> Identity {
         let stamp = self.folders[0].stamp;
         let key_space = KeySpace::SlotsModulo(stamp.controllers);

@@ -1,7 +1,6 @@
 //! Finds the nodes' data directories, says whose each is, and holds them still while they are read.
 
 use std::fs::{self, File, TryLockError};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -14,8 +13,6 @@ use crate::error::At;
 use crate::{Error, Result};
 
 const REPLICAS: u16 = 3;
-/// A small file that is copied, or written by a founder, is complete so soon after it is made.
-const WRITTEN_WITHIN: Duration = Duration::from_secs(1);
 
 /// The cluster and the replica that a data directory belongs to.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,19 +91,6 @@ impl Folder {
             Err(TryLockError::WouldBlock) => Err(Error::InUse(path)),
             Err(TryLockError::Error(cause)) => Err(Error::Io { path, cause }),
         }
-    }
-
-    /// Its device, if its node ran in this very folder. That release left no mark, but it wrote its stamp
-    /// once and the end of its log again and again, in place. A copy writes both at once.
-    pub fn device_if_original(&self) -> Option<u64> {
-        let is_rewritten = |file: &fs::Metadata| {
-            let age = file.modified().ok()?.duration_since(file.created().ok()?).ok()?;
-            Some(age > WRITTEN_WITHIN)
-        };
-        let end = fs::metadata(self.path.join("replica/data/log.end")).ok()?;
-        let stamp = fs::metadata(self.path.join("stamp")).ok()?;
-        let has_own_time = (end.ctime(), end.ctime_nsec()) == (end.mtime(), end.mtime_nsec());
-        (has_own_time && is_rewritten(&end)? && !is_rewritten(&stamp)?).then(|| end.dev())
     }
 
     /// The cluster's configuration, if it lies where `init` and `dev` put it, or right beside.

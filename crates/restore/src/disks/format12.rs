@@ -30,10 +30,12 @@ pub fn open(given: &[PathBuf], salvage: bool) -> Result<Disks> {
         disk: controller.as_ref().map(holding),
     });
     let path = cluster.paths().next().expect("there is a disk").into();
+    // Nothing in these folders tells them from a file system's snapshot of a cluster that went on.
+    let possible_copy = cluster.paths().next().map(Into::into);
     Ok(Disks {
         identity: cluster.identity(),
         path,
-        possible_copy: cluster.possible_copy().map(Into::into),
+        possible_copy,
         shares: shares.collect(),
         catalogs: std::mem::take(&mut cluster.catalogs),
         has_current_directory: cluster.has_current_directory,
