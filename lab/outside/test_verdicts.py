@@ -1,11 +1,11 @@
-"""Tests of the check's own wording. Run them with `python3 lab/outside/test_verdicts.py`."""
+"""Tests of the check's own wording and excuses. Run them with `python3 lab/outside/test_verdicts.py`."""
 
 import collections
 import types
 import unittest
 
 import verdicts
-from cells.judge import timing
+from cells.judge import answers, timing
 
 
 def judged(lags):
@@ -28,6 +28,13 @@ class Wording(unittest.TestCase):
         self.assertEqual(verdicts.result("P1", [busy])[1], "held")
         self.assertEqual(verdicts.result("F1", [busy])[1], "held in the 5 of 20 s that could be timed")
         self.assertEqual(verdicts.result("B10", [calm, busy])[1], "held in the 25 of 40 s that could be timed")
+
+
+class Excuses(unittest.TestCase):
+    def test_a_quota_may_be_overtaken_only_until_a_success_has_shut_out_the_tries_in_doubt(self):
+        for statuses, is_excused in ([], False), ([503], False), ([200, 0, 503], True), ([504, 200], False):
+            puts = [{"kind": "quota_put", "t0": t0, "status": status} for t0, status in enumerate([*statuses, 409])]
+            self.assertEqual(answers.may_have_raced(puts[-1], puts), is_excused, statuses)
 
 
 if __name__ == "__main__":

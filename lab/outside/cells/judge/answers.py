@@ -33,6 +33,13 @@ def gist(answer):
     return [answer["history_id"], answer["outcome"], answer.get("result"), answer.get("code")]
 
 
+def may_have_raced(call: dict, puts: list[dict]) -> bool:
+    """Whether it sets a quota while an earlier try may still be applied: one left in doubt, with no success since."""
+    earlier = sorted((put for put in puts if put["t0"] < call["t0"]), key=lambda put: put["t0"])
+    telling = [put["status"] for put in earlier if put["status"] in (0, 200, 504)]
+    return call["kind"] == "quota_put" and bool(telling) and telling[-1] != 200
+
+
 class Judge:
     def __init__(self, record, check):
         self.record, self.facts, self.check, self.world = record, record.facts, check, World()
@@ -441,11 +448,6 @@ class Judge:
                     call,
                 )
 
-    def may_have_raced(self, call):
-        """Whether it sets a quota after a try that was left in doubt, and so may have been applied late."""
-        earlier = (put for put in self.facts["quota_put"] if put["t0"] < call["t0"])
-        return call["kind"] == "quota_put" and any(put["status"] in (0, 504) for put in earlier)
-
     def errors(self):
         for call in self.record.calls():
             status, code = call["status"], call["answer"].get("code")
@@ -470,7 +472,7 @@ class Judge:
                     not_found=call["kind"] in ("get", "receipt", "early_receipt"),
                     future_identifier=made_up(call.get("at")),
                 ).get(code, True)
-                overtaken = code == "overtaken" and (call["kind"] == "deploy" or self.may_have_raced(call))
+                overtaken = code == "overtaken" and (call["kind"] == "deploy" or may_have_raced(call, self.facts["quota_put"]))
                 self.check(
                     "O14",
                     STATUSES.get(code) == status and call["answer"]["outcome"] == outcome and fair or overtaken,
