@@ -39,11 +39,12 @@ Such a block stopped every transfer of its controller. It is now sent as it is, 
 A revoked machine counts as having answered. One that is merely down does not, since it may have the block. Runs and indexes travel as files,
 so the receiver needs none of the keys that [the released tree](bug-lost-entry-keeps-disks-empty.md) sent along.
 
-The receiver may itself hold the last copy, in one of four places.
+The receiver may itself hold the last copy, in one of five places.
 
 | Where | What keeps it |
 |---|---|
 | Entries of its log that it has not applied | It takes no hole beyond its own sealed segments until it has applied those that were committed. With a gap, it commits those that the sender has applied |
+| Entries that follow a gap in its log | They cannot be applied, so they go to `NAME.kept`. No tool reads them yet |
 | Its open segment, or a damaged one | Before the peer's file replaces its own, each hole is filled from there |
 | `NAME.lost` | The same |
 | Rows that fill no block yet | A part of a block cannot be checked, so they go to `NAME.kept` |
@@ -67,4 +68,3 @@ A backup that was moved over a file whose repair was stuck went unnoticed until 
   peers have merged away applies nothing, in that case, until it has fallen far enough behind to be sent a checkpoint.
 - A hole in a segment that has no runs yet is not sent, since the receiver could not learn its heads.
 - A laggard that has missed over 64 terms, and has entries that were never applied, takes no hole in history that it lacks.
-- Entries that follow a gap in the receiver's log cannot be applied, so a checkpoint with a hole replaces them like any other.

@@ -110,6 +110,8 @@ pub(crate) struct Import {
     position: LogPosition,
     taken: u64,
     has_skipped: bool,
+    /// Some chunk lacked history that this replica has not applied.
+    has_hole: bool,
     /// The next chunk has a hole that the log may fill.
     awaits_log: bool,
     early: BTreeMap<u64, Chunk>,
@@ -124,6 +126,7 @@ impl Import {
             position,
             taken: 0,
             has_skipped: false,
+            has_hole: false,
             awaits_log: false,
             early: BTreeMap::new(),
         }
@@ -135,6 +138,10 @@ impl Import {
 
     pub fn has_skipped(&self) -> bool {
         self.has_skipped
+    }
+
+    pub fn has_hole(&self) -> bool {
+        self.has_hole
     }
 
     pub fn awaits_log(&self) -> bool {
@@ -156,7 +163,9 @@ impl Import {
             self.early.insert(piece.number, piece.chunk);
         }
         while let Some(chunk) = self.early.remove(&self.taken) {
-            self.awaits_log = has_entries_to_apply && store.has_hole_ahead(self.taken, &chunk);
+            let has_hole = store.has_hole_ahead(self.taken, &chunk);
+            self.has_hole |= has_hole;
+            self.awaits_log = has_entries_to_apply && has_hole;
             if self.awaits_log {
                 break;
             }

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_prefix;
 use crate::{
-    Archiving, Claim, Damage, Entry, Gathering, HistoryId, KeyRange, LogPosition, Moment, ObjectId,
-    ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, Splitting, Stretch, Time, Upkeep,
-    Version,
+    Archiving, Claim, Damage, Entry, Gathering, HistoryId, KeyRange, LogEntry, LogPosition, Moment,
+    ObjectId, ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, Splitting, Stretch, Time,
+    Upkeep, Version,
 };
 
 /// A store that has returned an error is not used again, unless a mere read was deferred, or met
@@ -167,6 +167,9 @@ pub trait Checkpoints {
     /// Whether the chunk that is due lacks history that its sender has lost, and that this store has not
     /// reached. Entries that its replica has yet to apply may then be the last copy.
     fn has_hole_ahead(&self, number: u64, chunk: &Chunk) -> bool;
+
+    /// Saves for the operator, durably, log entries that such a checkpoint is about to replace.
+    fn keep_entries(&mut self, entries: &[&LogEntry]) -> StoreResult<()>;
 
     /// Takes a peer's chunk, and returns the number of the one that it needs next. That skips
     /// whatever is here already, so a transfer that was interrupted resumes. Chunk zero starts

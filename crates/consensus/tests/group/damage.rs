@@ -313,6 +313,33 @@ fn of_the_entries_before_a_gap_just_those_that_were_committed_are_applied() {
     world.run_until(60_000, |world| world.applied(0) == 11).expect("it waits");
 }
 
+#[test]
+fn entries_after_a_gap_are_kept_when_a_checkpoint_with_a_hole_replaces_them() {
+    for has_hole in [true, false] {
+        let mut world = World::new(1);
+        world.tuning.retain_bytes = 0;
+        let mut world = world.settle();
+        for _ in 0..5 {
+            world.propose(0);
+            world.run(100);
+        }
+        world.crash(0);
+        world.run_until(3000, |world| world.leader().is_some()).unwrap();
+        for _ in 0..5 {
+            world.propose(world.leader().unwrap());
+            world.run(30_000);
+        }
+        gap_before_end(2)(&mut world);
+        let after_gap = world.machine(0).disk.log.entries.iter().map(|entry| entry.position);
+        let due = Vec::from_iter(after_gap.filter(|_| has_hole));
+        assert_eq!(due.len(), if has_hole { 2 } else { 0 });
+        world.start(0);
+        world.machine(0).process.as_mut().unwrap().store.is_sent_holes = has_hole;
+        world.run_until(60_000, |world| world.applied(0) == 10).expect("it waits");
+        assert_eq!(world.machine(0).process.as_ref().unwrap().store.kept, due);
+    }
+}
+
 /// Open: see journal/bug-lost-entry-keeps-disks-empty.md.
 #[test]
 #[should_panic(expected = "it waits")]

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use hopwire_model::{Checkpoint, Checkpoints, Chunk, LogPosition, ReplicaId, StoreResult};
+use hopwire_model::{
+    Checkpoint, Checkpoints, Chunk, LogEntry, LogPosition, ReplicaId, StoreResult,
+};
 
 #[derive(Default)]
 pub struct MemoryStore {
@@ -13,6 +15,7 @@ pub struct MemoryStore {
     pub left_out: u64,
     /// Whatever it is sent lacks an entry that its sender has lost.
     pub is_sent_holes: bool,
+    pub kept: Vec<LogPosition>,
     /// No chunk of any export is ready meanwhile.
     pub is_reading: bool,
     /// Stands in for the bulk of an archive.
@@ -68,6 +71,11 @@ impl Checkpoints for MemoryStore {
 
     fn has_hole_ahead(&self, _: u64, _: &Chunk) -> bool {
         self.is_sent_holes
+    }
+
+    fn keep_entries(&mut self, entries: &[&LogEntry]) -> StoreResult<()> {
+        self.kept.extend(entries.iter().map(|entry| entry.position));
+        Ok(())
     }
 
     /// A store with a checkpoint of its own has half of the padding.

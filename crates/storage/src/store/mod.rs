@@ -19,9 +19,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use hopwire_model::encoding::encode;
 use hopwire_model::{
-    Birth, Checkpoint, Checkpoints, Chunk, Damage, FileKind, Health, LogPosition, Piece, Repair,
-    Repairs, ReplicaId, Split, Splitting, StoreError, StoreResult, Stretch, Time, Upkeep,
+    Birth, Checkpoint, Checkpoints, Chunk, Damage, FileKind, Health, LogEntry, LogPosition, Piece,
+    Repair, Repairs, ReplicaId, Split, Splitting, StoreError, StoreResult, Stretch, Time, Upkeep,
 };
 
 use self::cold::{Answers, Query};
@@ -179,6 +180,10 @@ impl Checkpoints for FileStore {
 
     fn has_hole_ahead(&self, number: u64, chunk: &Chunk) -> bool {
         self.import.as_ref().is_some_and(|it| it.has_hole_ahead(number, chunk, &self.catalog))
+    }
+
+    fn keep_entries(&mut self, entries: &[&LogEntry]) -> StoreResult<()> {
+        self.shared.folder.keep_bytes(&encode(&entries), "log")
     }
 
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<u64> {

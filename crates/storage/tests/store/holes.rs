@@ -122,6 +122,16 @@ fn the_first_rows_of_a_lost_block_are_kept_when_a_checkpoint_replaces_them() {
     assert_eq!(caught_up_with(2, true).disk.files(format!("{DIR}.kept")).len(), 1);
 }
 
+#[test]
+fn log_entries_that_are_kept_outlast_a_restart() {
+    let mut replica = Replica::filled(0, 0, 10);
+    let entry = LogEntry::command(LogPosition { term: 2, index: 9 }, "a vote".into());
+    replica.store.keep_entries(&[&entry]).unwrap();
+    let disk = replica.restarted().disk.clone();
+    let kept = disk.file_system().read(&disk.files(format!("{DIR}.kept"))[0]).unwrap();
+    assert_eq!(encoding::decode::<Vec<LogEntry>>(&kept).unwrap(), [entry]);
+}
+
 const RUNS: [&str; 4] = ["heads", "receipts", "tombstones", "lasting"];
 
 fn has_its_runs(replica: &Replica) -> bool {

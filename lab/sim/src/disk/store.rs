@@ -15,7 +15,7 @@ use bytes::Bytes;
 use hopwire_model::encoding::encode;
 use hopwire_model::{
     Archive, Archived, Archiving, Birth, Checkpoint, Checkpoints, Chunk, Claim, Damage, Entry,
-    FileId, Gathering, Health, HistoryId, KeyRange, LogPosition, Moment, ObjectId, Piece,
+    FileId, Gathering, Health, HistoryId, KeyRange, LogEntry, LogPosition, Moment, ObjectId, Piece,
     ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, Split, Splitting, StoreError,
     StoreResult, Stretch, Time, Upkeep, Version,
 };
@@ -349,6 +349,10 @@ impl Checkpoints for CheckedStore {
 
     fn has_hole_ahead(&self, number: u64, chunk: &Chunk) -> bool {
         self.real().has_hole_ahead(number, chunk)
+    }
+
+    fn keep_entries(&mut self, entries: &[&LogEntry]) -> StoreResult<()> {
+        self.real().keep_entries(entries)
     }
 
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<u64> {
