@@ -182,8 +182,8 @@ impl DataDir {
     pub fn newly_gone<'a>(&self, names: &'a [String], has_logs: bool) -> Vec<&'a String> {
         let last: Option<Vec<String>> = match fs::read(self.path.join(GONE)) {
             Ok(bytes) => frame::decode(&bytes).ok(),
-            // An empty disk cannot tell how its node was last started.
-            Err(_) => has_logs.then(Vec::new),
+            // Neither an empty disk nor a bad sector can tell how its node was last started.
+            Err(error) => (has_logs && error.kind() == ErrorKind::NotFound).then(Vec::new),
         };
         let is_new = |name: &&String| last.as_ref().is_some_and(|last| !last.contains(name));
         let (new, stale): (Vec<_>, Vec<_>) = names.iter().partition(is_new);

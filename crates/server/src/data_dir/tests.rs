@@ -297,3 +297,12 @@ fn a_retired_node_keeps_all_its_data_and_nothing_deletes_that() {
     assert!(Vec::from_iter(contents(&aside).into_values()) == data);
     assert_eq!(directory.copies_set_aside(), []);
 }
+
+#[test]
+fn a_gone_is_not_taken_for_new_because_the_note_of_it_cannot_be_read() {
+    let ((folder, config), names) = (founded(), ["east-1".to_owned()]);
+    let (directory, _) = start(folder.path(), &config, NODE).unwrap();
+    assert_eq!(directory.newly_gone(&names, true).len(), 1);
+    fs::create_dir(folder.path().join(GONE)).unwrap();
+    assert!(directory.newly_gone(&names, true).is_empty());
+}
