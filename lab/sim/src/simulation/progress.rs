@@ -238,7 +238,10 @@ impl Load<'_> {
         }
         // What has room for only a few requests may be full. They must still get through in time.
         let is_full = match failure {
-            Some(Failure::Overloaded(_) | Failure::OverMemoryShare(_)) => self.has_little_room(),
+            Some(Failure::Overloaded(_)) => self.has_little_room(),
+            Some(Failure::OverMemoryShare(_)) => {
+                self.plan.limits.waiting_bytes < Limits::default().waiting_bytes
+            }
             Some(Failure::Contended(_)) => task.sort == Sort::Contended && self.has_tiny_lane(),
             _ => false,
         };
