@@ -240,7 +240,10 @@ fn a_voter_commits_on_anothers_word_unless_that_one_has_started_again() {
         world.propose(0);
         world.run(50);
         if restarts {
+            let fenced = |world: &World| world.status(2).counters.incarnations_fenced;
+            let before = fenced(&world);
             world.restart_with(1, old);
+            world.run_until(200, |world| fenced(world) > before).expect("it is not admitted");
         }
         world.run(50);
         world.set_link(0, 2, Link::Open);
