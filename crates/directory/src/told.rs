@@ -155,3 +155,23 @@ impl Told {
         self.contradicted.map(|it| it.position).or(is_missing.then_some(self.highest))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_directorys_own_nodes_are_not_enough_though_they_are_a_majority() {
+        let (catalog, mut told) = (Catalog::example(), Told::default());
+        let map = catalog.placement();
+        let (own, others): (Vec<_>, Vec<_>) =
+            map.nodes().partition(|&node| map.replicas(GroupId::Directory).hosts(node));
+        assert!(own.len() > others.len());
+        for (nodes, is_enough) in [(own, false), (others, true)] {
+            for node in nodes {
+                told.note_poll(node, Landmark::default(), &catalog, Moment::default());
+            }
+            assert_eq!(told.is_enough, is_enough);
+        }
+    }
+}

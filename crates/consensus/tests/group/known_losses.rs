@@ -82,6 +82,20 @@ fn a_log_that_has_dropped_its_end_does_not_vouch_for_its_hole() {
     assert_heals(&mut world);
 }
 
+/// No disk has noted that those entries committed.
+#[test]
+fn two_empty_disks_do_not_make_a_log_drop_what_follows_its_gap() {
+    let (mut world, first) = controller_beyond_its_landmark(3, &[]);
+    assert_eq!(world.history.count(), 3);
+    let damaged = world.disk(0).with_hole(first..first + 1);
+    let after_gap = damaged.log.entries.clone();
+    world.restart_with(0, damaged);
+    [1, 2].into_iter().for_each(|node| world.restart_with(node, Disk::default()));
+    world.run(15_000);
+    assert!(world.status(0).gap.is_some_and(|gap| gap.is_stuck), "it has dropped them");
+    assert_eq!((world.leader(), world.disk(0).log.entries), (None, after_gap));
+}
+
 /// Every disk that had the last commit has lost it, and knows that it has lost its end.
 #[test]
 fn a_directory_whose_last_quorum_has_lost_its_ends_elects_nobody() {

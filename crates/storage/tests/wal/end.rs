@@ -86,6 +86,16 @@ fn without_its_note_a_log_vouches_for_itself_only_if_its_end_is_whole() {
     assert!(is_every_end_lost(&node.restart()));
 }
 
+/// A power cut has left the note behind, and no crash makes a page unreadable.
+#[test]
+fn a_last_batch_that_the_disk_refuses_is_not_taken_for_torn() {
+    let mut node = with_a_later_file();
+    node.write_unnoted(&[(group(1), appending(entry(2, "synced")))]);
+    node.disk.make_unreadable(&node.files()[1], 2 * PAGE as u64..3 * PAGE as u64);
+    let found = node.restart();
+    assert!(found.len() == 4 && is_every_end_lost(&found), "{found:?}");
+}
+
 #[test]
 fn a_power_cut_that_tears_a_batch_and_the_note_loses_nothing() {
     for (operations, seed) in (0..8).flat_map(|it| seeds(50).map(move |seed| (it, seed))) {

@@ -48,6 +48,27 @@ fn a_request_that_is_launched_again_is_not_read_by_position() {
     assert_eq!(history(&mut world, &cell), ["open"]);
 }
 
+/// So only the resend can tell it.
+#[test]
+fn a_rejected_resend_shuts_out_its_first_send_on_a_controller_that_has_missed_the_deployment() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let gateway = bystander(&world);
+    let ticket = world.request(gateway, append(&[&cell], "k")).unwrap();
+    run_until_shown(&mut world, Sign::Hop, 1);
+    world.pause(gateway, ms(1_200));
+    world.replicas(ControllerId(0)).into_iter().for_each(|node| world.lose_polls_of(node));
+    world.run_for(ms(300));
+    world.deploy_through(GATEWAY, renamed());
+    assert!(is_rejected(&world.ask(GATEWAY, append(&[&cell], "k"))));
+    assert!(world.is_paused(gateway));
+    let mut notices = world.run_for(ms(1_200));
+    world.heal();
+    notices.extend(world.run_for(ms(5_000)));
+    assert_eq!(history(&mut world, &cell), ["open"]);
+    assert!(is_rejected(&answer_to(ticket, notices)));
+}
+
 #[test]
 fn once_a_resend_is_rejected_its_first_send_cannot_commit_even_under_another_leader() {
     for loses_leader in [false, true] {

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use hopwire_check::probe;
 use hopwire_model::{ControllerId, Sent, Time};
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Failure};
 use hopwire_sim::Plan;
 use hopwire_sim::interface::JUST_SENT;
-use hopwire_sim::world::{Cut, Death, World};
+use hopwire_sim::world::{Cut, Death, Sign, World};
 
 use crate::retention::{RETENTION, SLACK, pass, pay, stage_with_short_retention};
 use crate::stage::*;
@@ -52,6 +53,23 @@ fn a_send_that_was_held_before_any_node_read_it_finds_its_receipt_or_is_too_old(
     for (key, date) in [("fresh", world.cluster_time() - ms(500)), ("ahead", Time::MAX)] {
         assert!(is_committed(&world.ask(GATEWAY, dated(append(&[&cells[0]], key), date))));
     }
+}
+
+/// It has run, and found no receipt. It only adds, so the resend that overtakes it causes no conflict.
+#[test]
+fn a_send_that_is_held_between_its_run_and_its_vote_does_not_pay_twice() {
+    let (mut world, [payer, payee, _]) = stage_with_short_retention();
+    let gateway = world.replicas(ControllerId(2))[0];
+    let payment = send(&payer, probe::RUN, &[format!("force {payer} {payee} 1")], "pay");
+    let payment = within(ms(60_000), dated(payment, world.cluster_time()));
+    let ticket = world.request(gateway, payment.clone()).unwrap();
+    run_until_shown(&mut world, Sign::Hop, 1);
+    world.pause(gateway, RETENTION + SLACK + ms(2_000));
+    world.run_for(ms(200));
+    assert!(is_committed(&world.ask(GATEWAY, payment)));
+    pass(&mut world, RETENTION + SLACK);
+    let answer = crate::deployments::answer_to(ticket, world.run_for(ms(20_000)));
+    assert!(matches!(answer, Answer::Failed(Failure::TooOld)), "{answer:?}");
 }
 
 /// Such keys are remembered for good.

@@ -1,7 +1,7 @@
 //! What the API makes of the nodes' accounts of themselves. In the example cluster, controller 0 is
 //! on nodes 3 to 5, which are east-2, west-2 and north-2.
 
-use hopwire_model::{GroupId, Layout, Placement};
+use hopwire_model::{Damage, GroupId, Layout, Part, Placement, Repair};
 use hopwire_protocol::ReplicaStatus;
 
 use super::*;
@@ -96,4 +96,25 @@ fn a_send_is_counted_in_the_first_bucket_that_holds_it() {
     for line in ["bucket{le=\"0.0005\"} 1", "bucket{le=\"+Inf\"} 2", "count 2", "sum 60.0004"] {
         assert!(text.contains(&format!("hopwire_send_seconds_{line}\n")), "{line} in {text}");
     }
+}
+
+#[test]
+fn a_copy_that_was_set_aside_is_needed_until_three_sound_replicas_are_as_far() {
+    let group = GroupId::Directory;
+    let copy = crate::data_dir::SetAside { path: Default::default(), group, index: 7 };
+    let is_superseded_after = |spoil: fn(&mut ReplicaStatus)| {
+        let mut replicas = [(); 3].map(|()| replica(group, Some(0), 1));
+        replicas.iter_mut().for_each(|it| it.consensus.applied = copy.index);
+        spoil(&mut replicas[2]);
+        copy.is_superseded(&Vec::from_iter(
+            (0..).zip(replicas).map(|(node, it)| holding(node, [it])),
+        ))
+    };
+    assert!(is_superseded_after(|_| {}));
+    assert!(!is_superseded_after(|it| it.consensus.applied -= 1));
+    assert!(!is_superseded_after(|it| it.consensus.ready = false));
+    assert!(!is_superseded_after(|it| {
+        let damage = Damage { part: Part::Other, what: "a hole".into() };
+        it.disk.repairs.push(Repair { damage, wanted: Vec::new(), is_stuck: false });
+    }));
 }

@@ -72,8 +72,11 @@ async fn the_date_of_a_doubt_goes_with_the_resend_to_its_controller() {
 
 #[tokio::test]
 async fn a_command_goes_by_the_catalog_that_its_client_names() {
-    let asked = asked("PUT /v1/quotas", &[("hopwire-seen", 0)]).await;
-    assert!(matches!(asked, Asked::Replace { seen: CatalogVersion(0), .. }), "{asked:?}");
+    for version in [0, 7] {
+        let asked = asked("PUT /v1/quotas", &[("hopwire-seen", version)]).await;
+        let Asked::Replace { seen, .. } = asked else { panic!("{asked:?}") };
+        assert_eq!(seen, CatalogVersion(version));
+    }
 }
 
 #[tokio::test]
