@@ -11,6 +11,7 @@ use hopwire_protocol::{Answer, Counter, Failure, Receipt, Ticket};
 use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, FOUNDER, Notice, Sign, World};
 
+use crate::leases::{Play, eager, usual};
 use crate::stage::*;
 
 const HELD: Duration = Duration::from_millis(1_200);
@@ -334,4 +335,27 @@ fn the_new_version_runs_nothing_until_a_majority_of_the_witnesses_has_it() {
     assert!(early.is_none(), "{early:?}");
     world.ambush = None;
     assert!(is_new(&await_receipt(&mut world, ticket)));
+}
+
+/// Its only voter has not heard of the deployment, and the cell's owner would not be asked.
+#[test]
+fn a_replaced_version_reads_under_no_lease_what_the_new_one_wrote() {
+    let timing = Timing { relaunch_after: 3 * HELD, ..Timing::default() };
+    let mut play = Play::leased(eager(Plan { timing, ..usual() }));
+    let (gateway, voters) = (follower(&play.world, 0), spread(2));
+    let warm = play.begin(gateway, 2, &["read $0"]);
+    play.read_until(|play| play.is_answered(warm));
+    voters.into_iter().for_each(|node| play.world.lose_polls_of(node));
+    // The writer first waits for the lease to end.
+    let held = Cut { until: play.world.now() + ms(1_800), holds_messages: true };
+    play.world.sever(&[gateway], &voters, held);
+    let old = play.begin(gateway, 2, &["read $0"]);
+    play.read_for(ms(150));
+    play.world.deploy(probe::NEXT_MODULE);
+    let new = play.begin(GATEWAY, 0, &["append $0"]);
+    play.read_until(|play| play.world.now() > held.until + ms(400));
+    play.world.heal();
+    let [new, late] = [new, old].map(|ticket| play.receipt(ticket).0);
+    assert!(is_new(&new) && late.history_id > new.history_id);
+    assert!(is_new(&late));
 }
