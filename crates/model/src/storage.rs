@@ -162,6 +162,10 @@ pub trait Checkpoints {
     /// store wakes its replica when it is.
     fn export(&mut self, peer: ReplicaId, number: u64) -> StoreResult<Option<Chunk>>;
 
+    /// Whether the checkpoint kept for `peer` has a damaged file that was replaced and not mended.
+    /// Only a later checkpoint can then be sent.
+    fn is_export_spoiled(&self, peer: ReplicaId) -> bool;
+
     fn end_export(&mut self, peer: ReplicaId);
 
     /// Whether the chunk that is due lacks history that its sender has lost, and that this store has not

@@ -152,6 +152,13 @@ impl Group {
             }
             return;
         };
+        // No patience helps one that is spoiled. It needs a later checkpoint.
+        let is_spoiled = store.is_export_spoiled(peer);
+        if is_spoiled {
+            recipient.abandoned = 0;
+            self.checkpoints.hasten(self.now);
+        }
+        let has_successor = is_spoiled && self.checkpoints.durable() > export.progress().position;
         let patience = self.settings.tuning.snapshot_patience * (1 << recipient.abandoned);
         if recipient.is_cancelled {
             *recipient = Recipient::default();
@@ -159,7 +166,7 @@ impl Group {
             let (transfers, gained_at) = (recipient.transfers + 1, self.now);
             *recipient =
                 Recipient { backlog: behind, transfers, gained_at, ..Recipient::default() };
-        } else if export.idle_for(self.now) >= patience {
+        } else if has_successor || export.idle_for(self.now) >= patience {
             let abandoned = DOUBLINGS_MAX.min(recipient.abandoned + 1);
             *recipient = Recipient { abandoned, ..Recipient::default() };
             self.counters.snapshots_abandoned += 1;

@@ -63,6 +63,13 @@ impl CheckpointSchedule {
         }
     }
 
+    /// The next is due at once, if anything has changed.
+    pub fn hasten(&mut self, now: Moment) {
+        if self.applied_bytes > 0 {
+            self.due_at = self.due_at.min(now);
+        }
+    }
+
     pub fn note_unneeded(&mut self, index: u64) {
         self.unneeded = index;
     }

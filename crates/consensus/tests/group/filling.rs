@@ -53,3 +53,16 @@ fn a_follower_is_filled_though_each_transfers_first_read_outlasts_the_patience()
     }
     assert!(transfer > 1, "none was given up");
 }
+
+#[test]
+fn a_checkpoint_that_cannot_be_sent_is_replaced_without_waiting_for_any_timer() {
+    let mut world = World::controller(1);
+    world.commit(1);
+    world.run(30_000);
+    world.commit(1);
+    let store = &mut world.machine(0).process.as_mut().unwrap().store;
+    store.spoiled = Some(store.durable.position);
+    world.restart_with(2, Disk::default());
+    world.run_until(5000, |world| world.applied(2) == 2).expect("it waits");
+    assert_eq!(world.status(0).counters.snapshots_abandoned, 1);
+}

@@ -18,6 +18,8 @@ pub struct MemoryStore {
     pub kept: Vec<LogPosition>,
     /// No chunk of any export is ready meanwhile.
     pub is_reading: bool,
+    /// The checkpoint that cannot be sent.
+    pub spoiled: Option<LogPosition>,
     /// Stands in for the bulk of an archive.
     padding_chunks: usize,
     exports: BTreeMap<ReplicaId, Vec<Chunk>>,
@@ -61,8 +63,16 @@ impl Checkpoints for MemoryStore {
     }
 
     fn export(&mut self, peer: ReplicaId, number: u64) -> StoreResult<Option<Chunk>> {
-        let chunks = self.exports.get(&peer).filter(|_| !self.is_reading);
+        let chunks =
+            self.exports.get(&peer).filter(|_| !self.is_reading && !self.is_export_spoiled(peer));
         Ok(chunks.and_then(|chunks| chunks.get(number as usize)).cloned())
+    }
+
+    fn is_export_spoiled(&self, peer: ReplicaId) -> bool {
+        let position = |it: &Chunk| postcard::from_bytes::<Checkpoint>(&it.data).unwrap().position;
+        self.spoiled
+            .zip(self.exports.get(&peer))
+            .is_some_and(|(it, chunks)| position(&chunks[0]) == it)
     }
 
     fn end_export(&mut self, peer: ReplicaId) {

@@ -83,6 +83,10 @@ impl Export {
         }
     }
 
+    pub fn is_spoiled(&self) -> bool {
+        lock(&self.chunks).values().any(|it| matches!(it, Reading::Damaged { tries: TRIES_MAX.. }))
+    }
+
     fn read_ahead(
         &self,
         number: u64,

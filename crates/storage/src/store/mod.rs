@@ -174,6 +174,10 @@ impl Checkpoints for FileStore {
         export.map_or(Ok(None), |export| export.chunk(number, &self.catalog, &self.shared))
     }
 
+    fn is_export_spoiled(&self, peer: ReplicaId) -> bool {
+        self.exports.get(&peer).is_some_and(Export::is_spoiled)
+    }
+
     fn end_export(&mut self, peer: ReplicaId) {
         self.exports.remove(&peer);
     }

@@ -342,6 +342,10 @@ impl Checkpoints for CheckedStore {
         self.real().export(peer, number)
     }
 
+    fn is_export_spoiled(&self, peer: ReplicaId) -> bool {
+        self.real().is_export_spoiled(peer)
+    }
+
     fn end_export(&mut self, peer: ReplicaId) {
         self.expected.borrow_mut().exports.remove(&peer);
         self.real().end_export(peer);
