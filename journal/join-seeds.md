@@ -9,6 +9,10 @@ all three disks of a controller forget, and break links between whole groups and
 | 7300463, at `35bfb3a4` | A report on an entry that is on one disk | The judge counted the wrong members | A stricter judge |
 | 1457, at `4da50fa1` | A loss was shown after one emptied disk | A laggard showed an old refusal while the directory was silent | `9015ac79` had mended it |
 | 3142, at `2f29c15a` | A transfer began again for ever | Each try had the same patience | It doubles |
+| 445843322935, at `406c1f55`, and 492630379611, at `7e631c65` | A newcomer was not filled in 25 s | The leader's checkpoint had a damaged file that nothing would mend | It takes another at once |
+| 884519020479, at `78ea6907` | A block that no replica could mend | The storm had harmed all three copies | It scrubs before disks forget |
+| 884519020614, at `78ea6907` | A move had not ended | The judge took a pause between waves of moves for their end | It waits for a map that stands |
+| 83543064514, at `3ef26adb` | A node lacked a revocation after 9 s | Its clock had stood still for 6.4 s. A later freeze of 4 ms cut the judge's allowance for that short | The longer one counts |
 
 ## A program that went back and forth
 A node restarted on an empty disk, with an old map, by which a controller lay on its neighbour. By the neighbour's map the controller had moved to that
@@ -29,6 +33,7 @@ disk then lost 78. After its restart it knew 77 to be committed, but had the ear
 
 The judge had demanded two disks among the reporter's members, which was the rebuild's rule. It now demands all of those members, or else two members of a landmark
 that covers the entry and that the directory has been heard to tell. So a commit on two disks with no landmark fails too, which passed before.
+Planted, that failed 12 seeds of 12.
 
 ## A loss that was none
 The seed needs `--trial forgetful-disks --trial broken-links` at that commit. On three nodes, one lagged and restarted, and another came back empty.
@@ -41,6 +46,19 @@ discard the last copy of a commit if the third disk were old.
 ## A transfer that began again
 Each transfer that is given up doubles the patience with the next, up to 32 times. Waiting for the leader's own read without limit was not built, since a
 store relies on being given up when a file has been replaced under its export. The seed was not replayed. A scripted first read of 1 s, with a patience of 150 ms, fails without the fix.
+
+## A checkpoint that could not be sent
+A file of the durable checkpoint can rot and then be replaced in the live store, so that nothing mends it. Every transfer stalled at that chunk until the next
+checkpoint, 20 s later. The doubling made that worse: a transfer was still waiting out 16 s of patience when the seed failed. The store now says when an export is spoiled.
+The leader then takes a checkpoint, if it has applied anything since the last, and begins again as soon as that is durable.
+
+The first seed passes with only this change. The second stalled at one chunk until its next checkpoint too, but was not replayed.
+
+## Two errors of the storm
+Healing starts a node that is down and scrubs it at once, when it has opened no store. So rot on one replica went unnoticed until the other two disks had been emptied.
+
+A node that had been given up came back, and eight replicas moved home, two at a time. The judge looked between two waves, and so gave the rest the 10 s for draining, and not
+the 25 s for moves. Both limits stand. Neither seed was replayed with its fix.
 
 ## What the seeds draw
 | Of seeds 0 to 999 | |
@@ -55,7 +73,7 @@ store relies on being given up when a file has been replaced under its export. T
 A thousand fresh seeds at `de4ed1d0` granted 6,511 leases, applied 11,042 splits on replicas, and began 3,529 moves.
 
 Three disks forget only at a moment when a landmark covers every commit, since a later one may be lost in silence. Of 200 seeds that were all put through the
-trial, 26 stopped for three disks, said so, and went on with every commit once two were back.
+trial, 26 stopped for three disks, said so, and went on with every commit once two were back. With claims granted below the landmark, 11 of 40 such seeds failed.
 
 A profile is flat: copying takes 6%, allocating about as much, and no other function 3%. There is no cheap way to make seeds much faster.
 

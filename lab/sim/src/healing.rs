@@ -54,6 +54,24 @@ pub fn await_service(world: &mut World, on_notice: impl FnMut(Notice, &mut World
     await_no_complaint(world, SERVICE_WITHIN, on_notice, |world| complain(world, out_of_service));
 }
 
+/// The same, and until the map has stood for two of the balancer's rounds. A node is sent only two
+/// replicas at a time, so all may be well for a moment between two waves of moves.
+pub fn await_last_move(world: &mut World, round: Duration) {
+    let (mut version, mut rests_at) = (world.placement().version(), world.now());
+    await_no_complaint(
+        world,
+        SERVICE_WITHIN,
+        |_, _| {},
+        |world| {
+            if world.placement().version() > version {
+                (version, rests_at) = (world.placement().version(), world.now() + 2 * round);
+            }
+            let unrest = || (world.now() < rests_at).then(|| "the map still changes".into());
+            complain(world, out_of_service).or_else(unrest)
+        },
+    );
+}
+
 /// Runs until every sealed file is in the archive, if there is one.
 pub fn await_archived(world: &mut World) {
     let lags = |_: &World, status: &Status| {
@@ -142,7 +160,7 @@ fn await_no_complaint(
     world: &mut World,
     within: Duration,
     mut on_notice: impl FnMut(Notice, &mut World),
-    complaint: impl Fn(&mut World) -> Option<String>,
+    mut complaint: impl FnMut(&mut World) -> Option<String>,
 ) {
     let order = |world: &World| world.placement().replicas(GroupId::Directory).epoch;
     let (mut deadline, first_order) = (world.now() + within, order(world));

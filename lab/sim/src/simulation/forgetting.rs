@@ -23,6 +23,9 @@ const STOP_LASTS: Duration = ms(3_000);
 impl Simulation {
     /// Takes a cluster that has healed.
     pub(super) fn suffer_forgetful_disks(&mut self) {
+        // Healing cannot scrub a node that it has only just started. Rot there would be a third loss.
+        self.world.placement().nodes().for_each(|node| self.world.scrub(node));
+        self.await_calm();
         let map = self.world.placement();
         let group = self.random.pick(&Vec::from_iter(map.groups()));
         self.world.watch_commits_of(group);

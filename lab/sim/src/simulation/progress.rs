@@ -18,7 +18,7 @@ use serde_json::json;
 use super::LEAP_MIN;
 use super::reach::{self, Reach};
 use crate::chance::{Chance, ms};
-use crate::healing::{await_drained, await_service};
+use crate::healing::{await_drained, await_last_move};
 use crate::interface;
 use crate::plan::{Plan, Stream};
 use crate::world::{Notice, Sign, World};
@@ -108,7 +108,7 @@ pub(super) fn demand_progress(plan: &Plan, world: &mut World) {
     }
     let calm_at = reach::mend(plan, world);
     world.run_for(calm_at.saturating_sub(world.now()));
-    await_service(world, |_, _| {});
+    await_last_move(world, plan.balancing.round);
     await_drained(world);
     world.demand_a_whole_record();
 }

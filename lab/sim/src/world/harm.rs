@@ -64,7 +64,9 @@ impl World {
         if let Some(timekeeping) = &mut self.timekeeping {
             timekeeping.excused_until.insert(node, now + span + hopwire_clock::LEASE);
         }
-        self.revocations.excused_until = now + span + super::tokens::REVOKED_WITHIN;
+        // A short freeze within a long one does not end it.
+        let excused_until = &mut self.revocations.excused_until;
+        *excused_until = (now + span + super::tokens::REVOKED_WITHIN).max(*excused_until);
     }
 
     /// A machine's monotonic clock gains so much at once.
