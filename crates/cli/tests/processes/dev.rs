@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use hopwire_local::{DevManifest, DevNode};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
@@ -13,7 +13,9 @@ use crate::harness::{Background, PATIENCE, committed, eventually, field, hopwire
 async fn start_dev(dir: &Path, flags: &[&str]) -> (Background, DevManifest) {
     let path = dir.join("dev.json");
     let earlier = DevManifest::load(&path).ok();
-    let mut dev = Background::start(hopwire(["dev", "--dir"]).arg(dir).args(flags));
+    // It keeps the test's stderr, where it says why it has stopped.
+    let dev = hopwire(["dev", "--dir"]).arg(dir).args(flags).stdout(Stdio::null()).spawn();
+    let mut dev = Background(dev.unwrap());
     let manifest = eventually("dev.json", async || {
         assert_eq!(dev.0.try_wait().unwrap(), None, "dev has stopped");
         DevManifest::load(&path).ok().filter(|manifest| Some(manifest) != earlier.as_ref())
@@ -127,7 +129,7 @@ async fn dev_add_grows_a_running_cluster_which_resumes_as_grown_on_other_ports_a
     drop(dev);
     let added = grown.node("east-2").unwrap();
     let _squatter = eventually("its port", async || TcpListener::bind(socket(added)).ok()).await;
-    for node in &grown.nodes[..3] {
+    for node in grown.nodes.iter().filter(|node| node.name != added.name) {
         eventually("a node to die with dev", async || TcpListener::bind(socket(node)).ok()).await;
     }
     let (_dev, resumed) = start_dev(dir.path(), &["--tls"]).await;

@@ -64,7 +64,8 @@ async fn a_program_stays_on_a_node_that_holds_all_that_it_reads() {
         let walk = committed(client.send(&cells[0], "walk", &json!({"cells": cells[1..]})).await);
         assert_eq!(BTreeSet::from_iter(walk.route), [name].into());
     }
-    assert!(cluster.counter("ProgramResumed").await.values().all(|&times| times == 0));
+    // It may be suspended all the same, whenever it finds a replica in its turn.
+    assert!(cluster.counter("Hopped").await.values().all(|&times| times == 0));
 }
 
 /// The number of hops, and then all that the walk computed.
