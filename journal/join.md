@@ -41,7 +41,7 @@ three times on each commit in turn. The host withheld 500 to 980 processor-secon
 2. [Six more mends](trying-to-break-the-mends.md) of silent losses in consensus are new, and only their author has read them. The `quorum` model has four.
 3. `hopwire status` does not say when time [waits for the keepers of three seats](join-dates.md#what-is-left).
 4. No test of the parents is lost. One that passed is now [expected to fail](bug-index-across-a-lost-entry.md), which is a stall.
-5. Nobody has taken fixes out to see the ported tests fail.
+5. [67 fixes have been taken out](taking-the-ported-fixes-out.md) to see their tests fail, but none of the SDKs, the audit or the shares.
 6. The [mend of F6b](join-stalls.md) has not been checked from outside.
 7. `.ci/run` has never been run whole.
 8. Documents: the README's figures are the rebuild's, and its known issues are unsorted.

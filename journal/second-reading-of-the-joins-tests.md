@@ -63,7 +63,5 @@ The tests of two forgetful disks of the directory moved from three members to fi
   even without its fix. Why was not found, so that scene was not kept.
 
 ## What is left
-- The ten tests of [lost history and a displaced file](join-files.md#history-that-every-replica-has-lost), and the two of `processes/eras.rs`, were ported after this reading, and have had none.
-- [The storms of three disks and of parted groups, and the new judge of durability,](join-seeds.md) came after this reading.
+- [A third reading](taking-the-ported-fixes-out.md) has what came after this one.
 - `old_disks_are_noticed_though_the_directory_has_lost_its_own` demands that the controller stops, but no longer that anybody says why.
-- [A gap over the start of a term](join-groups.md#what-is-left), after three disks have gone back, has no test.
