@@ -42,10 +42,13 @@ subject is gone has a line in [replaced-tests.tsv](replaced-tests.tsv), with its
 - The released fuzzers' changes. They were to its own formats on disk.
 - Storms in which three disks of a group forget at once. The way on from there is a restore.
 
-## What is left
+## Whole runs
 
-**`.ci/run` has never been run whole on this tree,** so nobody knows how long it takes. These parts have not been run at all: `scripts/test-models`,
-the release build, `scripts/test-clients rust`, the lints of the Rust SDK, and `lab/cases/run --all`.
+`.ci/run` was first run whole at `7e631c65`, beside other work at a load of about 200, and took 2,132 s. Of 1,927 tests, 13 failed, and every other part passed.
+Nine failed because a node that had just joined aborted as it applied the directory's log. One was a move that never ended, and one a new test that waited a fixed time.
+[Running the tests side by side](tests-side-by-side.md) has the other two.
+
+Before that, the parts had only been run singly:
 
 | Part | Last seen | |
 |---|---|---|
@@ -58,8 +61,3 @@ the release build, `scripts/test-clients rust`, the lints of the Rust SDK, and `
 At `9f028be4`, 51 of the failures were run again, and all passed, as `forgeries` had before. Not run again: `wrong_clocks::storms_of_wild_clocks_keep_every_promise`,
 `splits::service::work_in_the_childs_half_waits_under_a_second_and_none…`, whose name had gone, and the two that were stopped, which are
 `seeds::fresh_seeds_keep_every_promise_and_reach_every_rare_path` and `seeds::storms_that_fill_the_room_for_letters_keep_every_promise`.
-The whole workspace has not been run since `51ebd0e7`.
-
-Still to do:
-
-- No test is marked `awaits` any more, so that line of the workspace's lints can go.
