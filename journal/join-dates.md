@@ -42,4 +42,3 @@ Each rule was taken out in turn.
 ## What is left
 - If the keepers of three seats die before any seat has moved, time waits for one of them or for `--gone`. `hopwire status` names that flag only if the directory is stopped too.
 - A run of a replaced version may still read a leased object that has not changed since, as [the promises](../docs/promises.md) say.
-- `wrong_clocks::storms_of_wild_clocks_keep_every_promise` last failed 3 seeds of 100 (14, 63 and 84): a node still took [a detour](join-peers.md) after 10 s of calm.

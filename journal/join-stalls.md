@@ -19,6 +19,8 @@ so each cause but the last has a scripted test, which failed before its fix. The
 | A sleeping leader ignored an order for the same members, since it had heard nobody lately | 79, with wild clocks | An order keeps it awake | `a_controller_that_has_long_slept…` |
 | Beside a witness with a slow clock, a gateway allowed a short group too little time for the links. That the clock was why is a guess | 646537332165 | It goes by its pings too | **None** |
 
+[A seat that moved just after a loss](bug-seat-moves-just-after-a-loss.md) has its own entry.
+
 **A wrong guess.** Allowing sixteen syncs took the test's withdrawals from 120 to 3, and not to none. The last three were the average's doing.
 
 ## A short group's vote
@@ -35,7 +37,7 @@ back, to the members, and to the coordinator.
 Those are counted. Measured in the simulator, with both, on links of 30 ms and with a directory of five: a payment on three controllers takes 318 to 327 ms from any gateway while any region is lost.
 That is a date and eight crossings. The two were not measured apart. Each entry of a directory of five costs twelve more small messages.
 
-**What went wrong.** At first a replica looked up its own region in the map of the entry that it was applying. A machine that has just joined is not on the older maps.
+**What went wrong.** At first a replica looked up its own region in the map of the entry that it was applying. A machine that has just joined is not on the older maps, so it aborted.
 
 A voter counts another's word as a leader would: only in the entry's own term, from the admitted incarnation, not from a gone machine, and with no change pending.
 A learner counts none, since a replica that starts does not ask it. The `quorum` model has this.
@@ -64,4 +66,4 @@ A node says in its pings that it cannot tell the time. Those that share a group 
 ## What is left
 - The three sends that [broke F6b](checked-from-outside.md) were never traced, so the cause above is only the likely one.
 - A node judges its peers' syncs by its own.
-- [Time can stop if a seat moves just after a loss](bug-seat-moves-just-after-a-loss.md).
+- Thousands of seeds missed that wrong look-up of a region. Only tests on real processes guard it.

@@ -13,6 +13,8 @@ use crate::{Census, Motion, POLL_INTERVAL, PollId, Reading, Roster, SEATS, Testi
 
 /// A keeper that has a seat waits this long before it asks for another, so that one with none is first.
 const COURTESY: Duration = Duration::from_secs(1);
+/// By then the seats of dead keepers count as silent, if time goes on at all.
+const SILENCE_SHOWS_WITHIN: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug)]
 pub enum KeeperEvent {
@@ -36,16 +38,24 @@ pub struct Keeper {
     next_acknowledgement: Moment,
     gone: BTreeSet<NodeId>,
     /// `None` while no seat is open to it.
-    next_claim: Option<Moment>,
+    claim: Option<Claim>,
     random: ChaCha8Rng,
     events: VecDeque<KeeperEvent>,
+}
+
+/// A seat has been open to this keeper since that moment, and that count of grants.
+#[derive(Debug)]
+struct Claim {
+    since: Moment,
+    grants: u64,
+    next_at: Moment,
 }
 
 impl Keeper {
     /// `seed` must differ each time a process starts. `trusts_walls` is the operator's word that a cold
     /// start may follow the wall clocks over a long outage.
     pub fn new(me: ReplicaId, seed: u64, trusts_walls: bool) -> Self {
-        let (witnesses, walls, next_claim, events) = Default::default();
+        let (witnesses, walls, claim, events) = Default::default();
         let (moves, keeps, shown, next_acknowledgement, gone) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(seed);
         Self {
@@ -58,7 +68,7 @@ impl Keeper {
             shown,
             next_acknowledgement,
             gone,
-            next_claim,
+            claim,
             random,
             events,
         }
@@ -153,7 +163,7 @@ impl Keeper {
         for seat in roster.seats_of(self.me) {
             let random = &mut self.random;
             self.witnesses.entry(seat).or_insert_with(|| {
-                self.next_claim = None;
+                self.claim = None;
                 Witness::new(seat, random.random(), now)
             });
         }
@@ -173,11 +183,15 @@ impl Keeper {
 
     fn claim_a_seat(&mut self, roster: &Roster, census: &Census, now: Moment) {
         let Some(seat) = roster.seat_open_to(self.me, census) else {
-            self.next_claim = None;
+            self.claim = None;
             return;
         };
-        if now >= *self.next_claim.get_or_insert(now + COURTESY * self.witnesses.len() as u32) {
-            self.next_claim = Some(now + POLL_INTERVAL);
+        let next_at = now + COURTESY * self.witnesses.len() as u32;
+        let claim = self.claim.get_or_insert(Claim { since: now, grants: roster.grants, next_at });
+        let is_spare = roster.has_done_without(seat, claim.grants)
+            || now >= claim.since + SILENCE_SHOWS_WITHIN;
+        if is_spare && now >= claim.next_at {
+            claim.next_at = now + POLL_INTERVAL;
             self.events.push_back(KeeperEvent::Propose(roster.motion_to_move(seat, self.me)));
         }
     }

@@ -60,6 +60,14 @@ impl Roster {
             .map(|(number, _)| number)
     }
 
+    /// Whether `seat` is silent, or a majority of others have been heard after so many `grants`. One
+    /// whose keeper has only just died still counts as speaking.
+    pub(crate) fn has_done_without(&self, seat: u8, grants: u64) -> bool {
+        let others = (0..).zip(&self.seats).filter(|(number, _)| *number != seat);
+        let heard = others.filter(|(_, it)| self.is_speaking(it) && it.grants_when_heard > grants);
+        !self.is_speaking(&self.seats[usize::from(seat)]) || heard.count() >= MAJORITY
+    }
+
     fn is_speaking(&self, seat: &Seat) -> bool {
         seat.granted > 0 && self.silence(seat) < SILENT_AFTER_GRANTS
     }

@@ -48,8 +48,7 @@ impl Cluster {
     fn planned(count: usize, delay: Duration, plan: Plan) -> Self {
         let seed = plan.seed;
         // A short log, so that a replica that was away is caught up from a checkpoint.
-        let tuning =
-            Tuning { checkpoint_every_bytes: 2_000, retain_bytes: 500, ..Tuning::default() };
+        let tuning = Tuning { checkpoint_every_bytes: 2_000, retain_bytes: 500, ..plan.tuning };
         let plan = Plan {
             tuning,
             has_small_directory: count == 3,

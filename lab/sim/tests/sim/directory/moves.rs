@@ -106,6 +106,20 @@ fn a_replica_moves_while_two_of_five_are_dead() {
     assert!(!cluster.witnesses().contains(&witnesses[0]));
 }
 
+/// The dead's seats have not been silent for long enough to count as that.
+#[test]
+fn a_replica_moves_just_after_two_of_five_have_died() {
+    let tuning = Tuning { demote_after: ms(800), ..Tuning::default() };
+    let mut cluster = Cluster::planned(5, ms(5), Plan { tuning, ..Plan::ordinary(0, 2) });
+    cluster.run_for(seconds(5));
+    let witnesses = cluster.witnesses();
+    witnesses[3..].iter().for_each(|&node| cluster.kill(node));
+    let nodes = vec![witnesses[0], witnesses[1], NodeId(6)];
+    order(&mut cluster, nodes);
+    let wait = cluster.run_for(seconds(40));
+    assert!(wait < ms(62), "{wait:?}");
+}
+
 #[test]
 fn a_node_that_knows_only_the_founders_finds_the_directory_after_they_have_gone() {
     let mut cluster = settled_cluster(3, 0);
