@@ -60,6 +60,17 @@ Healing starts a node that is down and scrubs it at once, when it has opened no 
 A node that had been given up came back, and eight replicas moved home, two at a time. The judge looked between two waves, and so gave the rest the 10 s for draining, and not
 the 25 s for moves. Both limits stand. Both seeds pass on their commit with only these changes, and the first still empties the same two disks.
 
+## A leader that slept through an order
+In seed 804220558575, at `1dbe7b69`, a dead node's replica was moved away. The node came back, and 1.4 s after it had left the group, the balancer ordered it in again.
+A node tells only a peer's own groups of its return, so the leader still doubted it, and slept on. The doubt then lapsed, which woke nobody.
+
+| Option | Against | |
+|---|---|---|
+| A timer for the lapse | A sleeping group with a dead member is to keep no timer. Three storms of consensus failed for that | Dropped |
+| **A group drops its doubt of a newcomer's node** | If that node is still dead, the leader is awake until the doubt is repeated, within a second | Built |
+
+Either changes the seed's story, so the evidence is `a_sleeping_leader_feeds_a_newcomer…`, which fails without the fix.
+
 ## What the seeds draw
 | Of seeds 0 to 999 | |
 |---|---|

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hopwire_consensus::{LogBudget, Role, Tuning};
+use hopwire_model::NodeId;
 
 use crate::detector::PING_EVERY_MS;
 use crate::world::{FOUNDERS, Link, World, founder};
@@ -335,4 +336,18 @@ fn a_controller_that_has_long_slept_carries_out_an_order_that_adds_nobody() {
     world.order(&FOUNDERS);
     let is_done = |world: &World| world.status(0).configuration.epoch == world.map.epoch;
     world.run_until(2000, is_done).expect("it sleeps on");
+}
+
+/// A node tells a group nothing of a peer that has left it, not even that it is back.
+#[test]
+fn a_sleeping_leader_feeds_a_newcomer_despite_an_old_doubt_of_its_node() {
+    let mut world = World::new(1).granted();
+    world.may_sleep = true;
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
+    world.run_until(60_000, World::is_dormant).unwrap();
+    let now = world.now();
+    let leader = &mut world.machine(0).process.as_mut().unwrap().group;
+    leader.handle_peer_doubt(NodeId(3), Duration::from_secs(1), now);
+    world.order(&[0, 1, 3]);
+    world.run_until(10_000, World::is_reached).expect("it sleeps on");
 }
