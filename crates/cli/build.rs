@@ -3,10 +3,11 @@
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-const LEFT_OUT: [&str; 5] = ["example", "node_modules", "target", "test", "tests"];
+const LEFT_OUT: [&str; 6] = ["dist", "example", "node_modules", "target", "test", "tests"];
 
 fn main() -> io::Result<()> {
     list("assemblyscript", &[])?;
+    list("typescript", &[])?;
     // A program is a workspace of its own.
     list("rust", &["Cargo.lock", "Cargo.toml"])
 }

@@ -149,6 +149,8 @@ def operate(api: Api) -> None:
     api.version = api.expect(200, "GET /v1/catalog")["version"]
     api.usual["hash"] = api.expect(200, "GET /v1/modules")["modules"][0]
     api.expect(200, "POST /v1/programs", api.expect(200, "GET /v1/modules/{hash}"))
+    api.version = api.expect(200, "GET /v1/catalog")["version"]
+    api.expect(200, "POST /v1/modules/{hash}/rollback")
     node = api.expect(200, "GET /v1/node")
     api.expect(200, "PUT /v1/members/{name}", {"peer": node["peer"], "url": node["url"]})
     api.expect(200, "PUT /v1/rehearsal/cuts", {"nodes": []})

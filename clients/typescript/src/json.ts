@@ -10,12 +10,17 @@ const PAYLOADS = new Set(["fields", "result", "arguments"]);
 const EXPONENT_FROM = 1e21;
 
 export function encode(value: object): string {
-  return stringify(value, refuseInexact) ?? "null";
+  return stringify(value, forJson) ?? "null";
 }
 
 /** A program's values keep their names and have `bigint`s. What surrounds them is JavaScript's. */
 export function decode(text: string): unknown {
   return envelope(parse(text));
+}
+
+/** A `Map` would otherwise be sent as an empty object. */
+function forJson(name: string, value: unknown): unknown {
+  return value instanceof Map ? Object.fromEntries(value) : refuseInexact(name, value);
 }
 
 function refuseInexact(name: string, value: unknown): unknown {

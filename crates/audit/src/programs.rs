@@ -84,6 +84,13 @@ impl Programs {
         render(self.kind(object.kind()), version)
     }
 
+    pub(crate) fn result(&self, record: &Record, result: &[u8]) -> Value {
+        match self.versions.get(&record.program) {
+            Some(version) => version.schema.render_result(&record.call, result),
+            None => hopwire_model::value::render(result),
+        }
+    }
+
     pub(crate) fn arguments(&self, Record { call, program, .. }: &Record) -> Value {
         let kind = self.kind_in(*program, call.object.kind());
         let message = kind.and_then(|kind| kind.message(&call.message));

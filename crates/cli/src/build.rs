@@ -11,6 +11,8 @@ use crate::output::say_json;
 use crate::program::{Language, Program};
 use crate::{cargo, sdk};
 
+const FAILED: &str = "the program did not build";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The program's folder
@@ -34,16 +36,24 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// Writes the program's module, and returns it once it has passed the checks of a deployment.
 pub fn build(program: &Program) -> Result<Vec<u8>> {
-    let tools = sdk::installed()?.join("bin");
+    let tools = sdk::installed(program.language)?.join("bin");
     sdk::equip(&program.dir, program.language)?;
-    let mut node = Command::new("node");
+    let (mut node, path) = (Command::new("node"), program.module_path());
+    let script = tempfile::NamedTempFile::new()?;
     match program.language {
+        Language::TypeScript => {
+            node.arg(tools.join("build.js")).args([&program.dir, script.path()]).arg(&program.name)
+        }
         Language::AssemblyScript => node.arg(tools.join("build.js")).arg(&program.dir),
-        Language::Rust => (node.arg(tools.join("adopt.js")))
-            .args([cargo::compile(program)?, program.module_path()]),
+        Language::Rust => node.arg(tools.join("adopt.js")).arg(cargo::compile(program)?).arg(&path),
     };
-    sdk::run_tool(&mut node).context("the program did not build")?;
-    let module = fs::read(program.module_path()).context("the build left no module")?;
+    sdk::run_tool(&mut node).context(FAILED)?;
+    if program.language == Language::TypeScript {
+        let log = |line: &[u8]| eprintln!("{}", String::from_utf8_lossy(line));
+        let module = hopwire_vm::module_of_script(&fs::read(&script)?, log).context(FAILED)?;
+        sdk::write_if_changed(&path, &module)?;
+    }
+    let module = fs::read(path).context("the build left no module")?;
     hopwire_vm::inspect(&module)?;
     Ok(module)
 }

@@ -13,7 +13,12 @@ type Template = &'static [(&'static str, &'static str)];
 
 const SHARED: Template = &[
     ("tests/jar.test", include_str!("template/tests/jar.test")),
-    (".gitignore", "/.sdk/\n/target/\n/*.wasm\n"),
+    (".gitignore", "/.sdk/\n/node_modules/\n/target/\n/*.wasm\n"),
+];
+const TYPESCRIPT: Template = &[
+    ("index.ts", include_str!("template/typescript/index.ts")),
+    ("package.json", include_str!("template/typescript/package.json")),
+    ("tsconfig.json", include_str!("template/typescript/tsconfig.json")),
 ];
 const ASSEMBLYSCRIPT: Template = &[
     ("index.ts", include_str!("template/assemblyscript/index.ts")),
@@ -29,18 +34,24 @@ const RUST: Template = &[
 pub struct Args {
     /// The folder to make. Its name is the program's: lower-case letters, digits, '_' and '-'
     name: PathBuf,
-    /// Write it in Rust, and not AssemblyScript
+    /// Write it in AssemblyScript, and not TypeScript
+    #[arg(long, conflicts_with = "rust")]
+    assemblyscript: bool,
+    /// Write it in Rust, and not TypeScript
     #[arg(long)]
     rust: bool,
 }
 
-pub fn run(Args { name: dir, rust }: Args) -> Result<ExitCode> {
+pub fn run(Args { name: dir, assemblyscript, rust }: Args) -> Result<ExitCode> {
     let name = dir.file_name().and_then(|name| name.to_str()).filter(|name| is_valid(name));
     let name = name.context(
         "a program's name starts with a letter, and has up to 32 lower-case letters, digits, '_' or '-'",
     )?;
-    let (language, template) =
-        if rust { (Language::Rust, RUST) } else { (Language::AssemblyScript, ASSEMBLYSCRIPT) };
+    let (language, template) = match (assemblyscript, rust) {
+        (true, _) => (Language::AssemblyScript, ASSEMBLYSCRIPT),
+        (_, true) => (Language::Rust, RUST),
+        _ => (Language::TypeScript, TYPESCRIPT),
+    };
     fs::create_dir(&dir).with_context(|| format!("cannot make the folder {}", dir.display()))?;
     for (file, text) in template.iter().chain(SHARED) {
         sdk::write_if_changed(&dir.join(file), text.replace("PROGRAM_NAME", name).as_bytes())?;

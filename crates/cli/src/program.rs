@@ -7,9 +7,14 @@ use anyhow::{Context, Result, bail};
 use hopwire_model::text::unmarked;
 use serde::Deserialize;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// A `package.json` that names none is from before there was a choice.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Language {
+    TypeScript,
+    #[default]
     AssemblyScript,
+    #[serde(skip)]
     Rust,
 }
 
@@ -22,6 +27,13 @@ pub struct Program {
 #[derive(Deserialize)]
 struct Package {
     name: String,
+    #[serde(default)]
+    hopwire: Settings,
+}
+
+#[derive(Default, Deserialize)]
+struct Settings {
+    language: Language,
 }
 
 #[derive(Deserialize)]
@@ -34,11 +46,9 @@ impl Program {
     pub fn in_folder(dir: &Path) -> Result<Self> {
         let read = |file| fs::read_to_string(dir.join(file));
         let (language, package) = if let Ok(text) = read("package.json") {
-            let package = serde_json::from_str(unmarked(&text));
-            (
-                Language::AssemblyScript,
-                package.context("package.json must be JSON that gives the program a name")?,
-            )
+            let package: Package = serde_json::from_str(unmarked(&text))
+                .context("package.json must be JSON that gives the program a name")?;
+            (package.hopwire.language, package)
         } else if let Ok(text) = read("Cargo.toml")
             && let CargoManifest { package: Some(package) } = toml::from_str(&text)?
         {

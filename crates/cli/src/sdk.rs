@@ -11,7 +11,8 @@ use crate::program::Language;
 
 type Files = &'static [(&'static str, &'static [u8])];
 
-const FILES: Files = include!(concat!(env!("OUT_DIR"), "/assemblyscript.rs"));
+const TYPESCRIPT_FILES: Files = include!(concat!(env!("OUT_DIR"), "/typescript.rs"));
+const ASSEMBLYSCRIPT_FILES: Files = include!(concat!(env!("OUT_DIR"), "/assemblyscript.rs"));
 const RUST_FILES: Files = include!(concat!(env!("OUT_DIR"), "/rust.rs"));
 /// In a program's folder.
 pub const COPY: &str = ".sdk";
@@ -21,14 +22,20 @@ const TYPES: [(&str, &str); 2] = [
     ("node_modules/assemblyscript/std/assembly/index.d.ts", "assemblyscript.d.ts"),
 ];
 
-/// The folder of the AssemblyScript SDK, with its compiler installed. Rust borrows its Binaryen.
-pub fn installed() -> Result<PathBuf> {
+/// The folder of a language's SDK, with its tools installed. Rust borrows AssemblyScript's Binaryen.
+pub fn installed(language: Language) -> Result<PathBuf> {
+    let (files, tools) = match language {
+        Language::TypeScript => (TYPESCRIPT_FILES, "TypeScript and esbuild"),
+        Language::AssemblyScript | Language::Rust => {
+            (ASSEMBLYSCRIPT_FILES, "AssemblyScript and Binaryen")
+        }
+    };
     let cache = cache_dir()?;
-    let version = Digest::of(&hopwire_model::encoding::encode(&FILES)).to_string();
+    let version = Digest::of(&hopwire_model::encoding::encode(&files)).to_string();
     let sdk = cache.join(format!("sdk-{version:.16}"));
     if !sdk.exists() {
-        eprintln!("Installing AssemblyScript and Binaryen in {} (only this once)", sdk.display());
-        install(&cache, &sdk).context("cannot install the SDK")?;
+        eprintln!("Installing {tools} in {} (only this once)", sdk.display());
+        install(files, language, &cache, &sdk).context("cannot install the SDK")?;
     }
     Ok(sdk)
 }
@@ -38,8 +45,14 @@ pub fn equip(dir: &Path, language: Language) -> Result<()> {
     let wants = |file| fs::read_to_string(dir.join(file)).is_ok_and(|text| text.contains(COPY));
     let copy = |name: &str, bytes: &[u8]| write_if_changed(&dir.join(COPY).join(name), bytes);
     match language {
+        Language::TypeScript => {
+            fs::read_dir(installed(language)?.join("dist"))?.try_for_each(|file| {
+                let file = file?;
+                copy(&file.file_name().to_string_lossy(), &fs::read(file.path())?)
+            })
+        }
         Language::AssemblyScript if wants("tsconfig.json") => {
-            let sdk = installed()?;
+            let sdk = installed(language)?;
             TYPES.iter().try_for_each(|(file, name)| copy(name, &fs::read(sdk.join(file))?))
         }
         Language::Rust if wants("Cargo.toml") => {
@@ -74,22 +87,25 @@ pub fn run_tool(command: &mut Command) -> Result<()> {
 }
 
 /// Works aside and then renames, so that an interrupted or a rival installation does no harm.
-fn install(cache: &Path, sdk: &Path) -> Result<()> {
+fn install(files: Files, language: Language, cache: &Path, sdk: &Path) -> Result<()> {
     fs::create_dir_all(cache)?;
     let draft = tempfile::tempdir_in(cache)?;
-    for (name, bytes) in FILES {
+    for (name, bytes) in files {
         write_if_changed(&draft.path().join(name), bytes)?;
     }
     let arguments =
         ["ci", "--omit=dev", "--ignore-scripts", "--prefer-offline", "--no-audit", "--no-fund"];
     run_tool(Command::new("npm").args(arguments).current_dir(&draft))?;
+    if language == Language::TypeScript {
+        run_tool(Command::new("npm").args(["run", "declarations"]).current_dir(&draft))?;
+    }
     match fs::rename(&draft, sdk) {
         Err(error) if !sdk.exists() => Err(error.into()),
         _ => Ok(()),
     }
 }
 
-fn cache_dir() -> Result<PathBuf> {
+pub fn cache_dir() -> Result<PathBuf> {
     let variable = |name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
     variable("HOPWIRE_CACHE")
         .or_else(|| Some(variable("XDG_CACHE_HOME")?.join("hopwire")))

@@ -45,6 +45,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let ending = tester.run(script, test);
             *(if ending.is_ok() { &mut passed } else { &mut failed }) += 1;
             report(file, &test.name, ending);
+            tester
+                .logged()
+                .iter()
+                .flat_map(|text| text.split('\n'))
+                .for_each(|line| say!("      | {line}"));
         }
     }
     ensure!(passed + failed > 0, "no test was run; see `hopwire test --help` for how to write one");

@@ -71,6 +71,13 @@ impl Client {
         self.replace(Method::POST, "/v1/programs", module.into()).await?.success()?.json()
     }
 
+    /// Puts the module with this hash, which was deployed before, in force again. Without
+    /// `past_tallies` that is refused if it lacks a tally that a later version added.
+    pub async fn roll_back(&self, hash: &str, past_tallies: bool) -> Result<Deployed, Error> {
+        let path = format!("/v1/modules/{}/rollback?past_tallies={past_tallies}", escaped(hash));
+        self.replace(Method::POST, &path, Bytes::new()).await?.success()?.json()
+    }
+
     /// The deployed programs, with their kinds and messages.
     pub async fn programs(&self) -> Result<Value, Error> {
         self.fetch("/v1/programs").await?.success()?.json()

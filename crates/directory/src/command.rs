@@ -34,6 +34,9 @@ pub enum Command {
     SetSwitch { switch: Switch, is_on: bool },
     /// Closes the cluster, or opens it.
     SetClosed(bool),
+    /// Puts a version that was deployed before in force again, even if it lacks later fields.
+    /// One that lacks a later tally needs `past_tallies`.
+    RollBack { to: Digest, past_tallies: bool },
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -64,6 +67,10 @@ pub(crate) enum Change {
     },
     /// Closes the cluster, or opens it.
     SetClosed(bool),
+    RollBack {
+        to: Digest,
+        past_tallies: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -117,7 +124,14 @@ pub enum Rejection {
 impl Change {
     /// Whether requests must go by it from the moment that it is answered.
     pub fn concerns_access(&self) -> bool {
-        matches!(self, Self::Deploy(_) | Self::Record(_) | Self::Curtail(_) | Self::SetClosed(_))
+        matches!(
+            self,
+            Self::Deploy(_)
+                | Self::RollBack { .. }
+                | Self::Record(_)
+                | Self::Curtail(_)
+                | Self::SetClosed(_)
+        )
     }
 }
 
@@ -131,8 +145,15 @@ impl Command {
                     None => hopwire_vm::inspect(&module)
                         .map_err(|error| Rejection::InvalidModule(error.to_string()))?,
                 };
+                if hopwire_vm::is_script(&module) {
+                    let past =
+                        Vec::from_iter(catalog.versions_of(&schema.name).map(|past| &past.schema));
+                    (schema.check_defaults(&past))
+                        .map_err(|reason| Rejection::Incompatible(reason.to_string()))?;
+                }
                 Ok(Change::Deploy(Program { hash, schema, module }))
             }
+            Self::RollBack { to, past_tallies } => Ok(Change::RollBack { to, past_tallies }),
             Self::Record(credentials) => Ok(Change::Record(credentials)),
             Self::Curtail(credential) => Ok(Change::Curtail(credential)),
             Self::SetQuotas { member, settings } => Ok(Change::SetQuotas { member, settings }),

@@ -7,7 +7,7 @@
 use compact_str::CompactString;
 
 use crate::Schema;
-use crate::schema::{Field, Kind, Message};
+use crate::schema::{Field, Kind, Message, Type};
 
 /// A new version of a program that would misread what an earlier one left.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,6 +36,22 @@ pub enum IncompatibleSchema {
          and give any new parameter a default"
     )]
     LettersStranded { kind: CompactString, message: CompactString },
+    #[error(
+        "objects written before {kind}.{field} was added lack it; give it a default, or make it optional"
+    )]
+    NoDefault { kind: CompactString, field: CompactString },
+    #[error(
+        "{kind}.{field} names readers by default, but objects written before that field was added \
+         have none; leave it empty, and set it in a message"
+    )]
+    ReadersByDefault { kind: CompactString, field: CompactString },
+    #[error("later versions have other fields in the places of that one's")]
+    Diverged,
+    #[error(
+        "it lacks the tally {kind}.{field}, and would destroy what that holds along with its object; \
+         if it destroys no {kind}, or the tally is unused, roll back with --past-tallies"
+    )]
+    TallyUnknown { kind: CompactString, field: CompactString },
 }
 
 type Checked = Result<(), IncompatibleSchema>;
@@ -52,8 +68,45 @@ impl Schema {
             let always_stored = fewest_fields.unwrap_or(old.fields.len());
             check_fields(new, old, always_stored)?;
             check_owner(new, always_stored)?;
+            check_readers(new, always_stored)?;
             check_owner_is_kept(new, old)?;
             past().try_for_each(|earlier| check_letters(new, earlier))?;
+        }
+        Ok(())
+    }
+
+    /// Whether it has every kind, field and owner of `other`, each in its place.
+    pub fn extends(&self, other: &Schema) -> bool {
+        other.kinds.iter().all(|old| {
+            self.kind(&old.name).is_some_and(|new| {
+                check_fields(new, old, usize::MAX).and(check_owner_is_kept(new, old)).is_ok()
+            })
+        })
+    }
+
+    /// Whether `earlier` can be put in force again, when this version names all that is stored.
+    pub fn check_rolls_back_to(&self, earlier: &Schema, past_tallies: bool) -> Checked {
+        if !self.extends(earlier) {
+            return Err(IncompatibleSchema::Diverged);
+        }
+        let unknown_tally = earlier.kinds.iter().find_map(|old| {
+            let added = &self.kind(&old.name)?.fields[old.fields.len()..];
+            let field = added.iter().find(|field| field.r#type == Type::Tally)?.name.clone();
+            Some(IncompatibleSchema::TallyUnknown { kind: old.name.clone(), field })
+        });
+        unknown_tally.filter(|_| !past_tallies).map_or(Ok(()), Err)
+    }
+
+    /// For a version whose SDK has no value for a missing field but the default that it declares.
+    pub fn check_defaults(&self, past: &[&Schema]) -> Checked {
+        for new in &self.kinds {
+            let past = past.iter().filter_map(|schema| schema.kind(&new.name));
+            let always_stored = past.map(|kind| kind.plain_fields().count()).min();
+            let mut added = new.plain_fields().skip(always_stored.unwrap_or(usize::MAX));
+            if let Some(field) = added.find(|field| field.default.is_none()) {
+                let (kind, field) = (new.name.clone(), field.name.clone());
+                return Err(IncompatibleSchema::NoDefault { kind, field });
+            }
         }
         Ok(())
     }
@@ -86,6 +139,19 @@ fn check_owner(new: &Kind, always_stored: usize) -> Checked {
     }
 }
 
+/// As with an owner, only what is stored lets a member in.
+fn check_readers(new: &Kind, always_stored: usize) -> Checked {
+    let readers = new.fields.iter().skip(always_stored).find(|field| field.r#type == Type::Readers);
+    let named =
+        readers.filter(|field| field.default_json().is_some_and(|names| names.get(0).is_some()));
+    named.map_or(Ok(()), |field| {
+        Err(IncompatibleSchema::ReadersByDefault {
+            kind: new.name.clone(),
+            field: field.name.clone(),
+        })
+    })
+}
+
 /// The version in force says whose each past state is.
 fn check_owner_is_kept(new: &Kind, old: &Kind) -> Checked {
     let moved = old.owner.clone().filter(|_| new.owner != old.owner);
@@ -94,17 +160,20 @@ fn check_owner_is_kept(new: &Kind, old: &Kind) -> Checked {
     })
 }
 
-fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
-    let is_deliverable = |was: &Message| {
-        new.message(&was.name).is_some_and(|now| {
-            let split = now.parameters.split_at_checked(was.parameters.len());
-            split.is_some_and(|(kept, added)| {
-                now.creates == was.creates
-                    && kept.iter().zip(&was.parameters).all(|(kept, was)| is_same(kept, was))
-                    && added.iter().all(|parameter| parameter.default.is_some())
-            })
+impl Message {
+    /// Whether it can be given a letter that a version with `posted` sent.
+    pub fn takes_letters_for(&self, posted: &Message) -> bool {
+        self.parameters.split_at_checked(posted.parameters.len()).is_some_and(|(kept, added)| {
+            self.creates == posted.creates
+                && kept.iter().zip(&posted.parameters).all(|(kept, was)| is_same(kept, was))
+                && added.iter().all(|parameter| parameter.default.is_some())
         })
-    };
+    }
+}
+
+fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
+    let is_deliverable =
+        |was: &Message| new.message(&was.name).is_some_and(|now| now.takes_letters_for(was));
     let stranded = earlier.messages.iter().find(|was| was.posted && !is_deliverable(was));
     stranded.map_or(Ok(()), |was| {
         let (kind, message) = (earlier.name.clone(), was.name.clone());
@@ -120,7 +189,6 @@ fn is_same(one: &Field, other: &Field) -> bool {
 mod tests {
     use super::IncompatibleSchema::*;
     use super::*;
-    use crate::schema::Type;
 
     /// Fields and parameters are spelled `a b=7`. A message is posted if they begin with `!`.
     fn version(fields: &str, parameters: Option<&str>) -> Schema {
@@ -177,6 +245,17 @@ mod tests {
         for earlier in [&["a"][..], &["a", r#"a o="acme""#]] {
             assert!(matches!(after(earlier, r#"a o="acme""#), Err(OwnerByDefault { .. })));
         }
+    }
+
+    #[test]
+    fn readers_that_stored_objects_lack_have_no_default() {
+        let after = |fields| {
+            let mut new = version(fields, None);
+            new.kinds[0].fields[1].r#type = Type::Readers;
+            last_after_the_rest(&[version("a", None), new])
+        };
+        assert_eq!(after("a r=[]"), Ok(()));
+        assert!(matches!(after(r#"a r=["*"]"#), Err(ReadersByDefault { .. })));
     }
 
     #[test]

@@ -335,7 +335,7 @@ impl Housekeeping {
         seen: Option<CatalogVersion>,
         view: &View,
     ) {
-        let is_deployment = matches!(command, Command::Deploy { .. });
+        let is_deployment = matches!(command, Command::Deploy { .. } | Command::RollBack { .. });
         let petitioner = if is_deployment { Petitioner::Deployer } else { Petitioner::Client };
         let own = self.enrol(petitioner(ticket), view);
         self.subscriber.submit(own, (command, token), seen, view.now);

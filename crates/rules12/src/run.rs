@@ -109,7 +109,9 @@ fn check_sender(
             let is_own = plain.is_some_and(|plain| kind.is_owned_by(plain, &caller.name));
             is_own.then_some(()).ok_or_else(|| Refusal::NotFound(object.clone()))
         }
-        (Role::Member, Senders::Operators) | (Role::Auditor, _) => Err(Refusal::NotExposed),
+        (Role::Member, Senders::Operators | Senders::Readers) | (Role::Auditor, _) => {
+            Err(Refusal::NotExposed)
+        }
     }
 }
 

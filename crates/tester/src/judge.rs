@@ -5,8 +5,8 @@ use std::fmt;
 use std::time::Duration;
 
 use hopwire_model::json::{self, Misshapen};
-use hopwire_model::schema::{ArgumentError, Kind};
-use hopwire_model::{Call, Caller, HistoryId, ObjectId, Role, Schema, Verdict, value};
+use hopwire_model::schema::{ArgumentError, Kind, Type};
+use hopwire_model::{Call, Caller, HistoryId, ObjectId, Role, Schema, Verdict};
 use hopwire_vm::{EngineFailure, InvalidModule, inspect};
 use serde_json::Value as Json;
 
@@ -71,11 +71,17 @@ impl Tester {
         Ok(self.stage.travel)
     }
 
+    /// What the program has given to `console` in the last test.
+    pub fn logged(&self) -> &[String] {
+        &self.stage.logged
+    }
+
     fn play(&mut self, action: &Action) -> Result<(), Mismatch> {
         match action {
             Action::Send { object, message, arguments, expected } => {
                 let call = self.call(object, message, arguments)?;
-                check_verdict(expected, &self.stage.transact(call)?)?;
+                let verdict = self.stage.transact(call.clone())?;
+                self.check_verdict(&call, expected, verdict)?;
                 self.wait(Duration::ZERO)?;
             }
             Action::Get { object, fields } => self.check_object(object, fields.as_ref())?,
@@ -124,10 +130,37 @@ impl Tester {
         })
     }
 
+    fn check_verdict(
+        &self,
+        call: &Call,
+        expected: &Expected,
+        verdict: Verdict,
+    ) -> Result<(), Mismatch> {
+        let got = match verdict {
+            Verdict::Returned(result) if result.is_empty() => Expected::Commit,
+            Verdict::Returned(result) => Expected::Result(self.schema.render_result(call, &result)),
+            Verdict::Refused { code, message } => {
+                Expected::Refusal { code: code.into(), text: message }
+            }
+        };
+        let message = self.kind(&call.object)?.message(&call.message);
+        let r#type = message.and_then(|message| message.result.as_ref());
+        let holds = match (expected, &got) {
+            (Expected::Commit, Expected::Commit | Expected::Result(_)) => true,
+            (Expected::Result(expected), Expected::Commit) => expected.is_null(),
+            (Expected::Result(expected), Expected::Result(got)) => is_same(got, expected, r#type),
+            (Expected::Refusal { code, text }, Expected::Refusal { code: got, text: message }) => {
+                got == code && message.contains(text)
+            }
+            _ => false,
+        };
+        holds.then_some(()).ok_or_else(|| differs(expected, got))
+    }
+
     fn check_object(&self, object: &ObjectId, expected: Option<&Pairs>) -> Result<(), Mismatch> {
         let kind = self.kind(object)?;
         let (state, Caller { role, name }) = (self.stage.state(object), &self.caller);
-        if *role == Role::Member && state.is_some_and(|it| !kind.is_owned_by(&it.plain, name)) {
+        if *role == Role::Member && state.is_some_and(|it| !kind.is_readable_by(&it.plain, name)) {
             let hidden = Mismatch::Hidden(object.clone(), name.to_string());
             return expected.map_or(Ok(()), |_| Err(hidden));
         }
@@ -139,7 +172,10 @@ impl Tester {
                 let known = kind.fields.iter().map(|field| field.name.as_str());
                 let got = fields.get(name).ok_or_else(|| undeclared("field", name, known))?;
                 let mismatch = || differs(format!("{name}={expected}"), format!("{name}={got}"));
-                (got == expected).then_some(()).ok_or_else(mismatch)
+                let field = kind.fields.iter().find(|field| field.name == name);
+                is_same(got, expected, field.map(|field| &field.r#type))
+                    .then_some(())
+                    .ok_or_else(mismatch)
             }),
         }
     }
@@ -150,26 +186,9 @@ impl Tester {
     }
 }
 
-fn check_verdict(expected: &Expected, verdict: &Verdict) -> Result<(), Mismatch> {
-    let holds = match (expected, verdict) {
-        (Expected::Commit, Verdict::Returned(_)) => true,
-        (Expected::Result(expected), Verdict::Returned(got)) => *expected == value::render(got),
-        (Expected::Refusal { code, text }, Verdict::Refused { code: got, message }) => {
-            got == code && message.contains(text)
-        }
-        _ => false,
-    };
-    holds.then_some(()).ok_or_else(|| differs(expected, outcome_of(verdict)))
-}
-
-fn outcome_of(verdict: &Verdict) -> Expected {
-    match verdict {
-        Verdict::Returned(result) if result.is_empty() => Expected::Commit,
-        Verdict::Returned(result) => Expected::Result(value::render(result)),
-        Verdict::Refused { code, message } => {
-            Expected::Refusal { code: code.to_string(), text: message.clone() }
-        }
-    }
+/// A test may write a value in any way that a client may, as `1.50` for `"1.5"`.
+fn is_same(got: &Json, expected: &Json, r#type: Option<&Type>) -> bool {
+    got == expected || r#type.and_then(|r#type| r#type.respell(expected)).as_ref() == Some(got)
 }
 
 /// As it would be written after `=>`, so that it can be pasted there.

@@ -15,6 +15,7 @@ const START: Time = Time(1_893_456_000_000_000_000);
 /// Time stops in 2286, at the last date that a letter's id can bear.
 const END: Time = Time(9_999_999_999_999_000_000);
 pub(crate) const DELIVERIES_MAX: usize = 100_000;
+const LOGGED_MAX: usize = 1_000;
 
 /// How a test's transactions moved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -34,16 +35,26 @@ pub(crate) struct Stage {
     /// Letters that their targets have refused, oldest first.
     pub bounced: VecDeque<Letter>,
     pub travel: Travel,
+    /// Lines from the program's `console`.
+    pub logged: Vec<String>,
 }
 
 /// One stop on a program's way, where it finds only the object that it came for.
-struct Visit<'a>(Option<&'a BTreeMap<ObjectId, Vec<(HistoryId, Version)>>>);
+struct Visit<'a>(Option<&'a BTreeMap<ObjectId, Vec<(HistoryId, Version)>>>, &'a mut Vec<String>);
 
 impl World for Visit<'_> {
     fn read(&mut self, need: &Need) -> Option<Version> {
         let history = self.0.take()?.get(&need.object).into_iter().flatten();
         let entry = history.rev().find(|(id, _)| need.at.is_none_or(|at| *id <= at));
         Some(entry.map(|(_, version)| version.clone()).unwrap_or_default())
+    }
+
+    fn log(&mut self, line: &[u8]) {
+        match self.1.len() {
+            ..LOGGED_MAX => self.1.push(String::from_utf8_lossy(line).into()),
+            LOGGED_MAX => self.1.push(format!("(only {LOGGED_MAX} lines of a test are shown)")),
+            _ => {}
+        }
     }
 }
 
@@ -53,14 +64,15 @@ impl Stage {
         let mut machines = [Machine::new(), Machine::new()];
         machines.iter_mut().try_for_each(|machine| machine.load(program, module))?;
         let latest = HistoryId { time: START, serial: 0 };
-        let (histories, mailbag, bounced, travel) = Default::default();
-        Ok(Self { program, machines, histories, latest, mailbag, bounced, travel })
+        let (histories, mailbag, bounced, travel, logged) = Default::default();
+        Ok(Self { program, machines, histories, latest, mailbag, bounced, travel, logged })
     }
 
     pub fn clear(&mut self) {
         self.histories.clear();
         self.mailbag.clear();
         self.bounced.clear();
+        self.logged.clear();
         self.latest = HistoryId { time: START, serial: 0 };
         self.travel = Travel::default();
     }
@@ -112,7 +124,8 @@ impl Stage {
     fn run(&mut self, invocation: &Invocation) -> Result<Finished, EngineFailure> {
         let revision = Revision::new(self.latest.time, self.latest.serial + 1);
         let [mut here, mut there] = self.machines.each_mut();
-        let mut step = here.start(invocation, revision, &mut Visit(Some(&self.histories)));
+        let mut step =
+            here.start(invocation, revision, &mut Visit(Some(&self.histories), &mut self.logged));
         loop {
             let bytes = match step {
                 Step::Finished(finished) => return Ok(finished),
@@ -123,8 +136,12 @@ impl Stage {
             self.travel.largest_hop_bytes = self.travel.largest_hop_bytes.max(bytes.len());
             (here, there) = (there, here);
             let continuation = decode(&bytes).expect("it was encoded just now");
-            let resumed =
-                here.resume(invocation, continuation, revision, &mut Visit(Some(&self.histories)));
+            let resumed = here.resume(
+                invocation,
+                continuation,
+                revision,
+                &mut Visit(Some(&self.histories), &mut self.logged),
+            );
             step = resumed.expect("a module from an SDK rewinds as it unwound");
         }
     }

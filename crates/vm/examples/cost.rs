@@ -1,7 +1,7 @@
 //! Measures what Tallyhall's two trades cost the VM, in one place and with a hop to each firm. Each
-//! continuation is encoded and decoded.
+//! continuation is encoded and decoded. It takes another Tallyhall's module, such as the TypeScript one.
 //!
-//!     cargo run --release -p hopwire-vm --example cost
+//!     cargo run --release -p hopwire-vm --example cost [MODULE]
 
 use std::collections::HashMap;
 use std::error::Error;
@@ -27,6 +27,7 @@ type Objects = HashMap<ObjectId, Version, foldhash::fast::FixedState>;
 
 struct Bench {
     machine: Machine,
+    program: Digest,
     schema: Schema,
     objects: Objects,
     serial: u64,
@@ -55,7 +56,7 @@ impl Bench {
         let call = Call { object, message: message.into(), arguments, caller, key: "key".into() };
         Ok(Invocation {
             call,
-            program: Digest::of(TALLYHALL),
+            program: self.program,
             time: Time(1),
             now: Time(1),
             dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
@@ -149,11 +150,12 @@ fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
 }
 
 fn main() -> Fallible<()> {
-    let schema = timed("inspect", || inspect(TALLYHALL))?;
+    let module = std::env::args().nth(1).map_or(Ok(TALLYHALL.into()), std::fs::read)?;
+    let (digest, schema) = (Digest::of(&module), timed("inspect", || inspect(&module))?);
     let compiler = Compiler::default();
-    let program = timed("compile", || compiler.compile(Digest::of(TALLYHALL), TALLYHALL))?;
+    let program = timed("compile", || compiler.compile(digest, &module))?;
     let (machine, objects, wire) = Default::default();
-    let mut bench = Bench { machine, schema, objects, serial: 0, wire };
+    let mut bench = Bench { machine, program: digest, schema, objects, serial: 0, wire };
     bench.machine.install(&program);
     ["f100", "f101", "f102", "f103", "f104"].iter().try_for_each(|firm| bench.open_firm(firm))?;
 

@@ -12,6 +12,7 @@ use crate::limits::TALLIES_MAX;
 const NAME_BYTES_MAX: usize = 64;
 /// Of kinds in a program, and of fields, messages or parameters in one place.
 const MEMBERS_MAX: usize = 128;
+const WORDS_MAX: usize = 512;
 /// These follow an object's id in routes of the HTTP API, where a message's name goes.
 const RESERVED_MESSAGES: [&str; 3] = ["history", "owner", "requests"];
 
@@ -44,7 +45,10 @@ fn check_kind(kind: &Kind, schema: &Schema) -> Checked {
     require(kind.tally_count() <= TALLIES_MAX, || format!("more than {TALLIES_MAX} tallies"))?;
     check_names(kind.fields.iter().map(|field| field.name.as_str()))?;
     check_names(kind.messages.iter().map(|message| message.name.as_str()))?;
-    kind.plain_fields().try_for_each(|field| check_field(field, schema))?;
+    let (readers, values): (Vec<_>, Vec<_>) =
+        kind.plain_fields().partition(|field| field.r#type == Type::Readers);
+    values.iter().try_for_each(|field| check_field(field, schema, DEPTH_MAX))?;
+    check_readers(kind, &readers)?;
     check_owner(kind)?;
     for name in kind.shared.iter().flatten() {
         let is_it = |field: &Field| field.name == *name && field.r#type == Type::Tally;
@@ -66,16 +70,32 @@ fn check_owner(kind: &Kind) -> Checked {
     require(kind.fields.iter().any(is_string), || "the owner must be a string field".into())
 }
 
+fn check_readers(kind: &Kind, fields: &[&Field]) -> Checked {
+    require(fields.len() <= 1, || "only one field can name the readers".into())?;
+    for message in kind.messages.iter().filter(|message| message.senders == Senders::Readers) {
+        require(!fields.is_empty(), || "a message is for the readers, but no field is".into())?;
+        require(!message.creates, || "an object has no readers before it is created".into())?;
+    }
+    fields.iter().copied().try_for_each(check_default)
+}
+
 fn check_message(message: &Message, schema: &Schema) -> Checked {
     let is_reserved = RESERVED_MESSAGES.contains(&message.name.as_str());
     require(!is_reserved, || "the HTTP API uses this name; choose another".into())?;
     check_names(message.parameters.iter().map(|parameter| parameter.name.as_str()))?;
-    message.parameters.iter().try_for_each(|parameter| check_field(parameter, schema))?;
+    message
+        .parameters
+        .iter()
+        .try_for_each(|parameter| check_field(parameter, schema, DEPTH_MAX))?;
     message.result.iter().try_for_each(|result| check_type(result, schema, DEPTH_MAX))
 }
 
-fn check_field(field: &Field, schema: &Schema) -> Checked {
-    check_type(&field.r#type, schema, DEPTH_MAX)?;
+fn check_field(field: &Field, schema: &Schema, depth: usize) -> Checked {
+    check_type(&field.r#type, schema, depth)?;
+    check_default(field)
+}
+
+fn check_default(field: &Field) -> Checked {
     let is_sound = field.default.is_none() || field.encode(None, &mut Vec::new()).is_ok();
     require(is_sound, || format!("the default of {} is not of its type", field.name))
 }
@@ -83,9 +103,26 @@ fn check_field(field: &Field, schema: &Schema) -> Checked {
 fn check_type(r#type: &Type, schema: &Schema, depth: usize) -> Checked {
     match r#type {
         Type::Bool | Type::I32 | Type::I64 | Type::String => Ok(()),
-        Type::Ref(kind) => require(schema.kind(kind).is_some(), || format!("no kind {kind:?}")),
-        Type::Array(_) if depth == 0 => Err(format!("arrays nest more than {DEPTH_MAX} deep")),
-        Type::Array(element) => check_type(element, schema, depth - 1),
+        Type::I128 | Type::Decimal | Type::Time => Ok(()),
+        Type::Ref(kind) | Type::Id(kind) => {
+            require(schema.kind(kind).is_some(), || format!("no kind {kind:?}"))
+        }
+        Type::Enum(words) => require((1..=WORDS_MAX).contains(&words.len()), || {
+            format!("an enum has 1 to {WORDS_MAX} words")
+        }),
+        Type::Optional(inner) if matches!(**inner, Type::Optional(_) | Type::Ref(_)) => {
+            Err("what is optional cannot be null already".into())
+        }
+        Type::Optional(inner) => check_type(inner, schema, depth),
+        Type::Array(_) | Type::Map(_) | Type::Record(_) if depth == 0 => {
+            Err(format!("records, maps and arrays nest more than {DEPTH_MAX} deep"))
+        }
+        Type::Array(element) | Type::Map(element) => check_type(element, schema, depth - 1),
+        Type::Record(members) => {
+            check_names(members.iter().map(|member| member.name.as_str()))?;
+            members.iter().try_for_each(|member| check_field(member, schema, depth - 1))
+        }
+        Type::Readers => Err("readers can only be a field of an object".into()),
         Type::Tally => Err("a tally can only be a field of an object".into()),
     }
 }

@@ -23,12 +23,7 @@ impl Guest {
         // It is put back only when it is clean, so a turn that panics takes it along.
         let mut instance = match self.0.take() {
             Some(instance) => instance,
-            None => {
-                let code = program.interpreted.get().unwrap_or(&program.code);
-                let mut instance = code.instantiate()?;
-                instance.memory().load(&program.image);
-                instance
-            }
+            None => program.instantiate()?,
         };
         let answer = turn(&mut *instance);
         let mut memory = instance.memory();
@@ -38,7 +33,8 @@ impl Guest {
             self.0 = Some(instance);
         } else {
             // Memory cannot shrink. Whoever made it grow pays for the next instance.
-            *fuel_burnt += FUEL_PER_INSTANCE;
+            *fuel_burnt +=
+                FUEL_PER_INSTANCE + (program.image.bytes() / MARKED_BYTES_PER_FUEL) as u64;
         }
         Ok(answer)
     }

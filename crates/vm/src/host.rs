@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use hopwire_model::{ObjectId, PublicId, Role, Schema};
+use hopwire_model::{Digest, ObjectId, PublicId, Role, Schema};
 use wasmparser::{FuncType, ValType};
 
 use crate::footprint::Handle;
@@ -16,6 +16,8 @@ use crate::transaction::Transaction;
 use crate::{Invocation, Need, post};
 
 pub(crate) const MODULE: &str = "hopwire";
+/// Only a JavaScript engine may import these.
+pub(crate) const FOR_QUICKJS: [&str; 4] = ["entry", "is_id", "seed", "log"];
 /// What a call to the host costs, besides one for each byte that it moves.
 const FUEL_PER_CALL: u64 = 50;
 const FUEL_PER_LOOKUP: u64 = 50;
@@ -46,6 +48,10 @@ macro_rules! for_each_import {
         $each!(cancel(handle: u32) u32);
         $each!(reply(value: u32, length: u32));
         $each!(refuse(code: u32, code_length: u32, message: u32, message_length: u32));
+        $each!(entry() u32);
+        $each!(is_id(id: u32, id_length: u32) u32);
+        $each!(seed() u64);
+        $each!(log(line: u32, length: u32));
     };
 }
 pub(crate) use for_each_import;
@@ -348,4 +354,34 @@ pub fn refuse(
         let memory = window.memory.program();
         Err(Refusal::by_program(&memory[code], &memory[message]))
     })
+}
+
+/// The message's place among all those of the schema.
+pub fn entry(caller: Caller) -> Answer<u32> {
+    let number = caller.run.entry as u32;
+    serve(caller, |_, _, _| Ok(number))
+}
+
+pub fn is_id(caller: Caller, id: u32, id_length: u32) -> Answer<u32> {
+    serve(caller, |_, window, _| {
+        let text = str::from_utf8(window.read(id, id_length)?).ok();
+        Ok(text.and_then(ObjectId::kind_of).is_some().into())
+    })
+}
+
+/// For `Math.random`. It is the same in every run of a request, and follows from its record.
+pub fn seed(caller: Caller) -> Answer<u64> {
+    serve(caller, |transaction, _, _| {
+        let Invocation { call, time, .. } = transaction.invocation;
+        let Digest(hash) = Digest::of(&[&call.receipt_key().0[..], &time.0.to_le_bytes()].concat());
+        Ok(u64::from_le_bytes(*hash.first_chunk().expect("a digest is longer than a seed")))
+    })
+}
+
+pub fn log(caller: Caller, address: u32, length: u32) -> Answer<()> {
+    let Caller { run, memory } = caller;
+    let caller = Caller { run, memory: Memory(memory.0) };
+    let line = serve(caller, |_, window, _| window.span(address, length as usize))?;
+    run.world.log(&memory.program()[line]);
+    Ok(())
 }

@@ -10,6 +10,9 @@
 //! and compiled (`engine`), once for all threads. Each machine keeps one instance of it (`guest`),
 //! in which a `run` begins or resumes a transaction, and calls the `host` for all that it needs.
 //!
+//! A TypeScript program is a `script`. Its code is that of a JavaScript engine, which this crate
+//! carries, and its image is what that engine's memory holds once the script has loaded.
+//!
 //! `docs/guest-abi.md` describes the other side, as a program sees it.
 
 mod compiler;
@@ -33,6 +36,7 @@ mod program;
 mod read_ahead;
 mod refusal;
 mod run;
+mod script;
 mod tally;
 mod transaction;
 
@@ -44,10 +48,11 @@ use serde::{Deserialize, Serialize};
 pub use compiler::Compiler;
 pub use continuation::{Continuation, InvalidContinuation};
 pub use declaration::parse as parse_schema;
-pub use engine::obstacle_to_native_code;
+pub use engine::{keep_compiled_code_in, obstacle_to_native_code};
 pub use machine::Machine;
 pub use module::InvalidModule;
 pub use program::{Program, inspect};
+pub use script::{is_script, module_of_script};
 
 /// All that a program's run depends on, besides the objects it reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +85,9 @@ pub trait World {
     ///
     /// It is called from within the program, on the same stack.
     fn read(&mut self, need: &Need) -> Option<Version>;
+
+    /// A line of UTF-8 from a script's `console`. A node drops it.
+    fn log(&mut self, _line: &[u8]) {}
 }
 
 /// The engine could not carry on, for a reason that another machine need not share, such as a lack

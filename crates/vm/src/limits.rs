@@ -11,6 +11,11 @@ const MIB: usize = 1024 * KIB;
 /// every record, tells an auditor which rules to apply. Changing a rule makes a new version.
 pub const ABI_VERSION: u32 = 1;
 
+/// The same for a module that holds a script. It has the rules of version 1, but for the two limits below.
+pub const SCRIPT_ABI_VERSION: u32 = 2;
+pub const SCRIPT_FUEL_MAX: u64 = 500_000_000;
+pub const SCRIPT_MEMORY_BYTES_MAX: usize = 16 * MIB;
+
 pub const MODULE_BYTES_MAX: usize = MIB;
 
 /// About one for each instruction, and for each byte that passes to or from the host.

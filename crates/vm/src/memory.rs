@@ -1,6 +1,6 @@
 //! The one array of bytes that holds all of an instance's state.
 //!
-//! The [meter](crate::meter) moves a program's addresses up by a page, which it then cannot reach,
+//! The [meter](crate::meter) moves a program's addresses up by two pages, which it then cannot reach,
 //! and keeps there what an engine would keep for itself:
 //!
 //! ```text
@@ -12,16 +12,17 @@
 
 use std::ops::Range;
 
-use crate::limits::{GLOBALS_MAX, MEMORY_BYTES_MAX, PAGE_BYTES};
+use crate::limits::{GLOBALS_MAX, PAGE_BYTES, SCRIPT_MEMORY_BYTES_MAX};
 use crate::patch::{self, BLOCK};
 
 /// One mark stands for this many bytes.
 pub(crate) const CARD: usize = 256;
 pub(crate) const MARKS: usize = 64;
 const GLOBALS: usize = BASE - GLOBALS_MAX * size_of::<u64>();
-pub(crate) const BASE: usize = PAGE_BYTES;
+pub(crate) const BASE: usize = 2 * PAGE_BYTES;
 
-const _: () = assert!(MARKS + MEMORY_BYTES_MAX / CARD <= GLOBALS && GLOBALS.is_multiple_of(BLOCK));
+const _: () =
+    assert!(MARKS + SCRIPT_MEMORY_BYTES_MAX / CARD <= GLOBALS && GLOBALS.is_multiple_of(BLOCK));
 
 /// The address of a 32-bit number.
 #[derive(Clone, Copy)]
@@ -62,6 +63,18 @@ impl Image {
         }
         let globals = GLOBALS..GLOBALS + size_of_val(globals).next_multiple_of(BLOCK);
         Self { bytes: bytes.into(), globals, pages }
+    }
+
+    /// What `memory`, which began as this image, has become.
+    pub fn after(&self, memory: &Memory) -> Self {
+        let blocks = memory.0[GLOBALS..].as_chunks::<BLOCK>().0;
+        let zeros = blocks.iter().rev().take_while(|block| **block == [0; BLOCK]).count();
+        let bytes = blocks[..blocks.len() - zeros].as_flattened().into();
+        Self { bytes, globals: self.globals.clone(), pages: memory.pages() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     /// The start of `span`, as far as it is not all zeros.
@@ -108,9 +121,15 @@ impl Memory<'_> {
         rest
     }
 
-    /// For a new instance, which is all zeros.
+    /// For a new instance, which is all zeros. Pages that stay so are not touched, and take no memory.
     pub fn load(&mut self, image: &Image) {
-        self.0[GLOBALS..][..image.bytes.len()].copy_from_slice(&image.bytes);
+        const ZEROS: [u8; 4096] = [0; _];
+        let pages = self.0[GLOBALS..][..image.bytes.len()].chunks_mut(ZEROS.len());
+        for (page, initial) in pages.zip(image.bytes.chunks(ZEROS.len())) {
+            if initial != ZEROS {
+                page.copy_from_slice(initial);
+            }
+        }
     }
 
     /// Makes it equal to the image again, and answers how many bytes that took.

@@ -13,7 +13,8 @@ use wasmparser::{
 use crate::function::Function;
 use crate::limits::{
     ABI_VERSION, COMPLEXITY_MAX, FUNCTION_COMPLEXITY_MAX, GLOBALS_MAX, IMPORTS_MAX,
-    MEMORY_BYTES_MAX, MODULE_BYTES_MAX, PAGE_BYTES, PARAMETERS_MAX, TABLE_ELEMENTS_MAX, TYPES_MAX,
+    MEMORY_BYTES_MAX, MODULE_BYTES_MAX, PAGE_BYTES, PARAMETERS_MAX, SCRIPT_MEMORY_BYTES_MAX,
+    TABLE_ELEMENTS_MAX, TYPES_MAX,
 };
 use crate::memory::{Cell, Image};
 use crate::{EngineFailure, host};
@@ -24,7 +25,7 @@ const FEATURES: WasmFeatures = WasmFeatures::WASM1
     .union(WasmFeatures::BULK_MEMORY_OPT)
     .union(WasmFeatures::CALL_INDIRECT_OVERLONG);
 const PAGES_MAX: u64 = (MEMORY_BYTES_MAX / PAGE_BYTES) as u64;
-const ABI_SECTION: &str = "hopwire.abi";
+pub(crate) const ABI_SECTION: &str = "hopwire.abi";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidModule {
@@ -36,6 +37,10 @@ pub enum InvalidModule {
     Malformed(String),
     #[error("the module is not for version {ABI_VERSION} of the guest interface; upgrade Hopwire")]
     UnknownAbi,
+    #[error("the module is for a JavaScript engine that this release lacks; upgrade Hopwire")]
+    UnknownEngine,
+    #[error("{0}")]
+    DoesNotLoad(String),
     #[error("the module needs one `hopwire.schema` section; make it with `hopwire build`")]
     NoSchema,
     #[error("the module's schema is not valid: {0}")]
@@ -73,6 +78,8 @@ pub(crate) struct Module<'a> {
     pub pages_max: u32,
     /// Each with its initial bits.
     pub globals: Vec<(GlobalType, u64)>,
+    /// One of this crate's own JavaScript engines, and not something that was deployed.
+    is_quickjs: bool,
     table_elements: usize,
     data: Vec<(usize, &'a [u8])>,
     exports: BTreeMap<&'a str, (ExternalKind, u32)>,
@@ -85,7 +92,17 @@ impl<'a> Module<'a> {
         if bytes.len() > MODULE_BYTES_MAX {
             return Err(InvalidModule::TooLarge);
         }
-        let (mut module, mut validator) = (Self::default(), Validator::new_with_features(FEATURES));
+        Self::default().filled_from(bytes)
+    }
+
+    /// It is trusted to compile, and has imports and a limit on memory of its own.
+    pub fn parse_quickjs(bytes: &'a [u8]) -> Result<Self, InvalidModule> {
+        let module = Self { is_quickjs: true, ..Self::default() }.filled_from(bytes)?;
+        Ok(Self { pages_max: (SCRIPT_MEMORY_BYTES_MAX / PAGE_BYTES) as u32, ..module })
+    }
+
+    fn filled_from(self, bytes: &'a [u8]) -> Result<Self, InvalidModule> {
+        let (mut module, mut validator) = (self, Validator::new_with_features(FEATURES));
         let (mut parser, mut complexity) = (Parser::new(0), 0);
         parser.set_features(FEATURES);
         for payload in parser.parse_all(bytes) {
@@ -96,7 +113,9 @@ impl<'a> Module<'a> {
             };
             let function = Function::validate(function, body)?;
             complexity += function.complexity();
-            if function.complexity() > FUNCTION_COMPLEXITY_MAX || complexity > COMPLEXITY_MAX {
+            let is_slow =
+                function.complexity() > FUNCTION_COMPLEXITY_MAX || complexity > COMPLEXITY_MAX;
+            if is_slow && !module.is_quickjs {
                 return Err(InvalidModule::TooComplex);
             }
             module.functions.push(function);
@@ -195,7 +214,8 @@ impl<'a> Module<'a> {
 
     fn visit_import(&mut self, import: wasmparser::Import<'a>) -> Result<(), InvalidModule> {
         let wasmparser::Import { module, name, ty } = import;
-        let offered = host::signature(name).filter(|_| module == host::MODULE);
+        let is_allowed = self.is_quickjs || !host::FOR_QUICKJS.contains(&name);
+        let offered = host::signature(name).filter(|_| module == host::MODULE && is_allowed);
         match ty {
             TypeRef::Func(index) if offered.as_ref() == self.types.get(index as usize) => {
                 self.imports.push((name, index));

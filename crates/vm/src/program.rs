@@ -5,19 +5,23 @@ use std::sync::{Arc, OnceLock};
 use hopwire_model::schema::{Kind, Message};
 use hopwire_model::{Call, Digest, Schema};
 
-use crate::engine::{Code, Engine, Interpreter};
+use crate::engine::{Code, Engine, Instance, Interpreter};
 use crate::limits::STACK_BYTES_MAX;
 use crate::memory::{Cell, Image};
 use crate::module::{InvalidModule, Module};
 use crate::place::Places;
-use crate::{declaration, limits, meter};
+use crate::script::Script;
+use crate::{EngineFailure, declaration, limits, meter};
 
-const SCHEMA_SECTION: &str = "hopwire.schema";
-const ASYNCIFY_STATE: &str = "__asyncify_state";
+pub(crate) const SCHEMA_SECTION: &str = "hopwire.schema";
+pub(crate) const ASYNCIFY_STATE: &str = "__asyncify_state";
 
 /// Checks that a module can be compiled and run, and returns what it declares. It neither compiles
 /// nor runs it, and takes time in proportion to its size.
 pub fn inspect(module: &[u8]) -> Result<Schema, InvalidModule> {
+    if let Some(script) = Script::parse(module)? {
+        return Ok(script.schema);
+    }
     Ok(Interface::of(&Module::parse(module)?)?.schema)
 }
 
@@ -29,11 +33,12 @@ pub struct Program {
     pub(crate) code: Arc<dyn Code>,
     /// Replaces `code` once a run has shown that its native frames can outgrow their counted size.
     pub(crate) interpreted: OnceLock<Arc<dyn Code>>,
-    metered: Vec<u8>,
+    pub(crate) metered: Vec<u8>,
     pub(crate) image: Image,
     pub(crate) pages_max: u32,
     pub(crate) asyncify_state: Cell,
     pub(crate) places: Option<Places>,
+    pub(crate) is_script: bool,
 }
 
 /// One of a program's messages.
@@ -55,6 +60,9 @@ impl Program {
         digest: Digest,
         module: &[u8],
     ) -> Result<Self, InvalidModule> {
+        if let Some(script) = Script::parse(module)? {
+            return script.compile(engine, digest);
+        }
         let module = Module::parse(module)?;
         let Interface { schema, entries, asyncify_state } = Interface::of(&module)?;
         let metered = meter::instrument(&module, &entries)?;
@@ -68,6 +76,7 @@ impl Program {
             pages_max: module.pages_max,
             asyncify_state,
             places: Places::of(&module),
+            is_script: false,
         })
     }
 
@@ -77,6 +86,16 @@ impl Program {
         }
     }
 
+    /// A new instance, which holds the image. A script's is larger than its engine's code declares.
+    pub(crate) fn instantiate(&self) -> Result<Box<dyn Instance>, EngineFailure> {
+        let mut instance = self.interpreted.get().unwrap_or(&self.code).instantiate()?;
+        if let growth @ 1.. = self.image.pages - instance.memory().pages() {
+            instance.grow(growth)?;
+        }
+        instance.memory().load(&self.image);
+        Ok(instance)
+    }
+
     pub(crate) fn entry(&self, call: &Call) -> Option<Entry<'_>> {
         let (kinds, name) = (&self.schema.kinds, call.object.kind());
         let place = kinds.iter().position(|kind| kind.name == name)?;
@@ -84,6 +103,14 @@ impl Program {
         let index = kind.messages.iter().position(|message| message.name == call.message)?;
         let number = before.iter().map(|kind| kind.messages.len()).sum::<usize>() + index;
         Some(Entry { kind, message: &kind.messages[index], number })
+    }
+
+    pub(crate) fn fuel_max(&self) -> i32 {
+        (if self.is_script { limits::SCRIPT_FUEL_MAX } else { limits::FUEL_MAX }) as i32
+    }
+
+    pub(crate) fn memory_bytes_max(&self) -> usize {
+        if self.is_script { limits::SCRIPT_MEMORY_BYTES_MAX } else { limits::MEMORY_BYTES_MAX }
     }
 
     pub(crate) fn stack_bytes(&self) -> usize {

@@ -4,7 +4,7 @@ use compact_str::CompactString;
 use hopwire_model::{AbandonedHistory, ObjectId, PublicId, Verdict};
 
 use crate::Invocation;
-use crate::limits::{MEMORY_BYTES_MAX, OBJECTS_MAX};
+use crate::limits::OBJECTS_MAX;
 
 const CODE_BYTES_MAX: usize = 64;
 const MESSAGE_BYTES_MAX: usize = 1024;
@@ -65,8 +65,8 @@ pub(crate) enum Refusal {
     Overflow(ObjectId),
     #[error("the program ran for too long; look for an endless loop, or do less at once")]
     OutOfFuel,
-    #[error("the program used more than {MEMORY_BYTES_MAX} bytes of memory; do less at once")]
-    OutOfMemory,
+    #[error("the program used more than {0} bytes of memory; do less at once")]
+    OutOfMemory(usize),
     #[error("the program's calls nest too deeply")]
     StackOverflow,
     #[error("the program touched more than {OBJECTS_MAX} objects; do less at once")]
@@ -107,6 +107,11 @@ impl Refusal {
         matches!(self.code(), "trapped" | "out_of_fuel" | "out_of_memory" | "stack_overflow")
     }
 
+    /// For the program's author, where no code is shown beside it.
+    pub fn explained(&self) -> String {
+        if self.is_crash() { self.to_string() } else { format!("refused {}: {self}", self.code()) }
+    }
+
     pub fn at(self, place: Option<String>) -> Self {
         match place {
             Some(place) => Self::Located { crash: Box::new(self), place },
@@ -139,7 +144,7 @@ impl Refusal {
             Self::AbandonedHistory(_) => "abandoned_history",
             Self::Overflow(_) => "overflow",
             Self::OutOfFuel => "out_of_fuel",
-            Self::OutOfMemory => "out_of_memory",
+            Self::OutOfMemory(_) => "out_of_memory",
             Self::StackOverflow => "stack_overflow",
             Self::TooManyObjects => "too_many_objects",
             Self::TooLarge { .. } => "too_large",

@@ -17,7 +17,7 @@ use crate::meter::Fault;
 use crate::program::Entry;
 use crate::refusal::Refusal;
 use crate::transaction::Transaction;
-use crate::{EngineFailure, Need, Program, World};
+use crate::{EngineFailure, Need, Program, World, script};
 
 /// The values of asyncify's state. Its other global, the address of the header, is left at zero.
 const UNWINDING: i32 = 1;
@@ -34,6 +34,8 @@ pub(crate) struct Run<'a> {
     pub transaction: Transaction<'a>,
     pub world: &'a mut dyn World,
     pub phase: Phase,
+    /// The [`Entry::number`] of its message.
+    pub entry: usize,
     /// Unwinding and rewinding included.
     pub fuel_burnt: u64,
     /// What the instance was last given.
@@ -71,12 +73,13 @@ impl<'a> Run<'a> {
         transaction: Transaction<'a>,
         world: &'a mut dyn World,
     ) -> Self {
-        Self { program, transaction, world, phase: Phase::Running, fuel_burnt: 0, fuel_given: 0 }
+        let phase = Phase::Running;
+        Self { program, transaction, world, phase, entry: 0, fuel_burnt: 0, fuel_given: 0 }
     }
 
     /// Runs a message from its beginning, on an instance as good as new.
     pub fn begin(&mut self, instance: &mut dyn Instance, entry: Entry) -> Ending {
-        self.call(instance, entry, FUEL_MAX as i32)
+        self.enter(instance, entry, self.program.fuel_max())
     }
 
     /// Brings the program back to its call to `open`, which finds `version`, and runs on. `None` if
@@ -90,7 +93,7 @@ impl<'a> Run<'a> {
     ) -> Option<Ending> {
         let (program, fuel) = (self.program, frozen.fuel);
         let (patch, stack) = frozen.state.split_at_checked(frozen.patch_bytes as usize)?;
-        let is_plausible = u64::from(fuel) <= FUEL_MAX
+        let is_plausible = fuel <= program.fuel_max().cast_unsigned()
             && frozen.pages <= program.pages_max
             && HEADER_BYTES + stack.len() <= program.stack_bytes();
         let growth = frozen.pages.checked_sub(program.image.pages).filter(|_| is_plausible)?;
@@ -105,7 +108,7 @@ impl<'a> Run<'a> {
         let saved = [memory.globals(&program.image), borrowed].concat();
         self.phase = Phase::Rewinding { need, version, fuel, saved };
         self.start_moving(&mut memory, REWINDING, stack);
-        Some(self.call(instance, entry, MOVE_FUEL))
+        Some(self.enter(instance, entry, MOVE_FUEL))
     }
 
     /// For `open`, when the world lacks the object. The program then unwinds.
@@ -145,12 +148,34 @@ impl<'a> Run<'a> {
         memory.set(Cell::FUEL, fuel);
     }
 
-    fn call(&mut self, instance: &mut dyn Instance, entry: Entry, fuel: i32) -> Ending {
+    fn enter(&mut self, instance: &mut dyn Instance, entry: Entry, fuel: i32) -> Ending {
+        self.entry = entry.number;
+        match self.program.is_script {
+            true => self.call_script(instance, script::RUN, fuel),
+            false => self.call(instance, entry.number, fuel),
+        }
+    }
+
+    /// After a crash the JavaScript frames are still in memory, so the engine is asked where it was.
+    pub fn call_script(&mut self, instance: &mut dyn Instance, export: usize, fuel: i32) -> Ending {
+        let crash = match self.call(instance, export, fuel) {
+            Ending::Finished(Err(refusal)) if refusal.is_crash() => refusal,
+            ending => return ending,
+        };
+        let place = match self.call(instance, script::LOCATE, script::LOCATE_FUEL) {
+            Ending::Finished(Ok(())) => str::from_utf8(&self.transaction.result).ok(),
+            Ending::Failed(failure) => return Ending::Failed(failure),
+            _ => None,
+        };
+        Ending::Finished(Err(crash.at(place.filter(|place| !place.is_empty()).map(Into::into))))
+    }
+
+    fn call(&mut self, instance: &mut dyn Instance, export: usize, fuel: i32) -> Ending {
         let mut memory = instance.memory();
         memory.set(Cell::STACK, self.program.stack_bytes() as i32);
         memory.set(Cell::FAULT, 0);
         self.refuel(&mut memory, fuel);
-        let exit = instance.call(entry.number, self);
+        let exit = instance.call(export, self);
         let mut memory = instance.memory();
         self.refuel(&mut memory, 0);
         if exit == Ok(Exit::Trapped(Trap::OutOfBounds)) {
@@ -164,7 +189,9 @@ impl<'a> Run<'a> {
             (Some(Fault::MemoryDenied), _) => return Err(EngineFailure("out of memory".into())),
             (Some(Fault::OutOfFuel), _) => Some(Refusal::OutOfFuel),
             (Some(Fault::StackOverflow), _) => Some(Refusal::StackOverflow),
-            (Some(Fault::OutOfMemory), _) => Some(Refusal::OutOfMemory),
+            (Some(Fault::OutOfMemory), _) => {
+                Some(Refusal::OutOfMemory(self.program.memory_bytes_max()))
+            }
             (None, Exit::Trapped(trap)) => Some(Refusal::Trapped(trap.to_string())),
             (None, Exit::Returned | Exit::Stopped) => None,
         };

@@ -94,6 +94,10 @@ fn check_sender(
             let is_own = plain.is_some_and(|plain| kind.is_owned_by(plain, &caller.name));
             is_own.then_some(()).ok_or_else(|| Refusal::NotFound(object.clone()))
         }
+        (Role::Member, Senders::Readers) => {
+            let may_read = plain.is_some_and(|plain| kind.is_readable_by(plain, &caller.name));
+            may_read.then_some(()).ok_or_else(|| Refusal::NotFound(object.clone()))
+        }
         (Role::Member, Senders::Operators) | (Role::Auditor, _) => Err(Refusal::NotExposed),
     }
 }

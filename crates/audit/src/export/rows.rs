@@ -3,7 +3,7 @@
 //! The last column holds the item exactly as it was stored, and every other is derived from it
 //! for people, with the help of no version of the program that had not run by then.
 
-use hopwire_model::{Entry, HistoryId, Item, ObjectId, Record, Verdict, value};
+use hopwire_model::{Entry, HistoryId, Item, ObjectId, Record, Verdict};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -63,7 +63,9 @@ pub fn row(item: &Item, programs: &Programs, versions: &FirstRuns) -> Row {
 fn record_cells(id: HistoryId, record: &Record, programs: &Programs) -> Row {
     let call = &record.call;
     let (outcome, result, code) = match &record.verdict {
-        Verdict::Returned(result) => ("committed", json(value::render(result)), Cell::Null),
+        Verdict::Returned(result) => {
+            ("committed", json(programs.result(record, result)), Cell::Null)
+        }
         Verdict::Refused { code, .. } => ("refused", Cell::Null, Cell::text(code)),
     };
     vec![

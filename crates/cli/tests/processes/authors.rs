@@ -61,7 +61,8 @@ async fn refusal(cluster: &TestCluster, object: &str, message: &str, arguments: 
 #[test]
 fn a_new_program_passes_its_tests_until_it_is_broken() {
     for (flags, source, sdk) in [
-        (&[][..], "index.ts", ".sdk/hopwire.d.ts"),
+        (&[][..], "index.ts", ".sdk/index.d.ts"),
+        (&["--assemblyscript"][..], "index.ts", ".sdk/hopwire.d.ts"),
         (&["--rust"][..], "src/lib.rs", ".sdk/hopwire/Cargo.toml"),
     ] {
         let program = Program::new("fresh-one", flags);
@@ -77,7 +78,8 @@ fn a_new_program_passes_its_tests_until_it_is_broken() {
         assert_eq!(module.metadata().unwrap().modified().unwrap(), written);
 
         let text = fs::read_to_string(program.dir.join(source)).unwrap();
-        program.write(source, &text.replace("get().sweets.add(sweets)", "get().sweets.add(1)"));
+        program
+            .write(source, &text.replace(").sweets.add(sweets)", ").sweets.add(sweets / sweets)"));
         let ran = program.hopwire("test").expect_code(1).expect_text("2 passed, 1 failed");
         ran.expect_text("tests/jar.test:8:").expect_text("but got sweets=1");
 
@@ -182,6 +184,8 @@ fn rust_is_built_from_its_dependencies_as_they_are_now() {
 /// People copy these. Each is taken as it is, with only a message added that opens an account.
 #[test]
 fn no_program_on_a_front_page_lets_a_member_steal() {
+    let in_typescript = "db.kinds.account.create('start', { args: { firm: t.string } },
+        (_, { firm }) => ({ firm, balance: 1000n }));";
     let in_assemblyscript =
         "@create start(firm: string): void { this.firm = firm; this.balance.add(1000); } }";
     let in_rust = "#[create] fn start(&mut self, firm: String) { self.firm = firm; self.balance.add(1000) } }";
@@ -195,12 +199,21 @@ fn no_program_on_a_front_page_lets_a_member_steal() {
         send account:mallory pay to=account:acme amount=1
         get account:mallory => balance=999";
     for (page, fence, flags, file, opening) in [
-        ("README.md", "```ts\n", &[][..], "index.ts", in_assemblyscript),
-        ("sdk/assemblyscript/README.md", "```ts\n", &[][..], "index.ts", in_assemblyscript),
+        ("README.md", "```ts\n", &[][..], "index.ts", in_typescript),
+        ("sdk/typescript/README.md", "```ts\n", &[][..], "index.ts", in_typescript),
+        (
+            "sdk/assemblyscript/README.md",
+            "```ts\n",
+            &["--assemblyscript"][..],
+            "index.ts",
+            in_assemblyscript,
+        ),
         ("sdk/rust/README.md", "```rust\n", &["--rust"][..], "src/lib.rs", in_rust),
     ] {
         let text = fs::read_to_string(Path::new("../..").join(page)).unwrap();
-        let (source, _) = text.split_once(fence).unwrap().1.split_once("}\n```").unwrap();
+        let (source, _) = text.split_once(fence).unwrap().1.split_once("\n```").unwrap();
+        // Where messages are methods, the opening goes inside the last block.
+        let source = source.strip_suffix('}').unwrap_or(source);
         let program = Program::new("front_page", flags);
         program.write(file, &format!("{source}{opening}"));
         program.write("tests/jar.test", steps);
@@ -214,9 +227,10 @@ async fn a_deployment_is_of_the_source_as_it_is_now() {
     let assemblyscript = "@object class Ts { @create open(): i32 { return EDITION; } }";
     let rust = "use hopwire::*; #[object] struct Rs {}
                 #[messages] impl Rs { #[create] fn open(&self) -> i32 { EDITION } }";
-    for (kind, flags, file, source) in
-        [("ts", &[][..], "index.ts", assemblyscript), ("rs", &["--rust"][..], "src/lib.rs", rust)]
-    {
+    for (kind, flags, file, source) in [
+        ("ts", &["--assemblyscript"][..], "index.ts", assemblyscript),
+        ("rs", &["--rust"][..], "src/lib.rs", rust),
+    ] {
         let program = Program::new(&format!("edited_{kind}"), flags);
         let deploy = || run_in(&program.dir, cluster.hopwire(["deploy"]));
         program.write(file, &source.replace("EDITION", "1"));
@@ -257,7 +271,9 @@ const CRASHING_RUST: &str = "\
 #[tokio::test]
 async fn a_cluster_says_on_which_line_a_program_trapped_after_a_hop() {
     let cluster = TestCluster::start().await;
-    Program::new("crashing_ts", &[]).deploy("index.ts", CRASHING_ASSEMBLYSCRIPT, &cluster).await;
+    Program::new("crashing_ts", &["--assemblyscript"])
+        .deploy("index.ts", CRASHING_ASSEMBLYSCRIPT, &cluster)
+        .await;
     Program::new("crashing_rs", &["--rust"]).deploy("src/lib.rs", CRASHING_RUST, &cluster).await;
     for (prefix, index, expected) in [
         ("ts:a", 1, "index.ts:5: integer divide by zero"),
@@ -319,7 +335,9 @@ use hopwire::*;
 #[tokio::test]
 async fn a_rust_version_takes_over_the_objects_of_an_assemblyscript_one() {
     let cluster = TestCluster::start().await;
-    Program::new("notes", &[]).deploy("index.ts", NOTE_IN_ASSEMBLYSCRIPT, &cluster).await;
+    Program::new("notes", &["--assemblyscript"])
+        .deploy("index.ts", NOTE_IN_ASSEMBLYSCRIPT, &cluster)
+        .await;
     for note in ["note:a", "note:b"] {
         cluster.commit(note, "open", json!({"text": "é", "numbers": [i64::MIN, i64::MAX]})).await;
     }

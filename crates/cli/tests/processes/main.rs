@@ -67,6 +67,8 @@ mod security_log;
 mod splitting;
 mod tls;
 mod tutorial;
+mod twins;
+mod typescript;
 mod unreachable;
 mod upgrades;
 mod watching;

@@ -6,16 +6,17 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use hopwire_directory::{Catalog, CatalogVersion, Command, Program};
-use hopwire_model::schema::Kind;
-use hopwire_model::{Digest, ObjectId};
+use hopwire_model::schema::{Kind, Shown};
+use hopwire_model::value::Reader;
+use hopwire_model::{Digest, ObjectId, Record};
 use hopwire_node::Request;
 use hopwire_protocol::Answer;
 use http::{HeaderMap, header};
-use serde::Serialize;
-use utoipa::ToSchema;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 
 use super::access;
-use super::input::{self, InPath};
+use super::input::{self, InPath, InQuery};
 use super::problem::{Code, Problem};
 use super::reading::Reading;
 use super::security_log::Changes;
@@ -48,6 +49,17 @@ struct CatalogView {
 struct Modules {
     /// Their hashes.
     modules: Vec<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Rollback {
+    // Gains a rollback of a release that added a tally. Off because the earlier version could destroy
+    // what such a tally holds. Turn it on if it destroys no such object. See journal/real-values.md.
+    /// Whether the earlier version may lack a tally that a later one gave to one of its kinds.
+    #[serde(default)]
+    past_tallies: bool,
 }
 
 impl<'a> ProgramView<'a> {
@@ -87,7 +99,28 @@ pub async fn version(State(api): Shared) -> Reply {
 pub async fn deploy(State(api): Shared, headers: HeaderMap, body: Body) -> Reply {
     let module = input::body(body, MODULE_BYTES_MAX, None).await?;
     let hash = Digest::of(&module);
-    replace(&api, &headers, Command::Deploy { module: module.into() }).await?;
+    put_in_force(&api, &headers, hash, Command::Deploy { module: module.into() }).await
+}
+
+/// Puts an earlier version in force again. Fields and kinds that later versions added are kept, and
+/// can still be read.
+#[utoipa::path(
+    post, path = "/v1/modules/{hash}/rollback", tag = "programs",
+    params(("hash" = String, Path), Rollback, input::Seen),
+    responses((status = 200, body = ProgramView, description = "It is in force")),
+)]
+pub async fn roll_back(
+    State(api): Shared,
+    headers: HeaderMap,
+    InPath(hash): InPath<String>,
+    InQuery(Rollback { past_tallies }): InQuery<Rollback>,
+) -> Reply {
+    let hash = hash.parse().map_err(|_| Code::NotFound.because("/v1/modules lists the hashes"))?;
+    put_in_force(&api, &headers, hash, Command::RollBack { to: hash, past_tallies }).await
+}
+
+async fn put_in_force(api: &Api, headers: &HeaderMap, hash: Digest, command: Command) -> Reply {
+    replace(api, headers, command).await?;
     let catalog = api.node.catalog();
     let lost = || Code::Undecided.because("this node restarted meanwhile; deploy again");
     ok(&ProgramView::of(catalog.program(hash).ok_or_else(lost)?))
@@ -138,9 +171,18 @@ pub fn kind_of<'a>(catalog: &'a Catalog, object: &ObjectId) -> Result<&'a Kind, 
         return Ok(hopwire_model::letter::kind());
     }
     let name = object.kind();
-    catalog.program_for(name).and_then(|program| program.schema.kind(name)).ok_or_else(|| {
+    catalog.kind(name).ok_or_else(|| {
         Code::UnknownKind.because(format_args!("no deployed program has the kind \"{name}\""))
     })
+}
+
+/// By the version that returned it. If a restore has lost that, it is shown as it is encoded.
+pub fn result_of<'a>(catalog: &'a Catalog, record: &Record, result: &'a [u8]) -> Option<Shown<'a>> {
+    let value = Reader::new(result).value()?;
+    match catalog.program(record.program) {
+        Some(program) => program.schema.show_result(&record.call, result),
+        None => Some(Shown::new(None, value)),
+    }
 }
 
 /// For a command that replaces a setting, and so must not undo one that was given after it. Only

@@ -13,8 +13,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use hopwire_directory::Catalog;
 use hopwire_model::encoding::decode;
-use hopwire_model::schema::Named;
-use hopwire_model::value::{Encoded, Reader};
+use hopwire_model::schema::{Named, Shown};
 use hopwire_model::{
     Caller, Change, Entry, Eras, HistoryId, Item, ObjectId, Record, Stretch, Transaction, Verdict,
 };
@@ -86,7 +85,7 @@ struct TransactionView<'a> {
     /// `committed` or `refused`.
     outcome: &'static str,
     #[schema(value_type = Value)]
-    result: Option<Encoded<'a>>,
+    result: Option<Shown<'a>>,
     /// Why it was refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'a str>,
@@ -323,7 +322,9 @@ fn view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Option<TransactionV
     let kind = catalog.program(record.program).and_then(|p| p.schema.kind(call.object.kind()));
     let message = kind.and_then(|kind| kind.message(&call.message));
     let (outcome, result, code) = match &record.verdict {
-        Verdict::Returned(result) => ("committed", Reader::new(result).value(), None),
+        Verdict::Returned(result) => {
+            ("committed", super::catalog::result_of(catalog, record, result), None)
+        }
         Verdict::Refused { code, .. } => ("refused", None, Some(code.as_str())),
     };
     let leased =

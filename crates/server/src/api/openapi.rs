@@ -22,7 +22,7 @@ use super::{
     info(title = "Hopwire", description = "Send messages to objects, and read their histories."),
     paths(
         document, send::send, read::object, read::history, read::receipt, read::owner, read::now,
-        catalog::programs, catalog::deploy, catalog::version,
+        catalog::programs, catalog::deploy, catalog::roll_back, catalog::version,
         machines::invite, machines::join, machines::relocate, machines::replace, machines::revoke_machine,
         tokens::issue, tokens::list, tokens::expire, tokens::revoke,
         quotas::list, quotas::set_for_all, quotas::set_for_one,

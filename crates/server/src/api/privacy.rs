@@ -1,6 +1,7 @@
 //! What a member may see of objects and of the cluster.
 //!
-//! A state is shown to the member that its `@owner` field names. So a former owner can still read
+//! A state is shown to the member that its `@owner` field names, and to those among its readers, who
+//! count as owners below. So a former owner can still read
 //! its own time at a cut from then, and a new owner sees nothing from before. To a member, an
 //! object that is another's is an object that was never created.
 
@@ -56,7 +57,7 @@ pub fn may_see(caller: &Caller, catalog: &Catalog, object: &ObjectId, entry: &En
     let owned = || {
         let (kind, state) =
             (catalog::kind_of(catalog, object).ok()?, entry.version.state.as_ref()?);
-        Some(kind.is_owned_by(&state.plain, &caller.name))
+        Some(kind.is_readable_by(&state.plain, &caller.name))
     };
     caller.role != Role::Member || owned() == Some(true)
 }

@@ -212,7 +212,11 @@ pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, St
     let receipt = receipt.filter(|found| found.record.call.is_under_key(&object, &caller, &bare));
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
     let found = receipt.ok_or_else(|| Code::NotFound.because(unsettled))?;
-    let (memory, catalog) = (reading.reservation(), reading.api.node.catalog());
+    let (memory, mut catalog) = (reading.reservation(), reading.api.node.catalog());
+    if catalog.program(found.record.program).is_none() {
+        // Its result is shown by the types of the version that returned it.
+        catalog = reading.refreshed().await?;
+    }
     reading
         .render(found.bytes(), move || {
             send::settled(&catalog, &found, &spelled, &[], caller.role, memory)

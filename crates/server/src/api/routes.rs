@@ -55,6 +55,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/v1/backup/catalog", Operators, backup::whole_catalog),
         route(Method::GET, "/v1/catalog", Operators, catalog::version),
         route(Method::POST, "/v1/programs", Operators, catalog::deploy),
+        route(Method::POST, "/v1/modules/{hash}/rollback", Operators, catalog::roll_back),
         route(Method::PUT, "/v1/members/{name}", Operators, machines::relocate),
         route(Method::PUT, "/v1/members/{name}/machine", Operators, machines::replace),
         route(Method::DELETE, "/v1/members/{name}/machine", Operators, machines::revoke_machine),

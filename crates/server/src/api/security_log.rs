@@ -74,6 +74,7 @@ impl Changes {
     pub fn of(command: &Command, before: &Catalog) -> Self {
         Self(match command {
             Command::Deploy { module } => vec![format!("deployed module {}", Digest::of(module))],
+            Command::RollBack { to, .. } => vec![format!("rolled back to module {to}")],
             Command::Relocate { node, address } => {
                 let name = before.placement().name(*node);
                 vec![format!("moved node {name} to {:?} and {:?}", address.peer, address.url)]

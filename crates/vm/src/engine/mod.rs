@@ -4,6 +4,7 @@
 //! words reach a verdict. It must make NaNs canonical. So an interpreter can stand in where native
 //! code cannot run, and the tests move running programs between the two.
 
+mod cache;
 mod interpreter;
 mod lent;
 mod native;
@@ -12,6 +13,7 @@ mod tests;
 
 use std::sync::Arc;
 
+pub use self::cache::keep_compiled_code_in;
 pub(crate) use self::interpreter::Interpreter;
 pub use self::native::obstacle_to_native_code;
 pub(crate) use self::native::{Native, OUT_OF_STACK};
@@ -21,6 +23,11 @@ use crate::run::Run;
 
 pub(crate) trait Engine {
     fn compile(&self, metered: &[u8]) -> Result<Arc<dyn Code>, EngineFailure>;
+
+    /// For a JavaScript engine, which is large, and which many programs share.
+    fn compile_once(&self, metered: &[u8]) -> Result<Arc<dyn Code>, EngineFailure> {
+        self.compile(metered)
+    }
 }
 
 pub(crate) trait Code: Send + Sync {

@@ -1,14 +1,16 @@
 //! Wasmtime, which compiles with Cranelift.
 
-use std::sync::{Arc, LazyLock};
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
 
+use hopwire_model::Digest;
 use wasmtime::{Caller, Config, InstancePre, Linker, Module, Store, TypedFunc};
 
 use super::lent::Lent;
-use super::{Code, Engine, Exit, Instance, Trap};
+use super::{Code, Engine, Exit, Instance, Trap, cache};
 use crate::EngineFailure;
 use crate::host::{self, Stopped, for_each_import};
-use crate::limits::{MEMORY_BYTES_MAX, PAGE_BYTES, STACK_BYTES_MAX};
+use crate::limits::{MEMORY_BYTES_MAX, PAGE_BYTES, SCRIPT_MEMORY_BYTES_MAX, STACK_BYTES_MAX};
 use crate::memory::{BASE, Memory};
 use crate::meter::MEMORY_EXPORT;
 use crate::run::Run;
@@ -18,7 +20,10 @@ use crate::run::Run;
 const NATIVE_STACK_BYTES: usize = 4 * STACK_BYTES_MAX;
 
 /// It never changes, and holds no code: that is freed with its program.
-static LINKER: LazyLock<Result<Linker<Host>, EngineFailure>> = LazyLock::new(|| Ok(linker()?));
+static LINKER: LazyLinker = LazyLock::new(|| Ok(linker(MEMORY_BYTES_MAX, false)?));
+static QUICKJS_LINKER: LazyLinker = LazyLock::new(|| Ok(linker(SCRIPT_MEMORY_BYTES_MAX, true)?));
+
+type LazyLinker = LazyLock<Result<Linker<Host>, EngineFailure>>;
 
 pub(crate) const OUT_OF_STACK: &str = "the native stack ran out before the counted one";
 
@@ -48,13 +53,14 @@ struct NativeInstance {
     entries: Vec<Option<TypedFunc<(), ()>>>,
 }
 
-fn linker() -> wasmtime::Result<Linker<Host>> {
+fn linker(memory_bytes: usize, compiles_in_parallel: bool) -> wasmtime::Result<Linker<Host>> {
     let mut config = Config::new();
     config
         .cranelift_nan_canonicalization(true)
+        .parallel_compilation(compiles_in_parallel)
         .max_wasm_stack(NATIVE_STACK_BYTES)
         // Leaving out the bounds checks would take 4 GiB of addresses an instance, and gains nothing.
-        .memory_reservation((BASE + MEMORY_BYTES_MAX) as u64)
+        .memory_reservation((BASE + memory_bytes) as u64)
         .memory_guard_size(2 * PAGE_BYTES as u64)
         .memory_may_move(false)
         .memory_init_cow(false)
@@ -79,6 +85,18 @@ impl Engine for Native {
     fn compile(&self, metered: &[u8]) -> Result<Arc<dyn Code>, EngineFailure> {
         let linker = LINKER.as_ref().map_err(Clone::clone)?;
         Ok(Arc::new(linker.instantiate_pre(&Module::new(linker.engine(), metered)?)?))
+    }
+
+    fn compile_once(&self, metered: &[u8]) -> Result<Arc<dyn Code>, EngineFailure> {
+        static COMPILED: Mutex<BTreeMap<Digest, Arc<dyn Code>>> = Mutex::new(BTreeMap::new());
+        let (linker, hash) = (QUICKJS_LINKER.as_ref().map_err(Clone::clone)?, Digest::of(metered));
+        let mut compiled = COMPILED.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(code) = compiled.get(&hash) {
+            return Ok(code.clone());
+        }
+        let code = Arc::new(linker.instantiate_pre(&cache::compiled(linker.engine(), metered)?)?);
+        compiled.insert(hash, code.clone());
+        Ok(code)
     }
 }
 

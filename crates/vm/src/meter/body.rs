@@ -239,7 +239,7 @@ impl Rewriter<'_> {
     }
 }
 
-/// Copies instructions, with every address moved past the first page.
+/// Copies instructions, with every address moved up by [`BASE`].
 struct MovedUp;
 
 impl Reencode for MovedUp {

@@ -59,7 +59,7 @@ fn moved_up<'a, 'b>(
     code: &'a mut InstructionSink<'b>,
     address: u32,
 ) -> &'a mut InstructionSink<'b> {
-    // One that would wrap round into the first page is out of bounds, and traps as such.
+    // One that would wrap round below `BASE` is out of bounds, and traps as such.
     code.local_get(address).i32_const(0).i32_lt_s().if_(Empty);
     code.local_get(address).i32_load(at(0)).drop().end();
     code.local_get(address).i32_const(BASE as i32).i32_add()

@@ -36,6 +36,7 @@ const ADMITTED: &[(&str, &[&str])] = &[
     ("GET /v1/backup/catalog", OPERATORS),
     ("GET /v1/backup/history", AUDITORS),
     ("POST /v1/programs", OPERATORS),
+    ("POST /v1/modules/{hash}/rollback", OPERATORS),
     ("PUT /v1/members/{name}", OPERATORS),
     ("PUT /v1/members/{name}/machine", OPERATORS),
     ("DELETE /v1/members/{name}/machine", OPERATORS),

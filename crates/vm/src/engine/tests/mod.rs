@@ -1,6 +1,7 @@
 //! No verdict depends on the engine, and the meter changes nothing that a program computes.
 
 mod generated;
+mod scripted;
 mod written;
 
 use hopwire_model::{Call, Caller, Digest, Revision, Role, Schema, Time};
