@@ -25,6 +25,8 @@ A purchase, with 11 reads, by `cargo run --release -p hopwire-vm --example cost 
 | AssemblyScript, after | 5.3 to 8.5 | 14.6 to 21.6 | the same | the same |
 | TypeScript | 35 to 60 | 66 to 106 | 200,078 | 2,088, 3,271, 4,313 |
 
+On a local cluster, paying 10,000 objects with `getAll` took 0.23 s. The example's `submit`, with zod and decimal.js, books 300 rows, and runs out of fuel on 1,000.
+
 Fuel buys about the same time in both, so quotas and turns needed no new price.
 
 Six nodes, six controllers and the generator, all on those four cores, by `lab/measure/languages HOPWIRE 3 --scale 0.01 --seconds 10 --rate R`. The check found nothing wrong in any run.

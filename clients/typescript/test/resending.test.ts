@@ -191,6 +191,7 @@ test("a Map is sent as an object, and a Date as its time", async () => {
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
   const urls = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
   const given = { fees: new Map([["levy", 5n]]), due: new Date(0) };
-  await new Client({ urls, token }).send("a:b", "m", given);
+  // The types rule these out, but JavaScript does not.
+  await new Client({ urls, token }).send("a:b", "m", given as never);
   assert.equal(sent, '{"fees":{"levy":5},"due":"1970-01-01T00:00:00.000Z"}');
 });
