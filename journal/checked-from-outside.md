@@ -282,6 +282,62 @@ in `Directory::apply`, on an index beyond its placement's nodes. No run of `35bf
 | 815212 | The cells, `--nodes 6 --faults split_and_forget,drain_and_forget,override` | 25,174 | O2, by one abort |
 | 815213 | The witness, `--reshape --seconds 45 --processes 1`: 6 faults, 7 splits, 5 joins, 5 drains | 9,841 | O2, O1 and F3b, by two aborts |
 
+## After the join's last fixes
+
+**No run showed lost data, a wrong result or a crash, but one has no verdict on its data.** A model that wrote none of the server made these runs, of release builds. Up to five clusters shared
+four cores, on a machine whose load was 150 to 460, so **verdicts about time are weak.** The cells had `--once --controllers 3 --rate 100`, and mostly `--rest 1`. The witness had `--processes 1`. Every run is here.
+
+| Seed | Commit | Faults | Nodes | Links | Transactions | Seconds timed | Rows broken |
+|---|---|---|---|---|--:|--:|---|
+| 816301 | `7e631c65` | `hasty_deploys`, with `--self-test` | apart | none | 8,099 | 20 of 32 | none, and all 24 corruptions were caught |
+| 815212 | `57e9e0d7` | As above, where a node aborted | 6 | none | 16,897 | 13 of 103 | none |
+| 815213 | `57e9e0d7` | As above, where two aborted | 9 | none | 4,825 | | **F6b,** three times |
+| 816307 | `57e9e0d7` | `forgetting` | 6 | none | 44,224 | 47 of 407 | none |
+| 816302 | `57e9e0d7` | `overrides` | apart | none | 40,498 | 48 of 542 | none |
+| 816306 | `57e9e0d7` | `rot`, `halts`, `all_killed` | 6 | none | 35,246 | 37 of 194 | none |
+| 816305 | `57e9e0d7` | `seats`, `crossings`: 8 of 9 | apart | 30ms | No feed | 70 of 685 | **O1, F9** |
+| 815207 | `57e9e0d7` | `node_link`, `one_way`, `throttled` | 6 | 100ms | 35,299 | all 124 | none |
+
+- **Seed 816305 did not heal.** `replace_dir_down` paused one of the directory's nodes for good, and restarted two more 2 s later. The directory then [waits for `--gone`](../docs/operating.md#when-a-group-is-stopped),
+  as both `hopwire status` and `replace` said. The fault never gives that word, and is unchanged, so it can fail again. Without a feed the model was not run.
+- **F6b is still broken with `--reshape`.** Three lone sends were told `overloaded` at their deadlines, within 2 s of each other. The cores were truly overloaded, and the cause was not traced.
+  It has no case, since it comes by chance. In the same run, a drain that fell among splits took 194 s, where another took 15.
+- **O4 and P8d held with links of 100 ms,** in a run that mostly had the four cores to itself. It had only the three faults that had broken them, and so other draws. That does not show a fix, so the known issue stays, with no case.
+- **Growth settled every request.** `lab/measure/growth --rate 500 --scale 0.005` on `57e9e0d7`, beside one other cluster, reached nine nodes in 28 s and three others in 43 s.
+  All 83,545 cold requests settled, the worst in 2.04 s, and none of the 91,157 that were checked was wrong.
+- **The self-test** had the default rest of 7 s this time, and more of it could be timed.
+
+The list of promises lacked twelve that the documents make: P9e, P14, F15, F16, D8, D9, L9, O22, R15, R16, C17 and C18. The check reports under none of them yet.
+
+### The restore's new cut
+
+Twelve clients paid, read, posted letters and read at old cuts with the witness's program, until every node was killed. The scripts are not kept. Each restore was started, and had to meet these demands:
+
+- Every recorded read is the same at or below the cut, and `abandoned_history` above it.
+- Each key, sent again, gets its first answer if that was at or below the cut, or was kept. A kept one has the new form of its identifier.
+- Every balance and count of writes follows from the receipts, both before the cluster is opened and after the resends.
+- Each letter is delivered once, and the audit passes with the right total.
+- If it is *proven whole*, no answer lies above the cut.
+
+**All 40 restores met them,** with 29,588 keys and 4,682 reads. Nine were on `7e631c65`, and the rest on `57e9e0d7`. Five were proven whole. The sources were:
+
+- One controller's disks 2 or 3 s older than the other's, with no directory, an old one or the latest. Some were restores of restores, three deep.
+- The original folders of replicas that had died early.
+- Copies of running nodes, made one after another amid a split and a drain.
+- All disks or four of six, after a crash just as a split was asked for, and copies of all with `--stopped`.
+- A following backup, alone or with some disks, and an old one with one controller's.
+
+Five more were refused, as documented, because the script had put no `cluster.toml` beside its copies.
+
+**Keeping was tried only weakly.** Two restores kept anything above the cut, 139 transactions in all, and both had only payments within one home. The other 33 that were not whole kept nothing.
+In the 30 whose reports were saved, some controller's sources were seen to be short, and nothing is kept beyond their end, even if it is whole. The documents had not said so.
+
+### Two changed tests
+
+- `rules::a_voter_commits_on_anothers_word_unless_that_one_has_started_again` has the same assertion. It now first waits, for 200 ms at most, until node 2 has admitted the new incarnation, and fails if it has not.
+  That is as strict for the rule, which is about an admitted restart. It no longer demands admission within 50 ms. It was read, and not run.
+- `frozen::a_copy_of_the_crashed_folder_is_not_proven_whole_and_yet_all_of_it_is_kept` keeps its other assertions. Its last part demanded a proof from files with an original's times, and now forbids one. That is stricter.
+
 ## Under a crowd
 
 Python cannot load a cluster, so `--crowd` runs the benchmark beside the check's own clients. Modelling its
