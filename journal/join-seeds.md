@@ -71,6 +71,11 @@ A node tells only a peer's own groups of its return, so the leader still doubted
 
 Either changes the seed's story, so the evidence is `a_sleeping_leader_feeds_a_newcomer…`, which fails without the fix.
 
+## A stop that the judge overlooked
+In seed 156517970691, at `500b5803`, a split never ended. Its child had a landmark on just two disks, and both forgot, so it rightly stopped and said so.
+But the trial looked only at groups with keys, saw no stop, and gave no real disk back. Now a child that has a replica must also go on or say why not.
+With only that change the seed has the same faults, stops, goes on once one disk is back, and passes its audit. No scripted test plays this.
+
 ## What the seeds draw
 | Of seeds 0 to 999 | |
 |---|---|

@@ -132,7 +132,7 @@ impl Simulation {
         while self.world.now() < silent_at + STOP_LASTS {
             self.listen_until(self.world.now() + ms(250));
             let world = &self.world;
-            let idle = Vec::from_iter(world.placement().groups().filter(|&it| !serves(world, it)));
+            let idle = Vec::from_iter(groups_begun(world).filter(|&it| !serves(world, it)));
             let Some(&group) = idle.first() else { return true };
             if !idle.iter().any(|&group| world.has_stopped_for_a_loss(group)) {
                 silent_at = world.now();
@@ -146,6 +146,14 @@ impl Simulation {
         }
         false
     }
+}
+
+/// A split's child has a log to lose before the map gives it any keys.
+fn groups_begun(world: &World) -> impl Iterator<Item = GroupId> {
+    let map = world.placement();
+    let children = map.split_orders().iter().map(|order| GroupId::Controller(order.child));
+    let has_begun = |&child: &GroupId| map.nodes().any(|it| world.replica(it, child).is_some());
+    map.groups().chain(Vec::from_iter(children.filter(has_begun)))
 }
 
 fn serves(world: &World, group: GroupId) -> bool {
