@@ -297,9 +297,12 @@ four cores, on a machine whose load was 150 to 460, so **verdicts about time are
 | 816306 | `57e9e0d7` | `rot`, `halts`, `all_killed` | 6 | none | 35,246 | 37 of 194 | none |
 | 816305 | `57e9e0d7` | `seats`, `crossings`: 8 of 9 | apart | 30ms | No feed | 70 of 685 | **O1, F9** |
 | 815207 | `57e9e0d7` | `node_link`, `one_way`, `throttled` | 6 | 100ms | 35,299 | all 124 | none |
+| 816309 | `57e9e0d7` | `crossings`, and four of `seats` | 6 | 30ms | 91,462 | 262 of 303 | **O1, O2, O10, O11** |
 
 - **Seed 816305 did not heal.** `replace_dir_down` paused one of the directory's nodes for good, and restarted two more 2 s later. The directory then [waits for `--gone`](../docs/operating.md#when-a-group-is-stopped),
   as both `hopwire status` and `replace` said. The fault never gives that word, and is unchanged, so it can fail again. Without a feed the model was not run.
+- **Seed 816309 did not heal either,** by the check's own mistake. It was added to judge the data under most of those faults, and the model found that right. But in `moved_while_away` the last of the six founding addresses went,
+  and `replace`, the audit and the digests were still given only those. So each exited with 4, unable to connect. That is not mended.
 - **F6b is still broken with `--reshape`.** Three lone sends were told `overloaded` at their deadlines, within 2 s of each other. The cores were truly overloaded, and the cause was not traced.
   It has no case, since it comes by chance. In the same run, a drain that fell among splits took 194 s, where another took 15.
 - **O4 and P8d held with links of 100 ms,** in a run that mostly had the four cores to itself. It had only the three faults that had broken them, and so other draws. That does not show a fix, so the known issue stays, with no case.
