@@ -76,6 +76,11 @@ In seed 156517970691, at `500b5803`, a split never ended. Its child had a landma
 But the trial looked only at groups with keys, saw no stop, and gave no real disk back. Now a child that has a replica must also go on or say why not.
 With only that change the seed has the same faults, stops, goes on once one disk is back, and passes its audit. No scripted test plays this.
 
+## A leak that was none
+In seed 9300175 of the storms that forget dated ids, a node went from 0 stranded requests to 13 during a long fault. They were 13 inquiries to leaderless groups, which
+came every second and were kept for 0.4 s. One census fell between two rounds, and the other just after one. For that table, both now take the fewest of eleven looks over a second.
+The slack is as it was.
+
 ## What the seeds draw
 | Of seeds 0 to 999 | |
 |---|---|

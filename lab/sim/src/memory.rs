@@ -12,6 +12,7 @@ const LIMITED: [&str; 5] =
 const LIMITED_DURING_A_FAULT: [&str; 2] = ["letters in lines", "backlogged adds"];
 /// Letters that cannot be delivered are tried all the time, so no table is quite at rest.
 const ENTRIES_PER_DELIVERY: usize = 2;
+const STRANDED: &str = "stranded requests";
 /// In entries of the log.
 const LAG_MAX: u64 = 20;
 
@@ -45,6 +46,18 @@ impl Census {
         };
         let footprint = |node| Some((node, world.footprint(node).filter(|_| is_fed(node))?));
         Self(world.placement().nodes().filter_map(footprint).collect())
+    }
+
+    /// Inquiries to a leaderless group come every second and are dropped sooner, so a single look finds
+    /// all of them or none. What leaks is there at every look.
+    pub fn with_fewest_stranded(mut self, other: &Self) -> Self {
+        for (node, footprint) in &mut self.0 {
+            let seen = other.0.iter().find(|it| it.0 == *node).and_then(|it| it.1.get(STRANDED));
+            if let (Some(entries), Some(&seen)) = (footprint.get_mut(STRANDED), seen) {
+                *entries = seen.min(*entries);
+            }
+        }
+        self
     }
 
     /// For two pauses in the load, during one fault.

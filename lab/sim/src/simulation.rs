@@ -170,11 +170,20 @@ impl Simulation {
                 self.arrivals.clear();
                 self.listen_until(pause_at + PAUSE / 2);
                 let before = aborts(&self.world);
-                self.listen_until(pause_at + PAUSE - ms(1));
+                let census = self.take_census_at(pause_at + PAUSE - ms(1));
                 self.demand_no_doubt_for_want_of(&lost);
-                (Census::take(&self.world), aborts(&self.world) - before)
+                (census, aborts(&self.world) - before)
             });
         second.demand_no_growth_since(&first, recent_aborts);
+    }
+
+    /// It also looks ten times in the second before `end`.
+    fn take_census_at(&mut self, end: Duration) -> Census {
+        let looks = (0..=10).rev().map(|left| {
+            self.listen_until(end - ms(100 * left));
+            Census::take(&self.world)
+        });
+        looks.reduce(|earlier, later| later.with_fewest_stranded(&earlier)).expect("it has looked")
     }
 
     /// While the directory is whole, the holds of a controller that is whole wait for no other.
