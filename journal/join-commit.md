@@ -32,7 +32,7 @@ then had to hear from all the others, so one lost controller [held the rest's ob
 | Tests | Change |
 |---|---|
 | The rebuild's limits on latency, in `leases`, `lease_rules`, `packed`, `contention` and `splits/service` | Raised by the rounds that it lacked: dating, the seal, and the third disk |
-| `lane::two_that_each_need_what_the_other_changes_settle_at_once` | [If both lose their votes](join-stalls.md#the-limits-that-had-been-raised) it allows two batches: 600 ms, and otherwise 520 as before |
+| `lane::two_that_each_need_what_the_other_changes_settle_at_once` | 520 ms, as before. [Other seeds](join-stalls.md#the-limits-that-had-been-raised) have missed that |
 | `splits/votes`, `detours::doubts_do_not_gather…` | A vote is left in doubt by losing its referrals too, since otherwise the directory decides it |
 | `lane_neighbours`, `dated_ids::so_it_is_in_a_lane…` | Their counts of batches have a little more slack. What clients must see is the same |
 | `full_disks::neither_a_lane_nor_a_retry…` | The followers do not hear of each other's disks, or no send would get as far as a vote |

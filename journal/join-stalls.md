@@ -48,7 +48,7 @@ A learner counts none, since a replica that starts does not ask it. The `quorum`
 |---|---|
 | `a_replica_with_no_way_to_its_peers…` | 500 ms again |
 | `nor_does_one_in_the_lanes_region` | It passes. The quicker vote took its failures from 30 to 1. That one was a run at a cut which gave up after a second, though its gateway would have waited longer. It now waits as long as it can |
-| `two_that_each_need…` | 520 ms again, unless both are sent at one instant and both lose their votes. That keeps 600 |
+| `two_that_each_need…` | 520 ms again, in every case. Its one seed now meets that, but others have not |
 
 The last has no short group. Which of the two votes first at one controller is a matter of microseconds. If one wins, both settle in 493 ms. If both lose, each takes a batch, which comes to 584 ms:
 three of eight seeds failed at 520. The released tree [measured 494](tests-changed-with-the-fixes.md), so its one seed was of the first kind. An idle lane could wait for a grant that is on its way, and

@@ -76,12 +76,7 @@ fn two_that_each_need_what_the_other_changes_settle_at_once() {
             world.run_for(ms(lead_ms));
         }
         // A reservation's life alone is 500 ms.
-        let mut settled = attempts(&world.run_for(DATING + 2 * BACKING + ms(400)));
-        // Sent at one instant, both may lose their votes. Each then takes a batch: 584 ms in all.
-        if lead_ms == 0 && world.coverage().times(Counter::HandedOver) == 2 {
-            settled.extend(attempts(&world.run_for(ms(80))));
-        }
-        assert_eq!(settled.len(), 2);
+        assert_eq!(attempts(&world.run_for(DATING + 2 * BACKING + ms(400))).len(), 2);
     }
 }
 
