@@ -298,6 +298,9 @@ four cores, on a machine whose load was 150 to 460, so **verdicts about time are
 | 816305 | `57e9e0d7` | `seats`, `crossings`: 8 of 9 | apart | 30ms | No feed | 70 of 685 | **O1, F9** |
 | 815207 | `57e9e0d7` | `node_link`, `one_way`, `throttled` | 6 | 100ms | 35,299 | all 124 | none |
 | 816309 | `57e9e0d7` | `crossings`, and four of `seats` | 6 | 30ms | 91,462 | 262 of 303 | **O1, O2, O10, O11** |
+| 816311 | `3dc41ebd` | The witness, `--reshape`: a lost region, an emptied disk and a harmed move, with 4 splits, 3 joins and 3 drains | 9 | 30ms | 2,525 | | **F6b,** twice |
+| 816313 | `3dc41ebd` | `many_frozen`, `few_walls`, `cold_leap_forgotten`, `old_directory_override`, `vote_then_forget`, `replace_dead` | apart | none | 36,792 | 38 of 246 | none |
+| 816312 | `3dc41ebd` | `shapes`, `region` | 6 | 100ms | | | It had not ended when this was written |
 
 - **Seed 816305 did not heal.** `replace_dir_down` paused one of the directory's nodes for good, and restarted two more 2 s later. The directory then [waits for `--gone`](../docs/operating.md#when-a-group-is-stopped),
   as both `hopwire status` and `replace` said. The fault never gives that word, and is unchanged, so it can fail again. Without a feed the model was not run.
@@ -330,16 +333,19 @@ Twelve clients paid, read, posted letters and read at old cuts with the witness'
 - All disks or four of six, after a crash just as a split was asked for, and copies of all with `--stopped`.
 - A following backup, alone or with some disks, and an old one with one controller's.
 
-Five more were refused, as documented, because the script had put no `cluster.toml` beside its copies.
+Four more met them on `3dc41ebd`, with 2,195 keys each: live copies with and without a backup, four disks of six, and copies with `--stopped`. The last two were proven whole.
+Five others were refused, as documented, because the script had put no `cluster.toml` beside its copies.
 
-**Keeping was tried only weakly.** Two restores kept anything above the cut, 139 transactions in all, and both had only payments within one home. The other 33 that were not whole kept nothing.
-In the 30 whose reports were saved, some controller's sources were seen to be short, and nothing is kept beyond their end, even if it is whole. The documents had not said so.
+**Keeping was tried only weakly.** Two restores kept anything above the cut, 139 transactions in all, and both had only payments within one home. The other 35 that were not whole kept nothing.
+In the 30 whose reports were read, some controller's sources were seen to be short, and nothing is kept beyond their end, even if it is whole. The documents had not said so.
 
-### Two changed tests
+### Four changed tests
 
 - `rules::a_voter_commits_on_anothers_word_unless_that_one_has_started_again` has the same assertion. It now first waits, for 200 ms at most, until node 2 has admitted the new incarnation, and fails if it has not.
   That is as strict for the rule, which is about an admitted restart. It no longer demands admission within 50 ms. It was read, and not run.
 - `frozen::a_copy_of_the_crashed_folder_is_not_proven_whole_and_yet_all_of_it_is_kept` keeps its other assertions. Its last part demanded a proof from files with an original's times, and now forbids one. That is stricter.
+- `93a46ea8` demands of a split's child, as of every other group, that it goes on or says why not. That is as strict, and what C12 promises. It was only read.
+- `0e6e9dc7` takes the fewest stranded requests of eleven looks, in both censuses. That is as strict for a leak that stays. It is looser for a peak that grows but drains within each second, which one look could catch by chance. It was only read.
 
 ## Under a crowd
 
