@@ -39,7 +39,7 @@ and both collapsed, so it compares nothing.
 ## Where it is worse than the released tree
 
 - [An index that all have lost, across a lost block,](bug-index-across-a-lost-entry.md) stops its controller in one more case.
-- [Two transactions that each need the other's object](join-stalls.md), and both lose their first votes, take about 584 ms where 520 was allowed.
+- [Two transactions that each need the other's object](join-stalls.md) can take about 584 ms, if both lose their first votes. Their test allows 520, and does not meet that case.
 - With fewer than five nodes the directory has three replicas, and [two forgetful disks of those](trying-to-break-the-mends.md) are noticed only by what the nodes remember.
 
 Each entry ends with what is left of its package, and [the known issues](../docs/known-issues.md) list what a user can meet.

@@ -106,10 +106,15 @@ fn history_moves_to_a_failing_archive_while_nodes_and_disks_fail() {
 #[test]
 fn replicas_move_while_nodes_and_disks_fail() {
     let faults = "kill,partition,disk,absence,move";
-    let (verdict, passed) = chaos(&["--seconds", "20", "--controllers", "3", "--faults", faults]);
-    assert!(passed, "{verdict:#}");
-    let dir = Path::new(verdict["record"].as_str().unwrap()).parent().unwrap();
-    let diary = fs::read_to_string(dir.join("diary.log")).unwrap();
-    assert!(diary.contains("move controller"), "{diary}");
-    fs::remove_dir_all(dir).unwrap();
+    // Every storm must keep the promises. One that kept the directory from every order is not enough.
+    let has_moved = (0..4).any(|_| {
+        let (verdict, passed) =
+            chaos(&["--seconds", "20", "--controllers", "3", "--faults", faults]);
+        assert!(passed, "{verdict:#}");
+        let dir = Path::new(verdict["record"].as_str().unwrap()).parent().unwrap();
+        let diary = fs::read_to_string(dir.join("diary.log")).unwrap();
+        fs::remove_dir_all(dir).unwrap();
+        diary.contains("move controller")
+    });
+    assert!(has_moved, "no order to move was taken in four storms");
 }

@@ -83,10 +83,6 @@ pub async fn inflict(
         others.into_iter().partition(|kind| *kind == FaultKind::Move);
     let (splits, others): (Vec<_>, Vec<_>) =
         others.into_iter().partition(|kind| *kind == FaultKind::Split);
-    // The other faults may keep the directory from every later order.
-    if !moves.is_empty() {
-        mover.order_move().await;
-    }
     let (first, second, third, fourth, fifth, sixth, seventh, eighth) = tokio::join!(
         machines.series(&others, until),
         links.series(&partitions, until),
