@@ -300,7 +300,7 @@ four cores, on a machine whose load was 150 to 460, so **verdicts about time are
 | 816309 | `57e9e0d7` | `crossings`, and four of `seats` | 6 | 30ms | 91,462 | 262 of 303 | **O1, O2, O10, O11** |
 | 816311 | `3dc41ebd` | The witness, `--reshape`: a lost region, an emptied disk and a harmed move, with 4 splits, 3 joins and 3 drains | 9 | 30ms | 2,525 | | **F6b,** twice |
 | 816313 | `3dc41ebd` | `many_frozen`, `few_walls`, `cold_leap_forgotten`, `old_directory_override`, `vote_then_forget`, `replace_dead` | apart | none | 36,792 | 38 of 246 | none |
-| 816312 | `3dc41ebd` | `shapes`, `region` | 6 | 100ms | | | It had not ended when this was written |
+| 816312 | `3dc41ebd` | `shapes`, `region` | 6 | 100ms | 61,748 | 116 of 368 | **O3, F9** |
 
 - **Seed 816305 did not heal.** `replace_dir_down` paused one of the directory's nodes for good, and restarted two more 2 s later. The directory then [waits for `--gone`](../docs/operating.md#when-a-group-is-stopped),
   as both `hopwire status` and `replace` said. The fault never gives that word, and is unchanged, so it can fail again. Without a feed the model was not run.
@@ -308,6 +308,8 @@ four cores, on a machine whose load was 150 to 460, so **verdicts about time are
   and `replace`, the audit and the digests were still given only those. So each exited with 4, unable to connect. That is not mended.
 - **F6b is still broken with `--reshape`.** Three lone sends were told `overloaded` at their deadlines, within 2 s of each other. The cores were truly overloaded, and the cause was not traced.
   It has no case, since it comes by chance. In the same run, a drain that fell among splits took 194 s, where another took 15.
+- **Seed 816312 broke two rows about time.** From 5.3 to 8.7 s after a region was killed, 28 of 292 probes were slow or `contended`, and so were 14 of 68 on busy objects.
+  `split_behind_its_back` took 34 s to heal. Neither was traced.
 - **O4 and P8d held with links of 100 ms,** in a run that mostly had the four cores to itself. It had only the three faults that had broken them, and so other draws. That does not show a fix, so the known issue stays, with no case.
 - **Growth settled every request.** `lab/measure/growth --rate 500 --scale 0.005` on `57e9e0d7`, beside one other cluster, reached nine nodes in 28 s and three others in 43 s.
   All 83,545 cold requests settled, the worst in 2.04 s, and none of the 91,157 that were checked was wrong.
