@@ -26,7 +26,7 @@ On a machine that is busy with other work the simulated tests starve, so a run t
 | `regions::a_broken_link…` | It waited for a replica at a node that it had left | It asks every node, and still demands three that keep up |
 | `splitting::the_feed…` | The balancer was moving the child, so the order to split it was refused | It gives the order again after that one refusal |
 | `hops::a_program_stays_on_a_node…` | It counted resumptions, but a program is also suspended when a local replica is in its turn | It counts hops |
-| `chaos`'s `replicas_move_while…` | Every promise held, but with seed 3869985727 each of eight orders to move met a node that had no directory | Such a storm is judged, and then another is drawn. An order before the faults was tried first, but let the test pass with no move among them |
+| `chaos`'s `replicas_move_while…` | Every promise held, but with seed 3869985727 each of eight orders to move met a node that had no directory | A storm whose orders all met a fault is judged, and then another is drawn. An order before the faults was tried first, but let the test pass with no move among them |
 | `test_openapi.py` | The cluster retires a revoked node, which overtook the test's drain | It drains first |
 | `dev::dev_add_grows…` | Not known: `dev` exited once as it resumed, and not in 26 tries. The test did not wait for one of the killed nodes to let go of its folder | It waits, and shows what `dev` says. It then passed 51 times of 51 |
 | `secrets::with_no_tide…` | Not known: an offer took a second attempt once, at a load of 500, and not in 62 more runs | None |

@@ -114,7 +114,15 @@ fn replicas_move_while_nodes_and_disks_fail() {
         let dir = Path::new(verdict["record"].as_str().unwrap()).parent().unwrap();
         let diary = fs::read_to_string(dir.join("diary.log")).unwrap();
         fs::remove_dir_all(dir).unwrap();
-        diary.contains("move controller")
+        let has_moved = diary.contains("move controller");
+        let met_a_fault = |line: &str| {
+            ["(unreachable)", "cannot connect to", "no answer from"]
+                .iter()
+                .any(|why| line.contains(why))
+        };
+        let mut failures = diary.lines().filter(|line| line.contains("an order to move may have"));
+        assert!(has_moved || failures.all(met_a_fault), "{diary}");
+        has_moved
     });
     assert!(has_moved, "no order to move was taken in four storms");
 }
