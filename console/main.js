@@ -5,8 +5,8 @@ import { showContention } from "./contention.js";
 import { element, find, plural, render } from "./dom.js";
 import { suggestObject } from "./history.js";
 import { watchMoney } from "./money.js";
-import { findDemo, showNodes } from "./nodes.js";
 import { showRates } from "./rates.js";
+import { findDemo, showReplicas } from "./replicas.js";
 import { showTraces } from "./timeline.js";
 
 let hasLooked = false;
@@ -23,7 +23,7 @@ async function lookAtCluster() {
   reveal("operator");
   find("main").classList.remove("stale");
   showHeader(activity.cluster);
-  showNodes(activity.cluster, showRates(activity));
+  showReplicas(activity.cluster, showRates(activity));
   showTraces(activity.traces);
   showContention(activity);
   if (activity.sampled >= 20 && activity.hot.length) suggestObject(activity.hot[0].object);
@@ -45,13 +45,11 @@ function handleProblem({ status, message }) {
 
 function showHeader({ controllers, placement, link_delay_ms, nodes }) {
   const distance = link_delay_ms ? `, ${link_delay_ms} ms apart` : "";
-  const regions = plural(new Set(nodes.map((node) => node.region)).size, "region");
-  render(find("#shape"), `${plural(controllers, "controller")}, ${placement} in ${regions}${distance}`);
-  const leaders = nodes.flatMap((node) => node.replicas).filter((replica) => replica.leader);
-  const led = new Set(leaders.map((replica) => replica.controller));
+  render(find("#shape"), `${plural(controllers, "controller")}, ${placement} in 3 regions${distance}`);
+  const led = new Set(nodes.filter((node) => node.leader).map((node) => node.controller));
   const ready = nodes.filter((node) => node.ready).length;
   const leaderless = controllers + 1 - led.size;
-  const count = `${ready} of ${nodes.length} nodes ready`;
+  const count = `${ready} of ${nodes.length} replicas ready`;
   if (leaderless) showHealth("bad", `${count}, ${plural(leaderless, "group")} without a leader`);
   else showHealth(ready === nodes.length ? "good" : "warn", count);
 }

@@ -2,8 +2,6 @@
 
 **Status.** Partly fixed. An empty disk is filled, and one that lags catches up, even with a gap in its log. One that has missed over 1,024 elections may still wait.
 
-**In the joined node.** [Written again](join-files.md#history-that-every-replica-has-lost). The lineage there reaches back 64 terms, but only a hole in history that the laggard lacks makes it wait.
-
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** One old entry of which no replica has a sound copy means that no replica of that controller can ever be

@@ -3,8 +3,6 @@
 **Status.** Open. It breaks [promise F11a](../docs/promise-list.md), that the cluster carries on for about 5 s. It is a cost of
 [the fix for stale reads](bug-stale-reads-by-clocks.md), which is kept because those were wrong answers.
 
-**In the joined node.** Still open, but it takes [three of five replicas](join-dates.md).
-
 **Found by.** A tester of that fix. The check of the promises from outside shows it too.
 
 **How it showed.** One directory replica had just restarted, and a second paused for 3 s. No payment committed meanwhile. Each waited for 1.5 s, and was

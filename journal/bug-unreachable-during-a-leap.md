@@ -2,8 +2,6 @@
 
 **Status.** Partly fixed. A send whose timeout ends during a long leap is still told `too_old` a moment before any node has the new time.
 
-**In the joined node.** As before: see [its dates](join-dates.md).
-
 **Found by.** The simulator.
 
 **How it showed.** `storms_that_fill_the_room_for_letters_keep_every_promise` failed at seed 3111541933023. In a healed cluster a post had

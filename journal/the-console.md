@@ -43,7 +43,7 @@ the node that serves the console can be killed too, and no node has a route that
 Commits 58ef57d (before) and 9e57c6b (after), release builds, `skewed` at scale 0.05 on 4 controllers
 30 ms apart, no console open. The machine was very busy: a load of 40 to 100 on 32 cores.
 
-Running them in turn (`lab/measure/compare`) told nothing. In µs of CPU a transaction:
+Running them in turn (`scripts/compare`) told nothing. In µs of CPU a transaction:
 
 | Offered | Before | After |
 |---|---|---|
@@ -57,7 +57,7 @@ So both ran *at once*, each offered 3,000 a second with the same seed, to suffer
 | After | 1,055 | 1,518 | 1,532 | 1,638 | 1,220 | 1,860 | 1,991 |
 
 The median is 1.0% more, and the worst 1.7%. In an eighth pair both fell behind, settling 2,680 and
-1,717 a second. A [later try](measurements-of-the-old-node.md) at the cost to the sustained rate was too noisy to tell.
+1,717 a second. A [later try](../docs/results-one-machine.md) at the cost to the sustained rate was too noisy to tell.
 
 Held to two cores with `taskset`, the demo settles 128 a second on 0.6 of one core and 515 MB.
 

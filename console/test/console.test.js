@@ -91,14 +91,14 @@ async function totalStaysPut(page) {
 
 test("the demo's address signs in, and shows a living cluster", async (context) => {
   const page = await visit(context, address);
-  await sees(page, "#health", "6 of 6 nodes ready");
+  await sees(page, "#health", "15 of 15 replicas ready");
   assert.equal(page.url(), `${origin}/`);
   await sees(page, "#rate strong", /^[1-9]/);
   await sees(page, "#waits strong", /^\d/);
   await sees(page, "#hot tr:nth-child(2)", "escrow:guarantee@ember");
   await sees(page, "#holdups .item", /waits? for/);
   await page.selectOption("#transactions select", "retried");
-  await sees(page, "#timeline [data-step=attempt]", /in the lane on \w+-\d/);
+  await sees(page, "#timeline [data-step=attempt]", "in the lane on c");
   const runs = page.locator("#timeline [data-step]", { hasText: /^(run \d|in the lane on)/ });
   await runs.nth(1).waitFor();
   await page.selectOption("#transactions select", "newest");
@@ -140,7 +140,7 @@ test("a node serves the console too, asks for a token, and has no buttons that d
   await sees(page, "[role=alert]", "does not know that token");
   await page.fill("[name=token]", manifest.token);
   await press(page, "Sign in");
-  await sees(page, ".replica.leader", "dir");
+  await sees(page, ".replica.leader", "leader");
   assert.equal(await page.locator("button.harm").count(), 0);
 });
 
@@ -159,24 +159,24 @@ test("an auditor sees the money, and a member only its own objects", async (cont
 
   for (const token of [auditor, member, ""]) {
     const headers = { authorization: `Bearer ${token}` };
-    assert.equal((await fetch(`${origin}/demo/killed/east-1`, { method: "PUT", headers })).status, 403);
+    assert.equal((await fetch(`${origin}/demo/killed/c0-a`, { method: "PUT", headers })).status, 403);
     assert.equal((await fetch(`${origin}/v1/activity`, { headers })).ok, false);
   }
 });
 
-test("the total stays put while nodes are killed and regions cut off", async (context) => {
+test("the total stays put while replicas are killed and regions cut off", async (context) => {
   const page = await visit(context, address);
   for (const [harm, mend, sign] of [
-    ["Kill east-1", "Start east-1", "5 of 6"],
-    ["Kill west-2", "Start west-2", "5 of 6"],
-    ["Cut off east", "Rejoin east", "4 of 6"],
+    ["Kill dir-a", "Start dir-a", "14 of 15"],
+    ["Kill c1-b", "Start c1-b", "14 of 15"],
+    ["Cut off region 0", "Rejoin region 0", "10 of 15"],
   ]) {
     await press(page, harm);
-    await sees(page, "#health", new RegExp(`${sign} nodes ready$`));
+    await sees(page, "#health", new RegExp(`${sign} replicas ready$`));
     await totalStaysPut(page);
     await sees(page, "#rate strong", /^[1-9]/);
     await press(page, mend);
-    await sees(page, "#health", "6 of 6");
+    await sees(page, "#health", "15 of 15");
   }
   await totalStaysPut(page);
 });
@@ -187,50 +187,11 @@ test("attempts in doubt are listed, the oldest first", async (context) => {
   await page.route("**/v1/activity*", async (route) => {
     const json = await (await route.fetch()).json();
     const doubt = (waited_ms, holds) => ({ attempt: "1", waited_ms, holds, waiting_for: [2] });
-    const replica = json.cluster.nodes[3].replicas.find(({ controller }) => controller === 0);
-    replica.in_doubt = [doubt(900, ["book:gilts"]), doubt(70_000, ["account:1@acme"])];
+    json.cluster.nodes[3].in_doubt = [doubt(900, ["book:gilts"]), doubt(70_000, ["account:1@acme"])];
     await route.fulfill({ json });
   });
-  await sees(page, "#doubt .item:first-child", /c0 on east-2 needs c2.*70.0 s.*account:1@acme/);
+  await sees(page, "#doubt .item:first-child", /c0-a needs c2.*70.0 s.*account:1@acme/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
-});
-
-test("a transaction is among the retried if it ran twice, or again in a lane", async (context) => {
-  // Nothing is sure to make a gateway run one twice, so these replace the traces of a real answer.
-  const span = (step, name) => ({ step, name, parent: null, start_us: 0, end_us: 5, object: null, failed: false });
-  const trace = (key, began_unix_us, ...later) => ({
-    ...{ trace_id: key, span_id: key, key, gateway: "east-1", caller: "acme", outcome: "committed", attempts: 1 },
-    ...{ message: "pay", object: `account:${key}`, began_unix_us, took_us: 9, spans: [span("run", "run 1"), ...later] },
-  });
-  const traces = [
-    trace("once", 3),
-    trace("twice", 2, span("run", "run 2")),
-    trace("queued", 1, span("attempt", "in the lane on west-1")),
-  ];
-  const page = await visit(context, address);
-  await page.route("**/v1/activity*", async (route) => {
-    await route.fulfill({ json: { ...(await (await route.fetch()).json()), traces } });
-  });
-  await page.reload();
-  await page.selectOption("#transactions select", "retried");
-  await sees(page, "#timeline [data-step=run]", "run 2");
-  const listed = await page.locator("#traces button > span.clip").allTextContents();
-  assert.deepEqual(listed, ["pay account:twice", "pay account:queued"]);
-  await page.locator("#traces button").last().click();
-  await sees(page, "#timeline [data-step=attempt]", "in the lane on west-1");
-  await page.unrouteAll({ behavior: "ignoreErrors" });
-});
-
-test("a peer that is reached only through a third node is shown so", async (context) => {
-  const page = await visit(context, address);
-  const cut = async (from, nodes) => {
-    const { url } = manifest.nodes.find(({ name }) => name === from);
-    const request = { method: "PUT", headers: { authorization: `Bearer ${manifest.token}` } };
-    assert.ok((await fetch(`${url}/v1/rehearsal/cuts`, { ...request, body: JSON.stringify({ nodes }) })).ok);
-  };
-  await Promise.all([cut("west-2", ["north-2"]), cut("north-2", ["west-2"])]);
-  await sees(page, ".node[data-name=west-2]", "reaches north-2 through");
-  await Promise.all([cut("west-2", []), cut("north-2", [])]);
 });
 
 test("only a transaction that ran again is listed as retried, and its runs are named", async (context) => {

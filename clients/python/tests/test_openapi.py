@@ -3,7 +3,6 @@
 It is held more strictly than it is written: an answer may have no member that it does not name.
 """
 
-import base64
 import json
 import re
 import signal
@@ -22,10 +21,6 @@ from openapi_spec_validator import validate
 SEND = "POST /v1/objects/{id}/{message}"
 RECEIPT = "GET /v1/objects/{id}/requests/{key}"
 BODY_BYTES_MAX = 512 << 10
-PUBLIC_KEY = (
-    "3059301306072a8648ce3d020106082a8648ce3d0301070342000493dec0eb44f49009c0b8768ebe6efee5a67089"
-    "b5638262b5f749e17ab3e058f8617c4ba5dbed3b8b45fd45fe425fb8b93533e9bcaa31e9448a43c29de57e26ac"
-)
 
 
 class Api:
@@ -48,10 +43,10 @@ class Api:
         self.disagreements: set[str] = set()
         #: What a path's parameter is, unless a call says otherwise.
         self.usual = {"id": "account:a", "message": "statement", "key": "paid", "kind": "account"}
-        self.usual |= {"controller": "0", "name": "east-2", "hash": "0", "member": "bolt"}
+        self.usual |= {"controller": "0", "name": "c0-a", "hash": "0", "member": "bolt"}
 
     def connect(self) -> HTTPConnection:
-        return HTTPConnection(self.cluster.node("east-2")["url"].removeprefix("http://"))
+        return HTTPConnection(self.cluster.node("c0-a")["url"].removeprefix("http://"))
 
     def call(
         self, line: str, body: Any = None, headers: dict[str, str] | None = None, **given: str
@@ -125,7 +120,7 @@ def test_the_document_is_valid_and_describes_every_parameter_of_its_paths(api: A
 
 
 def test_every_described_answer_is_given_and_every_answer_is_as_described(api: Api) -> None:
-    for stage in (transact, operate, grow, read_everything, trespass, err, overload, fail):
+    for stage in (transact, operate, read_everything, trespass, err, overload, fail):
         stage(api)
     assert not api.disagreements, "\n".join(sorted(api.disagreements))
     described = {(line, s) for line, each in api.operations.items() for s in each["responses"]}
@@ -152,38 +147,14 @@ def operate(api: Api) -> None:
     node = api.expect(200, "GET /v1/node")
     api.expect(200, "PUT /v1/members/{name}", {"peer": node["peer"], "url": node["url"]})
     api.expect(200, "PUT /v1/rehearsal/cuts", {"nodes": []})
-    replicas = api.expect(200, "GET /v1/placement")["controllers"][1]["replicas"]
-    api.expect(200, "PUT /v1/rehearsal/moves", {"controller": 1, "nodes": replicas})
     api.expect(200, "GET /v1/catalog")
     api.expect(200, "PUT /v1/time/leap", {"to": "2020-01-01T00:00:00Z"})
-    api.expect(200, "GET /v1/switches")
-    api.expect(200, "PUT /v1/switches/{name}", {"on": True}, name="leases")
-    api.expect(200, "POST /v1/controllers/{controller}/split", {"at": None})
     api.expect(200, "PUT /v1/closed", {"closed": False})
     api.expect(200, "PUT /v1/quotas", {"connections": 1000})
     api.expect(200, "PUT /v1/quotas/{member}", {"fuel_per_second": 1})
     token = api.issue("auditor")["id"]
     api.expect(200, "PUT /v1/tokens/{id}/expiry", {"expires_in_seconds": 60}, id=token)
     api.expect(200, "DELETE /v1/tokens/{id}", id=token)
-
-
-def grow(api: Api) -> None:
-    """A node joins, and never runs. The later stages may revoke it or drain it."""
-    token = api.expect(200, "POST /v1/invitations", {"expires_in_seconds": 60})["token"]
-    packed = base64.urlsafe_b64decode(token.removeprefix("hopwire_join_") + "==")
-    invited = bearer(re.findall(rb"0([0-9a-f]{48})", packed[16:])[0].decode())
-    address = {"peer": "127.0.0.1:1", "url": "http://127.0.0.1:2"}
-    machine = {"protocol": 0, "address": address, "key": PUBLIC_KEY}
-    enrolment = {"name": "south-1", "region": "south", "machine": machine, "claim": "0" * 64}
-    mismatch = api.expect(400, "POST /v1/join", enrolment, invited)["message"]
-    machine["protocol"] = int(re.findall(r"speaks protocol (\d+)", mismatch)[0])
-    api.expect(200, "POST /v1/join", enrolment, invited)
-    api.usual["name"] = "south-1"
-    api.expect(200, "DELETE /v1/nodes/{name}/drain")
-    api.expect(200, "PUT /v1/nodes/{name}/drain")
-    # Last, since the cluster retires a revoked node by itself, which would overtake a drain.
-    api.expect(200, "PUT /v1/members/{name}/machine", machine)
-    api.expect(200, "DELETE /v1/members/{name}/machine")
 
 
 def read_everything(api: Api) -> None:
@@ -233,10 +204,9 @@ def overload(api: Api) -> None:
 
 def fail(api: Api) -> None:
     api.expect(504, SEND, {"frozen": False}, {"Hopwire-Timeout-Ms": "1"}, message="freeze")
-    api.cluster.signal("north-2", signal.SIGKILL)
+    api.cluster.signal("c2-c", signal.SIGKILL)
     api.expect(200, "GET /v1/cluster")
-    api.expect(409, "PUT /v1/nodes/{name}/drain", name="north-1")
-    for name in ("east-1", "west-1", "north-1"):
+    for name in ("dir-a", "dir-b"):
         api.cluster.signal(name, signal.SIGKILL)
     while api.call("GET /readyz")[0] == 200 or api.call("GET /v1/now")[0] == 200:
         time.sleep(0.1)

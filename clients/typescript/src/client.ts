@@ -79,18 +79,6 @@ export class Client {
     return (await this.#fetch<{ historyId: string }>(path(["now"]), ["historyId"])).historyId;
   }
 
-  /**
-   * `kind:~MILLISECONDS-name`, dated by the cluster's clock. `name` may end in `@home`.
-   *
-   * It can be created only within an hour, so the cluster need not remember it for ever once it is
-   * destroyed. Keep it with the key: a resend must name the same id.
-   */
-  async datedId(kind: string, name: string): Promise<string> {
-    type Now = { milliseconds: number | bigint };
-    const { milliseconds } = await this.#fetch<Now>(path(["now"]), ["milliseconds"]);
-    return `${kind}:~${milliseconds}-${name}`;
-  }
-
   /** An object's entries beyond the number `after`, up to the cut `at` or else to now. */
   async *history<State = Fields>(
     object: string,

@@ -11,7 +11,6 @@ const PROBE_UP_MS = 30_000;
 const ROUND_TRIPS_PER_PROBE = 3;
 
 export class Node {
-  readonly url: string;
   roundTripMs = Infinity;
   /**
    * Time alone does not clear this. Finding that a node is still silent is slow, so a probe pays
@@ -30,7 +29,6 @@ export class Node {
     if (!URL.canParse(url) || !/^https?:\/\/[^/]+\/?$/.test(url)) {
       throw new TypeError(`"${url}" is not a node's URL: write it as https://HOST:PORT`);
     }
-    this.url = new URL(url).origin;
     this.#connect = () => new Connection(url, ca, silenceMs);
     this.#silenceMs = silenceMs;
   }

@@ -32,8 +32,6 @@ pub struct Audit {
     pub allows_later: bool,
     /// A key that is used again sooner than this is a finding.
     pub receipt_retention: Duration,
-    /// How far from its date a dated id could be created.
-    pub dated_id_window: Duration,
     /// Where it keeps its place, and goes on from if it has been there before.
     pub workspace: PathBuf,
     /// The workspace will be deleted afterwards, so nothing in it needs to be durable.
@@ -76,10 +74,7 @@ impl Audit {
         let resumed_at = saved.as_ref().map(|saved| saved.digest.at);
         let mut progress = match saved {
             Some(saved) => self.resume(saved, source, watcher)?,
-            None => {
-                let digest = ClusterDigest::empty(source.programs().migration);
-                Progress { from: self.from, digest, totals: self.zeros(), ..Progress::default() }
-            }
+            None => Progress { from: self.from, totals: self.zeros(), ..Progress::default() },
         };
         progress.receipt_retention = self.receipt_retention;
         let mut pass = Pass::new(end, watcher);
@@ -146,7 +141,7 @@ impl Audit {
 
     fn resume(
         &self,
-        mut saved: Progress,
+        saved: Progress,
         source: &mut dyn Source,
         watcher: Watcher,
     ) -> Result<Progress> {
@@ -162,8 +157,6 @@ impl Audit {
         } else if !is_same_record(&saved, source, watcher)? {
             "it was made from another record, or this record has changed since"
         } else {
-            // An export that ends before the migration does not say how much later that was.
-            saved.digest.migration = source.programs().migration;
             return Ok(saved);
         };
         Err(Error::CannotResume(reason))
@@ -258,27 +251,19 @@ impl Audit {
             findings.extend(found.map(|finding| finding.on(&record.call.object, *id)));
         }
         for ((object, entry), before) in entries.iter().zip(before) {
-            findings.extend(chain::check(object, before.get(), entry, programs.migration));
-            findings.extend(chain::check_birth(object, entry, self.dated_id_window));
+            findings.extend(chain::check(object, before.get(), entry));
         }
-        let entry_at = &|object: &_, cut| past.entry_at(object, cut);
-        let case =
-            Case { transaction, before, entry_at, programs, dated_id_window: self.dated_id_window };
+        let case = Case { transaction, before, past, programs };
         case.check_whole(&mut findings);
         case.check_nothing_is_missing(&mut findings)?;
         if *id > self.from {
-            case.check_leased_reads(&mut findings)?;
             case.replay(&mut findings)?;
         }
         let changes = (self.sums.iter().map(|sum| sum.change(transaction, before)).enumerate())
             .filter(|(_, amount)| *amount != 0)
             .map(|(place, amount)| (place, message_of(transaction), amount))
             .collect();
-        Ok(Examined {
-            fingerprint: Fingerprint::of(transaction, programs.migration),
-            findings,
-            changes,
-        })
+        Ok(Examined { fingerprint: Fingerprint::of(transaction), findings, changes })
     }
 }
 
@@ -306,13 +291,11 @@ fn unvouched_cut(cut: PublicId) -> Finding {
 /// A cluster is known again by its last transaction. An export has to be read again.
 fn is_same_record(saved: &Progress, source: &mut dyn Source, watcher: Watcher) -> Result<bool> {
     if source.is_export() {
-        let again = ClusterDigest::of(source, saved.digest.at, watcher)?;
-        return Ok(again.is_of_the_same_record_as(&saved.digest));
+        return Ok(ClusterDigest::of(source, saved.digest.at, watcher)? == saved.digest);
     }
     let Some((id, hash)) = saved.last else { return Ok(true) };
     let window = source.read(id.previous(), id)?;
-    let migration = source.programs().migration;
-    Ok(window.transactions.first().is_some_and(|last| migration.transaction_hash(last) == hash))
+    Ok(window.transactions.first().is_some_and(|last| Fingerprint::of(last).hash == hash))
 }
 
 /// A request's time names its letters and limits what it may read at a cut, so a replay takes it

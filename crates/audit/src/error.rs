@@ -21,11 +21,9 @@ pub enum Error {
     CannotResume(&'static str),
     #[error("the module given for program {hash} {reason}; get it from another source")]
     Program { hash: Digest, reason: String },
-    #[error("program {hash} could not be run, which says nothing of the record: {reason}")]
-    Engine { hash: Digest, reason: String },
     #[error(
         "no verdict: {transaction} cannot be run again, since the cluster lacks the module {hash}; \
-         audit an export that has the module, or give a later --from"
+         restore from a backup that has it, or give a later --from"
     )]
     ModuleLost { hash: Digest, transaction: PublicId },
     #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]
@@ -43,9 +41,10 @@ pub enum Error {
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         Self::Workspace(match error {
-            StoreError::Failed(what) | StoreError::OtherVersion(what) => what,
+            StoreError::Failed(what) | StoreError::Full(what) | StoreError::OtherVersion(what) => {
+                what
+            }
             StoreError::Damaged(damage) => damage.what,
-            other => other.to_string(),
         })
     }
 }

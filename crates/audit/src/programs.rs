@@ -1,69 +1,44 @@
-//! The program versions that a record names, each checked against its hash, and the eras and
-//! rules that they ran under.
+//! The program versions that a record names, each checked against its hash, and the eras that
+//! they ran in.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use hopwire_model::schema::Kind;
 use hopwire_model::{Digest, Eras, ObjectId, Record, Schema, Version};
-use hopwire_rules12::{InvalidModule, Program as Interpreted};
 use serde_json::Value;
 
-use crate::{Error, Migration, Result};
+use crate::{Error, Result};
 
 #[derive(Clone, Default)]
 pub struct Programs {
-    versions: BTreeMap<Digest, Arc<Module>>,
+    versions: BTreeMap<Digest, (Bytes, Arc<Schema>)>,
     pub eras: Eras,
-    pub migration: Migration,
-}
-
-struct Module {
-    bytes: Bytes,
-    schema: Schema,
-    /// For records from before a migration. It is made when the first is met.
-    interpreted: OnceLock<std::result::Result<Interpreted, InvalidModule>>,
 }
 
 impl Programs {
-    pub fn new(eras: Eras, migration: Migration) -> Self {
-        Self { versions: BTreeMap::new(), eras, migration }
+    pub fn new(eras: Eras) -> Self {
+        Self { versions: BTreeMap::new(), eras }
     }
 
     pub fn add(&mut self, hash: Digest, module: Bytes) -> Result<()> {
         if Digest::of(&module) != hash {
             return Err(Error::Program { hash, reason: "has another hash".into() });
         }
-        // Today's limits on a module are tighter than those that an old one was deployed under.
-        let as_of_old = |error| {
-            let old =
-                (self.migration != Migration::default()).then(|| Interpreted::compile(&module));
-            old.and_then(|old| old.ok()).map(|old| old.schema().clone()).ok_or(error)
-        };
-        let schema = (hopwire_vm::inspect(&module).or_else(as_of_old))
+        let schema = hopwire_vm::inspect(&module)
             .map_err(|error| Error::Program { hash, reason: format!("cannot run: {error}") })?;
-        let module = Module { bytes: module, schema, interpreted: OnceLock::new() };
-        self.versions.insert(hash, Arc::new(module));
+        self.versions.insert(hash, (module, Arc::new(schema)));
         Ok(())
     }
 
     pub(crate) fn module(&self, hash: Digest) -> Option<&Bytes> {
-        self.versions.get(&hash).map(|module| &module.bytes)
-    }
-
-    /// The same version, under the rules of `FORMAT` 12.
-    pub(crate) fn interpreted(&self, hash: Digest) -> Result<&Interpreted> {
-        let module = &self.versions[&hash];
-        let interpreted = module.interpreted.get_or_init(|| Interpreted::compile(&module.bytes));
-        interpreted
-            .as_ref()
-            .map_err(|error| Error::Program { hash, reason: format!("cannot run: {error}") })
+        self.versions.get(&hash).map(|(module, _)| module)
     }
 
     /// As one version declares it.
     pub(crate) fn kind_in(&self, hash: Digest, name: &str) -> Option<&Kind> {
-        self.versions.get(&hash)?.schema.kind(name)
+        self.versions.get(&hash)?.1.kind(name)
     }
 
     /// Versions only ever add fields at the end, so the first with the most names them all.

@@ -47,11 +47,6 @@ pub trait Source: Send {
     fn receipt_retention(&self) -> Option<Duration> {
         None
     }
-
-    /// Nor is this, though whether an id could be created depends on it.
-    fn dated_id_window(&self) -> Option<Duration> {
-        None
-    }
 }
 
 pub struct Window {
@@ -91,14 +86,7 @@ impl Window {
 
 /// `None` for bytes that no replica can have written.
 pub(crate) fn decode_item(bytes: &[u8]) -> Option<Item> {
-    decode_item_by(bytes, |bytes| encoding::decode(bytes).ok())
-}
-
-pub(crate) fn decode_item_by(
-    bytes: &[u8],
-    decode: impl FnOnce(&[u8]) -> Option<Item>,
-) -> Option<Item> {
-    let item = decode(bytes).filter(|_| bytes.len() <= ITEM_BYTES_MAX)?;
+    let item: Item = encoding::decode(bytes).ok().filter(|_| bytes.len() <= ITEM_BYTES_MAX)?;
     item.object().as_str().parse::<ObjectId>().is_ok().then_some(item)
 }
 

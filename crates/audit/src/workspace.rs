@@ -247,8 +247,7 @@ mod tests {
         let (mut workspace, _) = Workspace::open(dir.path(), 1 << 20, false).unwrap();
         let mut progress = Progress::default();
         take_window(&mut workspace, &mut progress);
-        let draft = dir.path().join("past-0/manifest.new");
-        fs::create_dir_all(draft.parent().unwrap()).unwrap();
+        let draft = dir.path().join("past-0/data/manifest.new");
         std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
         let (tell, told) = std::sync::mpsc::channel();
         std::thread::spawn(move || {

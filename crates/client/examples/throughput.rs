@@ -15,7 +15,7 @@ const SERVERS: u32 = 12;
 const IN_FLIGHT_EACH: u32 = 64;
 const SENDS_EACH: u32 = 400;
 const ANSWER: &str = r#""outcome":"committed","history_id":"18f78a53975926c60035f9d02148ff39",
-    "result":null,"hops":3,"attempts":1,"route":["east-1","east-2"],"controllers":[1,4]}"#;
+    "result":null,"hops":3,"attempts":1,"route":["c0-a","c1-b","c2-c","c3-a"]}"#;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let servers = Runtime::new()?;

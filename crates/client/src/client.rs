@@ -14,7 +14,6 @@ use serde::de::DeserializeOwned;
 
 use crate::backoff::Backoff;
 use crate::dates::Dates;
-use crate::discovery::Endpoints;
 use crate::endpoint::Endpoint;
 use crate::{Error, Problem, ResendBudget, Trust};
 
@@ -34,7 +33,7 @@ const SILENCE_ALONE: Duration = Duration::from_secs(12);
 /// one runtime per thread, make one client per thread.
 #[derive(Clone)]
 pub struct Client {
-    pub(crate) endpoints: Arc<Endpoints>,
+    pub(crate) endpoints: Arc<[Endpoint]>,
     pub(crate) budget: Arc<ResendBudget>,
     pub(crate) dates: Arc<Dates>,
     /// For a resend, the date of the first try that may have been applied.
@@ -47,7 +46,6 @@ pub struct Client {
     pub(crate) patience: Duration,
     silence: Duration,
     pub(crate) prefers_nearest: bool,
-    pub(crate) follows_nodes: bool,
 }
 
 /// An answer as HTTP carried it.
@@ -74,7 +72,7 @@ impl Client {
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         token: impl AsRef<str>,
     ) -> Result<Self, Error> {
-        let endpoints = Endpoints::new(urls)?;
+        let endpoints = endpoints(urls)?;
         Ok(Self {
             silence: silence_for(&endpoints),
             endpoints,
@@ -87,7 +85,6 @@ impl Client {
             timeout_header: HeaderValue::from_static("5000"),
             patience: Duration::from_secs(30),
             prefers_nearest: false,
-            follows_nodes: false,
         })
     }
 
@@ -102,7 +99,7 @@ impl Client {
     /// Checks `https` nodes against `trust`, on connections of its own.
     #[must_use]
     pub fn with_trust(mut self, trust: &Trust) -> Self {
-        self.endpoints = self.endpoints.trusting(trust);
+        self.endpoints = self.endpoints.iter().map(|endpoint| endpoint.trusting(trust)).collect();
         self
     }
 
@@ -117,9 +114,9 @@ impl Client {
         &self,
         urls: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, Error> {
-        let endpoints = Endpoints::new(urls)?;
+        let endpoints = endpoints(urls)?;
         let client = Self { silence: silence_for(&endpoints), endpoints, ..self.clone() };
-        Ok(client.with_trust(self.endpoints.trust()))
+        Ok(client.with_trust(&self.endpoints[0].trust))
     }
 
     /// How long a node may work on one request before it answers `unknown`. 5 s by default.
@@ -150,7 +147,7 @@ impl Client {
     /// probed in the background, for as long as this is asked or requests are made.
     pub fn seems_up(&self) -> bool {
         self.send_probes();
-        self.endpoints.current().iter().any(|endpoint| !endpoint.health().is_silent())
+        self.endpoints.iter().any(|endpoint| !endpoint.health().is_silent())
     }
 
     /// Makes one request of any sort, with no second try. For routes that have no method here.
@@ -175,7 +172,7 @@ impl Client {
         body: Bytes,
     ) -> Result<Response, Error> {
         self.send_probes();
-        let response = self.ask(&self.best_endpoint(), method, path, key, body).await?;
+        let response = self.ask(self.best_endpoint(), method, path, key, body).await?;
         if !matches!(response.status, 429 | 500..) {
             self.budget.earn();
         }
@@ -271,12 +268,12 @@ fn doubt_in(result: &Result<Response, Error>) -> Option<Error> {
     }
 }
 
-fn silence_for(endpoints: &Endpoints) -> Duration {
-    if endpoints.current().len() > 1 { Client::FAILOVER_SILENCE } else { SILENCE_ALONE }
+fn silence_for(endpoints: &[Endpoint]) -> Duration {
+    if endpoints.len() > 1 { Client::FAILOVER_SILENCE } else { SILENCE_ALONE }
 }
 
 /// A setting that comes from a file may have its byte order mark, or the end of its line.
-pub(crate) fn trimmed(setting: &str) -> &str {
+fn trimmed(setting: &str) -> &str {
     setting.trim_start_matches('\u{feff}').trim()
 }
 
@@ -285,6 +282,13 @@ fn authorization(token: &str) -> Result<HeaderValue, Error> {
     let mut value = value.map_err(|_| Error::InvalidText("token"))?;
     value.set_sensitive(true);
     Ok(value)
+}
+
+fn endpoints(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Arc<[Endpoint]>, Error> {
+    let urls = urls.into_iter().filter(|url| !trimmed(url.as_ref()).is_empty());
+    let endpoints: Arc<[Endpoint]> =
+        urls.map(|url| Endpoint::new(trimmed(url.as_ref()))).collect::<Result<_, _>>()?;
+    if endpoints.is_empty() { Err(Error::NoUrls) } else { Ok(endpoints) }
 }
 
 impl Response {

@@ -26,8 +26,8 @@ const FRAME_BYTES: u32 = 256 << 10;
 type Sender = SendRequest<Full<Bytes>>;
 
 pub(crate) struct Endpoint {
-    pub url: String,
-    pub scheme: Scheme,
+    url: String,
+    scheme: Scheme,
     authority: Authority,
     pub trust: Trust,
     sender: Mutex<Option<Sender>>,
@@ -188,6 +188,6 @@ fn retry_after(headers: &HeaderMap) -> Option<Duration> {
     Some(Duration::from_secs(seconds.into()))
 }
 
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -3,13 +3,10 @@
 
 mod answer;
 mod backoff;
-mod balance;
 mod budget;
 mod choice;
 mod client;
-mod cluster;
 mod dates;
-mod discovery;
 mod endpoint;
 mod error;
 mod health;
@@ -19,31 +16,20 @@ mod quotas;
 mod read;
 mod scan;
 mod send;
-mod split;
-mod switches;
 mod tokens;
 mod trust;
 mod unhurried;
 
-pub use answer::{Deployed, Entry, Object};
-pub use balance::{Balancer, Drain, Load, Move, Standing};
+pub use answer::{BlockedLetter, Cluster, Deployed, Entry, InDoubt, Node, Object};
 pub use budget::ResendBudget;
 pub use client::{Client, Response};
-pub use cluster::{
-    BlockedLetter, Certificate, Cluster, Detour, Group, InDoubt, KeyRange, Node, Outage, Placement,
-    ReplicaStatus, Split,
-};
-pub use discovery::{ListedNode, NodeList};
 pub use error::Error;
 pub use http::Method;
-pub use operate::{Era, Invitation};
+pub use operate::Era;
 pub use outcome::{Committed, Outcome, Problem, Refused};
-pub use quotas::{QuotaList, Quotas, ShortOfStorage};
-pub use read::{Page, dated_id};
-pub use scan::{
-    Append, Controller, Controllers, Cursor, FeedPage, ListPage, Listed, Replica, Transaction,
-};
+pub use quotas::{QuotaList, Quotas};
+pub use read::Page;
+pub use scan::{Append, Controllers, Cursor, FeedPage, ListPage, Listed, Replica, Transaction};
 pub use send::fresh_key;
-pub use split::SplitOrder;
 pub use tokens::{Issued, Token};
 pub use trust::Trust;

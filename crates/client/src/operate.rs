@@ -1,24 +1,12 @@
 //! What operators ask: programs, members and health.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use http::Method;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::client::escaped;
-use crate::{Client, Cluster, Deployed, Error, Placement, Response};
-
-/// The right of one machine to join a cluster.
-#[derive(Clone, Deserialize, Serialize)]
-pub struct Invitation {
-    /// A secret.
-    pub token: String,
-    /// RFC 3339.
-    pub expires: String,
-}
+use crate::{Client, Cluster, Deployed, Error, Response};
 
 /// The time from one restore to the next.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -27,8 +15,6 @@ pub struct Era {
     pub after: String,
     /// What the era's history identifiers end with.
     pub tag: String,
-    /// The transactions from the cut up to here ran before the restore, under other identifiers.
-    pub kept_through: Option<String>,
 }
 
 impl Client {
@@ -83,29 +69,6 @@ impl Client {
         confirmed(self.replace(Method::PUT, &path, body.into()).await?, "peer")
     }
 
-    /// Makes a token for `hopwire join`, with which one machine can join within `lasts`.
-    pub async fn invite(&self, lasts: Duration) -> Result<Invitation, Error> {
-        let body = json!({"expires_in_seconds": lasts.as_secs()});
-        self.command(Method::POST, "/v1/invitations", &body).await
-    }
-
-    /// Shuts out for good the machine that runs the node called `name`.
-    pub async fn revoke_machine(&self, name: &str) -> Result<(), Error> {
-        let path = format!("/v1/members/{}/machine", escaped(name));
-        self.request_patiently(Method::DELETE, &path, Bytes::new()).await?.success().map(drop)
-    }
-
-    /// Gives any command that is safe to repeat, until some node gives a lasting answer.
-    pub async fn command<T: DeserializeOwned>(
-        &self,
-        method: Method,
-        path: &str,
-        body: &impl Serialize,
-    ) -> Result<T, Error> {
-        let body = serde_json::to_vec(body).map_err(|_| Error::InvalidText("body"))?;
-        self.request_patiently(method, path, body.into()).await?.success()?.json()
-    }
-
     /// Lets the cluster's time follow the wall clocks up to `to`, which is in RFC 3339.
     pub async fn allow_leap(&self, to: &str) -> Result<(), Error> {
         let body = json!({"to": to}).to_string();
@@ -118,12 +81,6 @@ impl Client {
         confirmed(self.replace(Method::PUT, "/v1/closed", body.into()).await?, "closed")
     }
 
-    /// After a migration, the cut up to which transactions have the hashes and rules of `FORMAT` 12.
-    pub async fn format12_through(&self) -> Result<Option<String>, Error> {
-        let body: Value = self.fetch("/v1/eras").await?.success()?.json()?;
-        Ok(body["format12_through"].as_str().map(String::from))
-    }
-
     /// The restores that led to this cluster, oldest first.
     pub async fn eras(&self) -> Result<Vec<Era>, Error> {
         #[derive(Deserialize)]
@@ -134,14 +91,9 @@ impl Client {
         Ok(eras)
     }
 
-    /// Every node's health, and its replicas'.
+    /// Every node's role and health.
     pub async fn cluster(&self) -> Result<Cluster, Error> {
         self.fetch("/v1/cluster").await?.success()?.json()
-    }
-
-    /// Which nodes hold each group's replicas, and which of them leads.
-    pub async fn placement(&self) -> Result<Placement, Error> {
-        self.fetch("/v1/placement").await?.success()?.json()
     }
 
     /// The status and counters of the node that answers.

@@ -78,23 +78,6 @@ impl Client {
         Ok(self.fetch("/v1/now").await?.about(None, None)?.success()?.json::<Body>()?.history_id)
     }
 
-    /// The cluster's time, in milliseconds since 1970.
-    pub async fn milliseconds(&self) -> Result<u64, Error> {
-        #[derive(Deserialize)]
-        struct Body {
-            milliseconds: u64,
-        }
-        Ok(self.fetch("/v1/now").await?.success()?.json::<Body>()?.milliseconds)
-    }
-
-    /// `kind:~MILLISECONDS-name`, dated now. It can be created only within an hour, and so the
-    /// cluster need not remember it for ever once it is destroyed. `name` may end in `@home`.
-    ///
-    /// This asks the cluster for its time. To make many, ask once, and use [`dated_id`].
-    pub async fn dated_id(&self, kind: &str, name: &str) -> Result<String, Error> {
-        Ok(dated_id(kind, self.milliseconds().await?, name))
-    }
-
     /// The controller that owns an object, whether or not the object exists.
     pub async fn owner(&self, object: &str) -> Result<u16, Error> {
         #[derive(Deserialize)]
@@ -110,11 +93,6 @@ impl Client {
             .json::<Body>()?
             .controller)
     }
-}
-
-/// `kind:~MILLISECONDS-name`. See [`Client::dated_id`].
-pub fn dated_id(kind: &str, milliseconds: u64, name: &str) -> String {
-    format!("{kind}:~{milliseconds}-{name}")
 }
 
 fn unless_absent<T: DeserializeOwned>(response: Response) -> Result<Option<T>, Error> {

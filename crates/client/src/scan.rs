@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::client::escaped;
-use crate::{Client, Error, KeyRange};
+use crate::{Client, Error, Response};
 
 /// Where to go on from in the feed or a list. The default is the start, as of now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -89,17 +89,6 @@ pub struct Listed {
     pub fields: Value,
 }
 
-/// Where a range of the record can be read.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Controller {
-    /// Its number.
-    pub id: u16,
-    /// The keys that it owns, until it splits.
-    pub range: KeyRange,
-    /// Always in the same order.
-    pub replicas: Vec<Replica>,
-}
-
 /// One of a controller's replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Replica {
@@ -121,29 +110,12 @@ impl Cursor<'_> {
 }
 
 /// Where the record can be read, and how long a key is remembered.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Deserialize)]
 pub struct Controllers {
-    /// Their ranges cover every key once.
-    pub controllers: Vec<Controller>,
+    /// Each controller's replicas, in order.
+    pub controllers: Vec<Vec<Replica>>,
     /// How long the node that answered keeps receipts.
     pub receipt_retention_ms: u64,
-    /// How far from its date a dated id can be created.
-    pub dated_id_window_ms: u64,
-}
-
-/// [`Controllers`], as a node gives them.
-#[derive(Deserialize)]
-struct Listing {
-    controllers: Vec<Vec<Replica>>,
-    ranges: Vec<OwnedRange>,
-    receipt_retention_ms: u64,
-    dated_id_window_ms: u64,
-}
-
-#[derive(Deserialize)]
-struct OwnedRange {
-    controller: u16,
-    range: KeyRange,
 }
 
 impl Client {
@@ -161,42 +133,32 @@ impl Client {
 
     /// What an audit needs to know before it reads the record.
     pub async fn controllers(&self) -> Result<Controllers, Error> {
-        let Listing { controllers, ranges, receipt_retention_ms, dated_id_window_ms } =
-            self.fetch("/v1/controllers").await?.success()?.json()?;
-        let controller =
-            |(OwnedRange { controller: id, range }, replicas)| Controller { id, range, replicas };
-        let controllers = ranges.into_iter().zip(controllers).map(controller).collect();
-        Ok(Controllers { controllers, receipt_retention_ms, dated_id_window_ms })
+        self.fetch("/v1/controllers").await?.success()?.json()
     }
 
-    /// A page of the record in a range of keys, still encoded. With `here`, only from the disk of
+    /// A stretch of one controller's record, still encoded. With `here`, only from the disk of
     /// the node that is asked.
-    pub async fn scan_page(
+    pub async fn stretch(
         &self,
-        KeyRange { first, last }: &KeyRange,
+        controller: u16,
         after: &str,
         at: &str,
         here: bool,
     ) -> Result<Bytes, Error> {
         let query = Cursor { after: Some(after), limit: None, at: Some(at) }.query();
-        let path = format!("/v1/scan?first={first}&last={last}&{query}&here={here}");
+        let path = format!("/v1/controllers/{controller}/stretch?{query}&here={here}");
         Ok(self.fetch(&path).await?.success()?.body)
     }
 
-    /// As [`Self::scan_page`], without the records.
-    pub async fn entries(
-        &self,
-        KeyRange { first, last }: &KeyRange,
-        after: &str,
-        at: &str,
-    ) -> Result<Bytes, Error> {
+    /// As [`Self::stretch`], without the records.
+    pub async fn entries(&self, controller: u16, after: &str, at: &str) -> Result<Bytes, Error> {
         let query = Cursor { after: Some(after), limit: None, at: Some(at) }.query();
-        let path = format!("/v1/scan?first={first}&last={last}&{query}&entries_only=true");
+        let path = format!("/v1/controllers/{controller}/stretch?{query}&entries_only=true");
         Ok(self.fetch(&path).await?.success()?.body)
     }
 
     /// The answer of `/v1/backup`, or of the route `below` it, in the terms of the backup's format.
-    pub async fn backup_part(&self, below: &str) -> Result<crate::Response, Error> {
+    pub async fn backup_part(&self, below: &str) -> Result<Response, Error> {
         self.fetch(&format!("/v1/backup{below}")).await?.success()
     }
 

@@ -1,6 +1,5 @@
 //! Sending a message to an object.
 
-use std::fmt::Write;
 use std::time::Instant;
 
 use http::Method;
@@ -9,10 +8,6 @@ use serde::Serialize;
 use crate::backoff::Backoff;
 use crate::client::escaped;
 use crate::{Client, Error, Outcome};
-
-/// Enough for most requests. Growing from nothing costs more than writing does.
-const BODY_ROOM: usize = 384;
-const PATH_ROOM: usize = 64;
 
 /// A random idempotency key.
 pub fn fresh_key() -> String {
@@ -104,13 +99,10 @@ impl Client {
         key: &str,
         date: u64,
     ) -> Outcome {
-        let (mut body, mut path) =
-            (Vec::with_capacity(BODY_ROOM), String::with_capacity(PATH_ROOM));
-        if serde_json::to_writer(&mut body, arguments).is_err() {
+        let Ok(body) = serde_json::to_vec(arguments) else {
             return Outcome::from_error(Error::InvalidText("JSON"));
-        }
-        write!(path, "/v1/objects/{}/{}", escaped(object), escaped(message))
-            .expect("a string takes any text");
+        };
+        let path = format!("/v1/objects/{}/{}", escaped(object), escaped(message));
         let response =
             self.request_dated(Method::POST, &path, Some((key, date)), body.into()).await;
         match response.and_then(|response| response.about(Some(object), Some(key))) {

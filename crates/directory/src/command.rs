@@ -1,12 +1,11 @@
 //! What an operator may ask of the directory, and why it may say no.
 
 use bytes::Bytes;
-use hopwire_model::{Digest, NodeId, PlacementError, Standing, Step, Time};
+use hopwire_model::{Digest, NodeId, Time, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::INVITATIONS_MAX;
 use crate::credentials::CREDENTIALS_MAX;
-use crate::{Address, Catalog, Credential, MachineChange, Program, QuotaSettings, Switch};
+use crate::{Address, Catalog, Credential, Program, QuotaSettings};
 
 const ADDRESS_BYTES_MAX: usize = 512;
 
@@ -14,24 +13,18 @@ const ADDRESS_BYTES_MAX: usize = 512;
 pub enum Command {
     /// Makes a module the current version of the program that it names.
     Deploy { module: Bytes },
-    /// Says where the machine that now runs a node is to be found.
+    /// Says where the machine that now fills a seat is to be found.
     Relocate { node: NodeId, address: Address },
-    /// Invites, enrols, replaces or revokes a machine.
-    Machine(MachineChange),
     /// Issues the credentials that are new, and expires or revokes those that are known.
     Record(Vec<Credential>),
-    /// Expires or revokes a token, even a founding one that is not listed yet. It needs no room.
-    Curtail(Credential),
     /// Replaces what was set for a member, or with `None` the defaults for all.
     SetQuotas { member: Option<String>, settings: QuotaSettings },
     /// Lets cluster time follow the wall clocks up to this time, however far ahead it is.
     AllowLeap(Time),
-    /// Changes where a group's replicas are, or which of them leads.
-    Place(Step),
-    /// Begins or ends the draining of a node, or retires it.
-    SetStanding { node: NodeId, standing: Standing },
-    /// Turns something on or off, for the whole cluster.
-    SetSwitch { switch: Switch, is_on: bool },
+    /// Expires or revokes a token, even one that is not listed yet. It is never short of room.
+    Curtail(Credential),
+    /// Keeps a version that the directory has lost, for the record that names it. It is not put in force.
+    GiveBack { module: Bytes },
     /// Closes the cluster, or opens it.
     SetClosed(bool),
 }
@@ -41,28 +34,12 @@ pub enum Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     Deploy(Program),
-    Relocate {
-        node: NodeId,
-        address: Address,
-    },
+    Relocate { node: NodeId, address: Address },
     Record(Vec<Credential>),
-    Curtail(Credential),
-    SetQuotas {
-        member: Option<String>,
-        settings: QuotaSettings,
-    },
+    SetQuotas { member: Option<String>, settings: QuotaSettings },
     AllowLeap(Time),
-    Place(Step),
-    SetStanding {
-        node: NodeId,
-        standing: Standing,
-    },
-    Machine(MachineChange),
-    SetSwitch {
-        switch: Switch,
-        is_on: bool,
-    },
-    /// Closes the cluster, or opens it.
+    Curtail(Credential),
+    GiveBack(Program),
     SetClosed(bool),
 }
 
@@ -71,9 +48,7 @@ pub enum DirectoryError {
     #[error(transparent)]
     Rejected(#[from] Rejection),
     /// A command may or may not have taken effect. Giving it again is safe.
-    #[error(
-        "the directory did not answer in time; check that most of its nodes are up, then retry"
-    )]
+    #[error("the directory did not answer in time; check that two of its nodes are up, then retry")]
     Unavailable,
 }
 
@@ -86,8 +61,8 @@ pub enum Rejection {
     Incompatible(String),
     #[error("the kind \"{kind}\" belongs to the program \"{owner}\"; give yours another name")]
     KindTaken { kind: String, owner: String },
-    #[error("this cluster has no such node; `hopwire status` lists those it has")]
-    NoSuchNode,
+    #[error("this cluster has no node {0}; `hopwire status` lists those it has")]
+    NoSuchNode(NodeId),
     #[error("a peer address and a url are both needed, each of at most {ADDRESS_BYTES_MAX} bytes")]
     InvalidAddress,
     #[error("someone else changed {0} at the same time, and theirs is in force; look, then retry")]
@@ -96,56 +71,22 @@ pub enum Rejection {
     TooManyTokens,
     #[error("this token was revoked or has expired; ask the operator")]
     Unauthorized,
-    #[error(
-        "this join token has expired, or is not this cluster's; `hopwire invite` makes another"
-    )]
-    NoInvitation,
-    #[error("another machine has used this join token; `hopwire invite` makes another")]
-    SpentInvitation,
-    #[error("{INVITATIONS_MAX} join tokens are open; wait for some to expire")]
-    TooManyInvitations,
-    #[error("this machine has been revoked or retired; to join again, start from an empty folder")]
-    RevokedKey,
-    #[error(
-        "the directory would lose its majority for good; first let its replicas leave the nodes that are revoked"
-    )]
-    StrandsDirectory,
-    #[error(transparent)]
-    Placement(#[from] PlacementError),
-}
-
-impl Change {
-    /// Whether requests must go by it from the moment that it is answered.
-    pub fn concerns_access(&self) -> bool {
-        matches!(self, Self::Deploy(_) | Self::Record(_) | Self::Curtail(_) | Self::SetClosed(_))
-    }
 }
 
 impl Command {
-    pub(crate) fn check(self, catalog: &Catalog) -> Result<Change, Rejection> {
+    pub(crate) fn check(self, catalog: &Catalog, topology: Topology) -> Result<Change, Rejection> {
         match self {
-            Self::Deploy { module } => {
-                let hash = Digest::of(&module);
-                let schema = match catalog.program(hash) {
-                    Some(known) => known.schema.clone(),
-                    None => hopwire_vm::inspect(&module)
-                        .map_err(|error| Rejection::InvalidModule(error.to_string()))?,
-                };
-                Ok(Change::Deploy(Program { hash, schema, module }))
-            }
+            Self::Deploy { module } => inspect(module, catalog).map(Change::Deploy),
+            Self::GiveBack { module } => inspect(module, catalog).map(Change::GiveBack),
             Self::Record(credentials) => Ok(Change::Record(credentials)),
             Self::Curtail(credential) => Ok(Change::Curtail(credential)),
             Self::SetQuotas { member, settings } => Ok(Change::SetQuotas { member, settings }),
-            Self::Machine(change) => Ok(Change::Machine(change)),
             Self::AllowLeap(time) => Ok(Change::AllowLeap(time)),
-            Self::Place(step) => Ok(Change::Place(step)),
-            Self::SetStanding { node, standing } => Ok(Change::SetStanding { node, standing }),
             Self::SetClosed(closed) => Ok(Change::SetClosed(closed)),
-            Self::SetSwitch { switch, is_on } => Ok(Change::SetSwitch { switch, is_on }),
             Self::Relocate { node, address } => {
                 let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());
-                if !catalog.placement().has_node(node) {
-                    Err(Rejection::NoSuchNode)
+                if usize::from(node.0) >= topology.nodes().len() {
+                    Err(Rejection::NoSuchNode(node))
                 } else if !fits(&address.peer) || !fits(&address.url) {
                     Err(Rejection::InvalidAddress)
                 } else {
@@ -154,4 +95,14 @@ impl Command {
             }
         }
     }
+}
+
+fn inspect(module: Bytes, catalog: &Catalog) -> Result<Program, Rejection> {
+    let hash = Digest::of(&module);
+    let schema = match catalog.program(hash) {
+        Some(known) => known.schema.clone(),
+        None => hopwire_vm::inspect(&module)
+            .map_err(|error| Rejection::InvalidModule(error.to_string()))?,
+    };
+    Ok(Program { hash, schema, module })
 }

@@ -26,28 +26,9 @@ pub struct Credential {
     pub revoked: bool,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Table", into = "Table")]
-pub(crate) struct Credentials {
-    table: Table,
-    last_change: CatalogVersion,
-}
-
 /// Shared between versions of the catalog until one of them changes it.
-type Table = Arc<BTreeMap<Digest, Dated>>;
-
-impl From<Table> for Credentials {
-    fn from(table: Table) -> Self {
-        let last_change = table.values().map(|dated| dated.changed_in).max().unwrap_or_default();
-        Self { table, last_change }
-    }
-}
-
-impl From<Credentials> for Table {
-    fn from(credentials: Credentials) -> Self {
-        credentials.table
-    }
-}
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Credentials(Arc<BTreeMap<Digest, Dated>>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Dated {
@@ -57,11 +38,11 @@ pub(crate) struct Dated {
 
 impl Credentials {
     pub fn get(&self, hash: &Digest) -> Option<&Credential> {
-        self.table.get(hash).map(|dated| &dated.credential)
+        self.0.get(hash).map(|dated| &dated.credential)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Credential> {
-        self.table.values().map(|dated| &dated.credential)
+        self.0.values().map(|dated| &dated.credential)
     }
 
     /// Adds those that are new, and curtails those that are known. Says whether any changed.
@@ -71,7 +52,7 @@ impl Credentials {
         changed_in: CatalogVersion,
     ) -> Result<bool, Rejection> {
         let new = credentials.iter().filter(|given| self.get(&given.hash).is_none()).count();
-        if new > CREDENTIALS_MAX.saturating_sub(self.table.len()) {
+        if new > CREDENTIALS_MAX.saturating_sub(self.0.len()) {
             return Err(Rejection::TooManyTokens);
         }
         let mut has_changed = false;
@@ -81,34 +62,32 @@ impl Credentials {
         Ok(has_changed)
     }
 
-    /// The same for one, however full the table is. The only unknown token that comes this way is a
-    /// founding one, and each node's configuration has at most one of those.
+    /// The same for one, however full the table is: only a founding token comes in this
+    /// way, and there is at most one of those for each node's configuration.
     pub fn merge(&mut self, given: Credential, changed_in: CatalogVersion) -> bool {
+        let Some(credential) = self.merged(&given) else { return false };
+        self.adopt([Dated { credential, changed_in }]);
+        true
+    }
+
+    /// What merging it would leave, unless that is what is known already.
+    pub fn merged(&self, given: &Credential) -> Option<Credential> {
         let known = self.get(&given.hash);
         let credential = Credential {
             expires: known.map_or(given.expires, |known| known.expires.min(given.expires)),
             revoked: given.revoked || known.is_some_and(|known| known.revoked),
-            ..known.cloned().unwrap_or(given)
+            ..known.unwrap_or(given).clone()
         };
-        let is_change = known != Some(&credential);
-        if is_change {
-            self.adopt([Dated { credential, changed_in }]);
-        }
-        is_change
-    }
-
-    pub fn last_change(&self) -> CatalogVersion {
-        self.last_change
+        (known != Some(&credential)).then_some(credential)
     }
 
     pub fn changed_after(&self, version: CatalogVersion) -> Vec<Dated> {
-        self.table.values().filter(|dated| dated.changed_in > version).cloned().collect()
+        self.0.values().filter(|dated| dated.changed_in > version).cloned().collect()
     }
 
     pub fn adopt(&mut self, changes: impl IntoIterator<Item = Dated>) {
         for dated in changes {
-            self.last_change = self.last_change.max(dated.changed_in);
-            Arc::make_mut(&mut self.table).insert(dated.credential.hash, dated);
+            Arc::make_mut(&mut self.0).insert(dated.credential.hash, dated);
         }
     }
 }
@@ -145,8 +124,17 @@ pub(crate) mod tests {
     }
 
     #[test]
+    fn a_full_table_takes_no_new_token_but_still_revokes() {
+        let mut credentials = Credentials::default();
+        let mut record = |given| credentials.record(given, CatalogVersion(1));
+        record((0..CREDENTIALS_MAX).map(|n| credential(&n.to_string())).collect()).unwrap();
+        assert_eq!(record(vec![credential("late")]), Err(Rejection::TooManyTokens));
+        assert_eq!(record(vec![Credential { revoked: true, ..credential("7") }]), Ok(true));
+    }
+
+    #[test]
     fn a_full_table_still_curtails_the_founding_token() {
-        let mut catalog = Catalog::example();
+        let mut catalog = Catalog::default();
         catalog.record((0..CREDENTIALS_MAX).map(|n| credential(&n.to_string())).collect()).unwrap();
         let founding = Credential { issued: Time(0), ..credential("founder") };
         let revoked = Credential { revoked: true, ..founding.clone() };
@@ -157,14 +145,5 @@ pub(crate) mod tests {
         }
         assert_eq!(catalog.record(vec![credential("7")]), Ok(()), "an issue that is repeated");
         assert_eq!(catalog.record(vec![credential("late")]), Err(Rejection::TooManyTokens));
-    }
-
-    #[test]
-    fn a_full_table_takes_no_new_token_but_still_revokes() {
-        let mut credentials = Credentials::default();
-        let mut record = |given| credentials.record(given, CatalogVersion(1));
-        record((0..CREDENTIALS_MAX).map(|n| credential(&n.to_string())).collect()).unwrap();
-        assert_eq!(record(vec![credential("late")]), Err(Rejection::TooManyTokens));
-        assert_eq!(record(vec![Credential { revoked: true, ..credential("7") }]), Ok(true));
     }
 }

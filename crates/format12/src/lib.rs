@@ -25,6 +25,5 @@ pub use cluster::Cluster;
 pub use controller::{Controller, Doubt};
 pub use directory::Listed;
 pub use error::{Error, Result};
-pub use folders::find;
 pub use history::Pages;
 pub use votes::Range;

@@ -9,10 +9,9 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use compact_str::CompactString;
 
-use crate::dated::{DATE_MAX, split_date};
 use crate::schema::{Field, Kind, Type};
 use crate::value::{Reader, Token};
-use crate::{Call, Caller, Digest, Key, ObjectId, Plain, ReceiptKey, Role, Time, hashed};
+use crate::{Call, Caller, Digest, ObjectId, Plain, ReceiptKey, Role, SLOTS, Time};
 
 pub const KIND: &str = "letter";
 const PREFIX: &str = "letter:";
@@ -40,16 +39,13 @@ pub struct Letter {
     pub refusal: Option<(CompactString, String)>,
 }
 
-/// What a letter's id says: `letter:~DATE-TARGET_KIND.KEY.LINE.REQUEST.NUMBER`.
-///
-/// One from `FORMAT` 12 has no date, and a slot in place of the key. Nothing in it gives its sender's
-/// key, so it lives at that of its line.
+/// What a letter's id says: `letter:TARGET_KIND.SLOT.LINE.REQUEST.NUMBER`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Address<'a> {
     /// Finds the program that delivers it.
     pub target_kind: &'a str,
     /// The sender's. A letter lives with its sender, so sending adds no hop and no participant.
-    pub key: Key,
+    pub slot: u16,
     pub line: Line,
     /// Its place among the letters of one transaction.
     pub number: u16,
@@ -61,14 +57,13 @@ impl ObjectId {
     }
 
     pub fn letter_address(&self) -> Option<Address<'_>> {
-        let name = self.as_str().strip_prefix(PREFIX)?;
-        let dated = split_date(name).map(|(_, name)| name);
-        let mut parts = dated.unwrap_or(name).split('.');
-        let target_kind = parts.next()?;
-        let key = u64::from_str_radix(parts.next()?, 16).ok()?;
-        let line = Line::from_str_radix(parts.next()?, 16).ok()?;
-        let key = Key(if dated.is_some() { key } else { line });
-        Some(Address { target_kind, key, line, number: parts.nth(1)?.parse().ok()? })
+        let mut parts = self.as_str().strip_prefix(PREFIX)?.split('.');
+        Some(Address {
+            target_kind: parts.next()?,
+            slot: parts.next()?.parse().ok().filter(|&slot| slot < SLOTS)?,
+            line: Line::from_str_radix(parts.next()?, 16).ok()?,
+            number: parts.nth(1)?.parse().ok()?,
+        })
     }
 
     /// The kind that says which program this object belongs to.
@@ -98,31 +93,19 @@ pub fn kind() -> &'static Kind {
         };
         let names = "member operator sender target message arguments due program refused reason";
         let fields = names.split(' ').map(field).collect();
-        Kind {
-            name: KIND.into(),
-            fields,
-            messages: Vec::new(),
-            owner: Some("member".into()),
-            shared: None,
-        }
+        Kind { name: KIND.into(), fields, messages: Vec::new(), owner: Some("member".into()) }
     });
     &LETTER
 }
 
 impl Letter {
-    /// It is dated by its request, so a letter that has been delivered can be forgotten.
+    /// The time is part of it because a key may be used again once its receipt has expired.
     pub fn id(&self, request: ReceiptKey, time: Time, number: usize) -> ObjectId {
-        let (kind, key) = (self.target.kind(), self.sender.key());
-        let line = self.line();
-        let request = hashed::letters(request, time).to_string();
-        let date = time.millisecond().min(DATE_MAX);
-        let id = format!("{PREFIX}~{date}-{kind}.{key}.{line:016x}.{request:.32}.{number}");
+        let (kind, slot) = (self.target.kind(), self.sender.slot());
+        let line = Digest::of_encoded(&(&self.sender, &self.target)).to_string();
+        let request = Digest::of_encoded(&(request, time)).to_string();
+        let id = format!("{PREFIX}{kind}.{slot}.{line:.16}.{request:.32}.{number}");
         id.parse().expect("a kind and these digits fit in a name")
-    }
-
-    pub fn line(&self) -> Line {
-        let Digest(hash) = hashed::line(&self.sender, &self.target);
-        Line::from_be_bytes(*hash.first_chunk().expect("a digest is longer"))
     }
 
     pub fn due(&self) -> Option<Time> {
@@ -204,18 +187,10 @@ mod tests {
     #[test]
     fn a_letter_lives_with_its_sender_and_belongs_to_its_targets_program() {
         let letter = letter(Role::Member);
-        let id = letter.id(ReceiptKey([0; 16]), Time::from_millisecond(9_999_999_999_999), 1023);
-        assert_eq!(id.key(), letter.sender.key());
+        let id = letter.id(ReceiptKey([0; 16]), Time(1), 1023);
+        assert_eq!(id.slot(), letter.sender.slot());
         assert_eq!((id.kind(), id.program_kind()), (KIND, letter.target.kind()));
         assert_eq!(id.letter_address().unwrap().number, 1023);
-    }
-
-    #[test]
-    fn a_letter_of_format_12_keeps_its_id_and_lives_at_the_key_of_its_line() {
-        let id = format!("letter:account.16383.00000000000000ff.{}.7", "a".repeat(32));
-        let id: ObjectId = id.parse().unwrap();
-        let address = Address { target_kind: "account", key: Key(255), line: 255, number: 7 };
-        assert_eq!((id.letter_address(), id.key(), id.date()), (Some(address), Key(255), None));
     }
 
     #[test]

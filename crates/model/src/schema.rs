@@ -29,9 +29,6 @@ pub struct Kind {
     pub messages: Vec<Message>,
     /// The string field that names the member to whom an object belongs.
     pub owner: Option<CompactString>,
-    /// The tallies whose room any member may ask about. The others are private to the owner. `None` in
-    /// a module that was built before tallies could be private, which keeps none so.
-    pub shared: Option<Vec<CompactString>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,13 +114,6 @@ impl Schema {
         let declared = self.kinds.iter().find(|kind| kind.name == name);
         declared.or_else(|| (name == letter::KIND).then(letter::kind))
     }
-
-    /// Whether it has tallies that would be private, if it were built again.
-    pub fn predates_private_tallies(&self) -> bool {
-        self.kinds
-            .iter()
-            .any(|it| it.owner.is_some() && it.tally_count() > 0 && it.shared.is_none())
-    }
 }
 
 impl Kind {
@@ -142,28 +132,14 @@ impl Kind {
     /// Whether an object with these plain fields belongs to `member`. One that was written before
     /// its kind had an owner belongs to nobody.
     pub fn is_owned_by(&self, plain: &[u8], member: &str) -> bool {
-        self.owner_in(plain) == Some(member)
-    }
-
-    /// Whether the room in this tally, of an object with these plain fields, is kept from `member`.
-    /// An object whose owner is empty belongs to no firm, and keeps nothing.
-    pub fn keeps_tally_from(&self, index: usize, plain: &[u8], member: &str) -> bool {
-        let tally = self.fields.iter().filter(|field| field.r#type == Type::Tally).nth(index);
-        let is_private = |(tally, shared): (&Field, &Vec<_>)| !shared.contains(&tally.name);
-        tally.zip(self.shared.as_ref()).is_some_and(is_private)
-            && self.owner_in(plain).is_some_and(|owner| !owner.is_empty() && owner != member)
-    }
-
-    fn owner_in<'a>(&self, plain: &'a [u8]) -> Option<&'a str> {
         let mut values = Reader::new(plain);
         for field in self.plain_fields() {
             if Some(&field.name) == self.owner.as_ref() {
-                let Token::String(owner) = values.token()? else { return None };
-                return Some(owner);
+                return values.token() == Some(Token::String(member));
             }
             field.r#type.admits(&mut values);
         }
-        None
+        false
     }
 
     /// False if a newer version, with more fields, wrote `state`.

@@ -139,7 +139,7 @@ mod tests {
         let (fields, messages) = (list(fields), Vec::from_iter(message));
         Schema {
             name: "p".into(),
-            kinds: vec![Kind { name: "k".into(), fields, messages, ..Kind::default() }],
+            kinds: vec![Kind { name: "k".into(), fields, messages, owner: None }],
         }
     }
 

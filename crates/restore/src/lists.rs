@@ -12,7 +12,8 @@ use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use hopwire_model::{Caller, ObjectId, PublicId, Record, Role, Verdict};
+use hopwire_format12::item::{Caller, Record, Role, Verdict};
+use hopwire_model::PublicId;
 use serde::Serialize;
 
 use crate::transactions::Transaction;
@@ -93,10 +94,10 @@ impl Lists {
             history_id: None,
             outcome: "unknown",
             key: &call.key,
-            object: Some(call.object.as_str()),
+            object: Some(&call.object.0),
             message: Some(&call.message),
             changed: Vec::new(),
-            missing: record.appended.iter().map(ObjectId::as_str).collect(),
+            missing: record.appended.iter().map(|object| object.0.as_str()).collect(),
         };
         self.add(file, &line)
     }
@@ -152,10 +153,10 @@ impl<'a> Line<'a> {
             history_id: Some(id.to_string()),
             outcome: if is_refused { "refused" } else { "committed" },
             key: record.map(|record| &record.call.key).or(request).map_or("", |key| key),
-            object: record.map(|record| record.call.object.as_str()),
+            object: record.map(|record| record.call.object.0.as_str()),
             message: record.map(|record| record.call.message.as_str()),
-            changed: transaction.entries().map(|(object, _)| object.as_str()).collect(),
-            missing: transaction.missing().map(ObjectId::as_str).collect(),
+            changed: transaction.entries().map(|(object, _)| object.0.as_str()).collect(),
+            missing: transaction.missing().map(|object| object.0.as_str()).collect(),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use hopwire_model::json::{self, Misshapen};
 use hopwire_model::schema::{ArgumentError, Kind};
 use hopwire_model::{Call, Caller, HistoryId, ObjectId, Role, Schema, Verdict, value};
-use hopwire_vm::{EngineFailure, InvalidModule, inspect};
+use hopwire_vm::{InvalidModule, inspect};
 use serde_json::Value as Json;
 
 use crate::script::{Action, Expected, Line, Pairs, Script, Test, operator};
@@ -44,8 +44,6 @@ pub enum Mismatch {
     Body(#[from] Misshapen),
     #[error(transparent)]
     Arguments(#[from] ArgumentError),
-    #[error(transparent)]
-    Engine(#[from] EngineFailure),
 }
 
 impl Tester {
@@ -75,7 +73,7 @@ impl Tester {
         match action {
             Action::Send { object, message, arguments, expected } => {
                 let call = self.call(object, message, arguments)?;
-                check_verdict(expected, &self.stage.transact(call)?)?;
+                check_verdict(expected, &self.stage.transact(call))?;
                 self.wait(Duration::ZERO)?;
             }
             Action::Get { object, fields } => self.check_object(object, fields.as_ref())?,
@@ -92,7 +90,7 @@ impl Tester {
     }
 
     fn wait(&mut self, duration: Duration) -> Result<(), Mismatch> {
-        self.stage.wait(duration)?.then_some(()).ok_or(Mismatch::EndlessLetters)
+        self.stage.wait(duration).then_some(()).ok_or(Mismatch::EndlessLetters)
     }
 
     /// Nobody is told of a refused letter, so a test that did not fail on one would hide it.

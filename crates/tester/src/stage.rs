@@ -8,12 +8,10 @@ use hopwire_model::letter::{self, Letter};
 use hopwire_model::{
     Call, Claim, Digest, HistoryId, ObjectId, Revision, State, Time, Verdict, Version,
 };
-use hopwire_vm::{EngineFailure, Finished, InvalidModule, Invocation, Machine, Need, Step, World};
+use hopwire_vm::{Finished, InvalidModule, Invocation, Machine, Need, Step, World};
 
 /// The first moment of 2030. Every test starts then, so that it ends the same way every time.
 const START: Time = Time(1_893_456_000_000_000_000);
-/// Time stops in 2286, at the last date that a letter's id can bear.
-const END: Time = Time(9_999_999_999_999_000_000);
 pub(crate) const DELIVERIES_MAX: usize = 100_000;
 
 /// How a test's transactions moved.
@@ -71,20 +69,21 @@ impl Stage {
     }
 
     /// Lets time pass, delivering each letter when it is due. False if there is no end to them.
-    pub fn wait(&mut self, duration: Duration) -> Result<bool, EngineFailure> {
+    #[must_use]
+    pub fn wait(&mut self, duration: Duration) -> bool {
         let nanoseconds = u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX);
-        let end = Time(self.latest.time.0.saturating_add(nanoseconds)).min(END);
+        let end = Time(self.latest.time.0.saturating_add(nanoseconds));
         for _ in 0..DELIVERIES_MAX {
             let Some(next) = self.mailbag.first_entry().filter(|next| next.key().0 <= end) else {
                 self.latest.time = end;
-                return Ok(true);
+                return true;
             };
             let ((due, ..), letter) = next.remove_entry();
             self.latest.time = due;
             // One that was cancelled is not found, and changes nothing.
-            self.transact(letter::delivery(&letter))?;
+            self.transact(letter::delivery(&letter));
         }
-        Ok(false)
+        false
     }
 
     pub fn state(&self, object: &ObjectId) -> Option<&State> {
@@ -95,29 +94,27 @@ impl Stage {
         Letter::decode(&self.state(object).filter(|_| object.is_letter())?.plain)
     }
 
-    pub fn transact(&mut self, call: Call) -> Result<Verdict, EngineFailure> {
+    pub fn transact(&mut self, call: Call) -> Verdict {
         let time = self.latest.time;
         let finished = self.run(&Invocation {
             call,
             program: self.program,
             time,
             now: time,
-            dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
             eras: Default::default(),
-        })?;
+        });
         self.commit(&finished.claims);
-        Ok(finished.verdict)
+        finished.verdict
     }
 
-    fn run(&mut self, invocation: &Invocation) -> Result<Finished, EngineFailure> {
+    fn run(&mut self, invocation: &Invocation) -> Finished {
         let revision = Revision::new(self.latest.time, self.latest.serial + 1);
         let [mut here, mut there] = self.machines.each_mut();
         let mut step = here.start(invocation, revision, &mut Visit(Some(&self.histories)));
         loop {
             let bytes = match step {
-                Step::Finished(finished) => return Ok(finished),
+                Step::Finished(finished) => return finished,
                 Step::Suspended { continuation, .. } => encode(&continuation),
-                Step::Failed(failure) => return Err(failure),
             };
             self.travel.hops += 1;
             self.travel.largest_hop_bytes = self.travel.largest_hop_bytes.max(bytes.len());

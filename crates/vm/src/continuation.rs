@@ -17,17 +17,20 @@ pub struct Continuation {
     pub(crate) footprint: Footprint,
     pub(crate) result: Bytes,
     /// `None` while the need is the addressed object itself, before any code has run.
-    pub(crate) frozen: Option<Frozen>,
+    pub(crate) frozen: Option<Box<Frozen>>,
 }
 
 /// An instance at the moment it called `open`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Frozen {
-    pub fuel: u32,
+    pub fuel: u64,
     pub pages: u32,
-    pub patch_bytes: u32,
-    /// A [patch](crate::patch) to its globals and memory, and then what asyncify wrote as it unwound.
-    pub state: Bytes,
+    /// See [`crate::patch`].
+    pub memory: Bytes,
+    /// The bits of each mutable global.
+    pub globals: Vec<u64>,
+    /// What asyncify wrote as it unwound.
+    pub stack: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -82,7 +85,7 @@ impl Continuation {
 
     /// About how many it takes to send, besides its objects.
     pub fn program_bytes(&self) -> usize {
-        self.result.len() + self.frozen.as_ref().map_or(0, |own| own.state.len())
+        self.result.len() + self.frozen.as_ref().map_or(0, |own| own.memory.len() + own.stack.len())
     }
 
     pub(crate) fn could_come_from(&mut self, invocation: &Invocation) -> bool {

@@ -17,8 +17,7 @@ const RESERVED_MESSAGES: [&str; 3] = ["history", "owner", "requests"];
 
 type Checked = Result<(), String>;
 
-/// From the custom section that holds it.
-pub fn parse(section: &[u8]) -> Result<Schema, InvalidModule> {
+pub(crate) fn parse(section: &[u8]) -> Result<Schema, InvalidModule> {
     let schema =
         serde_json::from_slice(section).map_err(|e| InvalidModule::Schema(e.to_string()))?;
     check_schema(&schema).map_err(InvalidModule::Schema)?;
@@ -46,12 +45,6 @@ fn check_kind(kind: &Kind, schema: &Schema) -> Checked {
     check_names(kind.messages.iter().map(|message| message.name.as_str()))?;
     kind.plain_fields().try_for_each(|field| check_field(field, schema))?;
     check_owner(kind)?;
-    for name in kind.shared.iter().flatten() {
-        let is_it = |field: &Field| field.name == *name && field.r#type == Type::Tally;
-        require(kind.fields.iter().any(is_it), || {
-            format!("{name:.80} is shared, but is no tally")
-        })?;
-    }
     kind.messages.iter().try_for_each(|message| {
         check_message(message, schema).map_err(|fault| format!("in {}: {fault}", message.name))
     })

@@ -4,7 +4,7 @@ use foldhash::HashSet;
 use hopwire_model::schema::Kind;
 use hopwire_model::value::Reader;
 use hopwire_model::{
-    Charge, Claim, ObjectId, Plain, Revision, Schema, TallyClaim, Time, Verdict, Version, Write,
+    Claim, ObjectId, Plain, Revision, Schema, TallyClaim, Verdict, Version, Write,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -14,15 +14,12 @@ use crate::limits::{FOOTPRINT_BYTES_MAX, OBJECT_BYTES_MAX, OBJECTS_MAX};
 use crate::read_ahead::rest_of_list;
 use crate::refusal::Refusal;
 use crate::tally::{self, Tally};
-use crate::{Finished, Invocation, Need};
+use crate::{Finished, Need};
 
 /// A program's name for an object that it has read: its place in the footprint.
 pub(crate) type Handle = u32;
 
 pub(crate) const ADDRESSED: Handle = 0;
-
-/// A footprint grows by at least this much, since each move copies a few hundred bytes an object.
-const OBJECTS_USUALLY: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Footprint {
@@ -37,8 +34,6 @@ pub(crate) struct Footprint {
     bytes: usize,
     /// The time is read like anything else, and must be validated.
     pub called_now: bool,
-    /// When the first window closes, of the dated ids that were [`Touched::checked_unused`].
-    not_after: Option<Time>,
 }
 
 /// One object as it was read, and what the program has done to it since.
@@ -50,8 +45,6 @@ pub(crate) struct Touched {
     /// New plain fields. Always present if this transaction created the object.
     written: Option<Plain>,
     destroyed: bool,
-    /// The program asked whether its id was ever used, which only creating it does.
-    checked_unused: bool,
 }
 
 impl Footprint {
@@ -107,61 +100,14 @@ impl Footprint {
         let bytes = version.state.as_ref().map_or(0, |state| state.plain.len());
         let tallies = SmallVec::new();
         self.letters = self.letters.saturating_add(need.object.is_letter().into());
-        if self.objects.len() == self.objects.capacity() {
-            self.objects.reserve(OBJECTS_USUALLY);
-        }
-        self.objects.push(Touched {
-            need,
-            version,
-            tallies,
-            written: None,
-            destroyed: false,
-            checked_unused: false,
-        });
+        self.objects.push(Touched { need, version, tallies, written: None, destroyed: false });
         self.count(bytes)?;
         Ok((self.objects.len() - 1) as Handle)
     }
 
-    pub fn create(&mut self, handle: Handle, invocation: &Invocation) -> Result<(), Refusal> {
-        self.get(handle)?.check_is_the_programs()?;
-        self.create_as(handle, Plain::default(), invocation)
-    }
-
-    /// Outside its window a dated id gets the same answer whatever was found, since what was found
-    /// may not tell whether it was ever used.
-    fn create_as(
-        &mut self,
-        handle: Handle,
-        plain: Plain,
-        invocation: &Invocation,
-    ) -> Result<(), Refusal> {
-        let id = self.get(handle)?.id();
-        if let Some(creatable) = id.creatable(invocation.dated_id_window) {
-            if !creatable.contains(&invocation.time) {
-                return Err(Refusal::outside_window(id, invocation));
-            }
-            self.not_after = self.not_after.into_iter().chain([*creatable.end()]).min();
-        }
-        let touched = self.get(handle)?;
-        touched.checked_unused = true;
-        if touched.destroyed || touched.version.is_destroyed() {
-            return Err(Refusal::Destroyed(touched.id().clone()));
-        }
-        if touched.plain().is_some() {
-            return Err(Refusal::AlreadyExists(touched.id().clone()));
-        }
-        touched.written = Some(plain);
-        Ok(())
-    }
-
     /// Creates an object whose id is new by construction, without the hop that reading it might
     /// take. The vote still makes sure that it did not exist.
-    pub fn insert_new(
-        &mut self,
-        object: ObjectId,
-        plain: Plain,
-        invocation: &Invocation,
-    ) -> Result<Handle, Refusal> {
+    pub fn insert_new(&mut self, object: ObjectId, plain: Plain) -> Result<Handle, Refusal> {
         let need = Need { object, at: None };
         if self.find(&need).is_some() {
             return Err(Refusal::AlreadyExists(need.object));
@@ -175,7 +121,8 @@ impl Footprint {
         }
         self.count(plain.len())?;
         let handle = self.insert(need, Version::default())?;
-        self.create_as(handle, plain, invocation).map(|()| handle)
+        self.get(handle)?.written = Some(plain);
+        Ok(handle)
     }
 
     pub fn letters(&self) -> usize {
@@ -237,25 +184,22 @@ impl Footprint {
         let commits = matches!(verdict, Verdict::Returned(_));
         let mut claims = Vec::with_capacity(self.len());
         let unpinned = self.objects.iter().filter(|touched| touched.need.at.is_none());
-        claims.extend(unpinned.clone().map(|touched| touched.claim(commits, revision)));
-        let appended = unpinned.zip(&claims).filter(|(_, claim)| claim.appends());
-        let entry_bytes = appended.map(|(touched, _)| touched.entry_bytes()).sum();
+        claims.extend(unpinned.map(|touched| touched.claim(commits, revision)));
+        let undone = self.objects.iter().filter(|touched| !commits && touched.need.at.is_none());
+        let forgone = undone.map(|touched| touched.claim(true, revision)).collect();
         let is_unmade = |touched: &&Touched| {
             !commits && touched.written.is_some() && touched.version.state.is_none()
         };
         let unmade =
             self.objects.iter().filter(is_unmade).map(|touched| touched.id().clone()).collect();
-        // Collecting would use the same allocation again, and shrinking that costs more than a new one.
-        let mut reads = Vec::with_capacity(self.len());
-        reads.extend(self.objects.into_iter().map(|touched| (touched.need, touched.version)));
+        let reads = self.objects.into_iter().map(|touched| (touched.need, touched.version));
         Finished {
             unmade,
+            forgone,
             verdict,
             claims,
-            reads,
+            reads: reads.collect(),
             called_now: self.called_now,
-            not_after: self.not_after,
-            entry_bytes,
             ignored_arguments: false,
         }
     }
@@ -294,10 +238,16 @@ impl Touched {
         self.version.state.as_ref().map(|state| &state.plain[..])
     }
 
-    fn entry_bytes(&self) -> u64 {
-        let stored = self.version.state.as_ref().map_or(0, |state| state.tallies.len());
-        let tally_bytes = size_of::<i64>() * stored.max(self.tallies.len());
-        Charge::for_entry(self.id(), self.plain().map_or(0, |plain| plain.len() + tally_bytes))
+    pub fn create(&mut self) -> Result<(), Refusal> {
+        self.check_is_the_programs()?;
+        if self.destroyed || self.version.is_destroyed() {
+            return Err(Refusal::Destroyed(self.id().clone()));
+        }
+        if self.plain().is_some() {
+            return Err(Refusal::AlreadyExists(self.id().clone()));
+        }
+        self.written = Some(Plain::default());
+        Ok(())
     }
 
     pub fn destroy(&mut self) -> Result<(), Refusal> {
@@ -326,17 +276,6 @@ impl Touched {
             self.tallies.insert(place, tally::unused(index));
         }
         Ok(Tally { claim: &mut self.tallies[place], start: self.version.tally(index) })
-    }
-
-    /// Whether an amount fits is a free question about a tally's value. Invariant: this looks at
-    /// neither, and comes before the tally is claimed. So nothing that follows from the refusal, such
-    /// as its holds or its time, depends on them.
-    pub fn check_may_ask(&self, index: u32, member: &str, schema: &Schema) -> Result<(), Refusal> {
-        let Some(plain) = self.plain_as_read() else { return Ok(()) };
-        match self.kind(schema)?.keeps_tally_from(index as usize, plain, member) {
-            true => Err(Refusal::PrivateTally(self.id().clone())),
-            false => Ok(()),
-        }
     }
 
     pub fn check_exists(&self) -> Result<(), Refusal> {
@@ -387,10 +326,6 @@ impl Touched {
             }
             _ => None,
         };
-        // Replicas forget a dated id at different times, and must not disagree about a mere absence.
-        let is_merely_absent =
-            self.version.state.is_none() && !self.checked_unused && self.id().date().is_some();
-        let revision = if is_merely_absent { Revision::ABSENT } else { self.version.revision };
-        Claim { object: self.id().clone(), revision, tallies, write }
+        Claim { object: self.id().clone(), revision: self.version.revision, tallies, write }
     }
 }

@@ -1,21 +1,20 @@
 //! The functions that a program may import. They are its only window on the world.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use hopwire_model::{ObjectId, PublicId, Role, Schema};
-use wasmparser::{FuncType, ValType};
+use hopwire_model::{Call, ObjectId, PublicId, Revision, Role, Schema};
+use wasmi::errors::LinkerError;
+use wasmi::{Engine, Error, Linker, Memory, StoreLimits};
 
-use crate::footprint::Handle;
+use crate::footprint::{Footprint, Handle};
 use crate::limits::{OBJECTS_MAX, RESULT_BYTES_MAX};
-use crate::memory::{Cell, Memory};
 use crate::refusal::Refusal;
-use crate::run::{Phase, Run};
 use crate::tally::{Overflow, Tally};
-use crate::transaction::Transaction;
 use crate::{Invocation, Need, post};
 
-pub(crate) const MODULE: &str = "hopwire";
+const MODULE: &str = "hopwire";
 /// What a call to the host costs, besides one for each byte that it moves.
 const FUEL_PER_CALL: u64 = 50;
 const FUEL_PER_LOOKUP: u64 = 50;
@@ -23,69 +22,71 @@ const FUEL_PER_LETTER: u64 = 5_000;
 /// What `fields` answers for an object that does not exist.
 const ABSENT: u32 = u32::MAX;
 
-/// Calls the macro `$each` with the signature of each function, for an engine to link it.
-macro_rules! for_each_import {
-    ($each:ident) => {
-        $each!(arguments(buffer: u32, room: u32) u32);
-        $each!(caller_name(buffer: u32, room: u32) u32);
-        $each!(caller_role() u32);
-        $each!(now() u64);
-        $each!(request_time() u64);
-        $each!(open(id: u32, id_length: u32, at: u32, at_length: u32) u32);
-        $each!(prefetch(id: u32, id_length: u32, at: u32, at_length: u32));
-        $each!(id(handle: u32, buffer: u32, room: u32) u32);
-        $each!(fields(handle: u32, buffer: u32, room: u32) u32);
-        $each!(create(handle: u32));
-        $each!(put(handle: u32, fields: u32, length: u32));
-        $each!(destroy(handle: u32));
-        $each!(tally_add(handle: u32, index: u32, delta: i64));
-        $each!(tally_try_add(handle: u32, index: u32, delta: i64, min: i64, max: i64) u32);
-        $each!(tally_value(handle: u32, index: u32) i64);
-        $each!(send(id: u32, id_length: u32, message: u32, message_length: u32,
-                    arguments: u32, arguments_length: u32, due_ms: i64) u32);
-        $each!(cancel(handle: u32) u32);
-        $each!(reply(value: u32, length: u32));
-        $each!(refuse(code: u32, code_length: u32, message: u32, message_length: u32));
-    };
+/// The host's side of one instance.
+pub(crate) struct Host {
+    pub schema: Arc<Schema>,
+    pub limits: StoreLimits,
+    pub memory: Option<Memory>,
+    /// Absent while the stack unwinds or rewinds, when the program may do nothing else.
+    pub transaction: Option<Transaction>,
 }
-pub(crate) use for_each_import;
 
-pub(crate) fn signature(name: &str) -> Option<FuncType> {
-    fn of<T>() -> ValType {
-        if size_of::<T>() == 8 { ValType::I64 } else { ValType::I32 }
+pub(crate) struct Transaction {
+    pub invocation: Invocation,
+    /// For its writes, if it ends on this machine.
+    pub revision: Revision,
+    pub footprint: Footprint,
+    pub result: Bytes,
+    /// In a delivery, the call in the letter, which the program is given in place of the courier's.
+    pub enclosed: Option<Call>,
+}
+
+impl Transaction {
+    pub fn call(&self) -> &Call {
+        self.enclosed.as_ref().unwrap_or(&self.invocation.call)
     }
-    macro_rules! compare {
-        ($name:ident($($parameter:ident: $type:ty),*) $($result:ty)?) => {
-            if name == stringify!($name) {
-                return Some(FuncType::new([$(of::<$type>()),*], [$(of::<$result>())?]));
-            }
-        };
-    }
-    for_each_import!(compare);
-    None
 }
 
-/// The program that is calling.
-pub(crate) struct Caller<'a, 'run> {
-    pub run: &'a mut Run<'run>,
-    pub memory: Memory<'a>,
-}
-
-/// The program must not go on. The reason is in the run's phase.
+/// Why `open` handed control back to the machine. It travels as an error, from which wasmi can
+/// resume, because the world is borrowed and so cannot be kept in the store.
 #[derive(Debug, thiserror::Error)]
-#[error("the host stopped the program")]
-pub(crate) struct Stopped;
+#[error("the program is waiting for an object")]
+pub(crate) enum Pause {
+    Wants(Need),
+    Rewound,
+}
 
-type Answer<T> = Result<T, Stopped>;
+impl wasmi::errors::HostError for Pause {}
 
-fn stop(run: &mut Run, refusal: Refusal) -> Stopped {
-    run.phase = Phase::Refused(refusal);
-    Stopped
+type Caller<'a> = wasmi::Caller<'a, Host>;
+
+pub(crate) fn linker(engine: &Engine) -> Result<Linker<Host>, LinkerError> {
+    let mut linker = Linker::new(engine);
+    linker
+        .func_wrap(MODULE, "arguments", arguments)?
+        .func_wrap(MODULE, "caller_name", caller_name)?
+        .func_wrap(MODULE, "caller_role", caller_role)?
+        .func_wrap(MODULE, "now", now)?
+        .func_wrap(MODULE, "open", open)?
+        .func_wrap(MODULE, "prefetch", prefetch)?
+        .func_wrap(MODULE, "id", id)?
+        .func_wrap(MODULE, "fields", fields)?
+        .func_wrap(MODULE, "create", create)?
+        .func_wrap(MODULE, "put", put)?
+        .func_wrap(MODULE, "destroy", destroy)?
+        .func_wrap(MODULE, "tally_add", tally_add)?
+        .func_wrap(MODULE, "tally_try_add", tally_try_add)?
+        .func_wrap(MODULE, "tally_value", tally_value)?
+        .func_wrap(MODULE, "send", send)?
+        .func_wrap(MODULE, "cancel", cancel)?
+        .func_wrap(MODULE, "reply", reply)?
+        .func_wrap(MODULE, "refuse", refuse)?;
+    Ok(linker)
 }
 
 /// The program's memory, and a count of the work that one call does with it.
 struct Window<'a> {
-    memory: Memory<'a>,
+    memory: &'a mut [u8],
     fuel: u64,
 }
 
@@ -93,14 +94,14 @@ impl Window<'_> {
     fn span(&mut self, address: u32, length: usize) -> Result<Range<usize>, Refusal> {
         self.fuel += length as u64;
         let span = address as usize..(address as usize).saturating_add(length);
-        if span.end > self.memory.program().len() {
+        if span.end > self.memory.len() {
             return Err(Refusal::misuse("an address is out of bounds"));
         }
         Ok(span)
     }
 
     fn read(&mut self, address: u32, length: u32) -> Result<&[u8], Refusal> {
-        self.span(address, length as usize).map(|span| &self.memory.program()[span])
+        self.span(address, length as usize).map(|span| &self.memory[span])
     }
 
     fn parse<T: std::str::FromStr>(&mut self, address: u32, length: u32) -> Option<T> {
@@ -111,45 +112,43 @@ impl Window<'_> {
     fn offer(&mut self, bytes: &[u8], address: u32, room: u32) -> Result<u32, Refusal> {
         if bytes.len() <= room as usize {
             let span = self.span(address, bytes.len())?;
-            self.memory.write(span.start, bytes);
+            self.memory[span].copy_from_slice(bytes);
         }
         Ok(bytes.len() as u32)
     }
 }
 
-/// Does one call's work, and charges for it. A program that is being moved may make no call.
+/// Does one call's work, and charges for it.
 fn serve<T>(
-    Caller { run, memory }: Caller,
+    mut caller: Caller,
     work: impl FnOnce(&mut Transaction, &mut Window, &Schema) -> Result<T, Refusal>,
-) -> Answer<T> {
-    let Phase::Running = run.phase else { return Err(Stopped) };
-    let mut window = Window { memory, fuel: FUEL_PER_CALL };
-    let answer = work(&mut run.transaction, &mut window, &run.program.schema);
-    let left = i64::from(window.memory.get(Cell::FUEL)) - window.fuel as i64;
-    let refusal = match answer {
-        Ok(answer) if left >= 0 => {
-            window.memory.set(Cell::FUEL, left as i32);
-            return Ok(answer);
-        }
-        Ok(_) => Refusal::OutOfFuel,
-        Err(refusal) => refusal,
+) -> Result<T, Error> {
+    let memory = caller.data().memory.expect("no code runs before the memory is found");
+    let (memory, host) = memory.data_and_store_mut(&mut caller);
+    let Some(transaction) = &mut host.transaction else {
+        return Err(Refusal::misuse("it called the host while being moved").into());
     };
-    Err(stop(run, refusal))
+    let mut window = Window { memory, fuel: FUEL_PER_CALL };
+    let answer = work(transaction, &mut window, &host.schema)?;
+    let cost = window.fuel;
+    let left = caller.get_fuel()?.checked_sub(cost).ok_or(Refusal::OutOfFuel)?;
+    caller.set_fuel(left)?;
+    Ok(answer)
 }
 
-pub fn arguments(caller: Caller, address: u32, room: u32) -> Answer<u32> {
+fn arguments(caller: Caller, address: u32, room: u32) -> Result<u32, Error> {
     serve(caller, |transaction, window, _| {
         window.offer(&transaction.call().arguments, address, room)
     })
 }
 
-pub fn caller_name(caller: Caller, address: u32, room: u32) -> Answer<u32> {
+fn caller_name(caller: Caller, address: u32, room: u32) -> Result<u32, Error> {
     serve(caller, |transaction, window, _| {
         window.offer(transaction.call().caller.name.as_bytes(), address, room)
     })
 }
 
-pub fn caller_role(caller: Caller) -> Answer<u32> {
+fn caller_role(caller: Caller) -> Result<u32, Error> {
     serve(caller, |transaction, _, _| {
         Ok(match transaction.call().caller.role {
             Role::Member => 0,
@@ -159,25 +158,18 @@ pub fn caller_role(caller: Caller) -> Answer<u32> {
     })
 }
 
-pub fn now(caller: Caller) -> Answer<u64> {
+fn now(caller: Caller) -> Result<u64, Error> {
     serve(caller, |transaction, _, _| {
         transaction.footprint.called_now = true;
         Ok(transaction.invocation.now.millisecond())
     })
 }
 
-/// Unlike `now`, it is the same in every run of a request, and ties the commit to no time.
-pub fn request_time(caller: Caller) -> Answer<u64> {
-    serve(caller, |transaction, _, _| Ok(transaction.invocation.time.millisecond()))
-}
-
 /// The only call at which a program can be suspended.
-pub fn open(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) -> Answer<Handle> {
-    let Caller { run, mut memory } = caller;
-    if let Some(arrived) = run.arrive(&mut memory) {
-        return arrived.map_err(|refusal| stop(run, refusal));
+fn open(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) -> Result<Handle, Error> {
+    if caller.data().transaction.is_none() {
+        return Err(Error::host(Pause::Rewound));
     }
-    let caller = Caller { run, memory: Memory(memory.0) };
     let found = serve(caller, |transaction, window, schema| {
         let need = parse_need((id, id_length), (at, at_length), transaction, window, schema)?;
         let footprint = &mut transaction.footprint;
@@ -186,17 +178,11 @@ pub fn open(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) ->
             handle => Ok(handle.ok_or(need)),
         }
     })?;
-    found.or_else(|need| {
-        let Some(version) = run.world.read(&need) else {
-            run.depart(&mut memory, need);
-            return Ok(0);
-        };
-        run.transaction.footprint.insert(need, version).map_err(|refusal| stop(run, refusal))
-    })
+    found.map_err(|need| Error::host(Pause::Wants(need)))
 }
 
 /// Only a hint, so whatever `open` would refuse is left for it to refuse.
-pub fn prefetch(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) -> Answer<()> {
+fn prefetch(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) -> Result<(), Error> {
     serve(caller, |transaction, window, schema| {
         if let Ok(need) = parse_need((id, id_length), (at, at_length), transaction, window, schema)
         {
@@ -232,74 +218,70 @@ fn parse_need(
     Ok(Need { object, at: Some(at) })
 }
 
-pub fn id(caller: Caller, handle: Handle, address: u32, room: u32) -> Answer<u32> {
+fn id(caller: Caller, handle: Handle, address: u32, room: u32) -> Result<u32, Error> {
     serve(caller, |transaction, window, _| {
         window.offer(transaction.footprint.get(handle)?.id().as_str().as_bytes(), address, room)
     })
 }
 
-pub fn fields(caller: Caller, handle: Handle, address: u32, room: u32) -> Answer<u32> {
+fn fields(caller: Caller, handle: Handle, address: u32, room: u32) -> Result<u32, Error> {
     serve(caller, |transaction, window, _| match transaction.footprint.get(handle)?.plain() {
         Some(plain) => window.offer(plain, address, room),
         None => Ok(ABSENT),
     })
 }
 
-pub fn create(caller: Caller, handle: Handle) -> Answer<()> {
-    serve(caller, |transaction, _, _| transaction.footprint.create(handle, transaction.invocation))
+fn create(caller: Caller, handle: Handle) -> Result<(), Error> {
+    serve(caller, |transaction, _, _| transaction.footprint.get(handle)?.create())
 }
 
-pub fn put(caller: Caller, handle: Handle, address: u32, length: u32) -> Answer<()> {
+fn put(caller: Caller, handle: Handle, address: u32, length: u32) -> Result<(), Error> {
     serve(caller, |transaction, window, schema| {
         transaction.footprint.put(handle, window.read(address, length)?, schema)
     })
 }
 
-pub fn destroy(caller: Caller, handle: Handle) -> Answer<()> {
+fn destroy(caller: Caller, handle: Handle) -> Result<(), Error> {
     serve(caller, |transaction, _, _| transaction.footprint.get(handle)?.destroy())
 }
 
 fn change_tally<T>(
     caller: Caller,
     handle: Handle,
-    (index, is_bounded): (u32, bool),
+    index: u32,
     change: impl FnOnce(&mut Tally) -> Result<T, Overflow>,
-) -> Answer<T> {
+) -> Result<T, Error> {
     serve(caller, |transaction, _, schema| {
-        let sender = &transaction.call().caller;
-        let member = (is_bounded && sender.role == Role::Member).then(|| sender.name.clone());
         let touched = transaction.footprint.get(handle)?;
         touched.check_unpinned()?;
-        member.map_or(Ok(()), |member| touched.check_may_ask(index, &member, schema))?;
         let answer = change(&mut touched.tally(index, schema)?);
         answer.map_err(|Overflow| Refusal::Overflow(touched.id().clone()))
     })
 }
 
-pub fn tally_add(caller: Caller, handle: Handle, index: u32, delta: i64) -> Answer<()> {
-    change_tally(caller, handle, (index, false), |tally| tally.add(delta))
+fn tally_add(caller: Caller, handle: Handle, index: u32, delta: i64) -> Result<(), Error> {
+    change_tally(caller, handle, index, |tally| tally.add(delta))
 }
 
-pub fn tally_try_add(
+fn tally_try_add(
     caller: Caller,
     handle: Handle,
     index: u32,
     delta: i64,
     min: i64,
     max: i64,
-) -> Answer<u32> {
-    change_tally(caller, handle, (index, true), |tally| tally.try_add(delta, min..=max))
-        .map(u32::from)
+) -> Result<u32, Error> {
+    change_tally(caller, handle, index, |tally| tally.try_add(delta, min..=max)).map(u32::from)
 }
 
-pub fn tally_value(caller: Caller, handle: Handle, index: u32) -> Answer<i64> {
+fn tally_value(caller: Caller, handle: Handle, index: u32) -> Result<i64, Error> {
     serve(caller, |transaction, _, schema| {
         Ok(transaction.footprint.get(handle)?.tally(index, schema)?.value())
     })
 }
 
 #[expect(clippy::too_many_arguments, reason = "the guest passes each text as two numbers")]
-pub fn send(
+fn send(
     caller: Caller,
     target: u32,
     target_length: u32,
@@ -308,7 +290,7 @@ pub fn send(
     arguments: u32,
     arguments_length: u32,
     due_ms: i64,
-) -> Answer<Handle> {
+) -> Result<Handle, Error> {
     serve(caller, |transaction, window, schema| {
         let target = window.parse(target, target_length).ok_or(Refusal::InvalidId)?;
         let message: String = window.parse(message, message_length).unwrap_or_default();
@@ -318,14 +300,14 @@ pub fn send(
     })
 }
 
-pub fn cancel(caller: Caller, handle: Handle) -> Answer<u32> {
+fn cancel(caller: Caller, handle: Handle) -> Result<u32, Error> {
     serve(caller, |transaction, window, _| {
         window.fuel += transaction.footprint.get(handle)?.plain().map_or(0, <[u8]>::len) as u64;
         post::cancel(&mut transaction.footprint, handle).map(u32::from)
     })
 }
 
-pub fn reply(caller: Caller, address: u32, length: u32) -> Answer<()> {
+fn reply(caller: Caller, address: u32, length: u32) -> Result<(), Error> {
     serve(caller, |transaction, window, _| {
         if length as usize > RESULT_BYTES_MAX {
             return Err(Refusal::TooLarge { what: "the result".into(), limit: RESULT_BYTES_MAX });
@@ -335,17 +317,16 @@ pub fn reply(caller: Caller, address: u32, length: u32) -> Answer<()> {
     })
 }
 
-pub fn refuse(
+fn refuse(
     caller: Caller,
     code: u32,
     code_length: u32,
     message: u32,
     message_length: u32,
-) -> Answer<()> {
+) -> Result<(), Error> {
     serve(caller, |_, window, _| {
         let code = window.span(code, code_length as usize)?;
         let message = window.span(message, message_length as usize)?;
-        let memory = window.memory.program();
-        Err(Refusal::by_program(&memory[code], &memory[message]))
+        Err(Refusal::by_program(&window.memory[code], &window.memory[message]))
     })
 }

@@ -10,8 +10,9 @@ use hopwire_model::value::Token;
 use hopwire_model::{Call, ObjectId, Revision, Schema, Verdict, Version, Write};
 
 use crate::footprint::{ADDRESSED, Footprint, Handle};
+use crate::host::Transaction;
+use crate::machine::are_values_of;
 use crate::refusal::Refusal;
-use crate::transaction::{Transaction, are_values_of};
 use crate::{Finished, Invocation, Need};
 
 /// A delivery reads the letter first. The target then takes its place as the addressed object.
@@ -35,7 +36,7 @@ pub(crate) fn send(
         return Err(Refusal::misuse("the arguments do not match the schema"));
     }
     let (Invocation { call, program, time, .. }, sending) =
-        (transaction.invocation, transaction.call());
+        (&transaction.invocation, transaction.call());
     let letter = Letter {
         caller: sending.caller.clone(),
         sender: sending.object.clone(),
@@ -47,7 +48,7 @@ pub(crate) fn send(
         refusal: None,
     };
     let id = letter.id(call.receipt_key(), *time, transaction.footprint.letters());
-    transaction.footprint.insert_new(id, letter.encode(), transaction.invocation)
+    transaction.footprint.insert_new(id, letter.encode())
 }
 
 /// Returns whether the letter was still waiting. One that was refused stays, to be seen.
@@ -70,7 +71,7 @@ fn waiting(plain: Option<&[u8]>) -> Option<Letter> {
 
 /// Takes up the letter that a transaction is addressed to, and says whom it is for.
 pub(crate) fn unseal(transaction: &mut Transaction) -> Result<Need, Refusal> {
-    let Invocation { call, time, .. } = transaction.invocation;
+    let Invocation { call, time, .. } = &transaction.invocation;
     if *call != letter::delivery(&call.object) {
         return Err(Refusal::NotCourier);
     }
@@ -92,7 +93,7 @@ pub(crate) fn hand_over(
 ) -> Result<(), Refusal> {
     let inserted = transaction.footprint.insert(target, version);
     transaction.footprint.swap(ADDRESSED, DELIVERED);
-    transaction.enclosed = Some(enclosed_call(transaction, schema)?.into());
+    transaction.enclosed = Some(enclosed_call(transaction, schema)?);
     inserted.map(drop)
 }
 
@@ -122,6 +123,7 @@ pub(crate) fn finish(mut footprint: Footprint, verdict: Verdict, revision: Revis
         let mut result = Vec::new();
         Token::String(&code).write(&mut result);
         finished.verdict = Verdict::Returned(Bytes::from(result));
+        finished.forgone.clear();
         let refused = Letter { refusal: Some((code, message)), ..letter };
         finished.claims[0].write = Some(Write::Put(revision, refused.encode()));
     }

@@ -2,8 +2,8 @@
 
 use compact_str::CompactString;
 use hopwire_model::{AbandonedHistory, ObjectId, PublicId, Verdict};
+use wasmi::TrapCode;
 
-use crate::Invocation;
 use crate::limits::{MEMORY_BYTES_MAX, OBJECTS_MAX};
 
 const CODE_BYTES_MAX: usize = 64;
@@ -35,16 +35,6 @@ pub(crate) enum Refusal {
     AlreadyExists(ObjectId),
     #[error("{0} was destroyed; it cannot be changed, and its id is never used again")]
     Destroyed(ObjectId),
-    #[error(
-        "{object} is dated {seconds} s before this request, and can be created only within \
-         {window} s of its date; make a new id, from the milliseconds that /v1/now gives"
-    )]
-    IdTooOld { object: ObjectId, seconds: u64, window: u64 },
-    #[error(
-        "{object} is dated {seconds} s after this request, and can be created only within \
-         {window} s of its date; make a new id, from the milliseconds that /v1/now gives"
-    )]
-    IdTooFarAhead { object: ObjectId, seconds: u64, window: u64 },
     #[error("{0} cannot be created and destroyed by the same transaction")]
     CreatedAndDestroyed(ObjectId),
     #[error("{0} was read at a history identifier, and the past cannot be changed")]
@@ -59,8 +49,6 @@ pub(crate) enum Refusal {
     FutureIdentifier(PublicId),
     #[error("{0}")]
     AbandonedHistory(Box<AbandonedHistory>),
-    #[error("{0} is another firm's, and a member may make a bounded add only to a shared tally")]
-    PrivateTally(ObjectId),
     #[error("a tally of {0} would not fit in 64 bits")]
     Overflow(ObjectId),
     #[error("the program ran for too long; look for an endless loop, or do less at once")]
@@ -75,6 +63,8 @@ pub(crate) enum Refusal {
     TooLarge { what: String, limit: usize },
 }
 
+impl wasmi::errors::HostError for Refusal {}
+
 impl Refusal {
     /// A program's own refusal, from bytes that it chose.
     pub fn by_program(code: &[u8], message: &[u8]) -> Self {
@@ -85,16 +75,6 @@ impl Refusal {
         };
         let message = &message[..message.len().min(MESSAGE_BYTES_MAX)];
         Self::ByProgram { code: code.into(), message: String::from_utf8_lossy(message).into() }
-    }
-
-    pub fn outside_window(object: &ObjectId, request: &Invocation) -> Self {
-        let (object, date) = (object.clone(), object.date().unwrap_or_default());
-        let seconds = date.0.abs_diff(request.time.0).div_ceil(1_000_000_000);
-        let window = request.dated_id_window.as_secs();
-        match date < request.time {
-            true => Self::IdTooOld { object, seconds, window },
-            false => Self::IdTooFarAhead { object, seconds, window },
-        }
     }
 
     /// The program did something that no SDK does.
@@ -121,15 +101,11 @@ impl Refusal {
             Self::Located { crash, .. } => crash.code(),
             Self::UnknownMessage { .. } => "unknown_message",
             Self::BadArguments => "bad_arguments",
-            Self::NotExposed | Self::ForeignHome | Self::NotCourier | Self::PrivateTally(_) => {
-                "forbidden"
-            }
+            Self::NotExposed | Self::ForeignHome | Self::NotCourier => "forbidden",
             Self::NotDue => "not_due",
             Self::NotFound(_) => "not_found",
             Self::AlreadyExists(_) => "already_exists",
             Self::Destroyed(_) => "destroyed",
-            Self::IdTooOld { .. } => "id_too_old",
-            Self::IdTooFarAhead { .. } => "id_too_far_ahead",
             Self::CreatedAndDestroyed(_) => "created_and_destroyed",
             Self::ReadOnly(_) => "read_only",
             Self::ForeignKind(_) => "foreign_kind",
@@ -150,6 +126,26 @@ impl Refusal {
 fn is_code(code: &str) -> bool {
     (1..=CODE_BYTES_MAX).contains(&code.len())
         && code.bytes().all(|b| b.is_ascii_lowercase() || b.is_ascii_digit() || b == b'_')
+}
+
+impl From<&wasmi::Error> for Refusal {
+    fn from(error: &wasmi::Error) -> Self {
+        if let Some(refusal) = error.downcast_ref::<Self>() {
+            return refusal.clone();
+        }
+        match error.as_trap_code() {
+            Some(TrapCode::OutOfFuel) => Self::OutOfFuel,
+            Some(TrapCode::GrowthOperationLimited) => Self::OutOfMemory,
+            Some(TrapCode::StackOverflow) => Self::StackOverflow,
+            _ => Self::Trapped(error.to_string()),
+        }
+    }
+}
+
+impl From<Refusal> for wasmi::Error {
+    fn from(refusal: Refusal) -> Self {
+        Self::host(refusal)
+    }
 }
 
 impl From<Refusal> for Verdict {

@@ -72,14 +72,6 @@ class AsyncClient:
         """A history identifier that covers everything acknowledged before the call."""
         return str((await self._fetch(path("now"), "history_id"))["history_id"])
 
-    async def dated_id(self, kind: str, name: str) -> str:
-        """`kind:~MILLISECONDS-name`, dated by the cluster's clock. `name` may end in `@home`.
-
-        It can be created only within an hour, so the cluster need not remember it for ever once
-        it is destroyed. Keep it with the key: a resend must name the same id.
-        """
-        return f"{kind}:~{(await self._fetch(path('now')))['milliseconds']}-{name}"
-
     async def history(
         self, object: str, *, after: int = 0, at: str | None = None
     ) -> AsyncIterator[Entry]:

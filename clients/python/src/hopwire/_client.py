@@ -63,14 +63,6 @@ class Client:
         """A history identifier that covers everything acknowledged before the call."""
         return self._run(self._client.now())
 
-    def dated_id(self, kind: str, name: str) -> str:
-        """`kind:~MILLISECONDS-name`, dated by the cluster's clock. `name` may end in `@home`.
-
-        It can be created only within an hour, so the cluster need not remember it for ever once
-        it is destroyed. Keep it with the key: a resend must name the same id.
-        """
-        return self._run(self._client.dated_id(kind, name))
-
     def history(self, object: str, *, after: int = 0, at: str | None = None) -> Iterator[Entry]:
         """An object's entries beyond the number `after`, up to the cut `at` or else to now."""
         return self._iterate(self._client.history(object, after=after, at=at))

@@ -6,17 +6,15 @@ import os
 import random
 import ssl
 from collections.abc import AsyncIterator, Iterable
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from dataclasses import replace
 from time import monotonic
 from typing import Any, TypedDict
 
 import aiohttp
-from yarl import URL
 
 from ._budget import ResendBudget
 from ._dates import Dates, Tries
-from ._discovery import choose_urls
 from ._errors import Aborted, HopwireError, Refused, Unknown
 from ._http import Request, header_text
 from ._node import Node
@@ -27,7 +25,6 @@ _NEAR_SECONDS = 0.005
 _GRACE_SECONDS = 1.0
 #: With no other node to turn to, hanging up on a busy one gains nothing.
 _SILENCE_ALONE_SECONDS = 12.0
-_DISCOVER_EVERY_SECONDS = 5.0
 _PAUSE_FIRST_SECONDS = 0.01
 _PAUSE_MAX_SECONDS = 0.5
 #: Each open request takes a socket. Further ones wait their turn.
@@ -45,9 +42,6 @@ class Options(TypedDict, total=False):
     patience: float
     #: How long a node may answer nothing, not even a ping, before it is left. 1 by default.
     silence: float
-    #: Ask the cluster for its nodes every 5 s, use a near one of this client's own choosing, and
-    #: fall back on the URLs. Off by default, since it must reach the nodes' own addresses.
-    follow_nodes: bool
 
 
 class Cluster:
@@ -59,17 +53,8 @@ class Cluster:
         urls = [url for url in map(_trimmed, listed) if url]
         if not urls:
             raise ValueError("give the URL of at least one node")
-        follows = options.get("follow_nodes", False)
-        self._is_alone = len(urls) == 1 and not follows
-        self._silence = options.get("silence", _SILENCE_ALONE_SECONDS if self._is_alone else 1.0)
-        self._given = [Node(url, self._silence) for url in urls]
-        #: Those that it has discovered, and then the rest of those that it was given.
-        self._nodes = self._given
-        #: All that it has ever used, by URL. Requests may still be open on any.
-        self._known = {node.url: node for node in self._given}
-        self._seed = os.urandom(16)
-        self._discover_at = -math.inf if follows else math.inf
-        self._discovery: asyncio.Task[None] | None = None
+        silence = options.get("silence", 1.0 if len(urls) > 1 else _SILENCE_ALONE_SECONDS)
+        self._nodes = [Node(url, silence) for url in urls]
         self._timeout = options.get("timeout", 5.0)
         self._patience = options.get("patience", 30.0)
         token = _variable("HOPWIRE_TOKEN") if token is None else token
@@ -119,10 +104,7 @@ class Cluster:
         self._is_closed = True
         if self._is_inherited():
             return
-        if self._discovery:
-            self._discovery.cancel()
-            await asyncio.gather(self._discovery, return_exceptions=True)
-        for node in {*self._given, *self._known.values()}:
+        for node in self._nodes:
             await node.stop()
         if self._session:
             await self._session.close()
@@ -137,11 +119,8 @@ class Cluster:
         try:
             async with self._place(deadline):
                 session = self._open_session()
-                for node in () if self._is_alone else self._nodes:
+                for node in self._nodes if len(self._nodes) > 1 else ():
                     node.probe_if_due(session)
-                if monotonic() >= self._discover_at:
-                    self._discover_at = monotonic() + _DISCOVER_EVERY_SECONDS
-                    self._discovery = asyncio.create_task(self._discover(session))
                 node = self._best_node()
                 if request.method == "POST":
                     dates = self._dates.headers(tries)
@@ -160,16 +139,6 @@ class Cluster:
                 raise
         except HopwireError as failure:
             return failure, wait
-
-    async def _discover(self, session: aiohttp.ClientSession) -> None:
-        """If it fails, the nodes that it has will do until the next time."""
-        with suppress(HopwireError):
-            request = Request("GET", "/v1/nodes", members=("nodes",))
-            response = await self._best_node().exchange(session, request, _DISCOVER_EVERY_SECONDS)
-            listed = response.success(request)["nodes"]
-            urls = choose_urls(listed, URL(self._given[0].url).scheme, self._seed)
-            chosen = [self._known.setdefault(url, Node(url, self._silence)) for url in urls]
-            self._nodes = chosen + [node for node in self._given if node not in chosen]
 
     @asynccontextmanager
     async def _place(self, deadline: float) -> AsyncIterator[None]:

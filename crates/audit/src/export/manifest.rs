@@ -8,20 +8,15 @@ use hopwire_model::{Digest, Era, Eras, HistoryId, PublicId, Transaction};
 use serde::{Deserialize, Serialize};
 
 use super::{MANIFEST, TABLES, module_path, part_path};
-use crate::Migration;
 
 /// Raise it with any change to the bytes that a given record makes.
-const FORMAT: u32 = 4;
-/// Of an export that is all from before a migration. It is byte for byte what that release wrote.
-const FORMAT_BEFORE_MIGRATION: u32 = 2;
+const FORMAT: u32 = 2;
 
 #[derive(Default)]
 pub struct Manifest {
     pub versions: FirstRuns,
     /// Those that had begun by the export's cut.
     pub eras: Eras,
-    /// No later than the export's cut.
-    pub migration: Migration,
     /// In order. The last ends at the export's cut.
     pub parts: Vec<Part>,
 }
@@ -47,16 +42,12 @@ struct ManifestJson {
     parts: Vec<PartJson>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     eras: Vec<EraJson>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    format12_through: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct EraJson {
     after: String,
     tag: String,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    kept_through: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,9 +60,9 @@ struct PartJson {
 impl Manifest {
     /// It passes over what no export could say, so only [`Self::encode`] shows whether it was there.
     pub fn decode(bytes: &[u8]) -> Result<Self, Box<dyn Error>> {
-        let ManifestJson { format, programs, first_runs, parts, eras, format12_through } =
+        let ManifestJson { format, programs, first_runs, parts, eras } =
             serde_json::from_slice(bytes)?;
-        if ![FORMAT, FORMAT_BEFORE_MIGRATION].contains(&format) {
+        if format != FORMAT {
             return Err(format!("it is in format {format}, and this reads {FORMAT}").into());
         }
         let mut manifest = Self::default();
@@ -90,14 +81,8 @@ impl Manifest {
                 manifest.versions.0.push((first_run, program.parse()?));
             }
         }
-        let eras =
-            eras.iter().map(|era| Era::parse(&era.after, &era.tag, era.kept_through.as_deref()));
+        let eras = eras.iter().map(|era| Era::parse(&era.after, &era.tag));
         manifest.eras = Eras::from(eras.collect::<Result<Vec<_>, _>>()?).up_to(manifest.cut());
-        let migrated = format12_through.map(|cut| cut.parse::<PublicId>()).transpose()?;
-        manifest.migration.cut = match format {
-            FORMAT_BEFORE_MIGRATION => manifest.cut(),
-            _ => migrated.map(PublicId::unchecked).unwrap_or_default().min(manifest.cut()),
-        };
         Ok(manifest)
     }
 
@@ -107,19 +92,12 @@ impl Manifest {
             let [transactions, entries] = hashes.map(|hash| hash.to_string());
             PartJson { through: show(through), transactions, entries }
         };
-        let is_all_before = self.migration.covers(self.cut());
-        let is_partly_before = !is_all_before && self.migration != Migration::default();
         let json = ManifestJson {
-            format: if is_all_before { FORMAT_BEFORE_MIGRATION } else { FORMAT },
-            format12_through: is_partly_before.then(|| show(&self.migration.cut)),
+            format: FORMAT,
             programs: self.versions.0.iter().map(|(_, hash)| hash.to_string()).collect(),
             first_runs: self.versions.0.iter().map(|(id, _)| show(id)).collect(),
             parts: self.parts.iter().map(spell).collect(),
-            eras: self
-                .eras
-                .spelled()
-                .map(|(after, tag, kept_through)| EraJson { after, tag, kept_through })
-                .collect(),
+            eras: self.eras.spelled().map(|(after, tag)| EraJson { after, tag }).collect(),
         };
         serde_json::to_vec_pretty(&json).expect("it is only strings and lists")
     }

@@ -17,8 +17,8 @@ use super::part::{Budget, Rows};
 use super::table::{Cell, Row, Table};
 use super::{FOLDERS, MANIFEST, TABLES, module_path, part_path};
 use crate::error::At;
-use crate::source::{Reading, decode_item_by};
-use crate::{Check, Error, Finding, Migration, Programs, Result, Source, Window};
+use crate::source::{Reading, decode_item};
+use crate::{Check, Error, Finding, Programs, Result, Source, Window};
 
 /// Enough for a quarter of a million parts.
 const MANIFEST_BYTES_MAX: usize = 64 << 20;
@@ -52,7 +52,7 @@ impl Export {
         if end.is_some_and(|end| end > cut) {
             return Err(Error::BeyondTheCut { what: "that identifier", end: eras.publish(cut) });
         }
-        let mut programs = Programs::new(eras, manifest.migration);
+        let mut programs = Programs::new(eras);
         for hash in manifest.modules() {
             let path = dir.join(module_path(hash));
             programs.add(hash, read_plain(&path, MODULE_BYTES_MAX).at(&path)?.into())?;
@@ -95,7 +95,7 @@ impl Export {
         let listed = Budget::new(ROWS_MAX);
         let read = |(index, cell): (usize, Cell)| {
             let failed = |what| altered(&path, &format!("has in row {} {what}", index + 1));
-            Some(match item_in(&cell, self.programs.migration) {
+            Some(match item_in(&cell) {
                 Some(item) if !is_within_limits(&item, &listed) => return None,
                 None => (None, Some(failed("something that cannot be decoded"))),
                 Some(item) if item.history_id() <= after || item.history_id() > through => {
@@ -128,13 +128,7 @@ impl Export {
         let written = rows.encode().at(&self.dir)?;
         for (index, rows) in [&rows.records, &rows.entries].into_iter().enumerate() {
             if files[index] != written[index] {
-                findings.extend(differences(
-                    &TABLES[index],
-                    number,
-                    &files[index],
-                    rows,
-                    manifest.migration,
-                ));
+                findings.extend(differences(&TABLES[index], number, &files[index], rows));
             }
         }
         let misstated = |what| altered(MANIFEST.as_ref(), &format!("misstates {what} {number}"));
@@ -236,8 +230,8 @@ fn decode_column(table: &Table, path: &Path, file: &Bytes, column: usize) -> Res
     cells.map_err(|error| format!("it is malformed ({error})")).at(path)
 }
 
-fn item_in(cell: &Cell, migration: Migration) -> Option<Item> {
-    decode_item_by(cell.bytes()?, |bytes| migration.decode_exported(bytes))
+fn item_in(cell: &Cell) -> Option<Item> {
+    decode_item(cell.bytes()?)
 }
 
 fn is_within_limits(item: &Item, listed: &Budget) -> bool {
@@ -258,19 +252,13 @@ fn altered(path: &Path, how: &str) -> Finding {
 }
 
 /// For a file that is not the one that `rows` make. It names the first wrong cell of each column.
-fn differences(
-    table: &Table,
-    number: usize,
-    file: &Bytes,
-    rows: &[Row],
-    migration: Migration,
-) -> Vec<Finding> {
+fn differences(table: &Table, number: usize, file: &Bytes, rows: &[Row]) -> Vec<Finding> {
     let path = part_path(table, number);
     let first_altered = |(column, (name, _))| {
         let found = decode_column(table, &path, file, column).ok()?;
         let index = found.iter().zip(rows).position(|(found, row)| *found != row[column])?;
         let how = format!("shows in `{name}` of row {} what was not recorded", index + 1);
-        Some(altered(&path, &how).at_item(&item_in(rows[index].last()?, migration)?))
+        Some(altered(&path, &how).at_item(&rows[index].last().and_then(item_in)?))
     };
     let cells = table.columns.iter().copied().enumerate().filter_map(first_altered);
     cells.chain([altered(&path, "is not as an export writes it")]).collect()
@@ -336,11 +324,9 @@ mod tests {
             program: Digest::default(),
             time: Time(1),
             verdict: Verdict::Returned(result.into()),
-            leased: Vec::new(),
             attempt: AttemptId { time: Time(1), serial: 1 },
             attempts: 1,
             hops: 0,
-            send: Default::default(),
         };
         let mut row = vec![Cell::Null; TABLES[0].columns.len() - 1];
         row.push(Cell::Bytes(encode(&Item::Record(through, record)).into()));

@@ -3,7 +3,7 @@
 //! The last column holds the item exactly as it was stored, and every other is derived from it
 //! for people, with the help of no version of the program that had not run by then.
 
-use hopwire_model::{Entry, HistoryId, Item, ObjectId, Record, Verdict, value};
+use hopwire_model::{Entry, HistoryId, Item, ObjectId, Record, Verdict, encoding, value};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -56,7 +56,7 @@ pub fn row(item: &Item, programs: &Programs, versions: &FirstRuns) -> Row {
         Item::Entry(object, entry) => entry_cells(object, entry, programs, versions),
         Item::Record(id, record) => record_cells(*id, record, programs),
     };
-    row.push(Cell::Bytes(programs.migration.encode_exported(item).into()));
+    row.push(Cell::Bytes(encoding::encode(item).into()));
     row
 }
 

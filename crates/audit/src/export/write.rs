@@ -14,7 +14,7 @@ use super::part::Rows;
 use super::{FOLDERS, MANIFEST, TABLES, module_path, part_path};
 use crate::error::At;
 use crate::source::Pass;
-use crate::{Error, Migration, Programs, Result, Source, Watcher};
+use crate::{Error, Programs, Result, Source, Watcher};
 
 pub struct Exporter {
     dir: PathBuf,
@@ -81,7 +81,6 @@ impl Exporter {
             sync_folder(&self.dir.join(folder))?;
         }
         self.manifest.eras = self.programs.eras.up_to(cut);
-        self.manifest.migration = Migration { cut: self.programs.migration.cut.min(cut) };
         write(&self.dir.join(MANIFEST), &self.manifest.encode())?;
         sync_folder(&self.dir)?;
         Ok(Exported { at: self.programs.eras.publish(cut).to_string(), ..self.exported })

@@ -33,9 +33,6 @@ impl Additions for Sixteen {
     }
 
     fn eras(&self) -> Vec<Era> {
-        self.eras
-            .iter()
-            .map(|&(cut, tag)| Era { after: cut.into(), tag, kept_through: cut.into() })
-            .collect()
+        self.eras.iter().map(|&(cut, tag)| Era { after: cut.into(), tag }).collect()
     }
 }

@@ -8,13 +8,10 @@ mod slot;
 mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use hopwire_model::{
-    AttemptId, Claim, ControllerId, Moment, ObjectId, Placement, Subject, Version,
-};
+use hopwire_model::{AttemptId, Claim, ControllerId, Moment, ObjectId, Subject, Topology, Version};
 
 use self::slot::{News, Slot};
 use self::versions::Versions;
@@ -29,7 +26,7 @@ const COMMITS_REMEMBERED: usize = 8;
 
 pub struct Cache {
     lane: LaneId,
-    placement: Arc<Placement>,
+    topology: Topology,
     timing: Timing,
     slots: HashMap<Subject, Slot>,
     /// To be looked at before the next message.
@@ -47,11 +44,11 @@ pub struct Cache {
 impl Cache {
     /// `number` should be above every message's that an earlier lane on this node sent. If it is
     /// not, leaders ignore this one for as long as a reservation lives.
-    pub fn new(lane: LaneId, placement: Arc<Placement>, timing: Timing, number: u64) -> Self {
+    pub fn new(lane: LaneId, topology: Topology, timing: Timing, number: u64) -> Self {
         let (slots, changed, hot, renewals, evictions, copy_bytes, commits) = Default::default();
         Self {
             lane,
-            placement,
+            topology,
             timing,
             slots,
             changed,
@@ -73,9 +70,21 @@ impl Cache {
         self.slots.get(subject).is_some_and(|slot| slot.covers(need))
     }
 
+    /// Asks for `subject`, which is pinned, even if enough of it is held. Returns the message's number.
+    pub fn ask_afresh(&mut self, subject: &Subject) -> u64 {
+        let slot = self.slots.get_mut(subject).expect("it was pinned");
+        slot.wanted_after = self.number;
+        note_change(slot, subject, &mut self.changed);
+        self.number
+    }
+
+    pub fn is_granted_after(&self, subject: &Subject, number: u64) -> bool {
+        self.slots.get(subject).is_some_and(|slot| slot.granted_after >= number)
+    }
+
     /// Takes a replica's copy, unless the lane knows better.
     pub fn offer(&mut self, object: ObjectId, copy: Version, now: Moment) {
-        let (owner, subject) = (self.placement.owner(&object), Subject::Object(object));
+        let (owner, subject) = (self.topology.owner(&object), Subject::Object(object));
         let slot = self.slots.entry(subject.clone()).or_insert_with(|| Slot::new(owner));
         let is_doubtful = slot.held.is_none() && now >= slot.trusted_until;
         if slot.versions.as_ref().is_none_or(|known| is_doubtful && known.is_settled()) {
@@ -95,7 +104,7 @@ impl Cache {
         home: ControllerId,
         now: Moment,
     ) -> bool {
-        let owner = || subject.object().map_or(home, |object| self.placement.owner(object));
+        let owner = || subject.object().map_or(home, |object| self.topology.owner(object));
         let slot = self.slots.entry(subject.clone()).or_insert_with(|| Slot::new(owner()));
         let is_new = slot.add_user(ticket, need.clone());
         if let Subject::Object(object) = subject
@@ -140,10 +149,6 @@ impl Cache {
         now: Moment,
     ) -> Vec<Ticket> {
         let Grant { subject, reservation, version, after } = grant;
-        // A split has overtaken it. Its slot would go on asking the parent for as long as it was in use.
-        if subject.object().is_some_and(|object| self.placement.owner(object) != from) {
-            return Vec::new();
-        }
         let committed = after.filter(|after| self.commits.contains(&after.0));
         let slot = self.slots.entry(subject.clone()).or_insert_with(|| Slot::new(from));
         let was_unused = slot.is_unused();
@@ -231,22 +236,6 @@ impl Cache {
         self.slots.values_mut().filter(|slot| slot.owner == controller).for_each(Slot::void);
     }
 
-    /// What a split has moved is asked for again, of its new owner. A key stays where it was asked
-    /// for, since the lane does not know its object. That costs at most one No.
-    pub fn follow(&mut self, placement: Arc<Placement>) {
-        let mut moved = Vec::new();
-        for (subject, slot) in &mut self.slots {
-            let owner = subject.object().map_or(slot.owner, |object| placement.owner(object));
-            if owner != slot.owner {
-                slot.move_to(owner);
-                note_change(slot, subject, &mut moved);
-            }
-        }
-        moved.sort_unstable();
-        self.changed.extend(moved);
-        self.placement = placement;
-    }
-
     /// What each leader must be told now.
     pub fn take_news(&mut self, now: Moment) -> BTreeMap<ControllerId, Reserve> {
         self.evict(now);
@@ -266,7 +255,7 @@ impl Cache {
             }
         }
         for object in self.hot.drain(..) {
-            messages.entry(self.placement.owner(&object)).or_insert_with(empty).hot.push(object);
+            messages.entry(self.topology.owner(&object)).or_insert_with(empty).hot.push(object);
         }
         self.number += 1;
         messages
@@ -341,30 +330,5 @@ impl Cache {
 fn note_change(slot: &mut Slot, subject: &Subject, changed: &mut Vec<Subject>) {
     if !std::mem::replace(&mut slot.is_changed, true) {
         changed.push(subject.clone());
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use hopwire_model::{Layout, NodeId, Split};
-
-    use super::*;
-    use crate::ProgramId;
-
-    #[test]
-    fn a_parents_late_grant_does_not_make_it_the_owner_of_what_has_gone_to_its_child() {
-        let (object, now): (ObjectId, _) = ("cell:hot".parse().unwrap(), Moment(1));
-        let [parent, child] = [0, 1].map(ControllerId);
-        let mut map = Placement::even(3, 3, 1, Layout::Spread).unwrap();
-        map.take(map.split_step(parent, None)).unwrap();
-        assert!(map.learn(Split { parent, child, at: object.key() }));
-        let lane = LaneId { program: ProgramId::named("probe"), host: parent, node: NodeId(0) };
-        let mut cache = Cache::new(lane, map.into(), Timing::default(), 1);
-        let (subject, (version, after)) = (Subject::Object(object), Default::default());
-        let grant =
-            Grant { subject: subject.clone(), reservation: Reservation::READ, version, after };
-        cache.take_grant(parent, grant, 0, now);
-        cache.pin(0, &subject, &Reservation::Exclusive, parent, now);
-        assert_eq!(Vec::from_iter(cache.take_news(now).into_keys()), [child]);
     }
 }

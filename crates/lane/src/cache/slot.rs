@@ -17,6 +17,10 @@ pub struct Slot {
     /// The number of the last message that gave something up. A grant made before the leader heard
     /// that is void.
     lowered_in: u64,
+    /// The last message that the leader had heard when it made a grant that counted.
+    pub granted_after: u64,
+    /// Some user waits for a grant that was made after this message, whatever is held.
+    pub wanted_after: u64,
     /// The transactions that need it and are not yet decided, in order.
     users: VecDeque<(Ticket, Reservation)>,
     /// How many of them are in a vote for which no client waits any more.
@@ -56,6 +60,8 @@ impl Slot {
             held: None,
             asked: None,
             lowered_in: 0,
+            granted_after: 0,
+            wanted_after: 0,
             users: VecDeque::new(),
             abandoned: 0,
             waiters: Vec::new(),
@@ -131,7 +137,7 @@ impl Slot {
 
     /// What message `number` must say of it, if anything.
     pub fn review(&mut self, number: u64, linger: Duration, now: Moment) -> Option<News> {
-        let is_due = now >= self.due;
+        let is_due = now >= self.due || number == self.wanted_after;
         let is_short = std::mem::take(&mut self.is_short);
         let Some(wanted) = self.wanted().or_else(|| self.lingering(linger, now)) else {
             let was_reserved = self.held.take().is_some() | self.asked.take().is_some();
@@ -150,7 +156,9 @@ impl Slot {
         }
         self.lowered_in = if is_lowered { number } else { self.lowered_in };
         // An allowance gets used up, so it is granted afresh each time.
-        let is_renewal = wanted.allowances().is_empty() && self.covers(&wanted);
+        let is_renewal = wanted.allowances().is_empty()
+            && self.covers(&wanted)
+            && self.granted_after >= self.wanted_after;
         self.asked = Some(Asked { wanted: wanted.clone(), number, is_answered: is_renewal });
         Some(News::Ask { wanted, is_renewal })
     }
@@ -170,13 +178,8 @@ impl Slot {
             }
             None => self.versions = Some(Versions::new(version)),
         }
-        self.held = Some(granted);
+        (self.held, self.granted_after) = (Some(granted), self.granted_after.max(heard));
         true
-    }
-
-    pub fn move_to(&mut self, owner: ControllerId) {
-        (self.owner, self.held, self.asked, self.lowered_in) = (owner, None, None, 0);
-        self.is_short = true;
     }
 
     /// The leader does not have the reservation that the lane believed in.

@@ -1,5 +1,6 @@
 //! A lane's transactions, from their hand-over to their reply.
 
+mod discretion;
 mod postponed;
 mod queues;
 mod roomless;
@@ -10,17 +11,17 @@ mod speculating;
 mod voting;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::Duration;
 
 use compact_str::CompactString;
 use foldhash::{HashMap, HashSet};
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{
-    Claim, ControllerId, Moment, ObjectId, Placement, RequestKey, Subject, Time, Version,
+    Claim, ControllerId, Moment, ObjectId, RequestKey, Subject, Time, Topology, Version,
 };
 use hopwire_vm::Need;
 
+pub use self::discretion::asked_of_others;
 use self::postponed::Postponed;
 use self::queues::Queues;
 use self::roomless::Roomless;
@@ -64,7 +65,7 @@ pub enum Note {
 
 pub struct Lane {
     id: LaneId,
-    placement: Arc<Placement>,
+    topology: Topology,
     timing: Timing,
     limits: Limits,
     cache: Cache,
@@ -98,12 +99,16 @@ struct Member {
     joined: Moment,
     /// What it waits for: what its latest run touched.
     needs: Vec<(Subject, Reservation)>,
+    /// The room in others' tallies that this run needs too, until it is asked for.
+    withheld: Vec<(Subject, Reservation)>,
+    /// For each object of others that it has asked about: the message whose grant it waits for.
+    asked_in: HashMap<Subject, u64>,
     /// What any of its runs touched. All of it stays reserved until one counts.
     pins: Vec<Subject>,
     /// Its reads at a cut, which never change.
     past: BTreeMap<Need, Version>,
     speculation: Option<Speculation>,
-    /// Objects that changed under one of its runs. From then on it keeps its place on them.
+    /// Objects that changed under one of its runs, or by which its payer could spoil it. From then on it keeps its place on them.
     moving: HashSet<ObjectId>,
     /// What led its last run to the object that it lacked.
     relied_on: Vec<Claim>,
@@ -129,19 +134,13 @@ struct Member {
 
 impl Lane {
     /// `time` is the cluster's, or later.
-    pub fn new(
-        id: LaneId,
-        placement: Arc<Placement>,
-        timing: Timing,
-        limits: Limits,
-        time: Time,
-    ) -> Self {
+    pub fn new(id: LaneId, topology: Topology, timing: Timing, limits: Limits, time: Time) -> Self {
         Self {
             id,
-            placement: placement.clone(),
+            topology,
             timing,
             limits,
-            cache: Cache::new(id, placement, timing, time.0),
+            cache: Cache::new(id, topology, timing, time.0),
             queues: Queues::default(),
             load: Load::new(limits.capacity),
             waiting: BTreeMap::new(),
@@ -191,6 +190,8 @@ impl Lane {
             key,
             joined: now,
             needs: Vec::new(),
+            withheld: Vec::new(),
+            asked_in: HashMap::default(),
             pins,
             past,
             speculation,
@@ -275,14 +276,6 @@ impl Lane {
         })
     }
 
-    /// Takes the node's latest map. Grants end with their leader's range.
-    pub fn follow(&mut self, placement: &Arc<Placement>) {
-        if !Arc::ptr_eq(&self.placement, placement) {
-            self.placement = placement.clone();
-            self.cache.follow(placement.clone());
-        }
-    }
-
     fn member(&mut self, ticket: Ticket) -> &mut Member {
         self.waiting.get_mut(&ticket).expect("it is waiting")
     }
@@ -290,7 +283,7 @@ impl Lane {
     /// Reserves what a run touched.
     fn need(&mut self, ticket: Ticket, needs: Vec<(Subject, Reservation)>, now: Moment) {
         let member = self.waiting.get_mut(&ticket).expect("it is waiting");
-        let home = self.placement.owner(&member.request.invocation.call.object);
+        let home = self.topology.owner(&member.request.invocation.call.object);
         for (subject, need) in &needs {
             if self.cache.pin(ticket, subject, need, home, now) {
                 member.pins.push(subject.clone());
@@ -377,16 +370,13 @@ impl Member {
         objects.any(|id| id.is_letter() && *id != invocation.call.object).then_some(&payer.name)
     }
 
-    fn may_append_to(&self, object: &ObjectId) -> bool {
-        self.needs
-            .iter()
-            .any(|(subject, need)| subject.object() == Some(object) && need.may_append())
-    }
-
     fn lacking(&self, cache: &Cache) -> Option<&Subject> {
+        let is_fresh = |subject| {
+            self.asked_in.get(subject).is_none_or(|&number| cache.is_granted_after(subject, number))
+        };
         self.needs
             .iter()
-            .find(|(subject, need)| !cache.covers(subject, need))
+            .find(|(subject, need)| !cache.covers(subject, need) || !is_fresh(subject))
             .map(|(subject, _)| subject)
     }
 }

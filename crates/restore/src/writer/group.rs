@@ -1,107 +1,74 @@
-//! The stores of one new group.
+//! The three disks of one new group.
 
-use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_consensus::restored_log;
-use hopwire_model::{Checkpoint, Checkpoints, GroupId, NodeId, Placement, Repairs, ReplicaId};
-use hopwire_server::DataDir;
-use hopwire_storage::fs::OsFileSystem;
-use hopwire_storage::{FileStore, Options, Storage};
+use hopwire_model::{Checkpoint, Checkpoints, ControllerId, NodeId, REPLICAS};
+use hopwire_node::DataDir;
+use hopwire_store::{FileStore, Opened};
 
 use super::Destination;
-use crate::{Error, Result};
+use crate::Result;
 
 /// For all the stores together.
-const MEMORY_BYTES: usize = 2 << 30;
-const MEMORY_BYTES_MIN: usize = 16 << 20;
-const OPEN_FILES: usize = 32;
-
-pub struct NewDisks {
-    pub map: Arc<Placement>,
-    /// By node.
-    pub dirs: Vec<DataDir>,
-    options: Options,
-}
+const CACHE_BYTES: usize = 2 << 30;
+const CACHE_BYTES_MIN: usize = 16 << 20;
+const POLL_EVERY: Duration = Duration::from_millis(1);
 
 pub struct GroupWriter<'a> {
-    disks: &'a NewDisks,
-    group: GroupId,
-    first: Replica,
-}
-
-/// Whoever uses it runs its jobs.
-struct Replica {
-    store: FileStore,
-    storage: Storage,
-}
-
-impl NewDisks {
-    pub fn lock(Destination { folder, config, .. }: &Destination) -> Result<Self> {
-        let dirs =
-            config.nodes.iter().map(|it| DataDir::lock(&folder.data_dir(&it.name), config, it.id));
-        let options = Options {
-            memory_bytes: (MEMORY_BYTES / usize::from(config.controllers)).max(MEMORY_BYTES_MIN),
-            open_files: OPEN_FILES,
-            receipt_retention: config.receipt_retention,
-            dated_id_window: Some(config.dated_id_window),
-            reads_block: true,
-            ..Options::default()
-        };
-        let dirs = dirs.collect::<std::result::Result<_, _>>()?;
-        Ok(Self { map: config.placement().into(), dirs, options })
-    }
-
-    fn open(&self, group: GroupId, node: NodeId) -> Result<Replica> {
-        let dir = &self.dirs[usize::from(node.0)];
-        let options = Options { owner: Some(dir.owner()), ..self.options.clone() };
-        let storage = Storage::new(Arc::new(OsFileSystem), options);
-        Ok(Replica { store: storage.open(&dir.replica(group), || ())?.0, storage })
-    }
+    destination: &'a Destination,
+    first: NodeId,
+    directory: DataDir,
+    opened: Opened,
+    /// Of the last checkpoint that was begun. Each has the next, and the log begins at the last.
+    index: Option<u64>,
 }
 
 impl<'a> GroupWriter<'a> {
-    pub fn open(disks: &'a NewDisks, group: GroupId) -> Result<Self> {
-        let first = disks.open(group, disks.map.replicas(group).wanted[0].node)?;
-        Ok(Self { disks, group, first })
+    /// `None` for the directory.
+    pub fn open(destination: &'a Destination, controller: Option<ControllerId>) -> Result<Self> {
+        let first = NodeId::new(controller, 0);
+        let directory = lock(destination, first)?;
+        Ok(Self { destination, first, opened: directory.open(None)?, directory, index: None })
     }
 
     pub fn store(&mut self) -> &mut FileStore {
-        &mut self.first.store
+        &mut self.opened.store
     }
 
-    /// Lets the store seal and index what it has been given, and so free its memory.
-    pub fn keep_up(&mut self) -> Result<()> {
-        self.first.store.keep_itself_up()?;
-        self.first.storage.run_jobs();
-        Ok(self.first.store.poll_repairs()?)
+    /// Lets the store index what it has been given so far, and so free its memory.
+    pub fn begin_checkpoint(&mut self, memory: Bytes) -> Result<u64> {
+        self.wait_for_checkpoint()?;
+        let index = *self.index.insert(self.index.unwrap_or(1) + 1);
+        self.store().begin_checkpoint(Checkpoint { memory, ..restored_log(index).1 })?;
+        Ok(index)
     }
 
     /// `memory` is the state machine that goes with all that the store has been given.
     pub fn finish(mut self, memory: Bytes) -> Result<()> {
-        let replicas = self.disks.map.replicas(self.group);
-        self.store().begin_checkpoint(Checkpoint { memory, ..restored_log(replicas.into()).1 })?;
-        self.keep_up()?;
-        replicas.wanted[1..].iter().try_for_each(|&peer| self.send_to(peer))
+        let log = [restored_log(self.begin_checkpoint(memory)?).0];
+        self.wait_for_checkpoint()?;
+        self.opened.log.write(&log)?;
+        drop(self.opened);
+        for replica in 1..REPLICAS {
+            let sibling = lock(self.destination, self.first.sibling(replica))?;
+            sibling.open(None)?.log.write(&log)?;
+            sibling.clone_checkpoint_of(&self.directory)?;
+        }
+        Ok(())
     }
 
-    fn send_to(&mut self, peer: ReplicaId) -> Result<()> {
-        let (mut other, mut number) = (self.disks.open(self.group, peer.node)?, 0);
-        self.store().begin_export(peer)?;
-        loop {
-            let mut chunk = self.store().export(peer, number)?;
-            if chunk.is_none() {
-                self.first.storage.run_jobs();
-                chunk = self.store().export(peer, number)?;
-            }
-            let lost =
-                || Error::NewDisk(format!("the store of {} cannot be read back", self.group));
-            let chunk = chunk.ok_or_else(lost)?;
-            number = other.store.import(number, &chunk)?;
-            other.storage.run_jobs();
-            if chunk.is_last {
-                return Ok(other.store.finish_import().map(drop)?);
-            }
+    fn wait_for_checkpoint(&mut self) -> Result<()> {
+        while self.store().checkpointed()?.index < self.index.unwrap_or(0) {
+            thread::sleep(POLL_EVERY);
         }
+        Ok(())
     }
+}
+
+fn lock(Destination { folder, config, .. }: &Destination, node: NodeId) -> Result<DataDir> {
+    let cache_bytes = (CACHE_BYTES / usize::from(config.controllers)).max(CACHE_BYTES_MIN);
+    Ok(DataDir::lock(&folder.data_dir(&node.to_string()), config, node)?.for_restoring(cache_bytes))
 }

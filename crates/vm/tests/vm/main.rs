@@ -5,6 +5,5 @@ mod hostile;
 mod ledger;
 mod letters;
 mod limits;
-mod metering;
 mod objects;
-mod private_tallies;
+mod versions;

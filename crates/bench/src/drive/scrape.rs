@@ -1,0 +1,139 @@
+//! Reading every node's `/metrics` through the measured window.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use hopwire_client::Client;
+use tokio::time::{Instant, sleep_until};
+
+use super::Nodes;
+use crate::figures::Usage;
+
+/// Often enough to catch a peak of memory, and to lose little of a node that is killed.
+const INTERVAL: Duration = Duration::from_secs(2);
+
+const CPU: &str = "hopwire_process_cpu_seconds_total";
+const RESIDENT: &str = "hopwire_process_resident_bytes";
+const MESSAGES: &str = "hopwire_peer_messages_sent_total";
+const WRITES: &str = "hopwire_peer_writes_total";
+const EVENTS: &str = "hopwire_replica_events_total";
+const ROUND_TRIP: &str = "hopwire_link_round_trip_seconds_bucket";
+
+pub async fn watch(nodes: &Nodes, window: Range<Instant>) -> Result<Usage> {
+    let clients: Vec<_> = nodes.all.iter().map(|node| nodes.client(node)).collect::<Result<_>>()?;
+    let watches = clients.into_iter().map(|client| watch_node(client, window.clone()));
+    Ok(join_all(watches).await.into_iter().fold(Usage::default(), Usage::plus))
+}
+
+async fn watch_node(client: Client, window: Range<Instant>) -> Usage {
+    let client = client.with_patience(Duration::ZERO).with_timeout(INTERVAL);
+    let (mut usage, mut before, mut due) = (Usage::default(), None, window.start);
+    let mut missed = false;
+    loop {
+        sleep_until(due).await;
+        match client.metrics().await {
+            Ok(text) => {
+                let totals = parse(&text);
+                usage = usage.plus(growth(before.as_ref().unwrap_or(&totals), &totals));
+                before = Some(totals);
+            }
+            Err(_) => missed = true,
+        }
+        if due >= window.end {
+            return Usage { nodes_missed: missed.into(), ..usage };
+        }
+        due = (due + INTERVAL).max(Instant::now()).min(window.end);
+    }
+}
+
+/// What a node has used since it started.
+fn parse(text: &str) -> Usage {
+    let mut totals = Usage::default();
+    for (name, labels, value) in text.lines().filter_map(sample) {
+        match name {
+            CPU => totals.cpu_seconds += value,
+            RESIDENT => totals.resident_bytes_max = value,
+            MESSAGES => totals.messages += value,
+            WRITES => totals.writes += value,
+            EVENTS => {
+                if let Some(event) = label(labels, "event") {
+                    *totals.events.entry(event.into()).or_default() += value;
+                }
+            }
+            ROUND_TRIP => {
+                if let Some(seconds) = label(labels, "le").and_then(|le| le.parse::<f64>().ok()) {
+                    *totals.round_trips.entry((seconds * 1e6).round() as u32).or_default() += value;
+                }
+            }
+            _ => {}
+        }
+    }
+    totals
+}
+
+fn sample(line: &str) -> Option<(&str, &str, f64)> {
+    let (series, value) = line.rsplit_once(' ')?;
+    let (name, labels) = series.split_once('{').unwrap_or((series, ""));
+    Some((name, labels, value.parse().ok()?))
+}
+
+fn label<'a>(labels: &'a str, name: &str) -> Option<&'a str> {
+    let (_, rest) = labels.split_once(&format!("{name}=\""))?;
+    Some(rest.split_once('"')?.0)
+}
+
+fn growth(before: &Usage, after: &Usage) -> Usage {
+    let restarted = after.cpu_seconds < before.cpu_seconds || after.messages < before.messages;
+    if restarted {
+        return after.clone();
+    }
+    let earlier = |bound| before.round_trips.get(bound).copied().unwrap_or(0.0);
+    let round_trips: BTreeMap<_, _> =
+        after.round_trips.iter().map(|(bound, count)| (*bound, count - earlier(bound))).collect();
+    let events = after.events.iter().map(|(event, count)| {
+        (event.clone(), count - before.events.get(event).copied().unwrap_or(0.0))
+    });
+    Usage {
+        events: events.collect(),
+        cpu_seconds: after.cpu_seconds - before.cpu_seconds,
+        messages: after.messages - before.messages,
+        writes: after.writes - before.writes,
+        round_trips,
+        ..*after
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn metrics(cpu: f64, within_60_ms: u32, within_62_ms: u32) -> Usage {
+        parse(&format!(
+            "# TYPE hopwire_process_cpu_seconds counter\n{CPU} {cpu}\n\
+             {ROUND_TRIP}{{le=\"0.06\"}} {within_60_ms}\n{ROUND_TRIP}{{le=\"0.062\"}} {within_62_ms}\n\
+             {ROUND_TRIP}{{le=\"+Inf\"}} {within_62_ms}\n# EOF\n"
+        ))
+    }
+
+    #[test]
+    fn only_what_happened_in_the_window_counts() {
+        let used = growth(&metrics(10.0, 500, 500), &metrics(12.5, 500, 600));
+        assert_eq!(used.cpu_seconds, 2.5);
+        assert_eq!(used.round_trip_ms(0.5), Some(61.0));
+    }
+
+    #[test]
+    fn events_are_counted_by_name() {
+        let handed_over = |count| parse(&format!("{EVENTS}{{event=\"handed_over\"}} {count}\n"));
+        assert_eq!(growth(&handed_over(5), &handed_over(12)).events["handed_over"], 7.0);
+        assert_eq!(growth(&parse(""), &handed_over(12)).events["handed_over"], 12.0);
+    }
+
+    #[test]
+    fn a_restarted_node_counts_from_zero() {
+        assert_eq!(growth(&metrics(10.0, 0, 0), &metrics(0.5, 0, 0)).cpu_seconds, 0.5);
+    }
+}

@@ -1,0 +1,81 @@
+//! `hopwire send`: one transaction.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use hopwire_client::{Outcome, fresh_key};
+use hopwire_tester::parse_value;
+use serde_json::{Map, Value};
+
+use crate::connection::Connection;
+use crate::exit;
+use crate::output::say_json;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Such as account:acme
+    object: String,
+    /// Such as pay
+    message: String,
+    /// NAME=VALUE pairs, or one JSON object. A VALUE that is not JSON is taken as a string
+    #[arg(value_parser = parse_argument)]
+    arguments: Vec<Map<String, Value>>,
+    /// The idempotency key. With the same key, a message applies at most once [default: random]
+    #[arg(long)]
+    key: Option<String>,
+    /// Print the answer as one JSON object, with the id and the key
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn run(args: Args) -> Result<ExitCode> {
+    let mut arguments = Map::new();
+    for (name, value) in args.arguments.into_iter().flatten() {
+        ensure!(!arguments.contains_key(&name), "the argument {name:?} is given twice");
+        arguments.insert(name, value);
+    }
+    let key = args.key.unwrap_or_else(fresh_key);
+    let client = args.connection.client()?;
+    let outcome = client.send_with_key(&args.object, &args.message, &arguments, &key).await;
+    if args.json {
+        let mut answer = serde_json::to_value(&outcome)?;
+        answer["id"] = args.object.into();
+        answer["key"] = key.into();
+        say_json(&answer)?;
+    } else {
+        describe(&outcome, &key);
+    }
+    Ok(exit::for_outcome(&outcome))
+}
+
+fn describe(outcome: &Outcome, key: &str) {
+    match outcome {
+        Outcome::Committed(commit) => {
+            say!("{outcome}");
+            if !commit.result.is_null() {
+                say!("  result  {}", commit.result);
+            }
+            if commit.from_receipt {
+                say!("  answered from its receipt; nothing ran again");
+            } else if !commit.route.is_empty() {
+                say!("  ran on  {}", commit.route.join(" -> "));
+            }
+        }
+        Outcome::Refused(_) => say!("{outcome}"),
+        Outcome::Unknown(_) => eprintln!("{outcome}\nTo find out, send it again with --key {key}"),
+        Outcome::Aborted(_) | Outcome::Rejected(_) => eprintln!("{outcome}"),
+    }
+}
+
+fn parse_argument(text: &str) -> Result<Map<String, Value>> {
+    if text.trim_start().starts_with('{') {
+        let Value::Object(named) = hopwire_model::json::parse(text.as_bytes())? else {
+            unreachable!("it begins with a brace")
+        };
+        return Ok(named);
+    }
+    let (name, value) = text.split_once('=').context("write NAME=VALUE, or one JSON object")?;
+    Ok(Map::from_iter([(name.to_owned(), parse_value(value))]))
+}

@@ -1,0 +1,180 @@
+//! What `hopwire backup` copies, in the backup's own terms.
+//!
+//! Identifiers here are the bare ones that are stored. Each answer names the cluster instead.
+
+use axum::extract::State;
+use axum::response::IntoResponse;
+use hopwire_backup::{
+    ClusterId, Delivery, Era, Expiry, Hash, Holder, Id, Identity, KeyRange, KeySpace, Offer, Page,
+    Program, Quota, Role, Settings, Token,
+};
+use hopwire_controller::{Found, Query, Scan};
+use hopwire_directory::{Catalog, Credential, QuotaSettings};
+use hopwire_model::{self as model, ControllerId, HistoryId, Placement, Time};
+use http::header;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::input::{InQuery, Timeout};
+use super::problem::Code;
+use super::reading::Reading;
+use super::{Api, Reply, Shared, catalog, feed, ok};
+
+/// Entries and records have been encoded in the same way since this `FORMAT`.
+const ITEM_ENCODING: u32 = 12;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PageWanted {
+    /// The first key of a range that `/v1/backup` lists.
+    first: u64,
+    /// Its last.
+    last: u64,
+    /// Where the page begins, as 32 hexadecimal digits.
+    #[param(value_type = String)]
+    after: Id,
+    /// The cut to stop at, in the same form. Without it, one that covers all that was acknowledged.
+    #[param(value_type = Option<String>)]
+    at: Option<Id>,
+}
+
+/// What a backup has to copy: the cluster's identity, its ranges of keys, and the catalog's version.
+#[utoipa::path(
+    get, path = "/v1/backup", tag = "backup",
+    responses((status = 200, body = Object, description = "For `hopwire backup`")),
+)]
+pub async fn offer(State(api): Shared) -> Reply {
+    let catalog = catalog::refreshed(&api).await?;
+    let topology = api.config.topology();
+    let holder = |(controller, keys): (ControllerId, KeyRange)| {
+        let mut nodes = controller.replicas();
+        nodes.sort_by_key(|&node| topology.preferred_leader(node) == node);
+        let url = |node| catalog.address(node).map_or(&api.config.address(node).url, |it| &it.url);
+        Holder { keys, urls: nodes.map(|node| url(node).clone()).into() }
+    };
+    ok(&Offer {
+        identity: identity(&api),
+        catalog_version: catalog.version().0,
+        settings: settings(&api),
+        ranges: ranges(&api).map(holder).collect(),
+    })
+}
+
+/// The whole catalog but for its modules. It has the hash of every token.
+#[utoipa::path(
+    get, path = "/v1/backup/catalog", tag = "backup",
+    responses((status = 200, body = Vec<Object>, description = "For `hopwire backup`")),
+)]
+pub async fn whole_catalog(State(api): Shared) -> Reply {
+    let catalog = catalog::refreshed(&api).await?;
+    // With a full table of tokens it is 40 MB.
+    let render = move || ok(&(identity(&api), portable(&catalog, settings(&api))));
+    let rendered = tokio::task::spawn_blocking(render).await;
+    rendered.map_err(|_| Code::NotReady.because("this node is stopping; ask another"))?
+}
+
+/// The next page of one range's entries and records, and which of its receipts have expired.
+#[utoipa::path(
+    get, path = "/v1/backup/history", operation_id = "backup_history", tag = "backup",
+    params(PageWanted, Timeout),
+    responses((status = 200, content_type = "application/octet-stream", description = "A page")),
+)]
+pub async fn history(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>) -> Reply {
+    let (api, PageWanted { first, last, after, at }) = (reading.api.clone(), wanted);
+    let keys = KeyRange { first, last };
+    let Some((owner, _)) = ranges(&api).find(|&(_, held)| held == keys) else {
+        return Err(Code::InvalidParameter.because("no such range; /v1/backup lists them"));
+    };
+    // Each page costs a round trip for its date, so large ones go faster. They must not clog a link
+    // between nodes, nor be an auditor's way to fill this one's memory.
+    let is_large =
+        api.me.controller() == Some(owner) && reading.caller.role == model::Role::Operator;
+    let bytes = if is_large { Scan::BYTES_MAX } else { Scan::BYTES };
+    reading.wait_to_scan().await?;
+    reading.place().make_room_for_answer(bytes as usize)?;
+    let scan = Query::Scan(owner, Scan::Stretch { after: stored(after), bytes });
+    // The read raises the closed timestamp of a controller that is idle.
+    let (cut, Found::Stretch { stretch, expired, .. }) = reading.peek(scan, at.map(stored)).await?
+    else {
+        unreachable!("a stretch was asked for")
+    };
+    if id(cut) < after {
+        return Err(Code::NotReady.because("`after` is later than the cut; ask again later"));
+    }
+    let rows = stretch.rows().map_err(feed::unsound)?.into_iter().map(|(it, row)| (id(it), row));
+    let page = Page::new(keys, (after, id(stretch.through)), rows);
+    let expiry = Expiry {
+        as_of: expired.as_of.0,
+        expired_before: expired.before.0,
+        expired_under: expired.under,
+    };
+    let delivery = Delivery { identity: identity(&api), cut: id(cut), expiry, page };
+    let body = reading.place().hold_until_sent(delivery.encode())?;
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
+}
+
+fn identity(api: &Api) -> Identity {
+    Identity {
+        cluster: ClusterId(api.config.cluster_id.0),
+        key_space: KeySpace::SlotsModulo(api.config.controllers),
+        item_encoding: ITEM_ENCODING,
+    }
+}
+
+fn ranges(api: &Api) -> impl Iterator<Item = (ControllerId, KeyRange)> {
+    api.config.topology().controller_ids().zip(identity(api).key_space.ranges())
+}
+
+fn settings(api: &Api) -> Settings {
+    let placement = match api.config.placement {
+        Placement::Spread => "spread",
+        Placement::Homed => "homed",
+    };
+    Settings {
+        controllers: api.config.controllers,
+        placement: placement.into(),
+        receipt_retention: api.config.receipt_retention,
+        founding_token: Hash(api.config.operator_token_hash.0),
+    }
+}
+
+fn portable(catalog: &Catalog, settings: Settings) -> hopwire_backup::Catalog {
+    let programs = catalog.versions().filter_map(|hash| catalog.program(hash)).map(|it| Program {
+        name: it.schema.name.to_string(),
+        hash: Hash(it.hash.0),
+        in_force: catalog.programs().any(|current| current.hash == it.hash),
+    });
+    let eras = catalog.eras().iter().map(|era| Era { after: id(era.after), tag: era.tag });
+    hopwire_backup::Catalog {
+        version: catalog.version().0,
+        settings,
+        programs: programs.collect(),
+        tokens: catalog.credentials().map(token).collect(),
+        quotas: catalog.quota_settings().map(quota).collect(),
+        eras: eras.collect(),
+    }
+}
+
+fn token(Credential { hash, caller, issued, expires, revoked }: &Credential) -> Token {
+    let role = match caller.role {
+        model::Role::Operator => Role::Operator,
+        model::Role::Auditor => Role::Auditor,
+        model::Role::Member => Role::Member,
+    };
+    let (hash, name) = (Hash(hash.0), caller.name.to_string());
+    Token { hash, role, name, issued: issued.0, expires: expires.0, revoked: *revoked }
+}
+
+fn quota((member, settings): (Option<&str>, QuotaSettings)) -> Quota {
+    let QuotaSettings { fuel_per_second, memory_bytes, connections } = settings;
+    Quota { member: member.map(String::from), fuel_per_second, memory_bytes, connections }
+}
+
+fn id(stored: HistoryId) -> Id {
+    Id::new(stored.time.0, stored.serial)
+}
+
+fn stored(id: Id) -> HistoryId {
+    HistoryId { time: Time(id.time()), serial: id.serial() }
+}

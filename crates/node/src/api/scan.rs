@@ -1,0 +1,219 @@
+//! Reading more than one object: a kind's list, and the raw record that audits stream.
+
+use axum::response::IntoResponse;
+use futures_util::future::try_join_all;
+use hopwire_controller::{FUTURE_SLACK, Failure, Found, Query, Scan};
+use hopwire_model::encoding::encode;
+use hopwire_model::schema::Named;
+use hopwire_model::{ControllerId, Entry, HistoryId, NodeId, ObjectId, Stretch};
+use http::header;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::input::{self, InPath, InQuery, Timeout};
+use super::problem::{Code, Problem};
+use super::reading::Reading;
+use super::{Reply, catalog, feed, pages, read, rendered_in};
+
+const OBJECTS_DEFAULT: u32 = 100;
+const OBJECTS_MAX: u32 = 1000;
+/// Ids do not fall on controllers quite evenly, so each looks a little beyond its share of a page.
+const SHARE_SLACK: u32 = 16;
+/// What a page counts for until it has been written. It is the permits that bound how much is loaded.
+pub const PAGE_BYTES: usize = 512 << 10;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListWanted {
+    /// The last page's `next`.
+    after: Option<String>,
+    /// 100 unless given. A page may hold fewer, even none, and never more than 1000.
+    limit: Option<u32>,
+    /// A history identifier: the cut to read at.
+    at: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct StretchWanted {
+    /// A history identifier: the last stretch's end.
+    after: Option<String>,
+    /// A history identifier: the cut to stop at.
+    at: Option<String>,
+    /// Fail, unless the stretch comes from this node's own disk.
+    #[serde(default)]
+    here: bool,
+    /// Leave out the records.
+    #[serde(default)]
+    entries_only: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct List<'a> {
+    objects: Vec<Listed<'a>>,
+    /// Give this as `after` for the next page. Null at the end of the list.
+    next: Option<&'a str>,
+    /// The cut that was read. Give it with the next page.
+    at: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Listed<'a> {
+    id: &'a str,
+    seq: u64,
+    history_id: String,
+    #[schema(value_type = Value)]
+    fields: Option<Named<'a>>,
+}
+
+/// A page of the objects of one kind that exist at a cut, in order of id.
+#[utoipa::path(
+    get, path = "/v1/kinds/{kind}/objects", tag = "audit",
+    params(("kind" = String, Path), ListWanted, Timeout),
+    responses((status = 200, body = List, description = "The list ends when `next` is null")),
+)]
+pub async fn kind(
+    mut reading: Reading,
+    InPath(kind): InPath<String>,
+    InQuery(wanted): InQuery<ListWanted>,
+) -> Reply {
+    let api = reading.api.clone();
+    let example = input::object_id(&format!("{kind}:any"))?;
+    if catalog::kind_of(&api.replica.catalog(), &example).is_err() {
+        catalog::kind_of(&*reading.refreshed().await?, &example)?;
+    }
+    let after = wanted.after.as_deref().map(input::object_id).transpose()?;
+    let limit = wanted.limit.unwrap_or(OBJECTS_DEFAULT).clamp(1, OBJECTS_MAX);
+    let share = limit / u32::from(api.config.topology().controllers) + SHARE_SLACK;
+    let scan = Scan::Kind { kind, after, limit: share };
+    let at = begin(&mut reading, HistoryId::default(), wanted.at.as_deref()).await?;
+    let (living, next) = merge(everywhere(&reading, scan, at).await?, limit as usize);
+    let (ids, entries): (Vec<_>, Vec<_>) = living.into_iter().unzip();
+    let (catalog, entries) = read::catalog_for(&reading, &example, entries).await?;
+    let (place, bytes) = (reading.place(), read::bytes_of(&entries));
+    let work = move || {
+        let objects = ids.iter().zip(&entries).map(|(id, entry)| Listed {
+            id: id.as_str(),
+            seq: entry.seq.0,
+            history_id: catalog.eras().publish(entry.history_id).to_string(),
+            fields: read::fields(&catalog, id, entry),
+        });
+        let page = |count: usize| {
+            let next = if count < ids.len() { Some(&ids[count - 1]) } else { next.as_ref() };
+            let objects = objects.clone().take(count).collect();
+            List {
+                objects,
+                next: next.map(ObjectId::as_str),
+                at: catalog.eras().publish(at).to_string(),
+            }
+        };
+        rendered_in(place, pages::render_entries(ids.len(), page))
+    };
+    reading.render(bytes, work).await
+}
+
+/// The list is known only as far as every controller has looked.
+fn merge(pages: Vec<Found>, limit: usize) -> (Vec<(ObjectId, Entry)>, Option<ObjectId>) {
+    let (mut all, mut stops) = (Vec::new(), Vec::new());
+    for page in pages {
+        let Found::Kind { living, stopped_at } = page else { unreachable!("a list was asked for") };
+        all.extend(living);
+        stops.extend(stopped_at);
+    }
+    let mut next = stops.into_iter().min();
+    all.retain(|(id, _)| next.as_ref().is_none_or(|next| id <= next));
+    all.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+    if all.len() > limit {
+        all.truncate(limit);
+        next = all.last().map(|(id, _)| id.clone());
+    }
+    (all, next)
+}
+
+/// The next half megabyte of one controller's entries and records, in Hopwire's binary encoding.
+#[utoipa::path(
+    get, path = "/v1/controllers/{controller}/stretch", tag = "audit",
+    params(("controller" = u16, Path), StretchWanted, Timeout),
+    responses((status = 200, content_type = "application/octet-stream", description = "A stretch")),
+)]
+pub async fn stretch(
+    mut reading: Reading,
+    InPath(controller): InPath<u16>,
+    InQuery(wanted): InQuery<StretchWanted>,
+) -> Reply {
+    let api = reading.api.clone();
+    if controller >= api.config.topology().controllers {
+        return Err(
+            Code::InvalidParameter.because("no such controller; /v1/controllers lists them")
+        );
+    }
+    let controller = ControllerId(controller);
+    let after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
+    let at = begin(&mut reading, after, wanted.at.as_deref()).await?;
+    let found = ask(&reading, controller, Scan::Stretch { after, bytes: Scan::BYTES }, at).await?;
+    let (replica, stretch) = stretch_in(found);
+    if wanted.here && NodeId::new(Some(controller), replica) != api.me {
+        return Err(Code::NotReady.because("this node does not have that stretch yet; ask again"));
+    }
+    let stretch = match wanted.entries_only {
+        true => stretch.without_records().map_err(feed::unsound)?,
+        false => stretch,
+    };
+    let body = reading.place().hold_until_sent(encode(&stretch))?;
+    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
+}
+
+/// The stretch, and the replica that read it.
+pub fn stretch_in(found: Found) -> (u8, Stretch) {
+    let Found::Stretch { replica, stretch, .. } = found else { unreachable!("one was asked for") };
+    (replica, stretch)
+}
+
+/// Gives the cut, which is `given` or else a fresh one, once it has come and the scan has a permit.
+/// In that order, so that no permit is held by a scan that only waits for the time.
+pub async fn begin(
+    reading: &mut Reading,
+    after: HistoryId,
+    given: Option<&str>,
+) -> Result<HistoryId, Problem> {
+    let at = match reading.cut(given).await? {
+        Some(given) => given,
+        None => reading.now().await?,
+    };
+    // A reader whose place is in the future would miss all up to there, and be told that it had
+    // caught up.
+    let latest = at.max(after).time;
+    if latest > reading.api.replica.said() {
+        let now = reading.now().await?.time;
+        if latest > now + FUTURE_SLACK {
+            return Err(Failure::FutureCut.into());
+        }
+        if at.time > now {
+            tokio::time::sleep(at.time.since(now).min(reading.time_left())).await;
+        }
+    }
+    reading.wait_to_scan().await?;
+    reading.place().make_room_for_answer(PAGE_BYTES)?;
+    Ok(at)
+}
+
+/// One page from each controller.
+pub async fn everywhere(
+    reading: &Reading,
+    scan: Scan,
+    at: HistoryId,
+) -> Result<Vec<Found>, Problem> {
+    let controllers = reading.api.config.topology().controller_ids();
+    try_join_all(controllers.map(|controller| ask(reading, controller, scan.clone(), at))).await
+}
+
+async fn ask(
+    reading: &Reading,
+    of: ControllerId,
+    scan: Scan,
+    at: HistoryId,
+) -> Result<Found, Problem> {
+    Ok(reading.peek(Query::Scan(of, scan), Some(at)).await?.1)
+}

@@ -1,0 +1,44 @@
+//! A controller's lead passes back to its preferred replica while transactions commit.
+
+use hopwire_check::probe;
+use hopwire_controller::{Counter, Limits, Timing};
+use hopwire_sim::Plan;
+use hopwire_sim::world::Death;
+
+use crate::stage::*;
+
+/// An outcome is sent once. If it were dropped, its objects would stay held until an inquiry.
+#[test]
+fn an_outcome_that_finds_no_leader_waits_for_the_next() {
+    let timing = Timing { resend_after: ms(45), ..Timing::default() };
+    let mut world = stage_planned(Plan { timing, ..Plan::ordinary(1, 3) });
+    let preferred = leader(&world, 0);
+    world.crash(preferred, Death::Killed, ms(1_500));
+    world.run_for(ms(2_000));
+    assert_ne!(leader(&world, 0), preferred);
+    for cell in cells(&world, 0).take(600) {
+        world.request(GATEWAY, send(&cell, probe::OPEN, &[], "open"));
+        world.run_for(ms(10));
+    }
+    assert_eq!(leader(&world, 0), preferred);
+    world.run_for(ms(2_000));
+    assert_eq!(world.coverage().times(Counter::RecoveredCommit), 0);
+}
+
+/// Prepares are sent again, but they come first, and there is room for only one errand.
+#[test]
+fn an_outcome_that_finds_no_leader_is_not_crowded_out() {
+    let limits = Limits { stranded_errands: 1, ..Limits::default() };
+    let mut world = stage_planned(Plan { limits, ..Plan::ordinary(1, 3) });
+    let preferred = leader(&world, 0);
+    world.crash(preferred, Death::Killed, ms(1_500));
+    world.run_for(ms(2_000));
+    assert_ne!(leader(&world, 0), preferred);
+    for cell in cells(&world, 0).take(600) {
+        world.request(GATEWAY, send(&cell, probe::OPEN, &[], "open"));
+        world.run_for(ms(10));
+    }
+    assert_eq!(leader(&world, 0), preferred);
+    world.run_for(ms(2_000));
+    assert_eq!(world.coverage().times(Counter::RecoveredCommit), 0);
+}

@@ -1,45 +1,0 @@
-# Joining the two trees
-
-The released tree, `383fbcbf`, was safe and could not grow. The rebuild, `0d372f4`, could grow, and lacked 240 fixes.
-**The rebuild became the trunk of the server, and the fixes were written into it again,** until the released tree's tests passed.
-A merge did not help: of the 10,178 lines that the fixes had added to `controller` and `node`, 134 merged.
-
-| Package | Its entry |
-|---|---|
-| Consensus, moves | [Granted terms](join-groups.md) |
-| The directory, dates | [The directory](join-directory.md), [dates](join-dates.md) |
-| The commit | [Seals and doubts](join-commit.md), [letters and lanes](join-letters-and-lanes.md), [shares](join-shares.md), [stalls](join-stalls.md) |
-| Storage, peers | [The log](join-log.md), [files](join-files.md), [peers and ways](join-peers.md) |
-| The API | [The API](join-api.md) |
-| Backup, restore, migration | [Backups and the frozen rules](join-backup.md), [the restore](join-restore.md) |
-| The rebuild's own bugs | [Each with its mend](join-bugs-of-the-rebuild.md) |
-| Tests | [Porting](join-tests.md), [seeds](join-seeds.md), [side by side](tests-side-by-side.md) |
-| Checks by others | [A second reading](second-reading-of-the-joins-tests.md), [fixes taken out](taking-the-ported-fixes-out.md), [trying to break it](trying-to-break-the-join.md), [and its mends](trying-to-break-the-mends.md), [from outside](checked-from-outside.md) |
-
-## What found the faults
-
-- **Readers found the silent losses, and seeds did not.** All were beyond the faults that the storms drew, mostly in damaged or emptied logs, which the models had left out.
-- **Seeds found the stalls.** One in 200 failed when the packages first came together. Several of those failures were the judges' own.
-- **Only real processes found a crash.** A change that made short groups faster aborted each node that joined the directory. Thousands of seeds passed with it.
-- **A ported test need not guard its fix.** Of 67 fixes that were taken out, ten went unnoticed until their tests were written again.
-
-## Speed
-
-[The headline](../docs/results.md) has the searches for the sustained rate. Two of the three on the joined tree were cut off by a limit of 440 s, which was too short:
-a search that overshoots leaves some 20 million entries to check.
-
-An earlier comparison offered both trees 38,000 a second for 20 s, three times in turn. The host withheld 500 to 980 processor-seconds from each run of about 65 s,
-and both collapsed, so it compares nothing.
-
-| | Settled a second | CPU a transaction, µs | Wrong |
-|---|---|---|---|
-| `383fbcbf` | 6,856, 9,849, 8,247 | 2,318, 1,750, 2,074 | 0 |
-| `75c04ce3` | 6,536, 7,783, 9,631 | 1,768, 1,778, 1,432 | 0 |
-
-## Where it is worse than the released tree
-
-- [An index that all have lost, across a lost block,](bug-index-across-a-lost-entry.md) stops its controller in one more case.
-- [Two transactions that each need the other's object](join-stalls.md) can take about 584 ms, if both lose their first votes. Their test allows 520, and does not meet that case.
-- With fewer than five nodes the directory has three replicas, and [two forgetful disks of those](trying-to-break-the-mends.md) are noticed only by what the nodes remember.
-
-Each entry ends with what is left of its package, and [the known issues](../docs/known-issues.md) list what a user can meet.
