@@ -78,8 +78,8 @@ With only that change the seed has the same faults, stops, goes on once one disk
 
 ## A leak that was none
 In seed 9300175 of the storms that forget dated ids, a node went from 0 stranded requests to 13 during a long fault. They were 13 inquiries to leaderless groups, which
-came every second and were kept for 0.4 s. One census fell between two rounds, and the other just after one. For that table, both now take the fewest of eleven looks over a second.
-The slack is as it was.
+came every second and were kept for 0.4 s. One census fell between two rounds, and the other just after one. For that table, both now take the fewest and the most of eleven looks over a second.
+Neither may grow, and the slack is as it was. A second reader found that the fewest alone, which came first, would miss a growing peak.
 
 ## What the seeds draw
 | Of seeds 0 to 999 | |

@@ -13,6 +13,7 @@ const LIMITED_DURING_A_FAULT: [&str; 2] = ["letters in lines", "backlogged adds"
 /// Letters that cannot be delivered are tried all the time, so no table is quite at rest.
 const ENTRIES_PER_DELIVERY: usize = 2;
 const STRANDED: &str = "stranded requests";
+const STRANDED_PEAK: &str = "stranded requests at their peak";
 /// In entries of the log.
 const LAG_MAX: u64 = 20;
 
@@ -49,13 +50,14 @@ impl Census {
     }
 
     /// Inquiries to a leaderless group come every second and are dropped sooner, so a single look finds
-    /// all of them or none. What leaks is there at every look.
-    pub fn with_fewest_stranded(mut self, other: &Self) -> Self {
+    /// all of them or none. So the fewest and the most are kept, and neither may grow.
+    pub fn with_range_of_stranded(mut self, earlier: &Self) -> Self {
         for (node, footprint) in &mut self.0 {
-            let seen = other.0.iter().find(|it| it.0 == *node).and_then(|it| it.1.get(STRANDED));
-            if let (Some(entries), Some(&seen)) = (footprint.get_mut(STRANDED), seen) {
-                *entries = seen.min(*entries);
-            }
+            let Some(&entries) = footprint.get(STRANDED) else { continue };
+            let before = earlier.0.iter().find(|it| it.0 == *node);
+            let seen = |table| before.and_then(|it| it.1.get(table).copied()).unwrap_or(entries);
+            footprint.insert(STRANDED, entries.min(seen(STRANDED)));
+            footprint.insert(STRANDED_PEAK, entries.max(seen(STRANDED_PEAK)));
         }
         self
     }

@@ -183,7 +183,9 @@ impl Simulation {
             self.listen_until(end - ms(100 * left));
             Census::take(&self.world)
         });
-        looks.reduce(|earlier, later| later.with_fewest_stranded(&earlier)).expect("it has looked")
+        looks
+            .reduce(|earlier, later| later.with_range_of_stranded(&earlier))
+            .expect("it has looked")
     }
 
     /// While the directory is whole, the holds of a controller that is whole wait for no other.
