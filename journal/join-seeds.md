@@ -81,6 +81,14 @@ In seed 9300175 of the storms that forget dated ids, a node went from 0 stranded
 came every second and were kept for 0.4 s. One census fell between two rounds, and the other just after one. For that table, both now take the fewest and the most of eleven looks over a second.
 Neither may grow, and the slack is as it was. A second reader found that the fewest alone, which came first, would miss a growing peak.
 
+## A replica that was ready too soon
+In seed 477650957908, at `402d6855`, a directory of three stopped for good, and said so. An emptied replica had rejoined with a bar of 99, and later reports raised that to 118.
+A checkpoint took it to 100, where it said that it was ready, though it still could not tell its reach. So the storm felt free to damage the leader's log, as an operator might have.
+The two could then have committed the leader's lost end, for all that anybody could show.
+
+Now a replica is ready only once it is whole. Keeping the bar from rising was not built, since safety rests on the bar. With the fix the storm spares the leader,
+so the evidence is `it_has_not_caught_up_while_later_reports…`, which fails without it.
+
 ## What the seeds draw
 | Of seeds 0 to 999 | |
 |---|---|

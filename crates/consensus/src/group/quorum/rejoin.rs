@@ -237,8 +237,9 @@ impl Rejoin {
         cannot_tell(self.me) && self.may_be_a_quorum(cannot_tell)
     }
 
+    /// Later reports may have raised the bar. Below that, it still counts as a disk that has forgotten.
     pub fn is_caught_up(&self, applied: LogPosition) -> bool {
-        self.ready_at.is_some_and(|ready_at| applied >= ready_at)
+        self.is_whole() && self.ready_at.is_some_and(|ready_at| applied >= ready_at)
     }
 
     /// Only once it is whole, for the bar rests on them.
@@ -333,5 +334,26 @@ mod tests {
         assert!(!hear(&[1, 2], &[]));
         assert!(!hear(&[1, 2, 3], &larger));
         assert!(hear(&[1, 2, 3], &larger));
+    }
+
+    /// Until it is whole it counts as a lost disk, so the group could not bear another.
+    #[test]
+    fn it_has_not_caught_up_while_later_reports_keep_it_below_the_bar() {
+        let at = |index| LogPosition { term: 1, index };
+        let (mut rejoin, own) = (Rejoin::new(replica(0)), report(Round(0), &[]));
+        let hear = |rejoin: &mut Rejoin, last| {
+            let round = rejoin.question().round;
+            for peer in [1, 2] {
+                rejoin.handle_report(replica(peer), Report { last, ..report(round, &[]) });
+            }
+            rejoin.review(&own);
+        };
+        (0..2).for_each(|_| hear(&mut rejoin, at(99)));
+        rejoin.finish(&own);
+        hear(&mut rejoin, at(118));
+        for (last, is_enough) in [(at(100), false), (at(118), true)] {
+            rejoin.note_own_log(last, true);
+            assert_eq!((rejoin.is_whole(), rejoin.is_caught_up(last)), (is_enough, is_enough));
+        }
     }
 }
