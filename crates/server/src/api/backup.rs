@@ -10,7 +10,7 @@ use hopwire_backup::{
 };
 use hopwire_directory::{Catalog, Credential, QuotaSettings};
 use hopwire_model::{self as model, ControllerId, HistoryId, Key, Layout, Time};
-use hopwire_protocol::{Found, Query, SCAN_PAGE_BYTES, Scan};
+use hopwire_protocol::{Found, Query, Scan};
 use http::header;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -86,15 +86,8 @@ pub async fn history(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>)
     if first > last {
         return Err(Code::InvalidParameter.because("`first` must not be above `last`"));
     }
-    let (keys, catalog) =
-        (model::KeyRange { first: Key(first), last: Key(last) }, api.node.catalog());
-    let owner = catalog.placement().owner_of_key(keys.first);
-    let is_here = catalog.placement().replicas(owner).hosts(api.me)
-        && catalog.placement().range(owner).includes(keys);
-    // Each page costs a round trip for its date, so large ones go faster. They must not clog a link
-    // between nodes, nor be an auditor's way to fill this one's memory.
-    let is_large = is_here && reading.caller.role == model::Role::Operator;
-    let bytes = if is_large { Scan::BYTES_MAX } else { SCAN_PAGE_BYTES };
+    let keys = model::KeyRange { first: Key(first), last: Key(last) };
+    let bytes = super::scan::largest_page(&reading, keys);
     reading.wait_to_scan().await?;
     reading.reservation().make_room_for_answer(bytes as usize)?;
     let scan = Query::Scan(keys, Scan::Stretch { after: stored(after), bytes });

@@ -4,7 +4,7 @@ use axum::response::IntoResponse;
 use futures_util::future::try_join_all;
 use hopwire_model::encoding::encode;
 use hopwire_model::schema::Named;
-use hopwire_model::{Entry, HistoryId, Key, KeyRange, NodeId, ObjectId, Stretch};
+use hopwire_model::{Entry, HistoryId, Key, KeyRange, NodeId, ObjectId, Role, Stretch};
 use hopwire_protocol::{Failure, Found, Query, SCAN_PAGE_BYTES, Scan};
 use hopwire_task::timing::FUTURE_SLACK;
 use http::header;
@@ -151,17 +151,31 @@ pub async fn page(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>) ->
     let keys = range(wanted.first.as_deref(), wanted.last.as_deref())?;
     let after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
     let at = begin(&mut reading, after, wanted.at.as_deref()).await?;
-    let found = ask(&reading, keys, Scan::Stretch { after, bytes: SCAN_PAGE_BYTES }, at).await?;
+    let bytes = if wanted.entries_only { largest_page(&reading, keys) } else { SCAN_PAGE_BYTES };
+    reading.reservation().make_room_for_answer(bytes as usize)?;
+    let found = ask(&reading, keys, Scan::Stretch { after, bytes }, at).await?;
     let (from, stretch) = page_in(found);
     if wanted.here && from != Some(reading.api.me) {
         return Err(Code::NotReady.because("this node does not have that page yet; ask again"));
     }
-    let stretch = match wanted.entries_only {
-        true => stretch.without_records().map_err(feed::unsound)?,
-        false => stretch,
+    let page = if wanted.entries_only {
+        let work = move || Ok(encode(&stretch.without_records().map_err(feed::unsound)?));
+        reading.render(bytes as usize, work).await?
+    } else {
+        encode(&stretch)
     };
-    let body = reading.reservation().hold_until_sent(encode(&stretch))?;
+    let body = reading.reservation().hold_until_sent(page)?;
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
+}
+
+/// Each page costs a round trip for its date, so large ones go faster. They must not clog a link
+/// between nodes, nor be an auditor's way to fill this one's memory.
+pub fn largest_page(Reading { api, caller, .. }: &Reading, keys: KeyRange) -> u32 {
+    let catalog = api.node.catalog();
+    let owner = catalog.placement().owner_of_key(keys.first);
+    let is_here = catalog.placement().replicas(owner).hosts(api.me)
+        && catalog.placement().range(owner).includes(keys);
+    if is_here && caller.role == Role::Operator { Scan::BYTES_MAX } else { SCAN_PAGE_BYTES }
 }
 
 /// The page, and the node whose disk all of it came from.

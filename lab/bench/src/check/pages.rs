@@ -12,9 +12,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 /// Hides a slow link, and leaves a node places for other generators' scans.
 const SLICES_PER_REPLICA: usize = 3;
-const SLICE_PAGES: u64 = 8;
-/// Bounds memory where the record suddenly gets denser, as it does at the start of a run.
-const SLICE_PAGES_MAX: usize = 24;
+const SLICE_PAGES: u64 = 3;
+/// Bounds memory where the record suddenly gets denser, as it does at the start of a run. A page
+/// can have megabytes.
+const SLICE_PAGES_MAX: usize = 6;
 
 pub struct Pages {
     range: KeyRange,
