@@ -171,23 +171,45 @@ impl<S: Store> Node<S> {
     }
 
     /// Every request is answered exactly once, in bounded time.
-    pub fn handle_request(&self, ticket: Ticket, mut request: Request, io: &mut impl Io) {
-        let now = io.now();
-        if let Some(failure) = self.refusal(&mut request, now) {
-            return io.obey(Output::Answer {
-                ticket,
-                answer: Answer::Failed(failure),
-                trace: None,
-            });
+    pub fn handle_request(&self, ticket: Ticket, request: Request, io: &mut impl Io) {
+        let (now, task) = (io.now(), self.task_for(ticket, &request));
+        if let Some(input) = self.admit(ticket, request, now, io) {
+            self.scheduler.post(task, Some(input), now);
         }
-        self.meter.add_work(1);
-        let task = match request {
+    }
+
+    /// Sends that came together. Each is admitted by itself, and one gateway takes them in one turn.
+    pub fn handle_sends(&self, sends: Vec<(Ticket, Request)>, io: &mut impl Io) {
+        let Some((first, _)) = sends.first() else { return };
+        let (now, gateway) = (io.now(), self.tasks.gateway_for_many(first.0));
+        let admit = |(ticket, send)| self.admit(ticket, send, now, io);
+        let inputs = Vec::from_iter(sends.into_iter().filter_map(admit));
+        self.scheduler.post(gateway, inputs, now);
+    }
+
+    fn task_for(&self, ticket: Ticket, request: &Request) -> TaskId {
+        match request {
             Request::Command(..) | Request::Replace { .. } | Request::Refresh | Request::Survey => {
                 HOUSEKEEPING
             }
             _ => self.tasks.gateway_for(ticket.0),
-        };
-        self.scheduler.post(task, Some(Input::Request(ticket, Box::new(request), now)), now);
+        }
+    }
+
+    /// A request that is not admitted is answered here.
+    fn admit(
+        &self,
+        ticket: Ticket,
+        mut request: Request,
+        now: Moment,
+        io: &mut impl Io,
+    ) -> Option<Input> {
+        if let Some(failure) = self.refusal(&mut request, now) {
+            io.obey(Output::Answer { ticket, answer: Answer::Failed(failure), trace: None });
+            return None;
+        }
+        self.meter.add_work(1);
+        Some(Input::Request(ticket, Box::new(request), now))
     }
 
     fn refusal(&self, request: &mut Request, now: Moment) -> Option<Failure> {

@@ -59,10 +59,10 @@ impl<I> Scheduler<I> {
     }
 
     /// Without an input, it only gets the task a turn.
-    pub fn post(&self, task: TaskId, input: Option<I>, now: Moment) {
+    pub fn post(&self, task: TaskId, inputs: impl IntoIterator<Item = I>, now: Moment) {
         let mailbox = self.mailbox(task);
         let mut inbox = mailbox.inner.lock();
-        inbox.inputs.extend(input);
+        inbox.inputs.extend(inputs);
         if !std::mem::replace(&mut inbox.wants_a_turn, true) {
             mailbox.waiting_since.store(now.0, Relaxed);
         }

@@ -69,6 +69,11 @@ impl Tasks {
         TaskId(FIRST_GATEWAY + (number % self.gateways as u64) as usize)
     }
 
+    /// The numbers of batches may all be multiples of one size, so they are mixed first.
+    pub fn gateway_for_many(&self, first: u64) -> TaskId {
+        self.gateway_for(first.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32)
+    }
+
     pub fn gateways(&self) -> impl Iterator<Item = TaskId> {
         (FIRST_GATEWAY..FIRST_GATEWAY + self.gateways).map(TaskId)
     }

@@ -34,6 +34,7 @@ mod scan;
 mod scans;
 mod security_log;
 mod send;
+mod sends;
 mod server;
 mod splitting;
 mod stall;
@@ -60,8 +61,8 @@ use self::enquiries::Enquiries;
 pub use self::founding::keep_listed;
 use self::memory::{RequestMemory, Reservation};
 use self::privacy::Searches;
-use self::problem::Problem;
 pub use self::problem::error_codes;
+use self::problem::{Limit, Problem};
 use self::queue::AdmissionQueue;
 use self::renderers::Renderers;
 use self::scans::Scans;
@@ -136,6 +137,10 @@ impl Api {
 
     fn reserve_for(&self, caller: &Caller) -> Result<Reservation, Problem> {
         self.memory.reserve(caller, &self.node.catalog())
+    }
+
+    fn count_met(&self, limit: Limit) {
+        self.metrics.limits_met.get_or_create(&[("limit", limit.name())]).inc();
     }
 
     /// Where `node` is now, which may not be where it was founded.

@@ -1,12 +1,13 @@
 //! How the HTTP handlers reach the node.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_directory::{Catalog, Vouched};
 use hopwire_model::{Moment, StoredBytes, Time};
 use hopwire_node::{Priority, Request};
-use hopwire_protocol::{Answer, Status};
+use hopwire_protocol::{Answer, Status, Ticket};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
@@ -18,6 +19,11 @@ use crate::peer::{Channel, Rehearsal};
 use crate::wire::{Console, Wire};
 
 const LOOK_FOR_TOUCH_EVERY: Duration = Duration::from_millis(10);
+
+thread_local! {
+    /// While this thread is in [`NodeHandle::together`], the sends that have been asked of the node.
+    static GATHERED: RefCell<Option<Vec<(Ticket, Request)>>> = const { RefCell::new(None) };
+}
 
 /// The last moment at which the node was in touch with the directory, and cluster time then.
 #[derive(Clone, Copy)]
@@ -51,13 +57,29 @@ impl NodeHandle {
             sampled = host.observer.sample(call, parent, now);
             *is_traced = sampled.is_some();
         }
-        host.node.handle_request(ticket, request, &mut &*host);
-        host.pool.announce_throttled(now);
+        GATHERED.with_borrow_mut(|gathered| match (gathered, &request) {
+            (Some(sends), Request::Send { .. }) => sends.push((ticket, request)),
+            _ => {
+                host.node.handle_request(ticket, request, &mut &*host);
+                host.pool.announce_throttled(now);
+            }
+        });
         let (answer, trace) = answer.await.expect("the host keeps a reply until it is answered");
         if let (Some(sampled), Some(trace)) = (sampled, trace) {
             host.observer.finish(sampled, &trace, &answer, &host.node.catalog());
         }
         answer
+    }
+
+    /// The sends that are asked during `work` reach the node when it ends, all at once.
+    pub fn together(&self, work: &mut dyn FnMut()) {
+        let outer = GATHERED.replace(Some(Vec::new()));
+        work();
+        let sends = GATHERED.replace(outer).unwrap_or_default();
+        if !sends.is_empty() {
+            self.host.node.handle_sends(sends, &mut &*self.host);
+            self.host.pool.announce_throttled(clock::now());
+        }
     }
 
     /// Requests that do not pass it would be refused.

@@ -29,6 +29,11 @@ pub trait Backend: Send + Sync + 'static {
         self.ask_holding(Box::new(()), None, request)
     }
 
+    /// The sends that are asked during `work` may be kept back until it ends, and handed over at once.
+    fn together(&self, work: &mut dyn FnMut()) {
+        work();
+    }
+
     fn catalog(&self) -> Arc<Catalog>;
 
     /// What each member has stored in the whole cluster, as last heard.
@@ -69,6 +74,10 @@ impl Backend for NodeHandle {
         request: Request,
     ) -> BoxFuture<'_, Answer> {
         Box::pin(self.ask_for(holdings, parent, request))
+    }
+
+    fn together(&self, work: &mut dyn FnMut()) {
+        self.together(work);
     }
 
     fn catalog(&self) -> Arc<Catalog> {

@@ -73,7 +73,11 @@ pub fn cut(text: Option<&str>) -> Result<Option<PublicId>, Problem> {
 
 pub fn idempotency_key(headers: &HeaderMap) -> Result<Key, Problem> {
     let value = only(headers, KEY_HEADER, Code::InvalidKey)?;
-    let key = key(value.and_then(|value| value.to_str().ok()).unwrap_or_default())?;
+    key_to_send(value.and_then(|value| value.to_str().ok()).unwrap_or_default())
+}
+
+pub fn key_to_send(text: &str) -> Result<Key, Problem> {
+    let key = key(text)?;
     if key.bare.is_empty() { Err(invalid_key()) } else { Ok(key) }
 }
 

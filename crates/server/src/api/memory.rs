@@ -100,6 +100,11 @@ impl Reservation {
         self.0.shrink_to(blocks_for(bytes));
     }
 
+    /// Keeps room for an answer of this size, and for nothing else.
+    pub fn fit_answer(&self, bytes: usize) -> Result<(), Problem> {
+        self.make_room_for_answer(bytes).map(|()| self.shrink_to(bytes))
+    }
+
     /// Makes room for an answer that has yet to be loaded, in its turn among its caller's.
     pub async fn wait_to_load(
         &self,
@@ -119,8 +124,7 @@ impl Reservation {
     /// It is given back only once the client has taken the answer, or has gone.
     pub fn hold_until_sent(self, answer: impl Into<Bytes>) -> Result<Bytes, Problem> {
         let answer = answer.into();
-        self.make_room_for_answer(answer.len())?;
-        self.shrink_to(answer.len());
+        self.fit_answer(answer.len())?;
         Ok(Bytes::from_owner(Unsent { answer, _reservation: self }))
     }
 

@@ -14,14 +14,15 @@ use utoipa::{IntoParams, Modify, OpenApi};
 use super::input::{DoubtAfter, Seen, SentAfter, Timeout};
 use super::{
     activity, backup, catalog, closing, cluster, draining, feed, machines, nodes, placement,
-    quotas, read, scan, send, splitting, switches, tokens,
+    quotas, read, scan, send, sends, splitting, switches, tokens,
 };
 
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Hopwire", description = "Send messages to objects, and read their histories."),
     paths(
-        document, send::send, read::object, read::history, read::receipt, read::owner, read::now,
+        document, send::send, sends::sends,
+        read::object, read::history, read::receipt, read::owner, read::now,
         catalog::programs, catalog::deploy, catalog::roll_back, catalog::version,
         machines::invite, machines::join, machines::relocate, machines::replace, machines::revoke_machine,
         tokens::issue, tokens::list, tokens::expire, tokens::revoke,

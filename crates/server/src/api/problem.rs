@@ -200,6 +200,25 @@ impl Problem {
         &self.message
     }
 
+    pub fn status(&self) -> StatusCode {
+        self.code.status()
+    }
+
+    pub fn limit(&self) -> Option<Limit> {
+        self.limit
+    }
+
+    /// The seconds to wait before sending it again, if it was aborted.
+    pub fn wait(&self) -> Option<u16> {
+        (self.outcome == Outcome::Aborted).then_some(self.retry_after_seconds)
+    }
+
+    /// For when there is no room for all of it. It keeps its code, and the start of its message.
+    pub fn abridged(self) -> Self {
+        let message = format!("{:.48}...", self.message);
+        Self { message, object: None, id: None, key: None, ..self }
+    }
+
     pub fn about(self, object: impl Display) -> Self {
         Self { object: Some(object.to_string()), ..self }
     }
@@ -298,8 +317,8 @@ impl IntoResponse for Problem {
         let mut response = super::json(self.code.status(), &self);
         self.limit.map(|limit| response.extensions_mut().insert(limit));
         let headers = response.headers_mut();
-        if self.outcome == Outcome::Aborted {
-            headers.insert(header::RETRY_AFTER, self.retry_after_seconds.into());
+        if let Some(seconds) = self.wait() {
+            headers.insert(header::RETRY_AFTER, seconds.into());
         } else if self.code == Code::Unauthorized {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }

@@ -219,7 +219,7 @@ pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, St
     }
     reading
         .render(found.bytes(), move || {
-            send::settled(&catalog, &found, &spelled, &[], caller.role, memory)
+            send::settled(&catalog, &found, &spelled, &[], caller.role, memory)?.reply()
         })
         .await
 }

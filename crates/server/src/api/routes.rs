@@ -18,7 +18,8 @@ use super::naming::Addressed;
 use super::problem::{Code, Limit, Problem};
 use super::{
     Api, Reply, Shared, activity, backup, catalog, closing, cluster, draining, feed, machines,
-    nodes, openapi, placement, quotas, read, scan, security_log, send, splitting, switches, tokens,
+    nodes, openapi, placement, quotas, read, scan, security_log, send, sends, splitting, switches,
+    tokens,
 };
 use crate::console;
 
@@ -36,6 +37,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::POST, "/v1/objects/{id}/{message}", Senders, send::send),
         route(Method::POST, "/v1/objects/{id}/history", Senders, send_to_reserved_name),
         route(Method::POST, "/v1/objects/{id}/owner", Senders, send_to_reserved_name),
+        route(Method::POST, "/v1/sends", Senders, sends::sends),
         route(Method::GET, "/v1/objects/{id}", Callers, read::object),
         route(Method::GET, "/v1/objects/{id}/history", Callers, read::history),
         route(Method::GET, "/v1/objects/{id}/owner", Callers, read::owner),
@@ -134,7 +136,7 @@ fn route<T: 'static>(
             Err(problem) => problem.into_response(),
         };
         if let Some(limit) = answer.extensions().get::<Limit>() {
-            api.metrics.limits_met.get_or_create(&[("limit", limit.name())]).inc();
+            api.count_met(*limit);
         }
         answer.headers_mut().insert("hopwire-time", api.node.said_time().millisecond().into());
         addressed.name(answer)
@@ -150,7 +152,7 @@ async fn send_to_reserved_name(
     InPath(id): InPath<String>,
     request: Request,
 ) -> Reply {
-    let message = request.uri().path().rsplit('/').next().unwrap_or_default().to_owned();
+    let message = request.uri().path().rsplit('/').next().unwrap_or_default().into();
     send::send(api, caller, InPath((id, message)), request).await
 }
 

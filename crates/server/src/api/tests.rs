@@ -6,6 +6,7 @@ mod connections;
 mod holdings;
 mod late;
 mod scripted;
+mod sends;
 mod strangers;
 
 use std::time::Duration;

@@ -18,6 +18,7 @@ const ADMITTED: &[(&str, &[&str])] = &[
     ("POST /v1/objects/{id}/{message}", SENDERS),
     ("POST /v1/objects/{id}/history", SENDERS),
     ("POST /v1/objects/{id}/owner", SENDERS),
+    ("POST /v1/sends", SENDERS),
     ("GET /v1/objects/{id}", EVERYONE),
     ("GET /v1/objects/{id}/history", EVERYONE),
     ("GET /v1/objects/{id}/owner", EVERYONE),

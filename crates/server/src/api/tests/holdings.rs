@@ -24,13 +24,13 @@ const CALLERS: [(&str, Role); 4] = [
 ];
 
 /// Each token is its caller's name. Objects are letters, the one kind that needs no deployment.
-struct Node {
-    api: Arc<Api>,
-    script: Script,
+pub struct Node {
+    pub api: Arc<Api>,
+    pub script: Script,
 }
 
 impl Node {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let (api, script) = scripted::start();
         let credentials = CALLERS.map(|(name, _)| Credential {
             hash: Digest::of(name.as_bytes()),
@@ -43,7 +43,7 @@ impl Node {
         Self { api, script }
     }
 
-    fn call(&self, token: &str, line: &str) -> JoinHandle<Response> {
+    pub fn call(&self, token: &str, line: &str) -> JoinHandle<Response> {
         let (method, uri) = line.split_once(' ').unwrap();
         let request = Request::builder().method(method).uri(uri).header(KEY.0, KEY.1);
         let request = request.header("authorization", format!("Bearer {token}"));
@@ -52,7 +52,7 @@ impl Node {
     }
 
     /// The clock is paused, so `None` means that every handler waits for something else.
-    async fn asked(&mut self) -> Option<(Asked, Pending)> {
+    pub async fn asked(&mut self) -> Option<(Asked, Pending)> {
         timeout(SECOND / 1000, self.script.requests.recv()).await.ok()?
     }
 
@@ -73,7 +73,7 @@ impl Node {
         call.await.unwrap()
     }
 
-    async fn has_a_request_inside(&self, name: &str) -> bool {
+    pub async fn has_a_request_inside(&self, name: &str) -> bool {
         self.api.queue.apply(&caller(name), SECOND).admit().await.unwrap().priority
             > Priority::threshold_at(1)
     }
@@ -146,7 +146,7 @@ fn call_of(caller: Caller) -> hopwire_model::Call {
     hopwire_model::Call { object, message: "m".into(), arguments, caller, key: "key".into() }
 }
 
-fn succeed(asked: Asked) -> Answer {
+pub fn succeed(asked: Asked) -> Answer {
     match asked {
         Asked::Send { .. } => {
             Answer::Settled { receipt: receipt(call_of(caller("member")), ""), route: Vec::new() }
