@@ -20,6 +20,7 @@ from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
 
 SEND = "POST /v1/objects/{id}/{message}"
+SENDS = "POST /v1/sends"
 RECEIPT = "GET /v1/objects/{id}/requests/{key}"
 BODY_BYTES_MAX = 512 << 10
 PUBLIC_KEY = (
@@ -91,6 +92,9 @@ class Api:
             self.disagreements.add(f"{what}: {media} is not described")
         elif media == "application/json":
             schema = described["content"][media]["schema"] | {"components": self.components}
+            if "$ref" in schema:
+                # It may be a part of another schema too, but here it is the whole.
+                schema["unevaluatedProperties"] = False
             for error in Draft202012Validator(schema).iter_errors(value):
                 self.disagreements.add(f"{what} at {error.json_path}: {error.message}")
 
@@ -125,7 +129,17 @@ def test_the_document_is_valid_and_describes_every_parameter_of_its_paths(api: A
 
 
 def test_every_described_answer_is_given_and_every_answer_is_as_described(api: Api) -> None:
-    for stage in (transact, operate, grow, read_everything, trespass, err, overload, fail):
+    for stage in (
+        transact,
+        send_many,
+        operate,
+        grow,
+        read_everything,
+        trespass,
+        err,
+        overload,
+        fail,
+    ):
         stage(api)
     assert not api.disagreements, "\n".join(sorted(api.disagreements))
     described = {(line, s) for line, each in api.operations.items() for s in each["responses"]}
@@ -143,6 +157,18 @@ def transact(api: Api) -> None:
     api.expect(404, RECEIPT, key="never")
     api.expect(404, "GET /v1/objects/{id}", id="account:never")
     api.expect(200, "GET /v1/kinds/{kind}/objects", query="?limit=1")
+
+
+def send_many(api: Api) -> None:
+    payment = {"object": "account:a", "message": "pay"}
+    sends = [
+        {**payment, "key": key, "arguments": {"to": "account:b", "amount": amount}}
+        for key, amount in (("paid", 1), ("paid", 2), ("refused", -1))
+    ]
+    answers = api.expect(200, SENDS, {"sends": sends})["answers"]
+    assert [answer["status"] for answer in answers] == [200, 409, 422]
+    api.expect(413, SENDS, {"sends": sends * 334})
+    api.expect(429, SENDS, {"sends": sends}, {"Hopwire-Sent-After": "0"})
 
 
 def operate(api: Api) -> None:

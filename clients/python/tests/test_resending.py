@@ -36,11 +36,13 @@ def serve(*script: Answer, distance: float = 0) -> Iterator[tuple[str, list[str]
 
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
+            if self.path == "/v1/sends":
+                return self.answer(404, {"outcome": "rejected", "code": "unknown_route"}, {})
             keys.append(self.headers["Idempotency-Key"])
             status, body, headers = script[min(len(keys), len(script)) - 1]
             if isinstance(body, dict) and "id" not in body:
                 body = {"id": "a:b", "key": keys[-1], **body}
-            self.answer(status, body, headers)
+            return self.answer(status, body, headers)
 
         def answer(self, status: int, body: Any, headers: dict[str, str]) -> None:
             time.sleep(distance)

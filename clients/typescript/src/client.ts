@@ -44,6 +44,7 @@ export class Client {
       headers,
       body: encode(args),
       names: { id: object, key },
+      message,
     };
     try {
       return committed(

@@ -105,7 +105,7 @@ export class Cluster {
       const dates = request.method === "POST" && this.#dates.headers(tries);
       const signed = { ...request, headers: { ...this.#headers, ...request.headers, ...dates } };
       const node = this.#bestNode();
-      const response = await node.exchange(signed, this.#timeoutMs + GRACE_MS);
+      const response = await node.gatherer.exchange(signed, this.#timeoutMs + GRACE_MS);
       this.#dates.hear(response.time);
       if (response.status < 500 && response.status !== 429) this.#budget.earn();
       // A node in trouble speaks only for itself. Overload and contention are everywhere.

@@ -69,7 +69,7 @@ export class Connection {
     this.#session.destroy(new Error(reason));
   }
 
-  #transmit({ method, path, headers, body }: Request, waitMs: number): Promise<Response> {
+  #transmit({ method, path, headers, body, onLine }: Request, waitMs: number): Promise<Response> {
     return new Promise((resolve, reject) => {
       const target = { ":method": method, ":authority": this.#authority, ":path": path };
       const stream = this.#session.request({ ...target, ...headers });
@@ -94,6 +94,15 @@ export class Connection {
         }
         response.body += text;
         this.#silentTurns = 0;
+        if (!onLine || response.status !== 200 || !text.includes("\n")) return;
+        const lines = response.body.split("\n");
+        response.body = lines.pop()!;
+        try {
+          for (const line of lines) onLine(line, response.time);
+        } catch {
+          fail("its answers are not a Hopwire node's");
+          stream.close(constants.NGHTTP2_CANCEL);
+        }
       });
       stream.on("end", () => response.status !== 0 && resolve(response));
       stream.on("error", (error: Error) => fail(error.message));

@@ -12,6 +12,10 @@ export interface Request {
   members?: string[];
   /** What every answer to it names. */
   names?: Names;
+  /** Only a send has one. */
+  message?: string;
+  /** Takes each line of a 200 as it comes, with the response's time. They are not in its body. */
+  onLine?: (line: string, time: string | undefined) => void;
 }
 
 export interface Names {

@@ -1,6 +1,8 @@
 // One node, and what a client believes about it. A wrong belief costs time and no more.
 
 import { Connection } from "./connection.js";
+import { Aborted } from "./errors.js";
+import { Gatherer } from "./gather.js";
 import type { Request, Response } from "./http.js";
 
 /** Other nodes are preferred for this long after one has failed, or has come back. */
@@ -12,6 +14,7 @@ const ROUND_TRIPS_PER_PROBE = 3;
 
 export class Node {
   readonly url: string;
+  readonly gatherer: Gatherer = new Gatherer(this);
   roundTripMs = Infinity;
   /**
    * Time alone does not clear this. Finding that a node is still silent is slow, so a probe pays
@@ -42,6 +45,8 @@ export class Node {
   }
 
   async exchange(request: Request, waitMs: number): Promise<Response> {
+    // A send may have waited for company since.
+    if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
     if (!this.#connection || this.#connection.isClosed) this.#connection = this.#connect();
     try {
       const response = await this.#connection.exchange(request, waitMs);

@@ -41,11 +41,12 @@ pub struct Client {
     pub(crate) doubt_after: Option<u64>,
     /// The version of the catalog that changes are made against, if it has been fixed.
     pub(crate) seen: Option<u64>,
-    authorization: HeaderValue,
-    timeout: Duration,
+    pub(crate) authorization: HeaderValue,
+    pub(crate) timeout: Duration,
     timeout_header: HeaderValue,
     pub(crate) patience: Duration,
-    silence: Duration,
+    pub(crate) silence: Duration,
+    pub(crate) gathers: bool,
     pub(crate) prefers_nearest: bool,
     pub(crate) follows_nodes: bool,
 }
@@ -86,6 +87,7 @@ impl Client {
             timeout: Duration::from_secs(5),
             timeout_header: HeaderValue::from_static("5000"),
             patience: Duration::from_secs(30),
+            gathers: true,
             prefers_nearest: false,
             follows_nodes: false,
         })
@@ -96,6 +98,14 @@ impl Client {
     #[must_use]
     pub fn preferring_nearest(mut self) -> Self {
         self.prefers_nearest = true;
+        self
+    }
+
+    /// Gives each send a request of its own. Otherwise, sends that are made at the same time share
+    /// one `POST /v1/sends`, which costs both ends less.
+    #[must_use]
+    pub fn sending_singly(mut self) -> Self {
+        self.gathers = false;
         self
     }
 
@@ -163,25 +173,23 @@ impl Client {
     ) -> Result<Response, Error> {
         // The date 0 would only ask for the time, and there is no second try.
         let key = key.map(|key| (key, self.dates.told().max(1)));
-        self.request_dated(method, path, key, body.into()).await
+        self.send_probes();
+        let response = self.ask(&self.best_endpoint(), method, path, key, body.into()).await;
+        response.inspect(|response| self.earn_by(response))
     }
 
-    /// A key comes with the date of its send.
-    pub(crate) async fn request_dated(
-        &self,
-        method: Method,
-        path: &str,
-        key: Option<(&str, u64)>,
-        body: Bytes,
-    ) -> Result<Response, Error> {
-        self.send_probes();
-        let response = self.ask(&self.best_endpoint(), method, path, key, body).await?;
+    pub(crate) fn earn_by(&self, response: &Response) {
         if !matches!(response.status, 429 | 500..) {
             self.budget.earn();
         }
-        Ok(response)
     }
 
+    /// How long it listens for an answer.
+    pub(crate) fn wait(&self) -> Duration {
+        self.timeout.saturating_add(GRACE)
+    }
+
+    /// A key comes with the date of its send.
     pub(crate) async fn ask(
         &self,
         endpoint: &Endpoint,
@@ -190,6 +198,33 @@ impl Client {
         key: Option<(&str, u64)>,
         body: Bytes,
     ) -> Result<Response, Error> {
+        let (key, date) = key.unzip();
+        let mut request = self.compose(endpoint, method, path, date, body)?;
+        if let Some(key) = key {
+            let mut key = HeaderValue::try_from(key).map_err(|_| Error::InvalidText("key"))?;
+            // Keeps a value that never repeats out of HTTP/2's table of those that do.
+            key.set_sensitive(true);
+            request.headers_mut().insert(IDEMPOTENCY_KEY, key);
+        }
+        let response = endpoint.exchange(request, self.wait(), self.silence).await?;
+        self.hear_time_in(&response);
+        Ok(response)
+    }
+
+    pub(crate) fn hear_time_in(&self, response: &Response) {
+        if let Some(time) = response.time {
+            self.dates.hear(time);
+        }
+    }
+
+    pub(crate) fn compose(
+        &self,
+        endpoint: &Endpoint,
+        method: Method,
+        path: &str,
+        date: Option<u64>,
+        body: Bytes,
+    ) -> Result<Request<Full<Bytes>>, Error> {
         let content_type =
             if body.starts_with(b"\0asm") { "application/wasm" } else { "application/json" };
         let mut request = Request::new(Full::new(body));
@@ -199,11 +234,7 @@ impl Client {
         headers.insert(AUTHORIZATION, self.authorization.clone());
         headers.insert(TIMEOUT_MS, self.timeout_header.clone());
         headers.insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
-        if let Some((key, date)) = key {
-            let mut key = HeaderValue::try_from(key).map_err(|_| Error::InvalidText("key"))?;
-            // Keeps a value that never repeats out of HTTP/2's table of those that do.
-            key.set_sensitive(true);
-            headers.insert(IDEMPOTENCY_KEY, key);
+        if let Some(date) = date {
             let mut told = HeaderValue::from(date);
             told.set_sensitive(true);
             headers.insert(SENT_AFTER, told);
@@ -214,12 +245,7 @@ impl Client {
         if let Some(seen) = self.seen {
             headers.insert(SEEN, seen.into());
         }
-        let response =
-            endpoint.exchange(request, self.timeout.saturating_add(GRACE), self.silence).await?;
-        if let Some(time) = response.time {
-            self.dates.hear(time);
-        }
-        Ok(response)
+        Ok(request)
     }
 
     /// Makes a request that is safe to repeat, until some node gives a lasting answer. Once a try of

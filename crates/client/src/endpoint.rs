@@ -8,12 +8,15 @@ use http::header::RETRY_AFTER;
 use http::uri::{Authority, Scheme};
 use http::{HeaderMap, Request, Uri};
 use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
+use crate::gather::{Gathering, OPEN_MAX};
 use crate::health::Health;
 use crate::unhurried::Unhurried;
 use crate::{Error, Response, Trust};
@@ -32,6 +35,9 @@ pub(crate) struct Endpoint {
     pub trust: Trust,
     sender: Mutex<Option<Sender>>,
     health: Mutex<Health>,
+    pub gathering: Mutex<Gathering>,
+    /// For open sends.
+    pub places: Semaphore,
     /// Held while connecting. It keeps the last failure, and when that was.
     dialing: tokio::sync::Mutex<Option<(Instant, Error)>>,
 }
@@ -51,9 +57,10 @@ impl Endpoint {
     }
 
     fn unconnected(scheme: Scheme, authority: Authority, trust: Trust) -> Self {
-        let (url, (sender, health, dialing)) =
+        let (url, (sender, health, gathering, dialing)) =
             (format!("{scheme}://{authority}"), Default::default());
-        Self { url, scheme, authority, trust, sender, health, dialing }
+        let places = Semaphore::new(OPEN_MAX);
+        Self { url, scheme, authority, trust, sender, health, gathering, places, dialing }
     }
 
     pub fn uri(&self, path: &str) -> Result<Uri, Error> {
@@ -75,36 +82,53 @@ impl Endpoint {
         wait: Duration,
         silence: Duration,
     ) -> Result<Response, Error> {
-        let result = self.connect_and_transmit(request, wait, silence).await;
-        match &result {
+        let read = |head, body| self.read_whole(head, body);
+        let result = self.converse(request, wait, silence, read).await;
+        self.note(result.as_ref());
+        result
+    }
+
+    /// Judges the node's health by how a request has ended.
+    pub fn note(&self, result: Result<&Response, &Error>) {
+        match result {
             Ok(response) if response.blames_the_node() => self.health().handle_failure(),
             Ok(_) => self.health().handle_success(),
             Err(_) => self.health().handle_silence(),
         }
-        result
     }
 
-    async fn connect_and_transmit(
+    /// `read` is given the answer's head, and its body as that comes.
+    pub async fn converse<T, F: Future<Output = Result<T, Error>>>(
         &self,
         request: Request<Full<Bytes>>,
         wait: Duration,
         silence: Duration,
-    ) -> Result<Response, Error> {
+        read: impl FnOnce(Response, Incoming) -> F,
+    ) -> Result<T, Error> {
         let sender = match self.open_sender() {
             Some(sender) => sender,
             // Boxed, so that the future of every request does not carry room for a handshake.
             None => Box::pin(self.dial(silence)).await?,
         };
-        timeout(wait, self.transmit(sender, request))
+        let answer = async {
+            let (head, body) = self.transmit(sender, request).await?;
+            read(head, body).await
+        };
+        timeout(wait, answer)
             .await
             .unwrap_or_else(|_| Err(self.no_answer(format_args!("waited {wait:?}"))))
+    }
+
+    pub async fn read_whole(&self, head: Response, body: Incoming) -> Result<Response, Error> {
+        let body = body.collect().await.map_err(|error| self.no_answer(error))?;
+        Ok(Response { body: body.to_bytes(), ..head })
     }
 
     async fn transmit(
         &self,
         mut sender: Sender,
         request: Request<Full<Bytes>>,
-    ) -> Result<Response, Error> {
+    ) -> Result<(Response, Incoming), Error> {
         let response =
             sender.try_send_request(request).await.map_err(|mut failure| {
                 match failure.take_message() {
@@ -116,8 +140,7 @@ impl Endpoint {
         let retry_after = retry_after(response.headers());
         let time = response.headers().get("hopwire-time");
         let time = time.and_then(|time| time.to_str().ok()?.parse().ok());
-        let body = response.into_body().collect().await.map_err(|error| self.no_answer(error))?;
-        Ok(Response { status, body: body.to_bytes(), retry_after, time })
+        Ok((Response { status, body: Bytes::new(), retry_after, time }, response.into_body()))
     }
 
     /// Requests that queue behind one attempt to connect share its result, good or bad.
@@ -178,7 +201,7 @@ impl Endpoint {
         Error::Unreachable { url: self.url.clone(), reason: reason.to_string() }
     }
 
-    fn no_answer(&self, reason: impl ToString) -> Error {
+    pub fn no_answer(&self, reason: impl ToString) -> Error {
         Error::NoAnswer { url: self.url.clone(), reason: reason.to_string() }
     }
 }

@@ -12,6 +12,7 @@ mod dates;
 mod discovery;
 mod endpoint;
 mod error;
+mod gather;
 mod health;
 mod operate;
 mod outcome;

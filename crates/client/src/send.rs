@@ -8,10 +8,10 @@ use serde::Serialize;
 
 use crate::backoff::Backoff;
 use crate::client::escaped;
-use crate::{Client, Error, Outcome};
+use crate::gather::Written;
+use crate::{Client, Error, Outcome, Problem};
 
 /// Enough for most requests. Growing from nothing costs more than writing does.
-const BODY_ROOM: usize = 384;
 const PATH_ROOM: usize = 64;
 
 /// A random idempotency key.
@@ -104,15 +104,28 @@ impl Client {
         key: &str,
         date: u64,
     ) -> Outcome {
-        let (mut body, mut path) =
-            (Vec::with_capacity(BODY_ROOM), String::with_capacity(PATH_ROOM));
-        if serde_json::to_writer(&mut body, arguments).is_err() {
+        let Ok(written) = Written::new(object, message, arguments, key) else {
             return Outcome::from_error(Error::InvalidText("JSON"));
-        }
-        write!(path, "/v1/objects/{}/{}", escaped(object), escaped(message))
-            .expect("a string takes any text");
-        let response =
-            self.request_dated(Method::POST, &path, Some((key, date)), body.into()).await;
+        };
+        self.send_probes();
+        let endpoint = self.best_endpoint();
+        let Some(_place) = endpoint.open_send(self.wait()).await else {
+            let (code, message) =
+                ("overloaded".into(), "this client has too many sends open".into());
+            return Outcome::Aborted(Problem { code, message, ..Problem::default() });
+        };
+        let response = match self.send_with_others(&endpoint, &written, date).await {
+            Some(response) => response,
+            None => {
+                let mut path = String::with_capacity(PATH_ROOM);
+                write!(path, "/v1/objects/{}/{}", escaped(object), escaped(message))
+                    .expect("a string takes any text");
+                let (key, body) = (Some((key, date)), written.arguments());
+                // Boxed, so that sends that share a request do not each carry room for one.
+                Box::pin(self.ask(&endpoint, Method::POST, &path, key, body)).await
+            }
+        };
+        let response = response.inspect(|response| self.earn_by(response));
         match response.and_then(|response| response.about(Some(object), Some(key))) {
             Ok(response) => Outcome::from_response(&response),
             Err(error) => Outcome::from_error(error),

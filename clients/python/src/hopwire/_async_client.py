@@ -49,7 +49,7 @@ class AsyncClient:
         # Half of a surrogate pair has no UTF-8. It is escaped, for the node to reject.
         body = text.encode(errors="backslashreplace")
         target = path("objects", object, message)
-        request = Request("POST", target, headers, body, _COMMITTED, object, key)
+        request = Request("POST", target, headers, body, _COMMITTED, object, key, message)
         try:
             return build(Committed, await self._cluster.ask(request), key=key)
         except HopwireError as failure:

@@ -18,8 +18,10 @@ from ._budget import ResendBudget
 from ._dates import Dates, Tries
 from ._discovery import choose_urls
 from ._errors import Aborted, HopwireError, Refused, Unknown
-from ._http import Request, header_text
+from ._gather import Batch, Gatherer
+from ._http import Request, Response, header_text
 from ._node import Node
+from ._window import Window
 
 #: Round trips that differ by less than this are equal, so that noise does not reorder a region.
 _NEAR_SECONDS = 0.005
@@ -85,6 +87,8 @@ class Cluster:
         #: The process that opened the session. Its children share its sockets.
         self._process: int | None = None
         self._dates = Dates()
+        self._window = Window()
+        self._gatherer = Gatherer(self._post_batch)
         self._is_closed = False
 
     async def ask(self, request: Request) -> dict[str, Any]:
@@ -135,18 +139,8 @@ class Cluster:
             raise RuntimeError("this client was used before a fork; make another in this process")
         wait = 0.0
         try:
-            async with self._place(deadline):
-                session = self._open_session()
-                for node in () if self._is_alone else self._nodes:
-                    node.probe_if_due(session)
-                if monotonic() >= self._discover_at:
-                    self._discover_at = monotonic() + _DISCOVER_EVERY_SECONDS
-                    self._discovery = asyncio.create_task(self._discover(session))
-                node = self._best_node()
-                if request.method == "POST":
-                    dates = self._dates.headers(tries)
-                    request = replace(request, headers={**request.headers, **dates})
-                response = await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
+            ask = self._ask_alone if request.message is None else self._send
+            node, response = await ask(request, tries, deadline)
             self._dates.hear(response.time)
             if response.status < 500 and response.status != 429:
                 self._budget.earn()
@@ -161,6 +155,45 @@ class Cluster:
         except HopwireError as failure:
             return failure, wait
 
+    async def _send(self, request: Request, tries: Tries, deadline: float) -> tuple[Node, Response]:
+        await self._window.enter(self._wait_for_place(deadline))
+        began, status = monotonic(), None
+        try:
+            shared = await self._gatherer.send(request, tries, deadline)
+            node, response = shared or await self._ask_alone(request, tries, deadline)
+            status = response.status
+            return node, response
+        finally:
+            self._window.leave(status, monotonic() - began)
+
+    async def _ask_alone(
+        self, request: Request, tries: Tries, deadline: float
+    ) -> tuple[Node, Response]:
+        async with self._place(deadline):
+            session = self._open_session()
+            node = self._choose_node(session)
+            if request.method == "POST":
+                dates = self._dates.headers(tries)
+                request = replace(request, headers={**request.headers, **dates})
+            return node, await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
+
+    async def _post_batch(self, batch: Batch) -> None:
+        async with self._place(batch.deadline):
+            session, tries = self._open_session(), Tries()
+            node, dates = self._choose_node(session), self._dates.headers(tries)
+            request = batch.request(node, dates, tries.latest)
+            response = await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
+        batch.end(node, request, response)
+
+    def _choose_node(self, session: aiohttp.ClientSession) -> Node:
+        """It also starts the probes and the discovery that are due."""
+        for node in () if self._is_alone else self._nodes:
+            node.probe_if_due(session)
+        if monotonic() >= self._discover_at:
+            self._discover_at = monotonic() + _DISCOVER_EVERY_SECONDS
+            self._discovery = asyncio.create_task(self._discover(session))
+        return self._best_node()
+
     async def _discover(self, session: aiohttp.ClientSession) -> None:
         """If it fails, the nodes that it has will do until the next time."""
         with suppress(HopwireError):
@@ -174,9 +207,8 @@ class Cluster:
     @asynccontextmanager
     async def _place(self, deadline: float) -> AsyncIterator[None]:
         """Only the wait has this deadline, or a request that had left would be called aborted."""
-        wait = deadline - monotonic() if self._patience else self._timeout + _GRACE_SECONDS
         try:
-            async with asyncio.timeout(wait):
+            async with asyncio.timeout(self._wait_for_place(deadline)):
                 await self._places.acquire()
         except TimeoutError:
             raise Aborted("overloaded", "this client has too many requests open") from None
@@ -184,6 +216,9 @@ class Cluster:
             yield
         finally:
             self._places.release()
+
+    def _wait_for_place(self, deadline: float) -> float:
+        return deadline - monotonic() if self._patience else self._timeout + _GRACE_SECONDS
 
     def _best_node(self) -> Node:
         """The first near node in good standing, or else the one that failed longest ago."""

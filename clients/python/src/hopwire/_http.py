@@ -1,7 +1,7 @@
 """Requests and responses as HTTP carries them, and what a response proves."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from typing import Any
 from urllib.parse import quote, urlencode
@@ -26,6 +26,10 @@ class Request:
     #: The object and the key that every answer to it names.
     object: str | None = None
     key: str | None = None
+    #: Only a send has one.
+    message: str | None = None
+    #: Takes each line of a 200 as it comes, with the response's time. They are no part of its body.
+    on_line: Callable[[bytes, str | None], None] | None = None
 
 
 @dataclass(frozen=True, slots=True)

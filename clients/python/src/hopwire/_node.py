@@ -87,7 +87,15 @@ class Node:
                     allow_redirects=False,
                 ) as response,
             ):
-                body = await response.read()
+                told = response.headers.get("Hopwire-Time", "")
+                time, body = told if told.isdecimal() else None, bytearray()
+                async for piece in response.content.iter_any():
+                    self._heard_at = monotonic()
+                    body += piece
+                    if request.on_line and response.status == 200 and b"\n" in piece:
+                        *lines, body = body.split(b"\n")
+                        for line in lines:
+                            request.on_line(bytes(line), time)
         except aiohttp.ClientConnectorError as error:
             raise Aborted("unreachable", f"cannot connect to {self.url}: {error}") from error
         except (aiohttp.ClientError, OSError) as error:
@@ -95,8 +103,7 @@ class Node:
         self._heard_at = monotonic()
         retry_after = response.headers.get("Retry-After", "")
         wait = float(retry_after) if retry_after.isdecimal() else 0
-        time = response.headers.get("Hopwire-Time", "")
-        return Response(response.status, wait, body, time if time.isdecimal() else None)
+        return Response(response.status, wait, bytes(body), time)
 
     async def _until_silent(self, session: aiohttp.ClientSession) -> None:
         """A paused process closes nothing, and a slow transaction looks the same. A ping tells."""
