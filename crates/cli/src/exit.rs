@@ -15,9 +15,9 @@ Exit codes:
   5  unknown: it may have been applied; send again, with the same key
   6  the audit found the record unsound";
 
-const REJECTED: u8 = 2;
+pub const REJECTED: u8 = 2;
 pub const NO: u8 = 3;
-const ABORTED: u8 = 4;
+pub const ABORTED: u8 = 4;
 pub const UNKNOWN: u8 = 5;
 pub const UNSOUND: u8 = 6;
 

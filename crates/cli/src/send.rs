@@ -1,5 +1,9 @@
-//! `hopwire send`: one transaction.
+//! `hopwire send`: one transaction, or a file of them.
 
+mod file;
+mod many;
+
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
@@ -14,16 +18,22 @@ use crate::output::say_json;
 #[derive(clap::Args)]
 pub struct Args {
     /// Such as account:acme
-    object: String,
+    #[arg(required_unless_present = "file")]
+    object: Option<String>,
     /// Such as pay
-    message: String,
+    #[arg(required_unless_present = "file")]
+    message: Option<String>,
     /// NAME=VALUE pairs, or one JSON object. A VALUE that is not JSON is taken as a string
     #[arg(value_parser = parse_argument)]
     arguments: Vec<Map<String, Value>>,
     /// The idempotency key. With the same key, a message applies at most once [default: random]
     #[arg(long)]
     key: Option<String>,
-    /// Print the answer as one JSON object, with the id and the key
+    /// Send all that this file lists, in no particular order; - is standard input. Each line is
+    /// {"object", "message", "arguments", "key"}. It is safe to send a file again
+    #[arg(long, conflicts_with_all = ["object", "key"])]
+    file: Option<PathBuf>,
+    /// Print each answer as one JSON object, with the id and the key
     #[arg(long)]
     json: bool,
     #[command(flatten)]
@@ -31,6 +41,10 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<ExitCode> {
+    if let Some(path) = &args.file {
+        return many::run(&args.connection.client()?, path, args.json).await;
+    }
+    let (object, message) = args.object.zip(args.message).expect("they are required");
     let mut arguments = Map::new();
     for (name, value) in args.arguments.into_iter().flatten() {
         ensure!(!arguments.contains_key(&name), "the argument {name:?} is given twice");
@@ -38,10 +52,10 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
     let key = args.key.unwrap_or_else(fresh_key);
     let client = args.connection.client()?;
-    let outcome = client.send_with_key(&args.object, &args.message, &arguments, &key).await;
+    let outcome = client.send_with_key(&object, &message, &arguments, &key).await;
     if args.json {
         let mut answer = serde_json::to_value(&outcome)?;
-        answer["id"] = args.object.into();
+        answer["id"] = object.into();
         answer["key"] = key.into();
         say_json(&answer)?;
     } else {

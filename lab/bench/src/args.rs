@@ -50,6 +50,11 @@ pub struct Args {
     /// Issue each firm a token, and send its trades with that and not the operator's
     #[arg(long)]
     pub members: bool,
+    // Gains CPU in the nodes and the generator. Off because the recorded figures are of a request
+    // for each trade. Turn it on to measure members that send files. See journal/many-sends.md.
+    /// Send the trades that arrive together in one POST /v1/sends, each with its own firm's token
+    #[arg(long)]
+    pub bulk: bool,
     /// Seeds the arrivals and the traffic [default: a fresh one]
     #[arg(long)]
     pub seed: Option<u64>,
@@ -202,7 +207,8 @@ pub struct Args {
     /// Beside the traffic, keep sending five transactions that it could starve, and time them
     #[arg(long, help_heading = TUNING)]
     pub awkward: bool,
-    /// Generator threads [default: one for each 10,000 a second, or 5,000 with --url]
+    /// Generator threads [default: one for each 10,000 a second, or 5,000 with --url; half as many
+    /// with --bulk]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256), help_heading = TUNING)]
     pub threads: Option<u16>,
 
@@ -300,6 +306,8 @@ impl Args {
         let most = if self.generator.is_some() { cores } else { cores.div_ceil(2) };
         // A busier thread puts more requests in each packet. Over a real network packets cost more.
         let each = if self.url.is_empty() { 10_000.0 } else { 5_000.0 };
+        // Each thread gathers its own trades, so fewer of them make fuller requests.
+        let each = if self.bulk { 2.0 * each } else { each };
         self.threads.unwrap_or(((rate / each).ceil() as usize).clamp(1, most) as u16)
     }
 }

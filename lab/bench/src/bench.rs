@@ -63,6 +63,7 @@ impl<'a> Bench<'a> {
         cluster.controllers = groups.iter().filter(|group| group.parent.is_none()).count() as u16;
         let map = Map::new(&client.nodes().await?, cluster.controllers);
         let mut nodes = Nodes::follow(map, token, trust);
+        nodes.bulk = args.bulk;
         if let Some(region) = &args.region {
             nodes.regions = vec![nodes.map().region_named(region)?];
         }
@@ -324,6 +325,7 @@ impl<'a> Bench<'a> {
             hot_skew: mix.hot_skew,
             pair_share: mix.pair_share,
             beside: self.args.beside.clone(),
+            bulk: self.args.bulk,
             rate,
             seconds,
             generators: self.args.share().of,

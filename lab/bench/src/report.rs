@@ -31,6 +31,8 @@ pub struct Setting {
     pub hot_skew: f64,
     pub pair_share: f64,
     pub beside: Vec<Stream>,
+    #[serde(default)]
+    pub bulk: bool,
     pub rate: f64,
     pub seconds: u64,
     pub generators: u16,

@@ -38,6 +38,7 @@ mod draining;
 mod eras;
 mod exports;
 mod feed;
+mod files;
 mod forgeries;
 mod frozen;
 mod full_disk;

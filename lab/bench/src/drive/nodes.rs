@@ -20,6 +20,8 @@ pub struct Nodes {
     pub maps: watch::Receiver<Arc<Map>>,
     /// By firm. Without them the operator sends every trade.
     pub member_tokens: Arc<[String]>,
+    /// Trades share requests to `/v1/sends`.
+    pub bulk: bool,
     /// The regions that this generator's clients are in.
     pub regions: Vec<u8>,
     operator: Operator,
@@ -44,7 +46,7 @@ impl Nodes {
         let regions = (0..map.region_names.len() as u8).collect();
         let ((sender, maps), (member_tokens, operator)) =
             (watch::channel(map.into()), Default::default());
-        (Self { maps, member_tokens, regions, operator }, sender)
+        (Self { maps, member_tokens, bulk: false, regions, operator }, sender)
     }
 
     /// The latest.
@@ -53,7 +55,8 @@ impl Nodes {
     }
 
     pub fn client(&self, node: &Node) -> Result<Client> {
-        self.operator.client([node]).with_context(|| format!("node {}", node.name))
+        let client = self.operator.client([node]).with_context(|| format!("node {}", node.name))?;
+        Ok(if self.bulk { client } else { client.sending_singly() })
     }
 
     /// One for each node that is serving.

@@ -1,0 +1,145 @@
+//! `hopwire send --file`: every send of a file, as fast as the cluster takes them.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::{Duration, Instant};
+use std::{fs, io};
+
+use anyhow::Result;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hopwire_client::{Client, Outcome};
+use hopwire_progress::Progress;
+use serde::Serialize;
+
+use super::file::{self, Listed};
+use crate::exit;
+use crate::output::say_json;
+
+const OPEN_AT_FIRST: usize = 64;
+/// They take little more than half of a member's usual quota of memory.
+const OPEN_MAX: usize = 8_192;
+/// A send that takes this much longer than the quickest has queued. A node lets it queue for 1 s.
+const QUEUEING_MAX: Duration = Duration::from_millis(400);
+
+/// How many sends are open at once. It doubles with each round trip until they begin to queue.
+struct Window {
+    size: usize,
+    quickest: Duration,
+}
+
+#[derive(Default)]
+struct Counts {
+    committed: usize,
+    refused: usize,
+    rejected: usize,
+    aborted: usize,
+    unknown: usize,
+}
+
+#[derive(Serialize)]
+struct Answer<'a> {
+    line: usize,
+    #[serde(flatten)]
+    outcome: &'a Outcome,
+    id: &'a str,
+    key: &'a str,
+}
+
+pub async fn run(client: &Client, path: &Path, as_json: bool) -> Result<ExitCode> {
+    let is_input = path == Path::new("-");
+    let text = if is_input { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
+    let sends = match &text {
+        Ok(text) => file::parse(text).map_err(|error| error.to_string()),
+        Err(error) => Err(error.to_string()),
+    };
+    let counts = match sends {
+        Ok(sends) => send_all(client, &sends, as_json).await?,
+        Err(error) => {
+            eprintln!("error: {}: {error}\nNothing was sent.", path.display());
+            return Ok(exit::REJECTED.into());
+        }
+    };
+    let Counts { committed, refused, rejected, aborted, unknown } = counts;
+    let summary = format!(
+        "{committed} committed, {refused} refused, {rejected} rejected, {aborted} aborted, \
+         {unknown} unknown"
+    );
+    if as_json {
+        eprintln!("{summary}")
+    } else {
+        say!("{summary}")
+    }
+    if aborted + unknown > 0 {
+        eprintln!("Send the same file again to finish. What has settled will not run twice.");
+    }
+    Ok(counts.exit_code())
+}
+
+/// Answers are printed in the order of the file, but no send waits for an earlier one.
+async fn send_all(client: &Client, sends: &[Listed<'_>], as_json: bool) -> Result<Counts> {
+    let mut progress = Progress::new("sending", sends.len() as u64);
+    let mut window = Window { size: OPEN_AT_FIRST, quickest: Duration::MAX };
+    let mut waiting = sends.iter().enumerate().map(|(place, send)| async move {
+        let (Listed { object, message, arguments, key, .. }, began) = (send, Instant::now());
+        (place, client.send_with_key(object, message, arguments, key).await, began.elapsed())
+    });
+    let (mut open, mut early) = (FuturesUnordered::new(), BTreeMap::new());
+    let (mut counts, mut printed) = (Counts::default(), 0);
+    loop {
+        open.extend(waiting.by_ref().take(window.size.saturating_sub(open.len())));
+        let Some((place, outcome, took)) = open.next().await else { break };
+        window.follow(&outcome, took);
+        early.insert(place, outcome);
+        while let Some(outcome) = early.remove(&printed) {
+            let Listed { line, object, key, .. } = &sends[printed];
+            if as_json {
+                say_json(&Answer { line: *line, outcome: &outcome, id: object, key })?;
+            } else if !matches!(outcome, Outcome::Committed(_)) {
+                say!("line {line}, {object}, key {key:?}: {outcome}");
+            }
+            counts.add(&outcome);
+            printed += 1;
+        }
+        progress.update((printed + early.len()) as u64, "");
+    }
+    progress.finish(&format!("sent {printed}"));
+    Ok(counts)
+}
+
+impl Window {
+    fn follow(&mut self, outcome: &Outcome, took: Duration) {
+        // Answers from receipts, and rejections, are quicker than any commit can be.
+        if matches!(outcome, Outcome::Committed(commit) if !commit.from_receipt) {
+            self.quickest = self.quickest.min(took);
+        }
+        let has_queued = took > self.quickest.saturating_add(QUEUEING_MAX.max(self.quickest));
+        let size = if has_queued { self.size - 1 } else { self.size + 1 };
+        self.size = size.clamp(OPEN_AT_FIRST, OPEN_MAX);
+    }
+}
+
+impl Counts {
+    fn add(&mut self, outcome: &Outcome) {
+        *match outcome {
+            Outcome::Committed(_) => &mut self.committed,
+            Outcome::Refused(_) => &mut self.refused,
+            Outcome::Rejected(_) => &mut self.rejected,
+            Outcome::Aborted(_) => &mut self.aborted,
+            Outcome::Unknown(_) => &mut self.unknown,
+        } += 1;
+    }
+
+    /// A code that says "nothing was applied" is given only if that is true of the whole file.
+    fn exit_code(&self) -> ExitCode {
+        match self {
+            Self { unknown: 1.., .. } => exit::UNKNOWN.into(),
+            Self { rejected: 0, aborted: 0, refused: 0, .. } => ExitCode::SUCCESS,
+            Self { rejected: 0, aborted: 0, .. } => exit::NO.into(),
+            Self { committed: 1.., .. } => ExitCode::FAILURE,
+            Self { aborted: 1.., .. } => exit::ABORTED.into(),
+            Self { .. } => exit::REJECTED.into(),
+        }
+    }
+}
