@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::decode_prefix;
+use crate::encoding::{decode_prefix, encode};
 use crate::{
     Archiving, Claim, Damage, Entry, Gathering, HistoryId, KeyRange, LogEntry, LogPosition, Moment,
     ObjectId, ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, Splitting, Stretch, Time,
@@ -58,6 +58,20 @@ pub fn decode_stored<T: DeserializeOwned>(bytes: &[u8], what: &str) -> StoreResu
 
 pub type StoreResult<T> = Result<T, StoreError>;
 
+/// A [`Record`] on its way from the log to a segment, which both encode it alike.
+#[derive(Clone, Copy)]
+pub struct EncodedRecord<'a> {
+    pub bytes: &'a [u8],
+    /// As its send says.
+    pub is_undated: bool,
+}
+
+impl EncodedRecord<'_> {
+    pub fn decode(self) -> StoreResult<Record> {
+        decode_stored(self.bytes, "a record")
+    }
+}
+
 /// The histories and records of one controller.
 pub trait Archive {
     /// The last entry of an object's history. Only that of an absent object may be pending.
@@ -72,6 +86,9 @@ pub trait Archive {
     /// Says which heads are about to be asked for. It changes no answer, but a store can then wait
     /// for memory once, and not once for each.
     fn anticipate(&self, _objects: &[&ObjectId]) {}
+
+    /// The same, for receipts that are about to be asked for or added.
+    fn anticipate_receipts(&self, _keys: &[ReceiptKey]) {}
 
     /// The last entry at or below `cut`. May be pending.
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>>;
@@ -103,7 +120,18 @@ pub trait Archive {
     fn receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>>;
 
     /// Adds a transaction's record under its call's key. They come only roughly in identifier order.
-    fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()>;
+    fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()> {
+        let is_undated = record.send.is_undated;
+        self.record_encoded(key, id, EncodedRecord { bytes: &encode(record), is_undated })
+    }
+
+    /// The same, for a record as it lies in the log.
+    fn record_encoded(
+        &mut self,
+        key: ReceiptKey,
+        id: HistoryId,
+        record: EncodedRecord,
+    ) -> StoreResult<()>;
 
     /// Expires the receipts whose identifiers are from before `time`, which only rises, but for those of
     /// undated sends. Their records stay. No checkpoint keeps this, so say it again after a start and after an import.

@@ -1,5 +1,6 @@
 //! Finds the members that have more on this node's disk than they leave free.
 
+use hopwire_controller::BytesByMember;
 use hopwire_executor::Replicas;
 use hopwire_model::{Moment, Store, StoredBytes};
 use hopwire_protocol::{Overdraft, Payer};
@@ -31,7 +32,7 @@ impl<S: Store> Node<S> {
         self.post(Some(HOUSEKEEPING), Input::DiskHasRoom(overdrafts(&written, room)), now);
     }
 
-    fn visit_counts(&self, mut visit: impl FnMut(&StoredBytes)) {
+    fn visit_counts(&self, mut visit: impl FnMut(&BytesByMember)) {
         for controller in self.slots.iter().filter_map(|slot| slot.group.controller()) {
             self.visit(controller, |replica| visit(replica.written()));
         }

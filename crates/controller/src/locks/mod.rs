@@ -104,7 +104,7 @@ impl LockManager {
             votes_without_time: 0,
             commands: Vec::new(),
         };
-        for pending in state.pending().values().cloned() {
+        for pending in state.pending().in_order().into_iter().map(|(_, it)| it.clone()) {
             let (vote, claims) = (&pending.vote, pending.vote.claims()?);
             vote.parts.iter().for_each(|part| locks.room.promise(vote.attempt, &part.appends));
             let (uses, append_rows) =

@@ -114,8 +114,10 @@ impl<S: Store> Replica<S> {
             return Some(ToGateway::HeldUp { read: read.serial, by });
         }
         self.group.leader(view.now).filter(|_| read.has_little_time)?;
-        let mut votes = self.state.pending().values().map(|pending| &pending.vote);
-        let vote = votes.find(|vote| vote.changes().any(|it| it == *subject))?;
+        let votes = self.state.pending().values().map(|pending| &pending.vote);
+        let vote = votes
+            .filter(|vote| vote.changes().any(|it| it == *subject))
+            .min_by_key(|vote| vote.attempt)?;
         let others =
             vote.participants.iter().copied().filter(|&it| it != self.controller).collect();
         Some(ToGateway::WaitsFor { read: read.serial, others })

@@ -12,9 +12,9 @@ mod lineage;
 pub mod outbox;
 mod restored;
 mod retention;
+mod usage;
 mod vote;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,9 +23,10 @@ use hopwire_directory::{CatalogVersion, SettledMark};
 use hopwire_model::encoding::encode;
 use hopwire_model::{
     Archive, AttemptId, ControllerId, HistoryId, KeyRange, Moment, ObjectId, ReceiptKey, Record,
-    StoreResult, StoredBytes, Subject, Time, Version, decode_stored,
+    StoreResult, Subject, Time, Version, decode_stored,
 };
 use hopwire_protocol::{AttemptStatus, LeaseTable, Objection, Participants};
+use hopwire_slots::Table;
 use hopwire_task::Footprint;
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,7 @@ pub use self::lineage::{Lineage, SplitCommand};
 use self::outbox::{Outbox, Waiting};
 use self::retention::Retention;
 pub use self::retention::{Aging, Stopwatch};
+pub use self::usage::BytesByMember;
 pub use self::vote::{Effects, Pending, Stance, Vote};
 
 #[derive(Serialize, Deserialize)]
@@ -57,16 +59,16 @@ pub struct StateMachine {
     /// No attempt from before it will get a vote.
     vote_cutoff: Time,
     deployment: CatalogVersion,
-    pending: BTreeMap<AttemptId, Pending>,
-    decided: BTreeMap<AttemptId, Decided>,
+    pending: Table<AttemptId, Pending>,
+    decided: Table<AttemptId, Decided>,
     appends: Appends,
     outbox: Outbox,
     retention: Retention,
     /// By the transactions whose receipts were made here. The cluster's total is the sum over all
     /// controllers, so a split leaves all of this with the parent.
-    stored: StoredBytes,
+    stored: BytesByMember,
     /// By the entries and records that are here, wherever their receipts are. A split halves it.
-    written: StoredBytes,
+    written: BytesByMember,
     leases: LeaseTable,
     lineage: Lineage,
     /// What a split has just made, until the replica takes it.
@@ -75,6 +77,9 @@ pub struct StateMachine {
     /// The proposal of the pending vote that would create each receipt.
     #[serde(skip)]
     receipts: HashMap<ReceiptKey, Time>,
+    /// No attempt that has an outcome here is later, so most prepares need not look for one.
+    #[serde(skip)]
+    newest_decided: Option<Time>,
 }
 
 /// All that a controller has committed.
@@ -101,9 +106,10 @@ impl StateMachine {
 
     pub fn restore(memory: &[u8], now: Moment) -> StoreResult<Self> {
         let mut state: Self = decode_stored(memory, "the checkpoint")?;
-        for pending in std::mem::take(&mut state.pending).into_values() {
+        for pending in std::mem::take(&mut state.pending).values().cloned() {
             state.add_pending(Pending { since: now, stance_since: now, ..pending });
         }
+        state.newest_decided = state.decided.iter().map(|(attempt, _)| attempt.time).max();
         state.outbox.count_shares();
         state.appends.weigh_backlogs();
         Ok(state)
@@ -129,7 +135,7 @@ impl StateMachine {
                     Command::Abort { objections, .. } => objections.first().cloned().map(Box::new),
                     _ => None,
                 };
-                self.decided.insert(*attempt, Decided::Aborted { reason });
+                self.decide(*attempt, Decided::Aborted { reason });
                 let vote = self.remove_pending(*attempt);
                 for claim in vote.iter().flat_map(|vote| vote.appends()) {
                     self.appends.sequence(&claim.object, archive)?;
@@ -169,7 +175,7 @@ impl StateMachine {
         archive: &mut impl Archive,
     ) -> StoreResult<()> {
         self.closed_timestamp = self.closed_timestamp.max(first.time);
-        self.decided.insert(vote.attempt, Decided::Committed(first, vote.participants.clone()));
+        self.decide(vote.attempt, Decided::Committed(first, vote.participants.clone()));
         for part in &vote.parts {
             let (id, mut bytes) = (first.of_place(part.place), 0);
             for claim in &part.appends {
@@ -195,9 +201,8 @@ impl StateMachine {
     /// The child's state. It names every field, so that none can be added without a thought for this.
     fn split_off(&mut self, keys: KeyRange) -> Self {
         let is_given = |object: &ObjectId| keys.contains(object.key());
-        let mut votes = self.pending.values().map(|pending| &pending.vote);
         assert!(
-            votes.all(|vote| !vote.changed().any(is_given)),
+            self.pending.values().all(|it| !it.vote.changed().any(is_given)),
             "a split waits for its half to drain"
         );
         Self {
@@ -205,14 +210,15 @@ impl StateMachine {
             vote_cutoff: self.vote_cutoff,
             deployment: self.deployment,
             // Attempts named the parent, so that is where their outcomes will be asked for.
-            decided: BTreeMap::new(),
+            decided: Table::default(),
+            newest_decided: None,
             // These three have only what waits for a pending vote.
-            pending: BTreeMap::new(),
+            pending: Table::default(),
             appends: Appends::default(),
             receipts: HashMap::default(),
             outbox: self.outbox.split_off(keys),
             retention: self.retention.clone(),
-            stored: StoredBytes::default(),
+            stored: BytesByMember::default(),
             written: self.written.split_off_half(),
             leases: self.split_leases(keys),
             lineage: Lineage::of(Some(keys)),
@@ -233,6 +239,11 @@ impl StateMachine {
         self.lineage.keys.is_some_and(|keys| keys.contains(object.key()))
     }
 
+    fn decide(&mut self, attempt: AttemptId, outcome: Decided) {
+        self.newest_decided = self.newest_decided.max(Some(attempt.time));
+        self.decided.insert(attempt, outcome);
+    }
+
     fn take_stance(&mut self, attempt: AttemptId, stance: Stance, now: Moment) {
         let pending = self.pending.get_mut(&attempt).expect("only a Yes is sealed or doubted");
         pending.take_stance(stance, now);
@@ -245,8 +256,8 @@ impl StateMachine {
             self.outbox.propose(claim, vote.proposal);
         }
         self.receipts.extend(vote.receipt_keys().map(|key| (key, vote.proposal)));
-        let earlier = self.pending.insert(vote.attempt, pending);
-        assert!(earlier.is_none(), "an attempt gets one vote");
+        let is_new = self.pending.insert(vote.attempt, pending);
+        assert!(is_new, "an attempt gets one vote");
     }
 
     fn remove_pending(&mut self, attempt: AttemptId) -> Option<Arc<Vote>> {
@@ -266,7 +277,8 @@ impl StateMachine {
         if let Some(pending) = self.pending.get(&attempt) {
             return Some(pending.status());
         }
-        match self.decided.get(&attempt) {
+        let may_be_decided = Some(attempt.time) <= self.newest_decided;
+        match may_be_decided.then(|| self.decided.get(&attempt)).flatten() {
             Some(Decided::Committed(id, _)) => Some(AttemptStatus::Committed(*id)),
             Some(Decided::Aborted { reason }) => {
                 Some(AttemptStatus::Aborted(Vec::from_iter(reason.as_deref().cloned())))
@@ -292,7 +304,7 @@ impl StateMachine {
         self.deployment
     }
 
-    pub fn pending(&self) -> &BTreeMap<AttemptId, Pending> {
+    pub fn pending(&self) -> &Table<AttemptId, Pending> {
         &self.pending
     }
 
@@ -316,11 +328,11 @@ impl StateMachine {
         &self.leases
     }
 
-    pub fn stored(&self) -> &StoredBytes {
+    pub fn stored(&self) -> &BytesByMember {
         &self.stored
     }
 
-    pub fn written(&self) -> &StoredBytes {
+    pub fn written(&self) -> &BytesByMember {
         &self.written
     }
 
@@ -335,15 +347,20 @@ impl StateMachine {
 
     /// The time of the latest attempt that a later cutoff would let it, or others, forget.
     pub fn newest_open_attempt(&self) -> Option<Time> {
-        let newest = self.decided.keys().next_back().max(self.pending.keys().next_back());
-        newest.map(|attempt| attempt.time).filter(|&time| time >= self.vote_cutoff)
+        let newest = self.pending.iter().map(|(attempt, _)| attempt.time).max();
+        newest.max(self.newest_decided).filter(|&time| time >= self.vote_cutoff)
     }
 
     /// No identifier is below its attempt's time, so every receipt from before this is here.
     fn receipts_complete_before(&self) -> Time {
-        let oldest =
-            self.pending.iter().find(|(_, pending)| pending.vote.receipt_keys().next().is_some());
-        oldest.map_or(self.vote_cutoff, |(attempt, _)| attempt.time.min(self.vote_cutoff))
+        let with_receipts = self.overdue().filter(|vote| vote.receipt_keys().next().is_some());
+        with_receipts.map(|vote| vote.attempt.time).min().unwrap_or(self.vote_cutoff)
+    }
+
+    /// The pending votes from before the cutoff.
+    fn overdue(&self) -> impl Iterator<Item = &Vote> {
+        let overdue = self.pending.iter().filter(|(attempt, _)| attempt.time < self.vote_cutoff);
+        overdue.map(|(_, pending)| &*pending.vote)
     }
 
     pub fn has_receipts_to_expire(&self) -> bool {
@@ -359,7 +376,9 @@ impl StateMachine {
     }
 
     pub fn settled(&self) -> SettledMark {
-        SettledMark::new(self.vote_cutoff, self.pending.keys().map(|attempt| attempt.time))
+        let mut times = Vec::from_iter(self.overdue().map(|vote| vote.attempt.time));
+        times.sort_unstable();
+        SettledMark::new(self.vote_cutoff, times)
     }
 
     /// Drops the outcomes that nobody can need. This follows from facts that are durable
@@ -368,14 +387,16 @@ impl StateMachine {
     /// An abort from before the cutoff can go at once: to a participant in doubt, `Forgotten` means No. A commit
     /// stays until no participant can be in doubt about it, which is what keeps that true.
     pub fn forget(&mut self, is_settled: impl Fn(ControllerId, Time) -> bool) {
-        let cut_off = ..AttemptId { time: self.vote_cutoff, serial: 0 };
-        let is_unneeded = |attempt: &AttemptId, decided: &mut Decided| match decided {
+        let is_unneeded = |attempt: &AttemptId, decided: &Decided| match decided {
+            _ if attempt.time >= self.vote_cutoff => false,
             Decided::Aborted { .. } => true,
             Decided::Committed(_, participants) => {
                 participants.iter().all(|&participant| is_settled(participant, attempt.time))
             }
         };
-        self.decided.extract_if(cut_off, is_unneeded).for_each(drop);
+        self.decided.remove_if(is_unneeded);
+        self.decided.shrink();
+        self.pending.shrink();
     }
 
     pub fn measure(&self, footprint: &mut Footprint) {

@@ -6,8 +6,8 @@
 use bytes::Bytes;
 use hopwire_model::encoding::encode_into;
 use hopwire_model::{
-    Call, Change, Entry, HistoryId, Item, ObjectId, ReceiptKey, Record, Revision, SendId, Seq,
-    State, StoreResult, Time, Version,
+    Call, Change, EncodedRecord, Entry, HistoryId, Item, ObjectId, ReceiptKey, Record, Revision,
+    SendId, Seq, State, StoreResult, Time, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,14 +50,15 @@ pub fn decode_entry(mut body: &[u8]) -> StoreResult<Entry> {
     Ok(Entry { seq, history_id: id, request, change, version: Version { revision, state }, hash })
 }
 
-pub fn encode_record(id: HistoryId, record: &Record, body: &mut Vec<u8>) {
+pub fn encode_record(id: HistoryId, record: EncodedRecord, body: &mut Vec<u8>) {
     // `Row::receipt` counts on the call and the send being a record's first fields.
-    encode_into(&(id, record), body);
+    encode_into(&id, body);
+    body.extend_from_slice(record.bytes);
 }
 
 /// The receipt of a send with no date never expires, since a copy of that send may come at any time.
-pub fn receipt_time(id: HistoryId, send: SendId) -> Time {
-    if send.is_undated { Time::MAX } else { id.time }
+pub fn receipt_time(id: HistoryId, is_undated: bool) -> Time {
+    if is_undated { Time::MAX } else { id.time }
 }
 
 pub fn rows(block: &[u8]) -> impl Iterator<Item = StoreResult<Row<'_>>> {
@@ -111,8 +112,8 @@ impl<'a> Row<'a> {
 
     /// A record's key, which is a hash and so is not stored, and the time of its receipt.
     pub fn receipt(mut self) -> StoreResult<(ReceiptKey, Time)> {
-        let (id, call, send): (_, Call, _) = take(&mut self.body)?;
-        Ok((call.receipt_key(), receipt_time(id, send)))
+        let (id, call, send): (_, Call, SendId) = take(&mut self.body)?;
+        Ok((call.receipt_key(), receipt_time(id, send.is_undated)))
     }
 
     pub fn item(self) -> StoreResult<Item> {

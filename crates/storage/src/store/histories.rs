@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use hopwire_model::{
-    Archive, Claim, Entry, FileId, FileKind, Gathering, HistoryId, KeyRange, Moment, ObjectId,
-    ReceiptKey, Record, RequestKey, Seq, StoreError, StoreResult, Stretch, Time, Upkeep, Version,
-    decode_stored,
+    Archive, Claim, EncodedRecord, Entry, FileId, FileKind, Gathering, HistoryId, KeyRange, Moment,
+    ObjectId, ReceiptKey, Record, RequestKey, Seq, StoreError, StoreResult, Stretch, Time, Upkeep,
+    Version, decode_stored,
 };
 
 use super::FileStore;
@@ -352,13 +352,21 @@ impl Archive for FileStore {
         in_memory.unwrap_or_else(read).map(Some)
     }
 
-    fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()> {
+    fn record_encoded(
+        &mut self,
+        key: ReceiptKey,
+        id: HistoryId,
+        record: EncodedRecord,
+    ) -> StoreResult<()> {
         // A run finds keys by their calls.
-        debug_assert!(key == record.call.receipt_key(), "a record has the key of its call");
+        debug_assert!(
+            key == record.decode()?.call.receipt_key(),
+            "a record has the key of its call"
+        );
         self.check_readable()?;
         self.scratch.clear();
         row::encode_record(id, record, &mut self.scratch);
-        let time = row::receipt_time(id, record.send);
+        let time = row::receipt_time(id, record.is_undated);
         self.recent.add_record(Row { object: &[], body: &self.scratch }, id, key, time);
         self.write_if_full()
     }

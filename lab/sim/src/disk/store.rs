@@ -14,10 +14,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopwire_model::encoding::encode;
 use hopwire_model::{
-    Archive, Archived, Archiving, Birth, Checkpoint, Checkpoints, Chunk, Claim, Damage, Entry,
-    FileId, Gathering, Health, HistoryId, KeyRange, LogEntry, LogPosition, Moment, ObjectId, Piece,
-    ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, Split, Splitting, StoreError,
-    StoreResult, Stretch, Time, Upkeep, Version,
+    Archive, Archived, Archiving, Birth, Checkpoint, Checkpoints, Chunk, Claim, Damage,
+    EncodedRecord, Entry, FileId, Gathering, Health, HistoryId, KeyRange, LogEntry, LogPosition,
+    Moment, ObjectId, Piece, ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, Split,
+    Splitting, StoreError, StoreResult, Stretch, Time, Upkeep, Version,
 };
 use hopwire_storage::{FileStore, Options, Storage};
 
@@ -184,6 +184,10 @@ impl Archive for CheckedStore {
         self.real().anticipate(objects);
     }
 
+    fn anticipate_receipts(&self, keys: &[ReceiptKey]) {
+        self.real().anticipate_receipts(keys);
+    }
+
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>> {
         self.check(self.real().entry_at(object, cut), |chronicle, it| {
             chronicle.history(object, it.length).rfind(|entry| entry.history_id <= cut).cloned()
@@ -244,13 +248,19 @@ impl Archive for CheckedStore {
         })
     }
 
-    fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()> {
-        self.real().record(key, id, record)?;
+    fn record_encoded(
+        &mut self,
+        key: ReceiptKey,
+        id: HistoryId,
+        encoded: EncodedRecord,
+    ) -> StoreResult<()> {
+        let record = encoded.decode()?;
+        self.real().record_encoded(key, id, encoded)?;
         self.add(|chronicle, it| {
             let earlier = it.receipt(chronicle, key);
             assert!(earlier.is_none(), "a request was settled twice: {earlier:?} and {id}");
             assert!(id.time >= it.expired_before, "the receipt of {id} is born expired");
-            Addition::Record(key, id, record.clone().into())
+            Addition::Record(key, id, record.into())
         });
         Ok(())
     }

@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use hopwire_backup::Id;
 use hopwire_model::encoding::decode;
 use hopwire_model::{
-    Archive, Claim, Entry, Gathering, HistoryId, Item, KeyRange, Moment, ObjectId, ReceiptKey,
-    Record, RequestKey, Seq, StoreResult, Stretch, Time, Upkeep,
+    Archive, Claim, EncodedRecord, Entry, Gathering, HistoryId, Item, KeyRange, Moment, ObjectId,
+    ReceiptKey, Record, RequestKey, Seq, StoreResult, Stretch, Time, Upkeep,
 };
 
 use super::store::Store;
@@ -104,8 +104,13 @@ impl Archive for Extended {
         self.append(&claim.object, entry).map(|()| 0)
     }
 
-    fn record(&mut self, _: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()> {
-        self.added.push(Item::Record(id, record.clone()));
+    fn record_encoded(
+        &mut self,
+        _: ReceiptKey,
+        id: HistoryId,
+        record: EncodedRecord,
+    ) -> StoreResult<()> {
+        self.added.push(Item::Record(id, record.decode()?));
         Ok(())
     }
 

@@ -121,7 +121,7 @@ impl<'a> Judging<'a> {
     fn end(&self, id: ControllerId) -> StoreResult<(Replayed, Id, Vec<&'a Vote>)> {
         let before = self.replayed(id).expect("it has a disk");
         let (mut ended, mut open) = (before.duplicate()?, Vec::new());
-        for (&attempt, pending) in before.state.pending() {
+        for (&attempt, pending) in before.state.pending().in_order() {
             let outcome = self.outcome(&pending.vote);
             open.extend((outcome == Outcome::Unknown).then_some(&*pending.vote));
             // One in doubt is aborted too, so that the commits that waited for it can be listed.
