@@ -124,7 +124,7 @@ impl<K: std::hash::Hash + Eq, V> Table<K, V> {
     where
         K: Borrow<Q>,
     {
-        self.find_hashed(Hash::of(key), key)
+        if self.is_empty() { None } else { self.find_hashed(Hash::of(key), key) }
     }
 
     #[inline]

@@ -7,10 +7,10 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
 use hopwire_model::{Archive, Claim, HistoryId, ObjectId, RequestKey, StoreResult, Time, Version};
+use hopwire_slots::{Slot, Table};
 use hopwire_task::Footprint;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// About what a backlogged add takes of memory, its copies in a checkpoint included.
@@ -20,9 +20,8 @@ const BYTES_PER_ADD: usize = 512;
 pub struct Appends {
     /// Rebuilt from the pending votes.
     #[serde(skip)]
-    pending: HashMap<ObjectId, Proposals>,
-    #[serde(serialize_with = "in_order")]
-    backlogs: HashMap<ObjectId, Backlog>,
+    pub(super) proposals: Table<ObjectId, Proposals>,
+    backlogs: Table<ObjectId, Backlog>,
     /// The sum of their [`Backlog::bytes`].
     #[serde(skip)]
     backlog_bytes: usize,
@@ -33,10 +32,12 @@ pub struct Appends {
 
 /// The pending votes that would append to one object.
 #[derive(Default)]
-struct Proposals {
+pub(super) struct Proposals {
     ascending: SmallVec<[Time; 2]>,
     /// A write is pending, and so no other attempt is.
     is_write: bool,
+    /// How many appends have its slot.
+    users: u32,
 }
 
 /// Committed adds that are waiting for their sequence numbers.
@@ -54,6 +55,12 @@ pub struct Promised {
     pub in_all: usize,
 }
 
+impl Proposals {
+    fn may_change(&self, time: Time) -> bool {
+        self.ascending.first().is_some_and(|&lowest| lowest <= time)
+    }
+}
+
 impl Backlog {
     fn bytes(&self) -> usize {
         self.adds.len() * bytes_of_add(&self.latest)
@@ -66,57 +73,65 @@ pub fn bytes_of_add(object: &Version) -> usize {
 }
 
 impl Appends {
-    pub fn propose(&mut self, claim: &Claim, proposal: Time) {
-        let proposals = self.pending.entry(claim.object.clone()).or_default();
+    /// The slot stands for the object until it is given to [`Self::sequence`].
+    pub fn propose(&mut self, object: &ObjectId, is_write: bool, proposal: Time) -> Slot {
+        let slot = self.proposals.find_or_insert(object, Proposals::default);
+        let proposals = &mut self.proposals[slot];
         let place = proposals.ascending.partition_point(|&other| other <= proposal);
         proposals.ascending.insert(place, proposal);
-        proposals.is_write |= claim.write.is_some();
+        proposals.is_write |= is_write;
+        proposals.users += 1;
+        slot
     }
 
     /// Forgets a proposal, whatever its outcome. Follow with [`Self::sequence`].
-    pub fn resolve(&mut self, object: &ObjectId, proposal: Time) {
-        let proposals = self.pending.get_mut(object).expect("it was proposed");
-        let place = proposals.ascending.binary_search(&proposal).expect("it was proposed");
-        proposals.ascending.remove(place);
-        if proposals.ascending.is_empty() {
-            self.pending.remove(object);
-        }
+    pub fn resolve(&mut self, slot: Slot, proposal: Time) {
+        let ascending = &mut self.proposals[slot].ascending;
+        ascending.remove(ascending.binary_search(&proposal).expect("it was proposed"));
     }
 
     /// Follow with [`Self::sequence`], but only after the rest of its batch, which may have more
     /// to come before an add that is waiting here. Returns about how many bytes its entry takes.
     pub fn commit(
         &mut self,
-        claim: &Claim,
+        (slot, claim): (Slot, &Claim),
         id: HistoryId,
-        request: &RequestKey,
+        request: &str,
         archive: &mut impl Archive,
     ) -> StoreResult<u64> {
         let object = &claim.object;
-        if !self.may_change(object, id.time) && !self.backlogs.contains_key(object) {
-            let bytes = archive.append_claim(claim, id, request.clone())?;
+        if !self.proposals[slot].may_change(id.time) && !self.backlogs.contains_key(object) {
+            let bytes = archive.append_claim(claim, id, request.into())?;
             self.bytes_stored += bytes;
             return Ok(bytes);
         }
-        let backlog = match self.backlogs.get_mut(object) {
-            Some(backlog) => backlog,
-            None => {
-                let empty = Backlog { adds: BTreeMap::new(), latest: archive.version(object)? };
-                self.backlogs.entry(object.clone()).or_insert(empty)
-            }
-        };
+        if !self.backlogs.contains_key(object) {
+            let empty = Backlog { adds: BTreeMap::new(), latest: archive.version(object)? };
+            self.backlogs.insert(object.clone(), empty);
+        }
+        let backlog = self.backlogs.get_mut(object).expect("it has one by now");
         self.backlog_bytes -= backlog.bytes();
         backlog.latest = claim.applied_to(&backlog.latest);
-        backlog.adds.insert(id, (claim.clone(), request.clone()));
+        backlog.adds.insert(id, (claim.clone(), request.into()));
         self.backlog_bytes += backlog.bytes();
         Ok(bytes_of_add(&backlog.latest) as u64)
     }
 
     /// Appends the backlog's adds that nothing can come before any more. A vote yet to be cast
     /// cannot: their commits raised the closed timestamp.
-    pub fn sequence(&mut self, object: &ObjectId, archive: &mut impl Archive) -> StoreResult<()> {
+    pub fn sequence(&mut self, slot: Slot, archive: &mut impl Archive) -> StoreResult<()> {
+        self.drain_backlog(slot, archive)?;
+        self.proposals[slot].users -= 1;
+        if self.proposals[slot].users == 0 {
+            self.proposals.vacate(slot);
+        }
+        Ok(())
+    }
+
+    fn drain_backlog(&mut self, slot: Slot, archive: &mut impl Archive) -> StoreResult<()> {
+        let object = self.proposals.key(slot);
         let Some(backlog) = self.backlogs.get_mut(object) else { return Ok(()) };
-        let lowest_pending = self.pending.get(object).map_or(Time::MAX, |p| p.ascending[0]);
+        let lowest_pending = self.proposals[slot].ascending.first().copied().unwrap_or(Time::MAX);
         while let Some(first) = backlog.adds.first_entry()
             && first.key().time < lowest_pending
         {
@@ -141,7 +156,7 @@ impl Appends {
     /// Whether a pending vote could append to `object` at or below `time`. If none could, its
     /// history is complete up to there.
     pub fn may_change(&self, object: &ObjectId, time: Time) -> bool {
-        self.pending.get(object).is_some_and(|proposals| proposals.ascending[0] <= time)
+        self.proposals.get(object).is_some_and(|proposals| proposals.may_change(time))
     }
 
     pub fn take_bytes_stored(&mut self) -> u64 {
@@ -149,7 +164,7 @@ impl Appends {
     }
 
     pub fn has_writer(&self, object: &ObjectId) -> bool {
-        self.pending.get(object).is_some_and(|proposals| proposals.is_write)
+        self.proposals.get(object).is_some_and(|proposals| proposals.is_write)
     }
 
     /// An object's backlog may take no more than it leaves free. So the objects behind a doubt are
@@ -165,12 +180,7 @@ impl Appends {
     }
 
     pub fn measure(&self, footprint: &mut Footprint) {
-        footprint.insert("objects with proposals", self.pending.len());
+        footprint.insert("objects with proposals", self.proposals.len());
         footprint.insert("backlogged adds", self.backlogs.values().map(|b| b.adds.len()).sum());
     }
-}
-
-/// So that replicas save the same bytes.
-fn in_order<S: Serializer>(map: &HashMap<ObjectId, Backlog>, out: S) -> Result<S::Ok, S::Error> {
-    BTreeMap::from_iter(map).serialize(out)
 }

@@ -136,16 +136,14 @@ impl StateMachine {
                     _ => None,
                 };
                 self.decide(*attempt, Decided::Aborted { reason });
-                let vote = self.remove_pending(*attempt);
-                for claim in vote.iter().flat_map(|vote| vote.appends()) {
-                    self.appends.sequence(&claim.object, archive)?;
-                }
-                return Ok(vote);
+                let Some(pending) = self.remove_pending(*attempt) else { return Ok(None) };
+                return self.sequence(pending, archive);
             }
             Command::Commit { attempt, id, closing } => {
-                let vote = self.remove_pending(*attempt).expect("only a Yes is committed");
-                self.commit(&vote, *id, closing.as_ref().map(|(record, _)| &**record), archive)?;
-                return Ok(Some(vote));
+                let pending = self.remove_pending(*attempt).expect("only a Yes is committed");
+                let closing = closing.as_ref().map(|(record, _)| &**record);
+                self.commit(&pending, *id, closing, archive)?;
+                return self.sequence(pending, archive);
             }
             Command::Split(command) => {
                 self.child = self.lineage.apply(command).map(|keys| self.split_off(keys).into());
@@ -169,18 +167,19 @@ impl StateMachine {
 
     fn commit(
         &mut self,
-        vote: &Vote,
+        Pending { vote, objects, .. }: &Pending,
         first: HistoryId,
         closing: Option<&Record>,
         archive: &mut impl Archive,
     ) -> StoreResult<()> {
         self.closed_timestamp = self.closed_timestamp.max(first.time);
         self.decide(vote.attempt, Decided::Committed(first, vote.participants.clone()));
+        let mut objects = objects.iter().copied();
         for part in &vote.parts {
             let (id, mut bytes) = (first.of_place(part.place), 0);
-            for claim in &part.appends {
+            for (claim, slot) in part.appends.iter().zip(&mut objects) {
                 self.outbox.commit(claim, id);
-                bytes += self.appends.commit(claim, id, &part.request, archive)?;
+                bytes += self.appends.commit((slot, claim), id, &part.request, archive)?;
             }
             if let Some((key, record, charge)) = part.receipt.as_deref() {
                 let record = closing.unwrap_or(record);
@@ -195,7 +194,17 @@ impl StateMachine {
                 self.written.add(member, bytes);
             }
         }
-        vote.appends().try_for_each(|claim| self.appends.sequence(&claim.object, archive))
+        Ok(())
+    }
+
+    /// The last that is done for a vote, whatever its outcome.
+    fn sequence(
+        &mut self,
+        ended: Pending,
+        archive: &mut impl Archive,
+    ) -> StoreResult<Option<Arc<Vote>>> {
+        ended.objects.iter().try_for_each(|&slot| self.appends.sequence(slot, archive))?;
+        Ok(Some(ended.vote))
     }
 
     /// The child's state. It names every field, so that none can be added without a thought for this.
@@ -249,10 +258,14 @@ impl StateMachine {
         pending.take_stance(stance, now);
     }
 
-    fn add_pending(&mut self, pending: Pending) {
+    fn add_pending(&mut self, mut pending: Pending) {
         let vote = pending.vote.clone();
         for claim in vote.appends() {
-            self.appends.propose(claim, vote.proposal);
+            pending.objects.push(self.appends.propose(
+                &claim.object,
+                claim.write.is_some(),
+                vote.proposal,
+            ));
             self.outbox.propose(claim, vote.proposal);
         }
         self.receipts.extend(vote.receipt_keys().map(|key| (key, vote.proposal)));
@@ -260,16 +273,17 @@ impl StateMachine {
         assert!(is_new, "an attempt gets one vote");
     }
 
-    fn remove_pending(&mut self, attempt: AttemptId) -> Option<Arc<Vote>> {
-        let Pending { vote, .. } = self.pending.remove(&attempt)?;
-        for claim in vote.appends() {
-            self.appends.resolve(&claim.object, vote.proposal);
+    fn remove_pending(&mut self, attempt: AttemptId) -> Option<Pending> {
+        let pending = self.pending.remove(&attempt)?;
+        let vote = &pending.vote;
+        for (claim, &slot) in vote.appends().zip(&pending.objects) {
+            self.appends.resolve(slot, vote.proposal);
             self.outbox.resolve(claim, vote.proposal);
         }
         for key in vote.receipt_keys() {
             self.receipts.remove(&key);
         }
-        Some(vote)
+        Some(pending)
     }
 
     /// `None` if the attempt may still get a vote.
@@ -397,6 +411,7 @@ impl StateMachine {
         self.decided.remove_if(is_unneeded);
         self.decided.shrink();
         self.pending.shrink();
+        self.appends.proposals.shrink();
     }
 
     pub fn measure(&self, footprint: &mut Footprint) {

@@ -15,6 +15,7 @@ use hopwire_model::{
     StoreResult, Subject, Time,
 };
 use hopwire_protocol::{AttemptStatus, Origin, Part, Participants, Prepare, ReplyTo};
+use hopwire_slots::Slot;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -61,6 +62,9 @@ pub struct Pending {
     /// When it learned of its stance.
     #[serde(skip)]
     pub stance_since: Moment,
+    /// Of each append's object, among those that have proposals.
+    #[serde(skip)]
+    pub(super) objects: SmallVec<[Slot; 2]>,
 }
 
 /// Invariant: a Yes leaves `Open` at most once, and then never changes. So a participant refers only
@@ -76,7 +80,7 @@ pub enum Stance {
 
 impl Pending {
     pub fn open(vote: Arc<Vote>, now: Moment) -> Self {
-        Self { vote, stance: Stance::Open, since: now, stance_since: now }
+        Self { vote, stance: Stance::Open, since: now, stance_since: now, objects: SmallVec::new() }
     }
 
     /// A stance is logged again for each asker that comes before it has been applied.
