@@ -28,7 +28,7 @@ impl<S: Store> Replica<S> {
 
     pub(crate) fn anticipate_commands(&self, commands: &[Command]) {
         let committed = commands.iter().filter_map(|command| match command {
-            Command::Commit { attempt, .. } => Some(&*self.state.pending().get(attempt)?.vote),
+            Command::Commit { attempt, .. } => Some(&self.state.pending().get(attempt)?.vote),
             _ => None,
         });
         let mut votes = Vec::with_capacity(commands.len());
@@ -36,10 +36,9 @@ impl<S: Store> Replica<S> {
         self.anticipate(Vec::with_capacity(2 * votes.len()), &votes);
     }
 
-    fn anticipate<'a>(&self, mut objects: Vec<&'a ObjectId>, votes: &[&'a Vote]) {
-        // The votes have gone cold too, so all are reached before any of their claims is.
-        let parts = Vec::from_iter(votes.iter().map(|vote| &vote.parts[..]));
-        objects.extend(parts.into_iter().flatten().flat_map(|it| &it.appends).map(|it| &it.object));
-        self.store.anticipate(&objects);
+    fn anticipate<'a>(&self, objects: Vec<&'a ObjectId>, votes: &[&'a Vote]) {
+        let appended =
+            Vec::from_iter(votes.iter().flat_map(|it| it.appends()).map(|it| it.object()));
+        self.store.anticipate(&Vec::from_iter(objects.into_iter().chain(&appended)));
     }
 }

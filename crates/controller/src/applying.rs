@@ -125,7 +125,7 @@ impl<S: Store> Replica<S> {
         }
         let letters = self.state.take_letter_news();
         if let Some(leading) = &mut self.leading {
-            leading.locks.handle_applied(&command, resolved.as_deref());
+            leading.locks.handle_applied(&command, resolved.as_ref());
             match command {
                 Command::Age(_) => leading.stopwatch.restart(view.now),
                 _ => leading.stopwatch.note_activity(),
@@ -134,7 +134,7 @@ impl<S: Store> Replica<S> {
                 leading.dispatcher.handle_news(letter, waiting, self.state.outbox(), view);
             }
             if let Some(vote) = &resolved {
-                leading.dispatcher.handle_resolved(vote, self.state.outbox(), view);
+                leading.dispatcher.handle_resolved(vote, self.state.outbox(), view)?;
             }
         }
         // Its coordinator may be alive, and waiting for a seal that will never come.

@@ -28,10 +28,11 @@ impl<S: Store> Replica<S> {
         let votes = self.state.pending().values().map(|pending| &pending.vote);
         let is_own_lane = |lane: LaneId| (lane.node, lane.host) == (me, self.controller);
         for vote in votes.filter(|vote| !vote.lane().is_some_and(is_own_lane)) {
+            let parts = Vec::from_iter(vote.parts());
             for (place, claim) in vote.claims().unwrap_or_default() {
                 if let Some((holders, _)) = queues.get_mut(&claim.object) {
-                    let part = vote.parts.iter().find(|part| part.place == place);
-                    part.inspect(|part| holders.add(&part.request));
+                    let part = parts.iter().find(|part| part.place == place);
+                    part.inspect(|part| holders.add(&part.request.into()));
                 }
             }
         }

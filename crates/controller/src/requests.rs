@@ -1,8 +1,6 @@
 //! Getting a request to where it can be dealt with: the state machine if the log has already answered it,
 //! and otherwise the leader's lock manager.
 
-use std::sync::Arc;
-
 use hopwire_model::{Moment, NodeId, Store, StoreResult};
 use hopwire_protocol::{
     Address, AttemptStatus, Counter, LeaderRequest, Message, Portion, ReplyTo, Report, ToNode,
@@ -141,7 +139,7 @@ impl<S: Store> Replica<S> {
             LeaderRequest::Prepare(prepare)
                 if !prepare.participants.iter().all(|&it| view.placement().has_controller(it)) => {}
             LeaderRequest::Prepare(prepare) => {
-                locks.handle_prepare(Arc::unwrap_or_clone(prepare), committed, view, out)?
+                locks.handle_prepare(&prepare, committed, view, out)?
             }
             LeaderRequest::Outcome(attempt, outcome) => {
                 locks.handle_outcome(attempt, outcome, committed, view, out)?

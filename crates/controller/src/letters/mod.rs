@@ -17,7 +17,7 @@ use std::iter::successors;
 use std::time::Duration;
 
 use hopwire_model::letter::Line;
-use hopwire_model::{Caller, ControllerId, HistoryId, Moment, ObjectId, Time};
+use hopwire_model::{Caller, ControllerId, HistoryId, Moment, ObjectId, StoreResult, Time};
 use hopwire_protocol::{BlockedLetter, Counter, Failure, Shares};
 use hopwire_task::timing::TICK;
 use hopwire_task::{Delivery, Footprint, Local, Outputs, View};
@@ -116,15 +116,25 @@ impl Dispatcher {
     }
 
     /// A letter that waited for this vote is on no agenda, and nothing else would bring it back.
-    pub fn handle_resolved(&mut self, vote: &Vote, outbox: &Outbox, view: &View) {
-        for line in vote.appends().filter_map(outbox::line_sent_on) {
-            if let Some(first) = first_in(&self.lines, line).cloned()
+    pub fn handle_resolved(
+        &mut self,
+        vote: &Vote,
+        outbox: &Outbox,
+        view: &View,
+    ) -> StoreResult<()> {
+        if self.lines.is_empty() {
+            return Ok(());
+        }
+        for append in vote.appends().filter(|it| it.is_write && it.object().is_letter()) {
+            if let Some(line) = outbox::line_sent_on(&append.claim()?)
+                && let Some(first) = first_in(&self.lines, line).cloned()
                 && self.tried.awaits_a_vote(&first)
                 && let Some(waiting) = outbox.get(&first)
             {
                 self.add(&first, waiting, view);
             }
         }
+        Ok(())
     }
 
     fn add(&mut self, letter: &ObjectId, waiting: &Waiting, view: &View) {

@@ -81,10 +81,13 @@ impl Leases {
     }
 
     pub fn note_commit(&mut self, vote: &Vote, time: Time) {
-        for part in &vote.parts {
-            for claim in &part.appends {
-                if let Some(row) = self.rows.get_mut(&claim.object) {
-                    row.note_writer(&part.request, true);
+        if self.rows.is_empty() {
+            return;
+        }
+        for part in vote.parts() {
+            for append in part.appends() {
+                if let Some(row) = self.rows.get_mut(append.object_text()) {
+                    row.note_writer(&part.request.into(), true);
                     (row.appended, self.is_stirred) = (row.appended.max(Some(time)), true);
                 }
             }

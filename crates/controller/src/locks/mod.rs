@@ -20,7 +20,6 @@ mod table;
 mod uses;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use hopwire_directory::CatalogVersion;
@@ -41,7 +40,7 @@ use self::reservations::Reservations;
 use self::room::Room;
 use self::table::{RowId, Table};
 use self::uses::{AppendRows, Use, Uses};
-use crate::state::{Aging, Command, Committed, Pending, StateMachine, Vote};
+use crate::state::{Aging, Append, BodyWriter, Command, Committed, Pending, StateMachine, Vote};
 
 pub struct LockManager {
     controller: ControllerId,
@@ -70,6 +69,7 @@ pub struct LockManager {
     votes_without_time: usize,
     /// Not yet proposed to the log.
     commands: Vec<Command>,
+    writer: BodyWriter,
 }
 
 /// A Yes that has no outcome in the log.
@@ -103,10 +103,14 @@ impl LockManager {
             closings_in_flight: 0,
             votes_without_time: 0,
             commands: Vec::new(),
+            writer: BodyWriter::default(),
         };
         for pending in state.pending().in_order().into_iter().map(|(_, it)| it.clone()) {
             let (vote, claims) = (&pending.vote, pending.vote.claims()?);
-            vote.parts.iter().for_each(|part| locks.room.promise(vote.attempt, &part.appends));
+            for part in vote.parts() {
+                let appends: StoreResult<Vec<_>> = part.appends().map(Append::claim).collect();
+                locks.room.promise(vote.attempt, &appends?);
+            }
             let (uses, append_rows) =
                 Uses::pin(claims.iter().map(|(place, claim)| (*place, claim)), &mut locks.table);
             let holds = locks.take_holds(uses, &append_rows, vote.lane().is_some());
@@ -146,20 +150,20 @@ impl LockManager {
     /// For an attempt that has no status in the state machine. The vote is cast at once.
     pub fn handle_prepare(
         &mut self,
-        prepare: Prepare,
+        prepare: &Prepare,
         committed: &mut Committed<impl Archive>,
         view: &View,
         out: &mut Outputs,
     ) -> StoreResult<()> {
         let attempt = prepare.attempt;
-        if self.has_ruled(attempt) || self.vote_if_misrouted(&prepare, out) {
+        if self.has_ruled(attempt) || self.vote_if_misrouted(prepare, out) {
             return Ok(());
         }
         self.require_deployment(prepare.deployment().max(view.deployment_in_force()));
         let claims =
             prepare.parts.iter().flat_map(|part| part.claims.iter().map(|it| (part.place, it)));
         let (uses, append_rows) = Uses::pin(claims, &mut self.table);
-        let objections = self.judge(&prepare, &uses, committed, view, out)?;
+        let objections = self.judge(prepare, &uses, committed, view, out)?;
         let fresh = view.fresh_time();
         self.votes_without_time = fresh.map_or(self.votes_without_time + 1, |_| 0);
         let is_unbelievable = match fresh {
@@ -172,15 +176,15 @@ impl LockManager {
             self.room.settle(attempt);
             uses.unpin(&mut self.table);
             self.abort(attempt, Some(prepare.coordinator), objections);
-        } else if let Some(reached) = dating::mistiming(&prepare, proposal, view) {
+        } else if let Some(reached) = dating::mistiming(prepare, proposal, view) {
             self.room.settle(attempt);
             uses.unpin(&mut self.table);
-            self.vote_mistimed(&prepare, reached, out);
+            self.vote_mistimed(prepare, reached, out);
         } else {
             out.count(Counter::VotedYes);
-            self.leases.note_reads(&prepare, view);
+            self.leases.note_reads(prepare, view);
             let holds = self.take_holds(uses, &append_rows, prepare.lane().is_some());
-            let vote = Arc::new(Vote::new(prepare, proposal));
+            let vote = Vote::new(prepare, proposal, &mut self.writer);
             self.commands.push(Command::Yes(vote.clone()));
             let pending = Pending::open(vote, view.now);
             self.keep(Held { pending, holds, append_rows, is_superseded: false });
@@ -370,9 +374,9 @@ impl LockManager {
     ) -> StoreResult<()> {
         let Some(held) = self.pending.remove(&attempt) else { return Ok(()) };
         self.closed_timestamp = self.closed_timestamp.max(id.time);
-        for (claim, &row) in held.pending.vote.appends().zip(&held.append_rows) {
+        for (append, &row) in held.pending.vote.appends().zip(&held.append_rows) {
             let (_, latest) = self.table[row].load(committed)?;
-            *latest = claim.applied_to(latest);
+            *latest = append.claim()?.applied_to(latest);
         }
         self.leases.note_commit(&held.pending.vote, id.time);
         self.release(&held);
@@ -458,7 +462,7 @@ impl LockManager {
     }
 
     pub fn vote(&self, attempt: AttemptId) -> Option<&Vote> {
-        self.pending.get(&attempt).map(|held| &*held.pending.vote)
+        self.pending.get(&attempt).map(|held| &held.pending.vote)
     }
 
     pub fn is_creating_receipt(&self, key: ReceiptKey) -> bool {
@@ -467,6 +471,12 @@ impl LockManager {
 
     pub fn tick(&mut self, now: Moment) {
         self.reservations.expire(now);
+    }
+
+    /// At every `forget_every`.
+    pub fn forget(&mut self, view: &View) {
+        self.leases.forget(view);
+        self.pending.values_mut().for_each(|held| held.pending.vote.age());
     }
 
     pub fn is_idle(&self) -> bool {

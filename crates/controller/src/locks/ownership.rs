@@ -78,8 +78,9 @@ impl LockManager {
     /// told, under this controller's name, so its objects must still be here then.
     pub fn is_drained(&self, keys: KeyRange) -> bool {
         self.pending.values().all(|held| {
-            let claimed = held.holds.iter().map(|&(row, _)| &self.table[row].object);
-            !claimed.chain(held.pending.vote.changed()).any(|object| keys.contains(object.key()))
+            let claimed = held.holds.iter().map(|&(row, _)| self.table[row].object.key());
+            let changed = held.pending.vote.changed().map(|object| object.key());
+            !claimed.chain(changed).any(|key| keys.contains(key))
         })
     }
 

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use foldhash::HashMap;
 use hopwire_lane::{Allowance, Ask, Grant, Grants, LaneId, Reservation, Reserve};
 use hopwire_model::{
-    Archive, AttemptId, Moment, ObjectId, ReceiptKey, StoreResult, Subject, Version,
+    Archive, AttemptId, Claim, Moment, ObjectId, ReceiptKey, StoreResult, Subject, Version,
 };
 use hopwire_protocol::{Counter, Message, ToLane};
 use hopwire_task::{Footprint, Outputs, View};
@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 use super::LockManager;
 use super::escrow::Escrow;
 use super::holds::{Holds, Mode};
-use crate::state::{Command, Committed, Effects, Vote};
+use crate::state::{Command, Committed, Vote};
 
 /// Keeps a message of grants within what a peer takes.
 const GRANT_BYTES_MAX: usize = 1 << 20;
@@ -48,8 +48,8 @@ struct Entry {
     expires: Moment,
 }
 
-/// Each claim by the place of its part in the vote, and its own place in that part.
-type Appends = HashMap<ObjectId, SmallVec<[(usize, usize); 1]>>;
+/// What a batch appends to each object, in order.
+type Appends = HashMap<ObjectId, SmallVec<[Claim; 1]>>;
 
 #[derive(Default)]
 struct Contact {
@@ -310,7 +310,9 @@ impl LockManager {
             Some(&own.holds[own.holds.binary_search_by_key(&row, |hold| hold.0).ok()?].1)
         });
         let after = (own.filter(|_| own_mode.is_some()).zip(contact))
-            .and_then(|(own, contact)| contact.after(&own.pending.vote, &object, &version));
+            .map_or(Ok(None), |(own, contact)| {
+                contact.after(&own.pending.vote, &object, &version)
+            })?;
         let expected = after.as_ref().map_or(&version, |after| &after.1);
         let entry = self.reservations.objects.get_mut(&object).expect("it was just seen");
         entry.set_aside =
@@ -328,22 +330,24 @@ impl Contact {
         batch: &Vote,
         object: &ObjectId,
         version: &Version,
-    ) -> Option<Box<(AttemptId, Version)>> {
-        let places = self.appends.get_or_insert_with(|| appends_of(batch)).get(object)?;
-        let claims = places.iter().map(|&(part, claim)| &batch.parts[part].appends[claim]);
-        let after = claims.fold(version.clone(), |version, claim| claim.applied_to(&version));
-        Some(Box::new((batch.attempt, after)))
+    ) -> StoreResult<Option<Box<(AttemptId, Version)>>> {
+        let appends = match &mut self.appends {
+            Some(appends) => appends,
+            unknown => unknown.insert(appends_of(batch)?),
+        };
+        let Some(claims) = appends.get(object) else { return Ok(None) };
+        let after =
+            claims.iter().fold(version.clone(), |version, claim| claim.applied_to(&version));
+        Ok(Some(Box::new((batch.attempt, after))))
     }
 }
 
-fn appends_of(batch: &Vote) -> Appends {
+fn appends_of(batch: &Vote) -> StoreResult<Appends> {
     let mut appends = Appends::default();
-    for (part, Effects { appends: claims, .. }) in batch.parts.iter().enumerate() {
-        for (place, claim) in claims.iter().enumerate() {
-            appends.entry(claim.object.clone()).or_default().push((part, place));
-        }
+    for append in batch.appends() {
+        appends.entry(append.object()).or_default().push(append.claim()?);
     }
-    appends
+    Ok(appends)
 }
 
 /// An allowance bounds the value throughout, and an escrow only at its start.

@@ -1,7 +1,5 @@
 //! The commands in a controller's log.
 
-use std::sync::Arc;
-
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{AttemptId, HistoryId, ObjectId, Record, Time, Upkeep};
 use hopwire_protocol::{Objection, ReplyTo};
@@ -12,7 +10,7 @@ use super::{Aging, LeaseCommand, SplitCommand, Vote};
 /// What a leader writes in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    Yes(Arc<Vote>),
+    Yes(Vote),
     /// Every vote is Yes, and the highest proposal is `time`.
     Seal {
         attempt: AttemptId,

@@ -1,6 +1,5 @@
 //! Pins what the log and the checkpoint hold, so that it cannot change while `FORMAT` stays.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_directory::CatalogVersion;
@@ -60,7 +59,7 @@ fn record(verdict: Verdict) -> Record {
     }
 }
 
-fn vote(origin: Origin) -> Arc<Vote> {
+fn vote(origin: Origin) -> Vote {
     let record = record(Verdict::Returned("result".into()));
     let writes = [None, Some(Write::Put(WRITTEN, "plain".into())), Some(Write::Destroy(WRITTEN))];
     let [add, put, destroy] = writes.map(claim);
@@ -92,7 +91,7 @@ fn vote(origin: Origin) -> Arc<Vote> {
         sample: 0,
         parts: [part].into(),
     };
-    Arc::new(Vote::new(prepare, Time(19)))
+    Vote::new(&prepare, Time(19), &mut Default::default())
 }
 
 fn every_command() -> Vec<Command> {
@@ -194,7 +193,7 @@ fn commands_and_checkpoints_are_encoded_as_their_format_says() {
 
 #[test]
 fn what_is_intact_but_does_not_decode_is_not_taken_for_damage() {
-    let unknown_command = [1, 99];
+    let unknown_command = vec![1, 99].into();
     assert!(matches!(entries::unpack(&unknown_command), Err(StoreError::OtherVersion(_))));
     let with_a_new_field = [checkpoint(), vec![0]].concat();
     let restored = StateMachine::restore(&with_a_new_field, Moment(0));

@@ -6,9 +6,13 @@
 
 use bytes::Bytes;
 use hopwire_model::encoding::encode_into;
-use hopwire_model::{Archive, KeyRange, Moment, StoreResult, decode_stored};
+use hopwire_model::{Archive, KeyRange, Moment, StoreResult};
 
-use super::{Command, StateMachine};
+use super::effects::{take, undecodable};
+use super::{Command, StateMachine, Vote};
+
+/// How [`Command::Yes`] begins.
+const YES: u8 = 0;
 
 /// Each entry with the commands in it, in their order.
 pub fn pack(mut commands: Vec<Command>, bytes_max: usize) -> Vec<(Bytes, Vec<Command>)> {
@@ -25,8 +29,22 @@ pub fn pack(mut commands: Vec<Command>, bytes_max: usize) -> Vec<(Bytes, Vec<Com
     [commands, later].into_iter().flat_map(|half| pack(half, bytes_max)).collect()
 }
 
-pub fn unpack(entry: &[u8]) -> StoreResult<Vec<Command>> {
-    decode_stored(entry, "an entry of the log")
+/// Votes share the entry's memory.
+pub fn unpack(entry: &Bytes) -> StoreResult<Vec<Command>> {
+    let mut rest = &entry[..];
+    let count = take::<usize>(&mut rest).ok_or_else(undecodable)?;
+    let mut commands = Vec::with_capacity(count.min(rest.len()));
+    for _ in 0..count {
+        let command = match rest {
+            [YES, vote @ ..] => {
+                rest = vote;
+                Vote::take(&mut rest, entry).map(Command::Yes)
+            }
+            _ => take(&mut rest).filter(|it| !matches!(it, Command::Yes(_))),
+        };
+        commands.push(command.ok_or_else(undecodable)?);
+    }
+    if rest.is_empty() { Ok(commands) } else { Err(undecodable()) }
 }
 
 /// The checkpoint that a log leads to, with no replica around it. This is for the fuzzer.
@@ -36,7 +54,7 @@ pub fn replay<'a>(
 ) -> StoreResult<Bytes> {
     let (mut state, now) = (StateMachine::new(Some(KeyRange::ALL)), Moment::default());
     for entry in log {
-        for command in unpack(entry)? {
+        for command in unpack(&Bytes::copy_from_slice(entry))? {
             state.apply(&command, archive, now)?;
         }
     }

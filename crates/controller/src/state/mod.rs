@@ -4,6 +4,7 @@
 
 mod appends;
 mod command;
+mod effects;
 #[cfg(test)]
 mod encodings;
 pub mod entries;
@@ -15,15 +16,12 @@ mod retention;
 mod usage;
 mod vote;
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use foldhash::HashMap;
 use hopwire_directory::{CatalogVersion, SettledMark};
 use hopwire_model::encoding::encode;
 use hopwire_model::{
-    Archive, AttemptId, ControllerId, HistoryId, KeyRange, Moment, ObjectId, ReceiptKey, Record,
-    StoreResult, Subject, Time, Version, decode_stored,
+    Archive, AttemptId, Charge, ControllerId, HistoryId, KeyRange, Moment, ObjectId, ReceiptKey,
+    Record, StoreResult, Subject, Time, Version, decode_stored,
 };
 use hopwire_protocol::{AttemptStatus, LeaseTable, Objection, Participants};
 use hopwire_slots::Table;
@@ -33,6 +31,8 @@ use serde::{Deserialize, Serialize};
 use self::appends::Appends;
 pub use self::appends::{Promised, bytes_of_add};
 pub use self::command::Command;
+pub use self::effects::{Append, BodyWriter};
+use self::effects::{Bill, LoggedReceipt};
 pub use self::entries::replay;
 pub use self::leases::LeaseCommand;
 pub use self::lineage::{Lineage, SplitCommand};
@@ -40,7 +40,7 @@ use self::outbox::{Outbox, Waiting};
 use self::retention::Retention;
 pub use self::retention::{Aging, Stopwatch};
 pub use self::usage::BytesByMember;
-pub use self::vote::{Effects, Pending, Stance, Vote};
+pub use self::vote::{Pending, Stance, Vote};
 
 #[derive(Serialize, Deserialize)]
 enum Decided {
@@ -76,7 +76,7 @@ pub struct StateMachine {
     child: Option<Box<Self>>,
     /// The proposal of the pending vote that would create each receipt.
     #[serde(skip)]
-    receipts: HashMap<ReceiptKey, Time>,
+    receipts: Table<ReceiptKey, Time>,
     /// No attempt that has an outcome here is later, so most prepares need not look for one.
     #[serde(skip)]
     newest_decided: Option<Time>,
@@ -107,7 +107,8 @@ impl StateMachine {
     pub fn restore(memory: &[u8], now: Moment) -> StoreResult<Self> {
         let mut state: Self = decode_stored(memory, "the checkpoint")?;
         for pending in std::mem::take(&mut state.pending).values().cloned() {
-            state.add_pending(Pending { since: now, stance_since: now, ..pending });
+            pending.vote.check()?;
+            state.add_pending(Pending { since: now, stance_since: now, ..pending })?;
         }
         state.newest_decided = state.decided.iter().map(|(attempt, _)| attempt.time).max();
         state.outbox.count_shares();
@@ -121,9 +122,9 @@ impl StateMachine {
         command: &Command,
         archive: &mut impl Archive,
         now: Moment,
-    ) -> StoreResult<Option<Arc<Vote>>> {
+    ) -> StoreResult<Option<Vote>> {
         match command {
-            Command::Yes(vote) => self.add_pending(Pending::open(vote.clone(), now)),
+            Command::Yes(vote) => self.add_pending(Pending::open(vote.clone(), now))?,
             Command::Seal { attempt, time, .. } => {
                 self.take_stance(*attempt, Stance::Sealed(*time), now)
             }
@@ -136,11 +137,11 @@ impl StateMachine {
                     _ => None,
                 };
                 self.decide(*attempt, Decided::Aborted { reason });
-                let Some(pending) = self.remove_pending(*attempt) else { return Ok(None) };
+                let Some(pending) = self.remove_pending(*attempt)? else { return Ok(None) };
                 return self.sequence(pending, archive);
             }
             Command::Commit { attempt, id, closing } => {
-                let pending = self.remove_pending(*attempt).expect("only a Yes is committed");
+                let pending = self.remove_pending(*attempt)?.expect("only a Yes is committed");
                 let closing = closing.as_ref().map(|(record, _)| &**record);
                 self.commit(&pending, *id, closing, archive)?;
                 return self.sequence(pending, archive);
@@ -173,28 +174,45 @@ impl StateMachine {
         archive: &mut impl Archive,
     ) -> StoreResult<()> {
         self.closed_timestamp = self.closed_timestamp.max(first.time);
-        self.decide(vote.attempt, Decided::Committed(first, vote.participants.clone()));
+        self.decide(
+            vote.attempt,
+            Decided::Committed(first, Participants::from_slice(&vote.participants)),
+        );
         let mut objects = objects.iter().copied();
-        for part in &vote.parts {
-            let (id, mut bytes) = (first.of_place(part.place), 0);
-            for (claim, slot) in part.appends.iter().zip(&mut objects) {
+        for part in vote.parts() {
+            let (id, mut bytes) = (first.of_place(part.place), 0_u64);
+            for (append, slot) in part.appends().zip(&mut objects) {
+                let claim = &append.claim()?;
                 self.outbox.commit(claim, id);
-                bytes += self.appends.commit((slot, claim), id, &part.request, archive)?;
+                bytes += self.appends.commit((slot, claim), id, part.request, archive)?;
             }
-            if let Some((key, record, charge)) = part.receipt.as_deref() {
-                let record = closing.unwrap_or(record);
-                archive.record(*key, id, record)?;
-                if let Some(charge) = charge {
-                    let all = charge.with_record(record);
-                    self.stored.add(&charge.member, all);
-                    bytes += all - charge.entry_bytes;
-                }
+            if let Some(receipt) = part.receipt {
+                bytes = bytes.saturating_add(self.record(receipt, id, closing, archive)?);
             }
-            if let Some(member) = part.member.as_ref().filter(|_| bytes > 0) {
+            if let Some(member) = part.member.filter(|_| bytes > 0) {
                 self.written.add(member, bytes);
             }
         }
         Ok(())
+    }
+
+    /// Returns the bytes that its member is charged for the record alone.
+    fn record(
+        &mut self,
+        receipt: LoggedReceipt,
+        id: HistoryId,
+        closing: Option<&Record>,
+        archive: &mut impl Archive,
+    ) -> StoreResult<u64> {
+        match closing {
+            Some(record) => archive.record(receipt.key, id, record)?,
+            None => archive.record_encoded(receipt.key, id, receipt.record())?,
+        }
+        let Some(Bill { member, entry_bytes, record_bytes }) = receipt.bill else { return Ok(0) };
+        let reckon = |record| Charge { member: member.into(), entry_bytes: 0 }.with_record(record);
+        let record_bytes = closing.map_or(record_bytes, reckon);
+        self.stored.add(member, entry_bytes.saturating_add(record_bytes));
+        Ok(record_bytes)
     }
 
     /// The last that is done for a vote, whatever its outcome.
@@ -202,14 +220,14 @@ impl StateMachine {
         &mut self,
         ended: Pending,
         archive: &mut impl Archive,
-    ) -> StoreResult<Option<Arc<Vote>>> {
+    ) -> StoreResult<Option<Vote>> {
         ended.objects.iter().try_for_each(|&slot| self.appends.sequence(slot, archive))?;
         Ok(Some(ended.vote))
     }
 
     /// The child's state. It names every field, so that none can be added without a thought for this.
     fn split_off(&mut self, keys: KeyRange) -> Self {
-        let is_given = |object: &ObjectId| keys.contains(object.key());
+        let is_given = |object: ObjectId| keys.contains(object.key());
         assert!(
             self.pending.values().all(|it| !it.vote.changed().any(is_given)),
             "a split waits for its half to drain"
@@ -224,7 +242,7 @@ impl StateMachine {
             // These three have only what waits for a pending vote.
             pending: Table::default(),
             appends: Appends::default(),
-            receipts: HashMap::default(),
+            receipts: Table::default(),
             outbox: self.outbox.split_off(keys),
             retention: self.retention.clone(),
             stored: BytesByMember::default(),
@@ -258,32 +276,40 @@ impl StateMachine {
         pending.take_stance(stance, now);
     }
 
-    fn add_pending(&mut self, mut pending: Pending) {
-        let vote = pending.vote.clone();
-        for claim in vote.appends() {
-            pending.objects.push(self.appends.propose(
-                &claim.object,
-                claim.write.is_some(),
-                vote.proposal,
-            ));
-            self.outbox.propose(claim, vote.proposal);
+    fn add_pending(&mut self, mut pending: Pending) -> StoreResult<()> {
+        let Vote { attempt, proposal, .. } = pending.vote;
+        for part in pending.vote.parts() {
+            for append in part.appends() {
+                let object = append.object();
+                pending.objects.push(self.appends.propose(&object, append.is_write, proposal));
+                if object.is_letter() {
+                    self.outbox.propose(&append.claim()?, proposal);
+                }
+            }
+            if let Some(receipt) = part.receipt {
+                self.receipts.insert(receipt.key, proposal);
+            }
         }
-        self.receipts.extend(vote.receipt_keys().map(|key| (key, vote.proposal)));
-        let is_new = self.pending.insert(vote.attempt, pending);
+        let is_new = self.pending.insert(attempt, pending);
         assert!(is_new, "an attempt gets one vote");
+        Ok(())
     }
 
-    fn remove_pending(&mut self, attempt: AttemptId) -> Option<Pending> {
-        let pending = self.pending.remove(&attempt)?;
-        let vote = &pending.vote;
-        for (claim, &slot) in vote.appends().zip(&pending.objects) {
-            self.appends.resolve(slot, vote.proposal);
-            self.outbox.resolve(claim, vote.proposal);
+    fn remove_pending(&mut self, attempt: AttemptId) -> StoreResult<Option<Pending>> {
+        let Some(pending) = self.pending.remove(&attempt) else { return Ok(None) };
+        let (proposal, mut objects) = (pending.vote.proposal, pending.objects.iter());
+        for part in pending.vote.parts() {
+            for (append, &slot) in part.appends().zip(&mut objects) {
+                self.appends.resolve(slot, proposal);
+                if self.appends.proposals.key(slot).is_letter() {
+                    self.outbox.resolve(&append.claim()?, proposal);
+                }
+            }
+            if let Some(receipt) = part.receipt {
+                self.receipts.remove(&receipt.key);
+            }
         }
-        for key in vote.receipt_keys() {
-            self.receipts.remove(&key);
-        }
-        Some(pending)
+        Ok(Some(pending))
     }
 
     /// `None` if the attempt may still get a vote.
@@ -374,7 +400,7 @@ impl StateMachine {
     /// The pending votes from before the cutoff.
     fn overdue(&self) -> impl Iterator<Item = &Vote> {
         let overdue = self.pending.iter().filter(|(attempt, _)| attempt.time < self.vote_cutoff);
-        overdue.map(|(_, pending)| &*pending.vote)
+        overdue.map(|(_, pending)| &pending.vote)
     }
 
     pub fn has_receipts_to_expire(&self) -> bool {
@@ -410,7 +436,9 @@ impl StateMachine {
         };
         self.decided.remove_if(is_unneeded);
         self.decided.shrink();
+        self.pending.values_mut().for_each(|pending| pending.vote.age());
         self.pending.shrink();
+        self.receipts.shrink();
         self.appends.proposals.shrink();
     }
 

@@ -1,29 +1,21 @@
 //! A Yes, as the log and the checkpoint keep it.
 //!
-//! A follower needs only what the attempt would append. What it merely read matters to whoever
-//! leads, and stays encoded unless this replica comes to.
-
-use std::sync::Arc;
+//! Only its header is decoded. Its body stays where the log has it, and `effects` reads it in place. So
+//! a vote takes no allocation, and all that its commit needs lies in a few adjacent cache lines.
 
 use bytes::Bytes;
-use compact_str::CompactString;
 use hopwire_directory::CatalogVersion;
 use hopwire_lane::LaneId;
-use hopwire_model::encoding::{decode_prefix, encode_into};
-use hopwire_model::{
-    AttemptId, Charge, Claim, Moment, ObjectId, ReceiptKey, Record, RequestKey, Role, StoreError,
-    StoreResult, Subject, Time,
-};
-use hopwire_protocol::{AttemptStatus, Origin, Part, Participants, Prepare, ReplyTo};
+use hopwire_model::{AttemptId, Claim, Moment, ObjectId, ReceiptKey, StoreResult, Subject, Time};
+use hopwire_protocol::{AttemptStatus, Origin, Participants, Prepare, ReplyTo};
 use hopwire_slots::Slot;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-/// Room for most claims that append nothing.
-const READ_BYTES: usize = 64;
+use super::effects::{self, Append, BodyWriter, Effects, take, undecodable};
 
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Vote {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vote<Body = Bytes> {
     pub attempt: AttemptId,
     pub proposal: Time,
     pub coordinator: ReplyTo,
@@ -32,29 +24,16 @@ pub struct Vote {
     pub deployment: CatalogVersion,
     /// A program called `now()`, so its commit may be ahead of the clock.
     pub is_dated: bool,
-    /// In order. Only a lane's batch has more than one.
-    pub parts: SmallVec<[Effects; 1]>,
-    /// One after the other: each claim that appends nothing, after its transaction's place.
-    reads: Bytes,
-}
-
-/// What one transaction does here.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Effects {
-    /// Of the transaction in its attempt.
-    pub place: u16,
-    pub request: RequestKey,
-    /// The member that pays for the room that it takes here.
-    pub member: Option<CompactString>,
-    pub appends: Vec<Claim>,
-    /// Only at the owner of the addressed object.
-    pub receipt: Option<Box<(ReceiptKey, Record, Option<Charge>)>>,
+    body: Body,
+    /// How often [`Vote::age`] has been called.
+    #[serde(skip)]
+    age: u8,
 }
 
 /// A Yes whose outcome is not known here.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Pending {
-    pub vote: Arc<Vote>,
+    pub vote: Vote,
     pub stance: Stance,
     /// When this replica learned of it.
     #[serde(skip)]
@@ -79,7 +58,7 @@ pub enum Stance {
 }
 
 impl Pending {
-    pub fn open(vote: Arc<Vote>, now: Moment) -> Self {
+    pub fn open(vote: Vote, now: Moment) -> Self {
         Self { vote, stance: Stance::Open, since: now, stance_since: now, objects: SmallVec::new() }
     }
 
@@ -101,21 +80,23 @@ impl Pending {
 }
 
 impl Vote {
-    pub fn new(prepare: Prepare, proposal: Time) -> Self {
-        let deployment = prepare.deployment();
-        let Prepare { attempt, coordinator, participants, origin, now_ms, parts, .. } = prepare;
-        let claims = parts.iter().flat_map(|part| &part.claims);
-        let mut reads = Vec::with_capacity(READ_BYTES * claims.filter(|it| !it.appends()).count());
-        let effects = |Part { place, request, payer, mut claims, receipt, .. }| {
-            for read in claims.extract_if(.., |claim| !claim.appends()) {
-                encode_into(&(place, read), &mut reads);
-            }
-            let receipt = receipt.map(|it| Box::new((it.key, it.record, it.charge)));
-            let member = (payer.caller.role == Role::Member).then_some(payer.caller.name);
-            Effects { place, request, member, appends: claims, receipt }
-        };
-        let (parts, is_dated) = (parts.into_iter().map(effects).collect(), now_ms.is_some());
+    pub(crate) fn new(prepare: &Prepare, proposal: Time, writer: &mut BodyWriter) -> Self {
         Self {
+            attempt: prepare.attempt,
+            proposal,
+            coordinator: prepare.coordinator,
+            participants: Participants::from_slice(&prepare.participants),
+            origin: prepare.origin,
+            deployment: prepare.deployment(),
+            is_dated: prepare.now_ms.is_some(),
+            body: writer.write(&prepare.parts),
+            age: 0,
+        }
+    }
+
+    /// Takes one off the front of `rest`, which lies within `entry`.
+    pub(super) fn take(rest: &mut &[u8], entry: &Bytes) -> Option<Self> {
+        let Vote {
             attempt,
             proposal,
             coordinator,
@@ -123,8 +104,34 @@ impl Vote {
             origin,
             deployment,
             is_dated,
-            parts,
-            reads: reads.into(),
+            body,
+            age,
+        } = take::<Vote<&[u8]>>(rest)?;
+        let body = effects::check(body).map(|_| entry.slice_ref(body))?;
+        Some(Self {
+            attempt,
+            proposal,
+            coordinator,
+            participants,
+            origin,
+            deployment,
+            is_dated,
+            body,
+            age,
+        })
+    }
+
+    /// For one that was read from a checkpoint.
+    pub(super) fn check(&self) -> StoreResult<()> {
+        effects::check(&self.body).map(drop).ok_or_else(undecodable)
+    }
+
+    /// Call it at every `forget_every`. A body keeps its neighbours' memory alive, so one that outlasts
+    /// a whole such period is copied out.
+    pub(crate) fn age(&mut self) {
+        self.age = self.age.saturating_add(1);
+        if self.age == 2 {
+            self.body = Bytes::copy_from_slice(&self.body);
         }
     }
 
@@ -132,39 +139,42 @@ impl Vote {
         self.origin.lane(self.coordinator.address)
     }
 
-    pub fn appends(&self) -> impl Iterator<Item = &Claim> {
-        self.parts.iter().flat_map(|part| &part.appends)
+    /// In order. Only a lane's batch has more than one.
+    pub fn parts(&self) -> impl Iterator<Item = Effects<'_>> {
+        effects::parts(&self.body)
+    }
+
+    pub fn appends(&self) -> impl Iterator<Item = Append<'_>> {
+        self.parts().flat_map(|part| part.appends())
     }
 
     pub fn receipt_keys(&self) -> impl Iterator<Item = ReceiptKey> {
-        self.parts.iter().filter_map(|part| Some(part.receipt.as_ref()?.0))
+        self.parts().filter_map(|part| Some(part.receipt?.key))
     }
 
     /// The objects that it would append to, or leave a receipt with.
-    pub fn changed(&self) -> impl Iterator<Item = &ObjectId> {
-        let receipts = self.parts.iter().filter_map(|part| part.receipt.as_deref());
-        self.appends().map(|claim| &claim.object).chain(receipts.map(|(_, it, _)| &it.call.object))
+    pub fn changed(&self) -> impl Iterator<Item = ObjectId> {
+        let addressed = self.parts().filter_map(|part| Some(part.receipt?.addressed()));
+        self.appends().map(Append::object).chain(addressed)
     }
 
     /// What committing it would change.
     pub fn changes(&self) -> impl Iterator<Item = Subject> {
-        let objects = self.appends().map(|claim| Subject::Object(claim.object.clone()));
+        let objects = self.appends().map(|append| Subject::Object(append.object()));
         objects.chain(self.receipt_keys().map(Subject::Receipt))
     }
 
     /// All of them, in order of place. Those that append keep the order of [`Self::appends`].
     pub fn claims(&self) -> StoreResult<Vec<(u16, Claim)>> {
-        let appends = self
-            .parts
-            .iter()
-            .flat_map(|part| part.appends.iter().map(|claim| (part.place, claim.clone())));
-        let (mut claims, mut rest) = (Vec::from_iter(appends), &self.reads[..]);
-        while !rest.is_empty() {
-            let unknown =
-                |_| StoreError::OtherVersion("a vote is intact, but does not decode".into());
-            let (read, after) = decode_prefix(rest).map_err(unknown)?;
-            claims.push(read);
-            rest = after;
+        let mut claims = Vec::new();
+        for part in self.parts() {
+            for append in part.appends() {
+                claims.push((part.place, append.claim()?));
+            }
+        }
+        let mut reads = effects::check(&self.body).ok_or_else(undecodable)?;
+        while !reads.is_empty() {
+            claims.push(take(&mut reads).ok_or_else(undecodable)?);
         }
         claims.sort_by_key(|&(place, _)| place);
         Ok(claims)

@@ -66,7 +66,7 @@ impl Controller {
 
     pub fn holding(&self) -> Holding {
         let [sure, at_most] = [&self.committed, &self.logged].map(|Replayed { state, .. }| {
-            complete_through(closed(state), state.pending().values().map(|it| &*it.vote))
+            complete_through(closed(state), state.pending().values().map(|it| &it.vote))
         });
         let retention = self.committed.state.retention();
         Holding {

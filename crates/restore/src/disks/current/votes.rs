@@ -84,10 +84,11 @@ impl Votes for Controllers {
             for (source, settled) in sources.filter_map(|(it, settled)| Some(((*it)?, settled))) {
                 if source.controller == id {
                     let keys = hashed_keys(source.keys);
+                    let doubts = records(&open, keys).map_err(Error::reading(&controller.path))?;
                     *settled = Some(Settled {
                         complete_through: end.min(source.gave_at.unwrap_or(Id::MAX)),
                         newest_time,
-                        doubts: open.iter().flat_map(|vote| records(vote, keys)).collect(),
+                        doubts,
                         history: Box::new(ended.history.part(keys)),
                     });
                 }
@@ -123,7 +124,7 @@ impl<'a> Judging<'a> {
         let (mut ended, mut open) = (before.duplicate()?, Vec::new());
         for (&attempt, pending) in before.state.pending().in_order() {
             let outcome = self.outcome(&pending.vote);
-            open.extend((outcome == Outcome::Unknown).then_some(&*pending.vote));
+            open.extend((outcome == Outcome::Unknown).then_some(&pending.vote));
             // One in doubt is aborted too, so that the commits that waited for it can be listed.
             ended.apply(&match outcome {
                 Outcome::Commit(id) => Command::Commit { attempt, id, closing: None },
@@ -133,7 +134,7 @@ impl<'a> Judging<'a> {
         // Those commits do not raise this, since a lost vote may be below them.
         let end = if self.whole.contains(&id) { Id::MAX } else { closed(&before.state) };
         let end = complete_through(end, open.iter().copied());
-        let tail = self.all.by_id[&id].logged.state.pending().values().map(|it| &*it.vote);
+        let tail = self.all.by_id[&id].logged.state.pending().values().map(|it| &it.vote);
         let unsure = tail.filter(|vote| standing(&before.state, vote.attempt) == Standing::NoVote);
         open.extend(unsure.filter(|vote| self.outcome(vote) != Outcome::Abort));
         Ok((ended, end, open))
@@ -159,14 +160,19 @@ impl<'a> Judging<'a> {
 }
 
 fn records(
-    vote: &Vote,
+    votes: &[&Vote],
     keys: hopwire_model::KeyRange,
-) -> impl Iterator<Item = (Id, hopwire_model::Record)> {
-    vote.parts.iter().filter_map(move |part| {
-        let (_, record, _) = part.receipt.as_deref()?;
-        let id = id_of(least_id(vote).of_place(part.place));
-        keys.contains(record.call.object.key()).then(|| (id, record.clone()))
-    })
+) -> StoreResult<Vec<(Id, hopwire_model::Record)>> {
+    let mut records = Vec::new();
+    for vote in votes {
+        for part in vote.parts() {
+            if let Some(receipt) = part.receipt.filter(|it| keys.contains(it.addressed().key())) {
+                let id = id_of(least_id(vote).of_place(part.place));
+                records.push((id, receipt.record().decode()?));
+            }
+        }
+    }
+    Ok(records)
 }
 
 fn standing(state: &StateMachine, attempt: AttemptId) -> Standing {
