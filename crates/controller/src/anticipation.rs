@@ -7,7 +7,7 @@ use hopwire_model::{ObjectId, Store};
 use hopwire_protocol::LeaderRequest;
 
 use crate::Replica;
-use crate::state::{Command, Vote};
+use crate::state::Vote;
 
 impl<S: Store> Replica<S> {
     pub fn anticipate_requests<'a>(&self, requests: impl Iterator<Item = &'a LeaderRequest>) {
@@ -24,16 +24,6 @@ impl<S: Store> Replica<S> {
             }
         }
         self.anticipate(objects, &votes);
-    }
-
-    pub(crate) fn anticipate_commands(&self, commands: &[Command]) {
-        let committed = commands.iter().filter_map(|command| match command {
-            Command::Commit { attempt, .. } => Some(&self.state.pending().get(attempt)?.vote),
-            _ => None,
-        });
-        let mut votes = Vec::with_capacity(commands.len());
-        votes.extend(committed);
-        self.anticipate(Vec::with_capacity(2 * votes.len()), &votes);
     }
 
     fn anticipate<'a>(&self, objects: Vec<&'a ObjectId>, votes: &[&'a Vote]) {

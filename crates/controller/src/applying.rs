@@ -14,7 +14,7 @@ use crate::letters::Dispatcher;
 use crate::locks::LockManager;
 use crate::recovery::Recovery;
 use crate::replica::{Leading, Replica};
-use crate::state::{Command, StateMachine, entries};
+use crate::state::{ANTICIPATED_AT_ONCE, Command, StateMachine, entries};
 use crate::waiting::Cause;
 
 /// What one turn may apply, so that a backlog does not silence the replica. The size of the log
@@ -46,9 +46,10 @@ impl<S: Store> Replica<S> {
                 }
                 Event::Write(write) => out.write(self.controller.into(), write),
                 Event::Apply(entry) => {
-                    let commands = self.commands_in(&entry)?;
-                    self.anticipate_commands(&commands);
-                    commands.into_iter().try_for_each(|command| self.apply(command, view, out))?;
+                    for batch in self.commands_in(&entry)?.chunks(ANTICIPATED_AT_ONCE) {
+                        self.state.anticipate(batch, &self.store);
+                        batch.iter().try_for_each(|command| self.apply(command, view, out))?;
+                    }
                     self.waiting.rouse_up_to(self.state.closed_timestamp());
                     self.has_changed = true;
                 }
@@ -109,23 +110,23 @@ impl<S: Store> Replica<S> {
     }
 
     /// Enters a committed command in the state machine, and tells whoever is waiting for it.
-    fn apply(&mut self, command: Command, view: &View, out: &mut Outputs) -> StoreResult<()> {
-        let resolved = self.state.apply(&command, &mut self.store, view.now)?;
+    fn apply(&mut self, command: &Command, view: &View, out: &mut Outputs) -> StoreResult<()> {
+        let resolved = self.state.apply(command, &mut self.store, view.now)?;
         if let Some(vote) = resolved.as_ref().filter(|_| !self.waiting.is_empty()) {
             vote.changes().for_each(|subject| self.waiting.rouse(&Cause::Subject(subject)));
         }
-        if let Command::Hot(objects) = &command {
+        if let Command::Hot(objects) = command {
             self.marks.mark(objects, view.now + view.timing.mark_life);
         }
         if let Command::RequireDeployment(_) = command {
             self.waiting.rouse_all();
         }
-        if let Command::Split(command) = &command {
+        if let Command::Split(command) = command {
             self.apply_split(command, view, out)?;
         }
         let letters = self.state.take_letter_news();
         if let Some(leading) = &mut self.leading {
-            leading.locks.handle_applied(&command, resolved.as_ref());
+            leading.locks.handle_applied(command, resolved.as_ref());
             match command {
                 Command::Age(_) => leading.stopwatch.restart(view.now),
                 _ => leading.stopwatch.note_activity(),
@@ -153,7 +154,7 @@ impl<S: Store> Replica<S> {
     /// entries alone.
     fn report(
         &self,
-        command: Command,
+        command: &Command,
         attempt: AttemptId,
         asker: ReplyTo,
         view: &View,
@@ -174,11 +175,11 @@ impl<S: Store> Replica<S> {
                 out.count(Counter::FollowerReported);
             }
             let status = match command {
-                Command::Abort { objections, .. } => AttemptStatus::Aborted(objections),
-                Command::Mistimed { reached, .. } => AttemptStatus::Mistimed(reached),
+                Command::Abort { objections, .. } => AttemptStatus::Aborted(objections.clone()),
+                Command::Mistimed { reached, .. } => AttemptStatus::Mistimed(*reached),
                 Command::Misrouted { places, .. } => {
                     self.tell_of_split(asker.address.node, view, out);
-                    AttemptStatus::Misrouted(places)
+                    AttemptStatus::Misrouted(places.clone())
                 }
                 _ => self.state.status(attempt).expect("just ruled on"),
             };

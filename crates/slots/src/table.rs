@@ -45,6 +45,11 @@ impl<K, V> Table<K, V> {
         self.index.is_empty()
     }
 
+    /// Not counting what keys and values point to.
+    pub fn memory_bytes(&self) -> usize {
+        self.rows.capacity() * (size_of::<Option<(K, V)>>() + 2 * Index::CELL_BYTES)
+    }
+
     pub fn key(&self, slot: Slot) -> &K {
         &self.row(slot.row).0
     }

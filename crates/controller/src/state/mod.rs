@@ -2,6 +2,7 @@
 //!
 //! The state machine makes no judgements. The leader has made them all, and the log holds its commands.
 
+mod anticipation;
 mod appends;
 mod command;
 mod effects;
@@ -28,6 +29,7 @@ use hopwire_slots::Table;
 use hopwire_task::Footprint;
 use serde::{Deserialize, Serialize};
 
+pub use self::anticipation::ANTICIPATED_AT_ONCE;
 use self::appends::Appends;
 pub use self::appends::{Promised, bytes_of_add};
 pub use self::command::Command;

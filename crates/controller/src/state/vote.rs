@@ -8,7 +8,7 @@ use hopwire_directory::CatalogVersion;
 use hopwire_lane::LaneId;
 use hopwire_model::{AttemptId, Claim, Moment, ObjectId, ReceiptKey, StoreResult, Subject, Time};
 use hopwire_protocol::{AttemptStatus, Origin, Participants, Prepare, ReplyTo};
-use hopwire_slots::Slot;
+use hopwire_slots::{Slot, prefetch};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -133,6 +133,10 @@ impl Vote {
         if self.age == 2 {
             self.body = Bytes::copy_from_slice(&self.body);
         }
+    }
+
+    pub(crate) fn prefetch_body(&self) {
+        prefetch(&self.body[..]);
     }
 
     pub fn lane(&self) -> Option<LaneId> {

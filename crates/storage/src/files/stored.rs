@@ -120,6 +120,10 @@ impl Stored {
         self.resident.as_ref().is_none_or(|resident| resident.filter.may_hold(key))
     }
 
+    pub fn prefetch_filter(&self, key: Probe) {
+        self.resident.iter().for_each(|resident| resident.filter.prefetch(key));
+    }
+
     pub fn contents_extent(&self) -> Option<Extent> {
         match &self.local {
             Some(local) => local.contents,

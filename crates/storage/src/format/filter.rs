@@ -53,6 +53,10 @@ impl Filter {
         })
     }
 
+    pub fn prefetch(&self, key: Probe) {
+        self.0.get(key.line(self.0.len())).into_iter().for_each(hopwire_slots::prefetch);
+    }
+
     pub fn blocks(&self) -> impl Iterator<Item = Vec<u8>> {
         let bytes =
             |lines: &[Line]| lines.iter().flat_map(|it| it.0).flat_map(u64::to_le_bytes).collect();

@@ -7,54 +7,43 @@
 //! can be started for a whole batch at once.
 
 use std::collections::VecDeque;
-use std::hash::BuildHasher;
-use std::hint::black_box;
 
-use foldhash::fast::RandomState;
 use hopwire_model::{Change, Entry, ObjectId};
+use hopwire_slots::{Hash, Index, prefetch};
 
 use crate::node::budget::Charge;
 
 /// Slots lie in chunks of so many, so that growing moves none.
 const CHUNK_SLOTS: usize = 256;
 /// With its share of the table, which is from a quarter to half full.
-const SLOT_BYTES: usize = size_of::<Slot>() + 3 * size_of::<Cell>();
+const SLOT_BYTES: usize = size_of::<Slot>() + 3 * Index::CELL_BYTES;
 /// The hand looks at so many slots for one to evict. If all are pinned, the store grows instead.
 const LOOKS_MAX: usize = 64;
-const ANTICIPATED_AT_ONCE: usize = 32;
+const ANTICIPATED_AT_ONCE: usize = 64;
 
 pub struct Slot {
     object: ObjectId,
     pub entry: Entry,
     /// The number of the append that made it, or zero if it was read from a run.
     pub append: u64,
-    hash: u32,
+    hash: Hash,
     is_used: bool,
 }
 
-/// Slots are numbered from one, so the default cell is empty.
-#[derive(Clone, Copy, Default)]
-struct Cell {
-    hash: u32,
-    slot: u32,
-}
-
-/// Valid until the next head is added or dropped.
+/// From one. Valid until the next head is added or dropped.
 #[derive(Clone, Copy)]
 pub struct SlotId(u32);
 
 pub struct Heads {
-    /// Linear probing.
-    cells: Vec<Cell>,
+    index: Index,
     chunks: Vec<Vec<Slot>>,
     count: u32,
-    hasher: RandomState,
     /// The clock hand of eviction.
     hand: u32,
     /// Appends from this number on are in no run.
     pinned_from: u64,
     /// The append and the hash of each destroyed head. They go first, and even with memory to spare.
-    destroyed: VecDeque<(u64, u32)>,
+    destroyed: VecDeque<(u64, Hash)>,
     bytes: usize,
     charge: Charge,
 }
@@ -71,10 +60,9 @@ impl Slot {
 impl Heads {
     pub fn new(charge: Charge) -> Self {
         Self {
-            cells: Vec::new(),
+            index: Index::default(),
             chunks: Vec::new(),
             count: 0,
-            hasher: RandomState::default(),
             hand: 0,
             pinned_from: 1,
             destroyed: VecDeque::new(),
@@ -102,43 +90,38 @@ impl Heads {
     }
 
     pub fn find(&mut self, object: &ObjectId) -> Option<SlotId> {
-        let found =
-            self.candidates(self.hash(object)).find(|&id| self.get(id).object == *object)?;
+        let found = self.find_where(Hash::of(object), |slot| slot.object == *object)?;
         self.get_mut(found).is_used = true;
         Some(found)
     }
 
-    /// Draws these heads into the processor's cache. Each loop is short and takes the same branches
-    /// every time, so that the processor runs ahead and has many loads under way at once.
-    pub fn anticipate(&self, objects: &[&ObjectId]) {
-        let Some(mask) = self.cells.len().checked_sub(1) else { return };
+    /// Starts drawing these heads into the processor's cache, and names those that have no slot.
+    pub fn anticipate(&self, objects: &[&ObjectId], mut note_absent: impl FnMut(&ObjectId)) {
         for objects in objects.chunks(ANTICIPATED_AT_ONCE) {
-            let mut hashes = [0; ANTICIPATED_AT_ONCE];
-            let hashes = &mut hashes[..objects.len()];
-            hashes.iter_mut().zip(objects).for_each(|(hash, object)| *hash = self.hash(object));
-            hashes.iter().for_each(|&hash| _ = black_box(self.cells[hash as usize & mask].slot));
-            for id in hashes.iter().filter_map(|&hash| self.candidates(hash).next()) {
-                let Slot { object, entry, hash, .. } = self.get(id);
-                let Entry { seq, version, hash: digest, request, .. } = entry;
-                let state = version.state.as_ref().map(|it| (it.plain.len(), it.tallies.len()));
-                black_box((object.as_str().len(), *hash, *seq, state, digest.0[0], request.len()));
+            let mut hashes = [Hash::default(); ANTICIPATED_AT_ONCE];
+            for (object, hash) in objects.iter().zip(&mut hashes) {
+                *hash = Hash::of(object);
+                self.index.prefetch(*hash);
+            }
+            for (object, &hash) in objects.iter().zip(&hashes) {
+                match self.find_where(hash, |_| true) {
+                    Some(id) => prefetch(self.get(id)),
+                    None => note_absent(object),
+                }
             }
         }
     }
 
     /// For an object that has no slot.
     pub fn insert(&mut self, object: ObjectId, entry: Entry, append: u64) -> SlotId {
-        let slot = Slot { hash: self.hash(&object), object, entry, append, is_used: true };
+        let slot = Slot { hash: Hash::of(&object), object, entry, append, is_used: true };
         self.drop_one_destroyed();
         if self.charge.budget().is_full(self.bytes) {
             let goal = self.bytes.saturating_sub(slot.bytes());
             while self.bytes > goal && self.evict_one() {}
         }
-        if 2 * self.count as usize >= self.cells.len() {
-            self.resize_table();
-        }
         self.count += 1;
-        self.add_cell(Cell { hash: slot.hash, slot: self.count });
+        self.index.insert(slot.hash, self.count);
         if self.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK_SLOTS) {
             // The first grows by itself, so that a store with few objects stays small.
             self.chunks.push(Vec::with_capacity(if self.chunks.is_empty() {
@@ -168,9 +151,7 @@ impl Heads {
         let trims =
             |_: &usize| self.bytes > share && (self.drop_one_destroyed() || self.evict_one());
         let dropped = (0..limit).take_while(trims).count();
-        if 16 * self.count as usize <= self.cells.len() {
-            self.resize_table();
-        }
+        self.index.shrink();
         self.charge.set(self.bytes);
         dropped == limit
     }
@@ -190,7 +171,7 @@ impl Heads {
         let Some((append, hash)) = self.destroyed.pop_front_if(|it| it.0 < pinned_from) else {
             return false;
         };
-        let found = self.candidates(hash).find(|&id| self.get(id).append == append);
+        let found = self.find_where(hash, |slot| slot.append == append);
         found.into_iter().for_each(|id| self.remove(id));
         true
     }
@@ -215,11 +196,10 @@ impl Heads {
     /// The last slot takes its place, so that memory goes back to the node a chunk at a time.
     fn remove(&mut self, id: SlotId) {
         self.bytes -= self.get(id).bytes();
-        self.remove_cell(self.cell_of(id));
+        self.index.remove(self.get(id).hash, id.0);
         let last_id = SlotId(self.count);
         if id.0 != last_id.0 {
-            let cell = self.cell_of(last_id);
-            self.cells[cell].slot = id.0;
+            self.index.renumber(self.get(last_id).hash, last_id.0, id.0);
         }
         let last = self.chunks.last_mut().and_then(Vec::pop).expect("no chunk is empty");
         if id.0 != last_id.0 {
@@ -229,49 +209,7 @@ impl Heads {
         self.count -= 1;
     }
 
-    fn hash(&self, object: &ObjectId) -> u32 {
-        self.hasher.hash_one(object.as_str().as_bytes()) as u32
-    }
-
-    /// The cells from a hash's own to the next empty one.
-    fn probe(&self, hash: u32) -> impl Iterator<Item = usize> {
-        let mask = self.cells.len().wrapping_sub(1);
-        let places = (hash as usize..).map(move |place| place & mask);
-        places.take_while(|&place| self.cells.get(place).is_some_and(|cell| cell.slot != 0))
-    }
-
-    fn candidates(&self, hash: u32) -> impl Iterator<Item = SlotId> {
-        let cells = self.probe(hash).map(|place| self.cells[place]);
-        cells.filter(move |cell| cell.hash == hash).map(|cell| SlotId(cell.slot))
-    }
-
-    fn cell_of(&self, id: SlotId) -> usize {
-        let mut places = self.probe(self.get(id).hash);
-        places.find(|&place| self.cells[place].slot == id.0).expect("every slot has a cell")
-    }
-
-    fn add_cell(&mut self, cell: Cell) {
-        let place = (cell.hash as usize + self.probe(cell.hash).count()) & (self.cells.len() - 1);
-        self.cells[place] = cell;
-    }
-
-    /// Moves later cells back into the hole, so that no probe ends too early.
-    fn remove_cell(&mut self, mut hole: usize) {
-        let mask = self.cells.len() - 1;
-        let mut next = (hole + 1) & mask;
-        while self.cells[next].slot != 0 {
-            let from_home = next.wrapping_sub(self.cells[next].hash as usize) & mask;
-            if from_home >= next.wrapping_sub(hole) & mask {
-                (self.cells[hole], hole) = (self.cells[next], next);
-            }
-            next = (next + 1) & mask;
-        }
-        self.cells[hole] = Cell::default();
-    }
-
-    fn resize_table(&mut self) {
-        let empty = vec![Cell::default(); (2 * self.count as usize + 2).next_power_of_two()];
-        let cells = std::mem::replace(&mut self.cells, empty);
-        cells.into_iter().filter(|cell| cell.slot != 0).for_each(|cell| self.add_cell(cell));
+    fn find_where(&self, hash: Hash, is_it: impl Fn(&Slot) -> bool) -> Option<SlotId> {
+        self.index.find(hash, |slot| is_it(self.get(SlotId(slot)))).map(SlotId)
     }
 }

@@ -17,6 +17,7 @@ use super::past::{self, END_OF_TIME, Past};
 use super::recent::Append;
 use crate::files::stored::{Reach, cached_block};
 use crate::files::table::find_in;
+use crate::format::filter::Probe;
 use crate::format::index::{Head, HeadRow, Receipt, Tombstone};
 use crate::format::row::{self, Address, Row};
 use crate::keeper::Task;
@@ -263,7 +264,15 @@ impl Archive for FileStore {
     }
 
     fn anticipate(&self, objects: &[&ObjectId]) {
-        self.heads.anticipate(objects);
+        self.heads.anticipate(objects, |absent| {
+            let probe = Probe::of(absent.as_str().as_bytes());
+            let runs = self.catalog.heads().chain(self.catalog.of(Tombstone::run_for(absent)));
+            runs.for_each(|run| run.prefetch_filter(probe));
+        });
+    }
+
+    fn anticipate_receipts(&self, keys: &[ReceiptKey]) {
+        keys.iter().for_each(|&key| self.recent.prefetch_receipt(key));
     }
 
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>> {

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use hopwire_model::{HistoryId, ObjectId, ReceiptKey, Time};
+use hopwire_slots::{Hash, Table};
 
 use crate::format::contents::Span;
 use crate::format::index::Receipt;
@@ -31,7 +31,7 @@ pub struct Append {
 struct Segment {
     number: u32,
     first_append: u64,
-    receipts: HashMap<ReceiptKey, Receipt>,
+    receipts: Table<ReceiptKey, Receipt>,
     created: Vec<ObjectId>,
 }
 
@@ -161,6 +161,11 @@ impl Recent {
         self.segments.iter().rev().find_map(|segment| segment.receipts.get(&key)).copied()
     }
 
+    pub fn prefetch_receipt(&self, key: ReceiptKey) {
+        let hash = Hash::of(&key);
+        self.segments.iter().for_each(|segment| segment.receipts.prefetch_cell(hash));
+    }
+
     pub fn created(&self) -> impl Iterator<Item = &ObjectId> {
         self.segments.iter().flat_map(|segment| &segment.created)
     }
@@ -190,8 +195,7 @@ impl Recent {
 
     fn settle_charge(&mut self) {
         let of_segment = |segment: &Segment| {
-            segment.receipts.capacity() * size_of::<(ReceiptKey, Receipt)>()
-                + segment.created.capacity() * size_of::<ObjectId>()
+            segment.receipts.memory_bytes() + segment.created.capacity() * size_of::<ObjectId>()
         };
         self.charge.set(
             self.tail.capacity()
