@@ -47,7 +47,8 @@ impl<S: Store> Replica<S> {
                 Event::Write(write) => out.write(self.controller.into(), write),
                 Event::Apply(entry) => {
                     for batch in self.commands_in(&entry)?.chunks(ANTICIPATED_AT_ONCE) {
-                        self.state.anticipate(batch, &self.store);
+                        let commits = self.state.anticipate(batch, &self.store);
+                        self.leading.iter().for_each(|it| it.locks.anticipate_applied(&commits));
                         batch.iter().try_for_each(|command| self.apply(command, view, out))?;
                     }
                     self.waiting.rouse_up_to(self.state.closed_timestamp());

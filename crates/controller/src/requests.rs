@@ -22,6 +22,13 @@ pub struct Stranded {
 }
 
 impl<S: Store> Replica<S> {
+    /// Names the requests that a turn is about to bring. A wrong guess costs only time.
+    pub fn anticipate_requests<'a>(&self, requests: impl Iterator<Item = &'a LeaderRequest>) {
+        if let Some(leading) = &self.leading {
+            leading.locks.anticipate(requests, &self.state, &self.store);
+        }
+    }
+
     pub fn handle_request(
         &mut self,
         from: NodeId,

@@ -54,6 +54,13 @@ impl<K, V> Table<K, V> {
         &self.row(slot.row).0
     }
 
+    #[inline]
+    pub fn key_and_value(&mut self, slot: Slot) -> (&K, &mut V) {
+        let (key, value) =
+            self.rows[slot.row as usize].as_mut().expect("a slot is not kept beyond its row");
+        (key, value)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&K, &V)> {
         self.rows.iter().flatten().map(|(key, value)| (key, value))
     }
@@ -217,7 +224,7 @@ impl<K, V> ops::Index<Slot> for Table<K, V> {
 impl<K, V> ops::IndexMut<Slot> for Table<K, V> {
     #[inline]
     fn index_mut(&mut self, slot: Slot) -> &mut V {
-        &mut self.rows[slot.row as usize].as_mut().expect("a slot is not kept beyond its row").1
+        self.key_and_value(slot).1
     }
 }
 

@@ -19,8 +19,7 @@ impl LockManager {
     }
 
     pub(super) fn mark_superseded(&mut self) {
-        let older =
-            self.pending.values_mut().filter(|it| it.pending.vote.deployment < self.deployment);
+        let older = self.pending.values_mut().filter(|it| it.vote.deployment < self.deployment);
         for held in older.filter(|held| !held.is_superseded) {
             held.is_superseded = true;
             held.holds.iter().for_each(|&(row, _)| self.table[row].superseded += 1);

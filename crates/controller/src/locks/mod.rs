@@ -4,6 +4,7 @@
 //! the leader inherited. Nothing on it is ever told to anyone as a fact. What it rules goes into the log,
 //! and is reported from the state machine if it commits. So a deposed leader's lock manager does no harm.
 
+mod anticipation;
 mod closed_timestamp;
 mod dating;
 mod demand;
@@ -21,13 +22,14 @@ mod uses;
 
 use std::collections::BTreeSet;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{
     Archive, AttemptId, ControllerId, HistoryId, Moment, ObjectId, ReceiptKey, Record, StoreResult,
     Time, Upkeep,
 };
 use hopwire_protocol::{Counter, NewReceipt, Objection, Outcome, Part, Prepare, Reason, ReplyTo};
+use hopwire_slots::Table as Slots;
 use hopwire_task::timing::FUTURE_SLACK;
 use hopwire_task::{Footprint, Outputs, View};
 use smallvec::SmallVec;
@@ -40,7 +42,9 @@ use self::reservations::Reservations;
 use self::room::Room;
 use self::table::{RowId, Table};
 use self::uses::{AppendRows, Use, Uses};
-use crate::state::{Aging, Append, BodyWriter, Command, Committed, Pending, StateMachine, Vote};
+use crate::state::{
+    Aging, Append, BodyWriter, Command, Committed, Pending, Stance, StateMachine, Vote,
+};
 
 pub struct LockManager {
     controller: ControllerId,
@@ -51,14 +55,14 @@ pub struct LockManager {
     closed_timestamp: Time,
     vote_cutoff: Time,
     deployment: CatalogVersion,
-    pending: HashMap<AttemptId, Held>,
+    pending: Slots<AttemptId, Held>,
     /// Attempts decided in the log, but not yet in the state machine. A commit keeps the rows
     /// that it has changed.
-    deciding: HashMap<AttemptId, AppendRows>,
+    deciding: Slots<AttemptId, AppendRows>,
     /// Objects that a program was waiting for, and whose writers have finished.
     freed: Vec<ObjectId>,
     /// Receipts that a Yes would create, and that the archive does not have yet.
-    receipts: HashSet<ReceiptKey>,
+    receipts: Slots<ReceiptKey, ()>,
     room: Room,
     /// Commits whose identifiers have yet to pass.
     early: BTreeSet<(HistoryId, AttemptId)>,
@@ -74,7 +78,8 @@ pub struct LockManager {
 
 /// A Yes that has no outcome in the log.
 struct Held {
-    pending: Pending,
+    vote: Vote,
+    stance: Stance,
     /// One for each object, in order of row.
     holds: SmallVec<[(RowId, Mode); 3]>,
     append_rows: AppendRows,
@@ -93,10 +98,10 @@ impl LockManager {
             closed_timestamp: state.closed_timestamp(),
             vote_cutoff: state.vote_cutoff(),
             deployment: state.deployment(),
-            pending: HashMap::default(),
-            deciding: HashMap::default(),
+            pending: Slots::default(),
+            deciding: Slots::default(),
             freed: Vec::new(),
-            receipts: HashSet::default(),
+            receipts: Slots::default(),
             room: Room::default(),
             early: BTreeSet::new(),
             closings_wanted: WantedClosings::default(),
@@ -105,8 +110,8 @@ impl LockManager {
             commands: Vec::new(),
             writer: BodyWriter::default(),
         };
-        for pending in state.pending().in_order().into_iter().map(|(_, it)| it.clone()) {
-            let (vote, claims) = (&pending.vote, pending.vote.claims()?);
+        for (_, Pending { vote, stance, .. }) in state.pending().in_order() {
+            let claims = vote.claims()?;
             for part in vote.parts() {
                 let appends: StoreResult<Vec<_>> = part.appends().map(Append::claim).collect();
                 locks.room.promise(vote.attempt, &appends?);
@@ -114,7 +119,8 @@ impl LockManager {
             let (uses, append_rows) =
                 Uses::pin(claims.iter().map(|(place, claim)| (*place, claim)), &mut locks.table);
             let holds = locks.take_holds(uses, &append_rows, vote.lane().is_some());
-            locks.keep(Held { pending, holds, append_rows, is_superseded: false });
+            let (vote, stance) = (vote.clone(), *stance);
+            locks.keep(Held { vote, stance, holds, append_rows, is_superseded: false });
         }
         locks.mark_superseded();
         Ok(locks)
@@ -186,8 +192,13 @@ impl LockManager {
             let holds = self.take_holds(uses, &append_rows, prepare.lane().is_some());
             let vote = Vote::new(prepare, proposal, &mut self.writer);
             self.commands.push(Command::Yes(vote.clone()));
-            let pending = Pending::open(vote, view.now);
-            self.keep(Held { pending, holds, append_rows, is_superseded: false });
+            self.keep(Held {
+                vote,
+                stance: Stance::Open,
+                holds,
+                append_rows,
+                is_superseded: false,
+            });
         }
         Ok(())
     }
@@ -208,7 +219,7 @@ impl LockManager {
         }
         for used in uses.iter() {
             if !self.admits_use(used, prepare, committed, view)? {
-                let reason = Reason::Conflict(self.table[used.row()].object.clone());
+                let reason = Reason::Conflict(self.table.object(used.row()).clone());
                 objections.push(Objection { place: used.place(), reason });
             }
         }
@@ -233,12 +244,12 @@ impl LockManager {
         view: &View,
     ) -> StoreResult<bool> {
         let promised = self.table.promised(used.row());
-        let row = &mut self.table[used.row()];
-        let reserved = self.reservations.barring(&row.object, prepare.lane());
+        let (object, row) = (self.table.object(used.row()), &self.table[used.row()]);
+        let reserved = self.reservations.barring(object, prepare.lane());
         let has_room = !used.appends()
-            || committed.state.appends().has_room(&row.object, promised, view.limits.backlog_bytes);
+            || committed.state.appends().has_room(object, promised, view.limits.backlog_bytes);
         let is_open = has_room && row.superseded == 0;
-        let (holds, latest) = row.load(committed)?;
+        let (holds, latest) = self.table.load(used.row(), committed)?;
         Ok(is_open && used.is_valid(latest) && holds.admit(&used.mode(), reserved.as_ref(), latest))
     }
 
@@ -258,7 +269,7 @@ impl LockManager {
         }
         if let Some(receipt @ NewReceipt { key, record, .. }) = part.receipt.as_deref() {
             let is_taken = is_twin
-                || self.receipts.contains(key)
+                || self.receipts.contains_key(key)
                 || self.reservations.bars_key(*key, prepare.lane())
                 || committed.archive.has_receipt(*key)?;
             // A lane takes a No that names no object for a lack of room.
@@ -318,7 +329,7 @@ impl LockManager {
             self.table.pin_again(*id);
             self.table[*id].holds.take(mode);
             if is_batch {
-                self.reservations.spend(&self.table[*id].object, mode);
+                self.reservations.spend(self.table.object(*id), mode);
             }
         }
         append_rows.iter().for_each(|&id| self.table.pin_append(id));
@@ -327,9 +338,9 @@ impl LockManager {
     }
 
     fn keep(&mut self, held: Held) {
-        let vote = &held.pending.vote;
+        let vote = &held.vote;
         vote.lane().inspect(|&lane| self.reservations.note_batch(lane, vote.attempt));
-        self.receipts.extend(vote.receipt_keys());
+        vote.receipt_keys().for_each(|key| _ = self.receipts.insert(key, ()));
         self.pending.insert(vote.attempt, held);
     }
 
@@ -339,9 +350,9 @@ impl LockManager {
             row.superseded -= u32::from(held.is_superseded);
             row.holds.release(mode);
             if std::mem::take(&mut row.is_awaited) {
-                self.freed.push(row.object.clone());
+                self.freed.push(self.table.object(*id).clone());
             }
-            self.reservations.stir_object(&row.object);
+            self.reservations.stir_object(self.table.object(*id));
             self.table.unpin(*id);
         }
     }
@@ -374,11 +385,11 @@ impl LockManager {
     ) -> StoreResult<()> {
         let Some(held) = self.pending.remove(&attempt) else { return Ok(()) };
         self.closed_timestamp = self.closed_timestamp.max(id.time);
-        for (append, &row) in held.pending.vote.appends().zip(&held.append_rows) {
-            let (_, latest) = self.table[row].load(committed)?;
+        for (append, &row) in held.vote.appends().zip(&held.append_rows) {
+            let (_, latest) = self.table.load(row, committed)?;
             *latest = append.claim()?.applied_to(latest);
         }
-        self.leases.note_commit(&held.pending.vote, id.time);
+        self.leases.note_commit(&held.vote, id.time);
         self.release(&held);
         self.deciding.insert(attempt, held.append_rows);
         self.commands.push(Command::Commit { attempt, id, closing });
@@ -389,7 +400,7 @@ impl LockManager {
         if let Some(held) = self.pending.remove(&attempt) {
             self.release(&held);
             held.append_rows.iter().for_each(|&row| self.table.unpin_append(row));
-            self.release_keys(&held.pending.vote);
+            self.release_keys(&held.vote);
         }
         self.deciding.insert(attempt, AppendRows::new());
         self.commands.push(Command::Abort { attempt, asker, objections });
@@ -462,11 +473,11 @@ impl LockManager {
     }
 
     pub fn vote(&self, attempt: AttemptId) -> Option<&Vote> {
-        self.pending.get(&attempt).map(|held| &held.pending.vote)
+        self.pending.get(&attempt).map(|held| &held.vote)
     }
 
     pub fn is_creating_receipt(&self, key: ReceiptKey) -> bool {
-        self.receipts.contains(&key)
+        self.receipts.contains_key(&key)
     }
 
     pub fn tick(&mut self, now: Moment) {
@@ -476,7 +487,11 @@ impl LockManager {
     /// At every `forget_every`.
     pub fn forget(&mut self, view: &View) {
         self.leases.forget(view);
-        self.pending.values_mut().for_each(|held| held.pending.vote.age());
+        self.pending.values_mut().for_each(|held| held.vote.age());
+        self.pending.shrink();
+        self.deciding.shrink();
+        self.receipts.shrink();
+        self.table.rows.shrink();
     }
 
     pub fn is_idle(&self) -> bool {

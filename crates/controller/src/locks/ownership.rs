@@ -78,8 +78,8 @@ impl LockManager {
     /// told, under this controller's name, so its objects must still be here then.
     pub fn is_drained(&self, keys: KeyRange) -> bool {
         self.pending.values().all(|held| {
-            let claimed = held.holds.iter().map(|&(row, _)| self.table[row].object.key());
-            let changed = held.pending.vote.changed().map(|object| object.key());
+            let claimed = held.holds.iter().map(|&(row, _)| self.table.object(row).key());
+            let changed = held.vote.changed().map(|object| object.key());
             !claimed.chain(changed).any(|key| keys.contains(key))
         })
     }

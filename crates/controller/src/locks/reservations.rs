@@ -261,7 +261,7 @@ impl LockManager {
             };
             let grant = match subject {
                 Subject::Object(object) => self.grant_object(lane, object, committed)?,
-                Subject::Receipt(key) if self.receipts.contains(&key) => None,
+                Subject::Receipt(key) if self.receipts.contains_key(&key) => None,
                 Subject::Receipt(key) if committed.archive.has_receipt(key)? => {
                     self.reservations.set(&subject, None);
                     messages.entry(lane).or_insert_with(empty).0.settled.push(key);
@@ -310,9 +310,7 @@ impl LockManager {
             Some(&own.holds[own.holds.binary_search_by_key(&row, |hold| hold.0).ok()?].1)
         });
         let after = (own.filter(|_| own_mode.is_some()).zip(contact))
-            .map_or(Ok(None), |(own, contact)| {
-                contact.after(&own.pending.vote, &object, &version)
-            })?;
+            .map_or(Ok(None), |(own, contact)| contact.after(&own.vote, &object, &version))?;
         let expected = after.as_ref().map_or(&version, |after| &after.1);
         let entry = self.reservations.objects.get_mut(&object).expect("it was just seen");
         entry.set_aside =

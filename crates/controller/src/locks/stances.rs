@@ -19,7 +19,7 @@ impl LockManager {
         asker: ReplyTo,
         out: &mut Outputs,
     ) {
-        let stance = self.pending.get_mut(&attempt).map(|held| &mut held.pending.stance);
+        let stance = self.pending.get_mut(&attempt).map(|held| &mut held.stance);
         if let Some(stance @ Stance::Open) = stance {
             out.count(Counter::Sealed);
             *stance = Stance::Sealed(time);
@@ -30,7 +30,7 @@ impl LockManager {
     /// Invariant: a sealed Yes is never withdrawn. Any other can be, since a coordinator that
     /// withdraws has asked for no seal, and never will.
     pub fn handle_withdraw(&mut self, attempt: AttemptId, asker: ReplyTo) {
-        match self.pending.get(&attempt).map(|held| held.pending.stance) {
+        match self.pending.get(&attempt).map(|held| held.stance) {
             Some(Stance::Sealed(_)) => {}
             Some(Stance::Open | Stance::Doubting) => self.abort(attempt, Some(asker), Vec::new()),
             None => self.fence(attempt, Some(asker)),
@@ -40,23 +40,23 @@ impl LockManager {
     /// For an attempt that the state machine has not decided. Invariant: once this is in the log, the
     /// attempt is sealed here, or it never will be.
     pub fn handle_inquiry(&mut self, attempt: AttemptId, asker: ReplyTo, out: &mut Outputs) {
-        let Some(pending) = self.pending.get_mut(&attempt).map(|held| &mut held.pending) else {
+        let Some(held) = self.pending.get_mut(&attempt) else {
             return self.fence(attempt, Some(asker));
         };
-        match pending.stance {
+        match held.stance {
             // Only its coordinator has its record, and believes in no commit that we have not reported.
-            _ if matches!(pending.vote.origin, Origin::Snapshot(_)) => {
+            _ if matches!(held.vote.origin, Origin::Snapshot(_)) => {
                 out.count(Counter::SnapshotInquired);
                 self.abort(attempt, Some(asker), Vec::new());
             }
             // A sole participant knows of every Yes, and its coordinator may have answered already.
-            Stance::Open if pending.vote.participants.len() == 1 => {
-                let time = pending.vote.proposal;
+            Stance::Open if held.vote.participants.len() == 1 => {
+                let time = held.vote.proposal;
                 self.handle_seal(attempt, time, asker, out);
             }
             Stance::Open => {
                 out.count(Counter::Doubted);
-                pending.stance = Stance::Doubting;
+                held.stance = Stance::Doubting;
                 self.commands.push(Command::Doubt { attempt, asker });
             }
             // The state machine lacks this stance so far, and reports only to those that the log names.

@@ -3,32 +3,24 @@
 //! An id is looked up once, when its claim is judged. The vote keeps the row's number, and a row
 //! stays where it is for as long as anybody has its number.
 
-use std::hash::BuildHasher;
 use std::ops::{Index, IndexMut};
 
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
-use hashbrown::hash_table::Entry;
 use hopwire_model::{Archive, ObjectId, StoreResult, Version};
 
 use super::holds::Holds;
 use crate::state::{Committed, Promised, bytes_of_add};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct RowId(u32);
+pub type RowId = hopwire_slots::Slot;
 
 #[derive(Default)]
 pub struct Table {
-    rows: Vec<Option<Row>>,
-    vacant: Vec<RowId>,
-    index: HashTable<(u64, RowId)>,
-    hasher: RandomState,
+    pub(super) rows: hopwire_slots::Table<ObjectId, Row>,
     /// The sum of [`Row::promised_bytes`].
     promised_bytes: usize,
 }
 
+#[derive(Default)]
 pub struct Row {
-    pub object: ObjectId,
     pub holds: Holds,
     /// A program is waiting for the writer to finish.
     pub is_awaited: bool,
@@ -40,39 +32,13 @@ pub struct Row {
     appends: u32,
     /// Of each of them, by the object's size at the last Yes.
     append_bytes: u32,
-    hash: u64,
     pins: u32,
 }
 
 impl Table {
     /// The row stays until it has been [unpinned](Self::unpin) as often.
     pub fn pin(&mut self, object: &ObjectId) -> RowId {
-        let (hash, rows) = (self.hasher.hash_one(object), &mut self.rows);
-        let is_it = |&(other, RowId(at)): &(u64, RowId)| {
-            other == hash && rows[at as usize].as_ref().is_some_and(|row| row.object == *object)
-        };
-        let id = match self.index.entry(hash, is_it, |&(hash, _)| hash) {
-            Entry::Occupied(known) => known.get().1,
-            Entry::Vacant(place) => {
-                let id = self.vacant.pop().unwrap_or_else(|| {
-                    rows.push(None);
-                    RowId(rows.len() as u32 - 1)
-                });
-                let (object, holds) = (object.clone(), Holds::default());
-                rows[id.0 as usize] = Some(Row {
-                    object,
-                    holds,
-                    is_awaited: false,
-                    latest: None,
-                    superseded: 0,
-                    appends: 0,
-                    append_bytes: 0,
-                    hash,
-                    pins: 0,
-                });
-                place.insert((hash, id)).get().1
-            }
-        };
+        let id = self.rows.find_or_insert(object, Row::default);
         self.pin_again(id);
         id
     }
@@ -84,10 +50,8 @@ impl Table {
     pub fn unpin(&mut self, id: RowId) {
         let row = &mut self[id];
         row.pins -= 1;
-        if let Row { pins: 0, hash, .. } = *row {
-            self.rows[id.0 as usize] = None;
-            self.index.find_entry(hash, |&(_, other)| other == id).expect("it is indexed").remove();
-            self.vacant.push(id);
+        if row.pins == 0 {
+            self.rows.vacate(id);
         }
     }
 
@@ -114,9 +78,11 @@ impl Table {
     }
 
     pub fn find(&self, object: &ObjectId) -> Option<RowId> {
-        let hash = self.hasher.hash_one(object);
-        let is_it = |&(other, id): &(u64, RowId)| other == hash && self[id].object == *object;
-        self.index.find(hash, is_it).map(|&(_, id)| id)
+        self.rows.find(object)
+    }
+
+    pub fn object(&self, id: RowId) -> &ObjectId {
+        self.rows.key(id)
     }
 
     /// The object as the whole log has it, committed or not.
@@ -131,12 +97,27 @@ impl Table {
         }
     }
 
+    /// A row's holds, and the object as the whole log has it. Whoever changes that must keep the row
+    /// pinned until the state machine has caught up.
+    pub fn load(
+        &mut self,
+        id: RowId,
+        committed: &mut Committed<impl Archive>,
+    ) -> StoreResult<(&mut Holds, &mut Version)> {
+        let (object, row) = self.rows.key_and_value(id);
+        let latest = match &mut row.latest {
+            Some(latest) => latest,
+            unknown => unknown.insert(committed.latest(object)?),
+        };
+        Ok((&mut row.holds, latest))
+    }
+
     pub fn has_writer(&self, object: &ObjectId) -> bool {
         self.find(object).is_some_and(|id| self[id].holds.has_writer())
     }
 
     pub fn len(&self) -> usize {
-        self.index.len()
+        self.rows.len()
     }
 }
 
@@ -145,31 +126,18 @@ impl Row {
     fn promised_bytes(&self) -> usize {
         self.appends.saturating_sub(1) as usize * self.append_bytes as usize
     }
-
-    /// Its holds, and the object as the whole log has it. Whoever changes that must keep the row
-    /// pinned until the state machine has caught up.
-    pub fn load(
-        &mut self,
-        committed: &mut Committed<impl Archive>,
-    ) -> StoreResult<(&mut Holds, &mut Version)> {
-        let latest = match &mut self.latest {
-            Some(latest) => latest,
-            unknown => unknown.insert(committed.latest(&self.object)?),
-        };
-        Ok((&mut self.holds, latest))
-    }
 }
 
 impl Index<RowId> for Table {
     type Output = Row;
 
     fn index(&self, id: RowId) -> &Row {
-        self.rows[id.0 as usize].as_ref().expect("it is pinned")
+        &self.rows[id]
     }
 }
 
 impl IndexMut<RowId> for Table {
     fn index_mut(&mut self, id: RowId) -> &mut Row {
-        self.rows[id.0 as usize].as_mut().expect("it is pinned")
+        &mut self.rows[id]
     }
 }

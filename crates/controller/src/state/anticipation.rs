@@ -13,10 +13,11 @@ use super::{Command, StateMachine};
 /// What so many commands touch fits the processor's nearest caches.
 pub const ANTICIPATED_AT_ONCE: usize = 64;
 
-type Batch<T> = SmallVec<[T; ANTICIPATED_AT_ONCE]>;
+pub type Batch<T> = SmallVec<[T; ANTICIPATED_AT_ONCE]>;
 
 impl StateMachine {
-    pub fn anticipate(&self, commands: &[Command], archive: &impl Archive) {
+    /// Returns the hashes of the attempts that they commit.
+    pub fn anticipate(&self, commands: &[Command], archive: &impl Archive) -> Batch<Hash> {
         let proposals = &self.appends.proposals;
         let (mut seals, mut commits) = (Batch::new(), Batch::new());
         for command in commands {
@@ -62,6 +63,7 @@ impl StateMachine {
         archive.anticipate_receipts(&receipts);
         members.iter().for_each(|&it| _ = self.written.0.prefetch_row(it));
         receipts.iter().for_each(|key| _ = self.receipts.prefetch_row(Hash::of(key)));
+        commits
     }
 
     /// A Yes only adds rows, so its chain has one link.

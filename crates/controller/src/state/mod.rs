@@ -29,7 +29,7 @@ use hopwire_slots::Table;
 use hopwire_task::Footprint;
 use serde::{Deserialize, Serialize};
 
-pub use self::anticipation::ANTICIPATED_AT_ONCE;
+pub use self::anticipation::{ANTICIPATED_AT_ONCE, Batch};
 use self::appends::Appends;
 pub use self::appends::{Promised, bytes_of_add};
 pub use self::command::Command;
