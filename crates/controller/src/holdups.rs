@@ -25,7 +25,7 @@ impl<S: Store> Replica<S> {
         if queues.is_empty() {
             return Vec::new();
         }
-        let votes = self.state.pending().values().map(|pending| &pending.vote);
+        let votes = self.state.pending().in_order().into_iter().map(|(_, pending)| &pending.vote);
         let is_own_lane = |lane: LaneId| (lane.node, lane.host) == (me, self.controller);
         for vote in votes.filter(|vote| !vote.lane().is_some_and(is_own_lane)) {
             let parts = Vec::from_iter(vote.parts());

@@ -82,11 +82,6 @@ impl StoredBytes {
         gain
     }
 
-    pub fn split_off_half(&mut self) -> Self {
-        self.0.values_mut().for_each(|bytes| *bytes /= 2);
-        self.clone()
-    }
-
     /// The first members whose names come after this one. None has the empty name.
     pub fn page_after(&self, member: &str) -> Self {
         let rest = self.0.range::<str, _>((Excluded(member), Unbounded));

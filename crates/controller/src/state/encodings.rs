@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use hopwire_directory::CatalogVersion;
 use hopwire_lane::ProgramId;
 use hopwire_model::encoding::{FORMAT, encode};
@@ -59,11 +60,14 @@ fn record(verdict: Verdict) -> Record {
     }
 }
 
-fn vote(origin: Origin) -> Vote {
-    let record = record(Verdict::Returned("result".into()));
+fn claims() -> [Claim; 4] {
     let writes = [None, Some(Write::Put(WRITTEN, "plain".into())), Some(Write::Destroy(WRITTEN))];
     let [add, put, destroy] = writes.map(claim);
-    let claims = [Claim { tallies: Default::default(), ..add.clone() }, add, put, destroy];
+    [Claim { tallies: Default::default(), ..add.clone() }, add, put, destroy]
+}
+
+fn vote(origin: Origin) -> Vote {
+    let record = record(Verdict::Returned("result".into()));
     let receipt = Some(Box::new(NewReceipt {
         key: record.call.receipt_key(),
         record,
@@ -78,7 +82,7 @@ fn vote(origin: Origin) -> Vote {
             caller: Caller { role: Role::Member, name: "acme".into() },
             holds_up_others: false,
         },
-        claims: claims.into(),
+        claims: claims().into(),
         receipt,
     };
     let prepare = Prepare {
@@ -186,7 +190,7 @@ fn commands_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_command(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (17, "7d7ed206d9c994764f8c09839f58e1ff1f044a53ffa73a422f241e6f25886b71"),
+        (17, "f43da5226388b1f2b0520a7a8f7440c8927c309d3605be3032d4e7bb9277b838"),
         "{advice}"
     );
 }
@@ -198,4 +202,61 @@ fn what_is_intact_but_does_not_decode_is_not_taken_for_damage() {
     let with_a_new_field = [checkpoint(), vec![0]].concat();
     let restored = StateMachine::restore(&with_a_new_field, Moment(0));
     assert!(matches!(restored, Err(StoreError::OtherVersion(_))));
+}
+
+fn entry_of(commands: Vec<Command>) -> Bytes {
+    entries::pack(commands, usize::MAX).remove(0).0
+}
+
+fn only_vote_in(entry: &Bytes) -> Option<Vote> {
+    let Command::Yes(vote) = entries::unpack(entry).ok()?.pop()? else { return None };
+    Some(vote)
+}
+
+#[test]
+fn an_entry_gives_back_the_commands_that_were_packed() {
+    let entry = entry_of(every_command());
+    assert_eq!(encode(&entries::unpack(&entry).unwrap()), entry);
+}
+
+#[test]
+fn a_logged_vote_has_the_claims_and_the_record_of_its_prepare() {
+    let vote = only_vote_in(&entry_of(vec![Command::Yes(vote(Origin::Gateway))])).unwrap();
+    let [read, add, put, destroy] = claims();
+    assert_eq!(vote.claims().unwrap(), [add, put, destroy, read].map(|claim| (15, claim)));
+    assert!(vote.appends().map(|append| append.is_write).eq([false, true, true]));
+    let (part, record) = (vote.parts().next().unwrap(), record(Verdict::Returned("result".into())));
+    let receipt = part.receipt.unwrap();
+    assert_eq!((part.request, part.member), ("key", Some("acme")));
+    assert_eq!(receipt.record().decode().unwrap(), record);
+    assert!(receipt.record().is_undated);
+    assert!(vote.changed().eq(vec![record.call.object.clone(); 4]));
+    let (bill, charge) = (receipt.bill.unwrap(), Charge { member: "acme".into(), entry_bytes: 41 });
+    assert_eq!(bill.entry_bytes + bill.record_bytes, charge.with_record(&record));
+}
+
+#[test]
+fn a_vote_with_any_byte_changed_is_refused_or_can_be_read() {
+    let entry = entry_of(vec![Command::Yes(vote(Origin::Gateway))]);
+    let (mut refused, mut read) = (0, 0);
+    for (place, bit) in (0..entry.len()).flat_map(|place| (0..8).map(move |bit| (place, bit))) {
+        let mut changed = entry.to_vec();
+        changed[place] ^= 1 << bit;
+        match only_vote_in(&changed.into()) {
+            Some(vote) => read += vote.changed().count() + vote.changes().count(),
+            None => refused += 1,
+        }
+    }
+    assert!(refused > 0 && read > 0);
+}
+
+#[test]
+fn a_vote_that_stays_pending_lets_go_of_its_entry() {
+    let entry = entry_of(vec![Command::Yes(vote(Origin::Gateway))]);
+    let mut vote = only_vote_in(&entry).unwrap();
+    vote.age();
+    assert!(!entry.is_unique());
+    vote.age();
+    assert!(entry.is_unique());
+    assert_eq!(entry_of(vec![Command::Yes(vote)]), entry);
 }
