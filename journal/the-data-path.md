@@ -1,7 +1,21 @@
 # The replica's data path
 
-The joined tree sustains about 38,000 transactions a second on 32 cores, at 646 µs of server CPU each. The aim is under 200.
-This entry has the profile of a whole transaction, and then the work on its largest part: what a replica does to read, judge, log and apply it.
+**A replica keeps its attempts and objects in tables of slots, leaves a vote's body as the log has it, and prefetches each step for a whole batch.**
+That took its work from about 156 µs a transaction to 105, over three replicas. We had hoped for 50, so the aim is missed. The effect on a whole cluster
+has not been measured, and programs still take the replica's lock to read.
+
+| Each change, on top of the last | Round 1 | Round 2 | Round 3 | Its own gain, µs | Verdict |
+|---|---|---|---|---|---|
+| Before | 144 | 158 | 153 | | |
+| 1. Attempts and members' bytes in hash tables, and not B-trees | | 152 | 148 | 6, 5 | Within the noise. Kept, since 4 needs it |
+| 2. An append's object is looked up once, and its slot kept | 140 | 163 | 139 | −11, 9 | None that shows. Kept, since 4 needs it |
+| 3. A vote stays as its bytes, and its record is copied undecoded | 129 | 147 | 141 | 11, 15, −2 | Followers gain 4 to 11, and judging loses 3 to 6 |
+| 4. Applying prefetches each step for 64 commands | 98 | 124 | 112 | **32, 23, 28** | Most of the gain |
+| 5. The leader's tables are slots too, and judging prefetches | | 102 | 109 | 23, 3 | Judging itself gains 14 and 8 |
+| Huge pages: `_RJEM_MALLOC_CONF=thp:always` | | 99 | 94 | 3, 15, and 15 in another pair | Not made the default: its cost in memory is unmeasured |
+
+The joined tree sustained about 38,000 transactions a second on 32 cores, at 646 µs of server CPU each, and the aim is under 200.
+The replicas' work was the largest part of that.
 
 ## The profile before
 
@@ -43,8 +57,71 @@ So even a free data path leaves 440. The aim needs every large row halved, or be
 
 - **Three nodes hide the hops.** Each has a replica of every controller, so no program is suspended. The headline has six nodes.
 - **Fixed costs loom large at this rate.** The scrubbers' 36 µs would be about 7 at 38,000 a second on six nodes. Raft, the log's thread, sockets and waking are
-  paid mostly for each batch, and batches here are a tenth of the headline's.
+  paid mostly for each batch, and batches here should be about a tenth of the headline's.
 - **The scrubbers allocate a buffer for each read.** They cause over half of all page faults, and most calls of `madvise`: about 15 µs together.
-- **HTTP is the largest row.** About a third of it is `h2` reading and writing frames, and a little over a third is axum's routing with the handler.
+- **HTTP is the largest row.** Of it, 32 µs is `h2` reading and writing frames, and 38 is axum's routing with the handler.
 - **The gateway** spends 21 µs on reports, of which there are eight for each transaction, and 14 on a program's result.
 - **In applying, nearly all is looking things up:** two B-trees of attempts, a table of proposals by the object's text, and a B-tree of members by name.
+
+## The yardstick
+
+    cargo run --release -p hopwire-controller --example data_path -- 20000 3
+
+It gives 36 real replicas, on real stores, their turns in one thread. They hold a million objects, and settle 20,000 trades in each simulated second,
+drawn afresh in each run. A trade appends to four objects and reads about six more, and firms are drawn by Zipf 1.12. At the end every replica's
+balances and receipts are checked against the books, and its heads against its peers'. No run found anything wrong.
+
+It counts the thread's CPU time, Raft's included. The machine's load was 200 to 300, and the old build took from 144 to 173 µs as that changed.
+So the builds of a round were started together, on the same cores. Even so the stores' jobs, whose code is the same in all, took from 30 to 41 µs
+within one round. **Read a difference under 10% as none,** unless every round shows it.
+
+| µs, in rounds 2 and 3 | Reads | Judging | The leader's applying and the rest | Two followers |
+|---|---|---|---|---|
+| Before | 16, 15 | 34, 33 | 39, 38 | 70, 68 |
+| After | 15, 16 | 23, 25 | 23, 25 | 41, 43 |
+
+It leaves out what threads cost. In a node a replica moves between cores, and its prepares were decoded on another. It has no lanes, leases or letters,
+and it was run at one rate only. A thinner batch has less to overlap, and the cost of looking ahead then is unmeasured.
+
+## The design
+
+- **`crates/slots`** has one table for all of these. Its index is the one that the heads had, which they now share. A row never moves, so a vote keeps
+  its objects' slots. `hashbrown` cannot be told to prefetch a bucket, and moves its rows when it grows.
+- **Order.** A table is walked in the order of its rows, which owes nothing to the process's hashes, so a seed still repeats. Checkpoints, a new leader
+  and a restore sort the attempts first.
+- **A prefetch is now an instruction,** which takes one `unsafe` line for each processor. It was a load that was thrown away, and a load must finish
+  before what follows it can retire. The line for ARM has not been compiled.
+- **A vote's body is a slice** of its entry, or on a leader of a 16 KB chunk. One vote in doubt would keep a whole entry alive, so any that is pending
+  at two sweeps in a row is copied out.
+- **A body is checked once,** when it is read, as far as its framing and its ids. So the readers of those cannot fail. A claim that does not decode is
+  found at its commit, and no longer when its entry is unpacked. A record that does not decode is found only by whoever indexes or reads it.
+- **The leader reckons a record's charge,** and logs it, since followers no longer see its fields.
+
+Votes are encoded anew, in the log and the checkpoint. `FORMAT` stays 17, which has not been released, so **a disk that an earlier build of 17 wrote must not be given to this one.**
+
+## Wrong guesses
+
+- **That the B-trees and the repeated look-ups were the cost.** They topped the profile, but taking them out gained almost nothing. The first touch of a cold
+  row is the cost, in any table. Slots paid only by making that touch something that can be started early.
+- **That an undecoded vote would be nearly free.** It saves the allocations, but a follower now walks the body six times, and checks its text
+  as UTF-8 each time. That is about a tenth of what is left.
+- **That prefetching would hide nearly all the waiting.** The prefetching passes themselves take 23% of what is left. Huge pages gain a tenth more,
+  which suggests that they wait for page tables. There were no hardware counters to show it.
+
+## What is next
+
+Shares are of the remaining 105 µs, from one profile of 9,245 samples. Gains are estimates.
+
+1. **Time it on a quiet machine, in a cluster,** at the headline's rate and at a low one, and with `rewrite` and `zipf` for the lanes.
+2. **Huge pages:** add `thp:always` to `ALLOCATOR_OPTIONS` in `cli/src/main.rs`, and measure a node's memory. Every other stage should gain too.
+3. **Walk a body twice, and not six times** (10%). Let `effects::check` hand back each append's hash and the receipt's key, keep those in `Pending` with the member's
+   hash, and drop the walks in `anticipate_votes`, `anticipate`, `remove_pending` and the leader's `keep` and `release_keys`.
+4. **Reads** (15%), which are as they were. Each waits for a cell of the proposals, then one of the heads, then the head a line at a time. Start both cells at the
+   top of `Replica::copy`, and prefetch the whole head. Then prefetch the objects that a call's arguments name, before its program starts.
+5. **Reads without the lock.** `copy` needs the range, the marks, whether a write is pending, and the latest version, which on a leader is ahead of the store.
+   Put the last two in the head, and divide the heads among locks of their own, which a turn takes only to write one. A head that is not in memory, a read
+   at a cut and a receipt go the old way. The vote validates whatever is read, so staleness is safe. It also retires the table of proposals. It should raise one
+   controller's limit more than it saves CPU, and the simulator's single thread cannot test it.
+6. **Smaller heads** (8% in prefetching them). One spans four or five cache lines, and a read needs only its id and its version.
+7. **Reuse memory** (4% in page faults): the 64 KB blocks of the open segment, once they are written, and the scrubbers' buffers.
+8. **Hash chains** are 9 µs in the cluster's profile. BLAKE3's wide call is hidden API and takes only whole blocks, and the hashed form is frozen. Leave them for last.
