@@ -176,7 +176,7 @@ impl LockManager {
             Some(fresh) => attempt.time > fresh + FUTURE_SLACK,
             None => self.votes_without_time > view.limits.votes_without_time,
         };
-        let proposal = self.proposal(&prepare);
+        let proposal = self.proposal(prepare);
         if is_unbelievable || !objections.is_empty() {
             out.count(Counter::VotedNo);
             self.room.settle(attempt);
