@@ -99,6 +99,13 @@ and it was run at one rate only. A thinner batch has less to overlap, and the co
 
 Votes are encoded anew, in the log and the checkpoint. `FORMAT` stays 17, which has not been released, so **a disk that an earlier build of 17 wrote must not be given to this one.**
 
+## A test that changed with it
+
+`two_busy_controllers_that_share_their_nodes_are_parted_and_then_left_alone` failed once votes were a few bytes longer. It expects no move after 90 s,
+which the balancer promises only under a steady load. But work is counted in bytes of log, and each of its appends logged a longer list. From 15 s to 120 s
+one controller's work rose from 1,746 to 4,949 bytes a second, and the other's from 56% of that to 88%. At 99 s the balancer moved the idle controller off the
+second one's leader. The test now sends transfers between the same two cells, which are all of one size. Its times, seed and assertions are as they were.
+
 ## Wrong guesses
 
 - **That the B-trees and the repeated look-ups were the cost.** They topped the profile, but taking them out gained almost nothing. The first touch of a cold

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use hopwire_balancer::Rules;
+use hopwire_check::probe;
 use hopwire_directory::{Command, Switch};
 use hopwire_model::{ControllerId, GroupId, Layout, NodeId, Placement, Reason, Standing, Step};
 use hopwire_node::Request;
@@ -34,10 +35,14 @@ fn command(world: &mut World, command: Command) {
 
 /// Appends to all of `cells`, one transaction after another. Returns how long the slowest took.
 fn keep_appending(world: &mut World, cells: &[&String], span: Duration) -> Duration {
+    keep_sending(world, |key| append(cells, key), span)
+}
+
+fn keep_sending(world: &mut World, request: impl Fn(&str) -> Request, span: Duration) -> Duration {
     let (end, mut slowest) = (world.now() + span, Duration::ZERO);
     while world.now() < end {
         let began = world.now();
-        settled(world.ask(GATEWAY, append(cells, &format!("{began:?}"))));
+        settled(world.ask(GATEWAY, request(&format!("{began:?}"))));
         slowest = slowest.max(world.now() - began);
         world.run_for(ms(100));
     }
@@ -186,11 +191,13 @@ fn two_busy_controllers_that_share_their_nodes_are_parted_and_then_left_alone() 
         first.nodes().filter(|&node| last.hosts(node)).count()
     };
     assert_eq!(shared(&cluster.placement()), 3);
-    keep_appending(&mut world, &[&a, &c], ms(90_000));
+    // The load must be steady. An append logs its whole list, so each would be more work than the last.
+    let transfer = |key: &str| send(&a, probe::RUN, &[format!("force {a} {c} 1")], key);
+    keep_sending(&mut world, transfer, ms(90_000));
     // The gateway has the clients' work instead.
     assert!(shared(&world.placement()) <= 1);
     let rested = world.placement().version();
-    keep_appending(&mut world, &[&a, &c], ms(30_000));
+    keep_sending(&mut world, transfer, ms(30_000));
     assert_eq!(world.placement().version(), rested);
 }
 
