@@ -338,3 +338,36 @@ fn one_empty_disk_beside_a_restarted_laggard_is_not_called_a_loss_and_heals() {
     await_service(&mut world, |_, _| {});
     assert_eq!(history(&mut world, &cell), ["open", "paid"]);
 }
+
+/// A seal lets its holder refer a commit. So no vote may be reported while two disks can still forget it
+/// unnoticed, or the other participant commits while this one serves on without the transaction.
+#[test]
+fn two_disks_forget_a_vote_that_a_seal_rests_on() {
+    let (mut stopped, mut forgotten) = (0, 0);
+    for after_ms in (20..400).step_by(20) {
+        let mut world = stage();
+        let [own, other, _] = open_cells(&mut world);
+        let [first, reporter, laggard] = NODES;
+        assert_eq!([leader(&world, GROUP.0), near(&world, GROUP.0)], [first, reporter]);
+        stop(&mut world, [laggard]);
+        let (old, before) = (world.backup(reporter), last_index(&world, reporter));
+        world.request(GATEWAY, append(&[&other, &own], "last"));
+        let was_answered = !world.run_for(ms(after_ms)).is_empty();
+        let was_on_two_disks = last_index(&world, reporter) > before;
+        stop(&mut world, [first, reporter, GATEWAY]);
+        world.run_for(ms(2_000));
+        world.empty_disk(first);
+        world.restore(reporter, old);
+        world.heal();
+        world.run_for(ms(12_000));
+        let theirs = history(&mut world, &other);
+        assert!(!was_answered || theirs == ["open", "last"], "after {after_ms} ms: {theirs:?}");
+        if world.has_stopped_for_a_loss(GROUP.into()) {
+            stopped += 1;
+        } else {
+            assert_eq!(history(&mut world, &own), theirs, "half of it, after {after_ms} ms");
+            forgotten += u32::from(was_on_two_disks);
+        }
+    }
+    assert!(stopped > 0 && forgotten > 0, "the scene was missed: {stopped} and {forgotten}");
+}
