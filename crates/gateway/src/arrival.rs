@@ -16,6 +16,17 @@ use crate::witnesses::Witnesses;
 /// For the other witnesses, if one of the first majority seems to be ahead.
 const PATIENCE: Duration = Duration::from_millis(250);
 
+/// On shorter links a date comes too soon for a guess to pay.
+const CROSSING_WORTH_A_GUESS: Duration = Duration::from_millis(4);
+
+/// What the date of a request that comes now will probably be. Nothing may rest on that.
+///
+/// `None` unless the witnesses have been answering, since work that is begun without them is in vain.
+pub fn likely_date(witnesses: &Witnesses, view: &View) -> Option<Time> {
+    let are_heard = |&fresh: &Time| fresh <= witnesses.said(view) + view.vote_patience();
+    view.fresh_time().filter(|_| view.crossing() >= CROSSING_WORTH_A_GUESS).filter(are_heard)
+}
+
 pub struct Arrival {
     /// Drawn after the request came, from the count that also numbers the questions.
     number: u64,

@@ -7,16 +7,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use hopwire_model::{Caller, ControllerId, HistoryId, Key, KeyRange, Moment, NodeId, REPLICAS};
-use hopwire_protocol::{
-    Answer, Failure, Found, Message, Query, Read, Reader, SCAN_PAGE_BYTES, Shares, ToNode,
-    ToReplica,
+use hopwire_model::{
+    Caller, ControllerId, HistoryId, Key, KeyRange, Moment, NodeId, REPLICAS, Time,
 };
-use hopwire_task::timing::{FUTURE_SLACK, TICK};
+use hopwire_protocol::{
+    Answer, Failure, Found, LeaderRequest, Message, Query, Read, Reader, SCAN_PAGE_BYTES, Shares,
+    ToNode, ToReplica,
+};
+use hopwire_task::timing::{CLOSE_TIMESTAMP_EVERY, FUTURE_SLACK, TICK};
 use hopwire_task::{Outputs, View};
 
 use crate::Requester;
-use crate::arrival::Arrival;
+use crate::arrival::{Arrival, likely_date};
 use crate::blame::Blame;
 use crate::commit_wait::Final;
 use crate::memory::Memory;
@@ -30,6 +32,8 @@ pub struct Reads {
     open: BTreeMap<u64, OpenRead>,
     /// Those that only want a fresh cut count together.
     places: Shares<Option<Caller>>,
+    /// The closed timestamp that each controller was last asked for.
+    floors: BTreeMap<ControllerId, Time>,
     finals: Vec<Final>,
 }
 
@@ -90,6 +94,9 @@ impl Reads {
             let owner = query.map(|(query, _)| query.owner(view.placement()));
             return requester.fail(Failure::Overloaded(owner), view.now, out);
         }
+        if let (Some((query, _)), None) = (&query, at) {
+            self.ask_for_floor(query.owner(view.placement()), memory, view, out);
+        }
         let serial = view.serial();
         let read = OpenRead {
             requester,
@@ -107,6 +114,28 @@ impl Reads {
         self.places.add(&caller, 1);
         self.open.insert(serial, read);
         self.wake(serial..serial + 1, memory, view, out);
+    }
+
+    /// Has the owner close the time that a read is likely to be dated at, while the witnesses are asked.
+    /// If that falls short, the replica that gets the read asks for more.
+    fn ask_for_floor(
+        &mut self,
+        owner: ControllerId,
+        memory: &Memory,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        let Some(date) = likely_date(&memory.witnesses, view) else { return };
+        let (needed, asked) = (date + view.crossing() / 10, self.floors.entry(owner).or_default());
+        if !(needed..=needed + CLOSE_TIMESTAMP_EVERY).contains(asked) {
+            *asked = needed + CLOSE_TIMESTAMP_EVERY;
+            out.tell_leader(
+                owner,
+                memory.address(view),
+                LeaderRequest::CloseTimestamp(*asked),
+                view,
+            );
+        }
     }
 
     pub fn handle_found(&mut self, serial: u64, found: Found, now: Moment) {

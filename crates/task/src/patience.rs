@@ -28,6 +28,14 @@ impl View<'_> {
         direct.min(ROUND_TRIP_MAX) * if self.peers.has_detours() { 2 } else { 1 }
     }
 
+    /// One way of a [`Self::round_trip`]. Zero while a detour or a vague clock leaves that unknown.
+    pub fn crossing(&self) -> Duration {
+        let bounds = self.fresh_time().zip(self.passed_time());
+        let width = bounds.map(|(fresh, passed)| fresh.since(passed));
+        let is_known = |&it: &Duration| it <= ROUND_TRIP_MAX * 5 / 4 && !self.peers.has_detours();
+        width.filter(is_known).unwrap_or_default() / 2
+    }
+
     /// Cluster time will not be past this at `moment`, unless it leaps.
     pub fn time_at(&self, moment: Moment) -> Time {
         self.fresh_time().unwrap_or(self.directory().outlook) + moment.since(self.now)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopwire_model::Time;
+use hopwire_task::View;
 use hopwire_task::timing::CLOSE_TIMESTAMP_EVERY;
 
 use super::LockManager;
@@ -32,10 +33,10 @@ impl WantedClosings {
         self.0.values().next().copied()
     }
 
-    fn forget_through(&mut self, closed: Time) {
-        while self.first().is_some_and(|first| first <= closed) {
-            self.0.pop_first();
-        }
+    /// Returns the latest of them.
+    fn take_through(&mut self, end: Time) -> Option<Time> {
+        let next = || Some(self.0.first_entry().filter(|first| *first.get() <= end)?.remove());
+        std::iter::from_fn(next).last()
     }
 }
 
@@ -47,22 +48,25 @@ impl LockManager {
     }
 
     /// The time that must pass before the closed timestamp is next raised.
-    pub fn next_closing(&self) -> Option<Time> {
-        self.closings_wanted.first().filter(|_| self.closings_in_flight < CLOSINGS_IN_FLIGHT_MAX)
+    pub fn next_closing(&self, view: &View) -> Option<Time> {
+        let has_room = self.closings_in_flight < CLOSINGS_IN_FLIGHT_MAX;
+        self.closings_wanted.first().filter(|_| has_room).map(|it| it - view.crossing())
     }
 
-    /// The closed timestamp rises only to a time that has passed, so that readers never push a writer's
-    /// identifier into the future, where it would have to wait.
-    pub fn close_timestamp(&mut self, passed: Time) {
-        if self.next_closing().is_some_and(|lowest| lowest <= passed) {
-            self.log_closing(passed);
-            self.closings_wanted.forget_through(passed);
+    /// The closed timestamp rises at most a crossing beyond what is known to have passed, which is
+    /// about what the witnesses show now. Any time would be safe, but a later one would push writers'
+    /// identifiers into the future, where they would have to wait.
+    pub fn close_timestamp(&mut self, passed: Time, view: &View) {
+        if self.next_closing(view).is_some_and(|due| due <= passed)
+            && let Some(wanted) = self.closings_wanted.take_through(passed + view.crossing())
+        {
+            self.log_closing(wanted.max(passed));
         }
     }
 
-    pub(super) fn log_closing(&mut self, passed: Time) {
+    pub(super) fn log_closing(&mut self, time: Time) {
         self.closings_in_flight += 1;
-        self.closed_timestamp = self.closed_timestamp.max(passed);
-        self.commands.push(Command::CloseTimestamp(passed));
+        self.closed_timestamp = self.closed_timestamp.max(time);
+        self.commands.push(Command::CloseTimestamp(time));
     }
 }

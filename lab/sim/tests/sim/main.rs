@@ -53,6 +53,7 @@ mod reads;
 mod replaced_versions;
 mod restarts;
 mod retention;
+mod round_trips;
 mod seals;
 mod second_runs;
 mod seeds;
