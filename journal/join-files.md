@@ -64,7 +64,7 @@ Moving it aside would have been cheaper, but a copy with damage in every block c
 A backup that was moved over a file whose repair was stuck went unnoticed until a restart. The repair now begins again on the new file.
 
 ## What is left
-- A run that all three have lost is [not made again](bug-index-across-a-lost-entry.md) across a block that all three have lost. A laggard whose lost run its
-  peers have merged away applies nothing, in that case, until it has fallen far enough behind to be sent a checkpoint.
+- A run that all three have lost is [not made again](bug-index-across-a-lost-entry.md) across a block that all three have lost. A follower that alone lacks the run
+  [is sent a checkpoint](bug-follower-stranded-by-lost-history.md), unless it has yet to seal that block's segment.
 - A hole in a segment that has no runs yet is not sent, since the receiver could not learn its heads.
 - A laggard that has missed over 64 terms, and has entries that were never applied, takes no hole in history that it lacks.

@@ -9,7 +9,8 @@ use hopwire_task::{Outputs, View};
 pub struct Repairer {
     id: GroupId,
     /// Damage that was known at the start. It may be what stopped the last incarnation, and would
-    /// stop this one too, so nothing is applied until it has been repaired.
+    /// stop this one too, so nothing is applied until it has been repaired, or a peer's checkpoint
+    /// has brought the replica past it.
     awaited: Vec<Part>,
     /// What the peers have been asked for, and when to ask again.
     asked: Vec<(Piece, Moment)>,
@@ -31,8 +32,11 @@ impl Repairer {
     ) -> StoreResult<()> {
         store.poll_repairs()?;
         let health = store.health();
-        self.awaited.retain(|&part| health.is_damaged(part));
+        self.awaited.retain(|&part| health.is_damaged(part) && !group.has_taken_checkpoint());
         group.set_suspended(!self.awaited.is_empty());
+        if health.repairs.iter().any(|repair| repair.is_stuck) {
+            group.note_stranded();
+        }
         self.asked.retain(|(_, again_at)| view.now < *again_at);
         for piece in health.repairs.into_iter().flat_map(|repair| repair.wanted) {
             if self.asked.iter().all(|(asked, _)| *asked != piece) {

@@ -1,4 +1,5 @@
-//! Brings a follower up to date by snapshot, when the log no longer reaches back to it.
+//! Brings a follower up to date by snapshot, when the log no longer reaches back to it, or when it is
+//! stranded: it has the log, but damage that no peer can repair keeps it from applying that.
 
 use std::collections::BTreeMap;
 
@@ -28,6 +29,8 @@ pub(super) struct Snapshots {
 struct Recipient {
     /// It has answered a heartbeat, in its present incarnation and this term.
     is_heard: bool,
+    /// As its last answer said.
+    stranded_at: Option<u64>,
     export: Option<Export>,
     /// The export was for another incarnation or term, and ends as soon as the store is at hand.
     is_cancelled: bool,
@@ -44,12 +47,14 @@ struct Recipient {
 impl Recipient {
     fn cancel(&mut self) {
         (self.is_cancelled, self.is_heard, self.backlog) = (self.export.is_some(), false, 0);
+        self.stranded_at = None;
     }
 }
 
 impl Snapshots {
-    pub fn note_heard(&mut self, peer: ReplicaId) {
-        self.recipient(peer).is_heard = true;
+    pub fn note_heard(&mut self, peer: ReplicaId, stranded_at: Option<u64>) {
+        let recipient = self.recipient(peer);
+        (recipient.is_heard, recipient.stranded_at) = (true, stranded_at);
     }
 
     pub fn handle_taken(&mut self, peer: ReplicaId, transfer: u64, count: u64, now: Moment) {
@@ -115,7 +120,10 @@ impl Group {
                 self.progress_mut(peer).become_probe();
             }
             self.end_export_if_over(peer, store);
-            if self.needs_snapshot(peer) && !self.is_asleep() && !self.is_spared(peer) {
+            if self.stranded_at(peer) >= Some(self.checkpoints.durable().index) {
+                self.checkpoints.hasten(self.now);
+            }
+            if self.wants_checkpoint(peer) && !self.is_asleep() && !self.is_spared(peer) {
                 self.send_pieces(peer, store)?;
             }
         }
@@ -134,6 +142,15 @@ impl Group {
         self.leadership.is_some() && self.progress(peer).state == ProgressState::Snapshot
     }
 
+    fn stranded_at(&self, peer: ReplicaId) -> Option<u64> {
+        self.leadership.as_ref().and(self.snapshots.recipients.get(&peer)?.stranded_at)
+    }
+
+    fn wants_checkpoint(&self, peer: ReplicaId) -> bool {
+        self.needs_snapshot(peer)
+            || self.stranded_at(peer).is_some_and(|it| it < self.checkpoints.durable().index)
+    }
+
     fn end_export_if_over(&mut self, peer: ReplicaId, store: &mut impl Checkpoints) {
         let Recipient { export, backlog, transfers, .. } = self.snapshots.recipient(peer);
         if export.is_none() && *backlog == 0 && *transfers == 0 {
@@ -141,7 +158,8 @@ impl Group {
         }
         let matched = self.progress(peer).matched;
         let behind = self.log().bytes_after(matched);
-        let is_needed = self.needs_snapshot(peer);
+        let is_needed = self.wants_checkpoint(peer);
+        let reached = self.stranded_at(peer).map_or(matched, |applied| applied.min(matched));
         let recipient = self.snapshots.recipient(peer);
         let Some(export) = &recipient.export else {
             if behind < recipient.backlog {
@@ -162,7 +180,7 @@ impl Group {
         let patience = self.settings.tuning.snapshot_patience * (1 << recipient.abandoned);
         if recipient.is_cancelled {
             *recipient = Recipient::default();
-        } else if !is_needed || matched >= export.progress().position.index {
+        } else if !is_needed || reached >= export.progress().position.index {
             let (transfers, gained_at) = (recipient.transfers + 1, self.now);
             *recipient =
                 Recipient { backlog: behind, transfers, gained_at, ..Recipient::default() };
@@ -213,7 +231,8 @@ impl Group {
         let position = piece.position;
         // A log that holds the position must stay: it may hold acknowledged entries beyond it.
         self.learn_commit(position);
-        if self.raft.raft_log.committed < position.index {
+        let replaces_log = self.raft.raft_log.committed < position.index;
+        if replaces_log || self.may_skip_to(position) {
             let current = self.snapshots.import.take().filter(|i| i.transfer() >= piece.transfer);
             let mut import = current.unwrap_or_else(|| Import::begin(leader, &piece));
             let next = self.position_of(self.applied.index + 1);
@@ -224,7 +243,10 @@ impl Group {
                 return Ok(());
             }
             self.counters.snapshots_shortened += u64::from(import.has_skipped());
-            self.install(position, store)?;
+            match replaces_log {
+                true => self.install(position, store)?,
+                false => self.skip_to(position, store)?,
+            }
         }
         self.send_rpc(leader, Rpc::Accepted { index: position.index });
         Ok(())
@@ -243,12 +265,27 @@ impl Group {
         Some(LogPosition { term, index })
     }
 
+    /// Only where it could have got by applying, were it not stranded.
+    fn may_skip_to(&self, committed: LogPosition) -> bool {
+        self.is_stranded
+            && (self.applied.index + 1..=self.raft.raft_log.persisted).contains(&committed.index)
+            && self.position_of(committed.index) == Some(committed)
+    }
+
     /// A crash before the log is cleared leaves one that `Log::reconcile` drops.
     pub(super) fn install(
         &mut self,
         position: LogPosition,
         store: &mut impl Checkpoints,
     ) -> StoreResult<()> {
+        self.skip_to(position, store)?;
+        self.note_installed();
+        self.continue_with(Log::after(position));
+        Ok(())
+    }
+
+    /// Takes the imported checkpoint in place of applying the entries up to it. The log stays.
+    fn skip_to(&mut self, position: LogPosition, store: &mut impl Checkpoints) -> StoreResult<()> {
         let checkpoint = store.finish_import()?;
         if checkpoint.position != position {
             return Err(StoreError::damaged(
@@ -257,9 +294,9 @@ impl Group {
             ));
         }
         self.note_applied(position);
+        self.raft.raft_log.applied = position.index;
         self.summary = Summary::of(&checkpoint)?;
-        self.note_installed();
-        self.continue_with(Log::after(position));
+        self.is_stranded = false;
         self.checkpoints.note_imported(position);
         self.counters.snapshots_installed += 1;
         self.events.push_back(Event::Restore(checkpoint));

@@ -66,3 +66,45 @@ fn a_checkpoint_that_cannot_be_sent_is_replaced_without_waiting_for_any_timer() 
     world.run_until(5000, |world| world.applied(2) == 2).expect("it waits");
     assert_eq!(world.status(0).counters.snapshots_abandoned, 1);
 }
+
+/// Node 2 starts again, cannot apply, and learns much later that it never will.
+fn strand(world: &mut World) {
+    world.restart(2);
+    world.machine(2).process.as_mut().unwrap().group.set_suspended(true);
+    world.run(3000);
+    assert_eq!(world.status(0).counters.snapshots_begun, 0);
+    world.machine(2).process.as_mut().unwrap().group.note_stranded();
+    let has_taken = |world: &World| world.process(2).unwrap().group.has_taken_checkpoint();
+    world.run_until(5000, has_taken).expect("it is sent no checkpoint");
+    world.machine(2).process.as_mut().unwrap().group.set_suspended(false);
+}
+
+#[test]
+fn a_stranded_follower_is_sent_a_checkpoint_even_by_an_idle_leader_that_has_none() {
+    for mut world in [World::new(1), World::new(1).granted()] {
+        world.may_sleep = true;
+        let mut world = world.settle();
+        world.commit(3);
+        strand(&mut world);
+        world.run_until(5000, World::is_asleep).expect("it never rests");
+        assert!(world.status(2).ready);
+        assert_eq!((world.applied(2), world.status(0).counters.snapshots_begun), (3, 1));
+    }
+}
+
+#[test]
+fn a_stranded_follower_keeps_the_entries_beyond_the_checkpoint_that_it_takes() {
+    for mut world in [World::settled(1, Tuning::default()), World::controller(1)] {
+        world.weather.load = 0.2;
+        strand(&mut world);
+        let taken = world.status(2);
+        assert!(taken.committed > taken.checkpoint, "it has dropped what it acknowledged");
+        world.weather.load = 0.0;
+        world.run(1000);
+        assert_eq!(world.applied(2), world.applied(0));
+        world.restart(2);
+        world.run(3000);
+        assert_eq!(world.applied(2), world.applied(0));
+        assert_eq!(world.status(0).counters.snapshots_begun, 1);
+    }
+}

@@ -1,6 +1,7 @@
 //! History of which no replica has a sound copy.
 
 use hopwire_model::*;
+use hopwire_storage::Pool;
 
 use crate::reference::{object, put, seal};
 use crate::repair::{assert_sound, exchange_copies, group_of};
@@ -167,6 +168,29 @@ fn indexes_are_made_again_across_lost_entries_even_from_a_peer_that_has_replaced
         }
         own.restarted().check();
     }
+}
+
+#[test]
+fn a_checkpoint_from_before_a_lost_block_was_indexed_is_unreadable_until_a_peers_replaces_it() {
+    let [mut peer, mut own] = [0, 1].map(|luck| {
+        let mut replica = Replica::new(0, luck);
+        (1..=60).for_each(|tick| put(&mut replica.store, &object(1), "x", tick));
+        seal(&mut replica.store).unwrap();
+        replica
+    });
+    (0..2).for_each(|_| peer.fill(0));
+    // The keeper's jobs are the most urgent, so the one that makes the runs never gets its turn.
+    own.store.begin_checkpoint(checkpoint(1)).unwrap();
+    while own.store.checkpointed().unwrap().index == 0 {
+        own.storage.take_job(Pool::Disk, |_| 0).unwrap().run();
+    }
+    let mut group = [peer, own].map(|replica| with_holes(replica, &[0]));
+    exchange_copies(&mut group);
+    assert!(is_damage(group[1].store.version(&object(2))));
+
+    assert_eq!(transfer(&mut group, usize::MAX), 0, "it would wait for its own log");
+    assert_eq!(group[1].wait(|store| store.head(&object(1))).unwrap().unwrap().seq, Seq(60));
+    assert!(is_damage(group[1].wait(|store| store.entries(&object(1), Seq(0), 100))));
 }
 
 /// Whether the runs are made again, if all three lose them and the block with the first entry of an
