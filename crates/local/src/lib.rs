@@ -5,6 +5,7 @@ mod apart;
 mod cluster;
 mod control;
 mod error;
+mod files;
 mod folder;
 mod joining;
 mod manifest;
@@ -14,6 +15,7 @@ mod shape;
 
 pub use cluster::{LocalCluster, NEVER, is_local};
 pub use error::LocalError;
+pub use files::files_under;
 pub use folder::ClusterFolder;
 pub use hopwire_model::Layout;
 pub use hopwire_server::config::{ArchiveConfig, ArchiveUrl};

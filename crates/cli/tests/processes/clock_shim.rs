@@ -1,11 +1,11 @@
 //! Runs a node with clocks that a test can step, or stop as a hypervisor does.
 
 use std::convert::Infallible;
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use crate::harness::{TestCluster, eventually};
+use crate::harness::TestCluster;
 
 const WALL: u64 = 0;
 const MONOTONIC: u64 = 8;
@@ -32,14 +32,15 @@ impl<'a> Shimmed<'a> {
 
     /// The node does nothing during `meanwhile`, and its monotonic clock does not count that time.
     pub async fn freeze<T>(&mut self, meanwhile: impl Future<Output = T>) -> T {
-        self.cluster.pause(&self.name).unwrap();
-        eventually("every thread to stop", async || self.has_stopped().then_some(())).await;
-        let stopped = Instant::now();
-        let result = meanwhile.await;
-        self.lost += stopped.elapsed();
-        self.shift(MONOTONIC, -(self.lost.as_nanos() as i64));
-        self.cluster.resume(&self.name).unwrap();
-        result
+        let (cluster, names) = (self.cluster, [self.name.clone()]);
+        let uncounted = async {
+            let stopped = Instant::now();
+            let result = meanwhile.await;
+            self.lost += stopped.elapsed();
+            self.shift(MONOTONIC, -(self.lost.as_nanos() as i64));
+            result
+        };
+        cluster.while_paused(&names, uncounted).await
     }
 
     /// Its monotonic clock runs this much too fast, for as long as this is polled.
@@ -49,15 +50,6 @@ impl<'a> Shimmed<'a> {
             self.shift(MONOTONIC, (began.elapsed() * ppm / 1_000_000).as_nanos() as i64);
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
-    }
-
-    fn has_stopped(&self) -> bool {
-        let mut nodes = self.cluster.manifest().nodes.into_iter();
-        let pid = nodes.find(|node| node.name == self.name).unwrap().pid;
-        fs::read_dir(format!("/proc/{pid}/task")).unwrap().all(|thread| {
-            let status = fs::read_to_string(thread.unwrap().path().join("status"));
-            status.is_ok_and(|status| status.contains("State:\tT"))
-        })
     }
 
     fn shift(&self, clock: u64, nanos: i64) {

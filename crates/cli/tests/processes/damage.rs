@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use hopwire_local::files_under;
+
 pub fn erase(disk: &Path) {
     fs::remove_dir_all(disk).unwrap();
 }
@@ -83,15 +85,8 @@ fn zero_a_page_at(start: usize, path: &Path) {
 
 /// The files under `dir` whose names start with `prefix`.
 pub fn files_named(prefix: &str, dir: &Path) -> Vec<PathBuf> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(dir).unwrap().map(Result::unwrap) {
-        if entry.path().is_dir() {
-            files.extend(files_named(prefix, &entry.path()));
-        } else if entry.file_name().to_string_lossy().starts_with(prefix) {
-            files.push(entry.path());
-        }
-    }
-    files.sort();
+    let mut files = files_under(dir).unwrap();
+    files.retain(|path| path.file_name().unwrap().to_string_lossy().starts_with(prefix));
     files
 }
 

@@ -77,14 +77,11 @@ impl Books {
         storage.run_jobs();
     }
 
-    /// Whether a running replica's last checkpoint has all of its share. If not, its log would
-    /// put back what a forgery had taken out.
-    pub fn is_checkpointed_in(&self, placement: &Placement, controller: u16, dir: &Path) -> bool {
-        let scratch = tempfile::tempdir().unwrap();
-        let copy = scratch.path().join("copy");
-        std::process::Command::new("cp").arg("-R").arg(dir).arg(&copy).output().unwrap();
+    /// Whether the last checkpoint in a copy of a replica's store has all of its share. If not, the
+    /// replica's log would put back what a forgery had taken out.
+    pub fn is_checkpointed_in(&self, placement: &Placement, controller: u16, copy: &Path) -> bool {
         let all = Gathering::new(HistoryId::default(), HistoryId::cut_at(Time::MAX), usize::MAX);
-        let Ok(all) = open(&copy, None).1.stretch(all) else { return false };
+        let Ok(all) = open(copy, None).1.stretch(all) else { return false };
         // An export does not say which send a record was.
         let as_exported = |item| match item {
             Item::Record(id, record) => {

@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::forger::Books;
-use crate::harness::{TestCluster, eventually, hopwire, run};
+use crate::harness::{TestCluster, copy_dir, eventually, hopwire, run};
 
 const UNSOUND: i32 = 6;
 
@@ -316,9 +316,14 @@ async fn a_key_that_is_used_again_after_the_retention_is_shown_and_is_no_finding
 async fn each_forgery_of_a_replicas_files_is_caught_and_located() {
     let scene = Scene::play().await;
     for controller in 0..3 {
-        let dir = scene.cluster.replica_dir(&scene.cluster.replicas(controller)[1], controller);
+        let replica = [scene.cluster.replicas(controller)[1].clone()];
+        let dir = scene.cluster.replica_dir(&replica[0], controller);
+        eventually("the store to be made", async || dir.exists().then_some(())).await;
         let is_saved = async || {
-            scene.books.is_checkpointed_in(&scene.placement(), controller, &dir).then_some(())
+            let scratch = tempfile::tempdir().unwrap();
+            let copy = scratch.path().join("copy");
+            scene.cluster.while_paused(&replica, async { copy_dir(&dir, &copy) }).await;
+            scene.books.is_checkpointed_in(&scene.placement(), controller, &copy).then_some(())
         };
         eventually("a checkpoint", is_saved).await;
     }

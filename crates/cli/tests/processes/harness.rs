@@ -120,6 +120,25 @@ impl TestCluster {
         Self { cluster, client, _dir: dir, _turn }
     }
 
+    /// Pauses these nodes for `meanwhile`, which can then search or copy their folders whole. A
+    /// running node renames and deletes files, and so does one that has only just been signalled.
+    pub async fn while_paused<T>(&self, names: &[String], meanwhile: impl Future<Output = T>) -> T {
+        names.iter().for_each(|name| self.pause(name).unwrap());
+        let have_stopped = async || names.iter().all(|name| self.has_stopped(name)).then_some(());
+        eventually("every thread to stop", have_stopped).await;
+        let result = meanwhile.await;
+        names.iter().for_each(|name| self.resume(name).unwrap());
+        result
+    }
+
+    fn has_stopped(&self, name: &str) -> bool {
+        let pid = self.manifest().node(name).unwrap().pid;
+        fs::read_dir(format!("/proc/{pid}/task")).unwrap().all(|thread| {
+            let status = fs::read_to_string(thread.unwrap().path().join("status"));
+            status.is_ok_and(|status| status.contains("State:\tT"))
+        })
+    }
+
     /// The smallest cluster there is.
     pub async fn start_small() -> Self {
         Self::start_shaped(packed(1)).await

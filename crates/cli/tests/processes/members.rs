@@ -141,7 +141,8 @@ async fn tokens_are_issued_listed_expired_and_revoked_by_command_and_never_store
                 .await;
         }
         let mut search = std::process::Command::new("grep");
-        run(search.args(["-rqF", &secret]).arg(cluster.folder().path())).expect_code(1);
+        search.args(["-rqF", &secret]).arg(cluster.folder().path());
+        cluster.while_paused(&cluster.names(), async { run(&mut search) }).await.expect_code(1);
     }
 }
 

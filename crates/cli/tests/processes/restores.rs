@@ -266,9 +266,8 @@ async fn what_a_cluster_did_after_a_snapshot_of_it_is_above_the_snapshots_cut() 
     let (cluster, snapshot) = (TestCluster::start().await, tempfile::tempdir().unwrap());
     let ledger = Ledger::open(&cluster, 2).await;
     let [payer, payee] = &ledger.accounts[..] else { unreachable!() };
-    cluster.names().iter().for_each(|name| cluster.pause(name).unwrap());
-    copy_dir(cluster.folder().path(), snapshot.path());
-    cluster.names().iter().for_each(|name| cluster.resume(name).unwrap());
+    let copy = async { copy_dir(cluster.folder().path(), snapshot.path()) };
+    cluster.while_paused(&cluster.names(), copy).await;
     let later = committed(ledger.pay(&cluster.client, payer, payee, 1).await).history_id;
     let restored = restore(&[snapshot.path().into()], &["--salvage"]);
     assert!(restored.cut() < later.as_str(), "{later} {}", restored.report);

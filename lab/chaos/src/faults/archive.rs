@@ -9,11 +9,10 @@ use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
-use hopwire_local::{ArchiveConfig, ArchiveUrl, LocalCluster};
+use hopwire_local::{ArchiveConfig, ArchiveUrl, LocalCluster, files_under};
 use rand::Rng;
 
 use super::Nemesis;
-use super::disks::files_under;
 use crate::diary::Diary;
 
 const LINK: &str = "archive";

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::slice;
 
 use anyhow::{Context, Result};
+use hopwire_local::files_under;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -158,16 +159,6 @@ pub(super) fn used_files(disk: &Path) -> io::Result<Vec<(PathBuf, u64)>> {
         used.extend(bytes.iter().rposition(|&byte| byte != 0).map(|last| (path, last as u64 + 1)));
     }
     Ok(used)
-}
-
-pub(super) fn files_under(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut files = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        files.extend(if path.is_dir() { files_under(&path)? } else { vec![path] });
-    }
-    files.sort();
-    Ok(files)
 }
 
 fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
