@@ -14,6 +14,8 @@ has not been measured, and programs still take the replica's lock to read.
 | 5. The leader's tables are slots too, and judging prefetches | | 102 | 109 | 23, 3 | Judging itself gains 14 and 8 |
 | Huge pages: `_RJEM_MALLOC_CONF=thp:always` | | 99 | 94 | 3, 15, and 15 in another pair | Not made the default: its cost in memory is unmeasured |
 
+The five are `bba85696`, `d19c7f08`, `5332f27c`, `e04a9133` and `5564fdc0`, after `06d8870d`.
+
 The joined tree sustained about 38,000 transactions a second on 32 cores, at 646 µs of server CPU each, and the aim is under 200.
 The replicas' work was the largest part of that.
 
@@ -99,12 +101,19 @@ and it was run at one rate only. A thinner batch has less to overlap, and the co
 
 Votes are encoded anew, in the log and the checkpoint. `FORMAT` stays 17, which has not been released, so **a disk that an earlier build of 17 wrote must not be given to this one.**
 
+## What was checked
+
+Seeds 0 to 69 pass, and so do the simulator's 595 tests outside `seeds`, the store's 106, and the fuzzer of forged commands. Each of the six new tests
+failed with a planted bug. `hopwire restore` proves the crashed folder of format 12 whole, but the cluster that it made was not started.
+**No test on real processes has been run,** and only those read a pending vote from a stopped disk.
+
 ## A test that changed with it
 
 `two_busy_controllers_that_share_their_nodes_are_parted_and_then_left_alone` failed once votes were a few bytes longer. It expects no move after 90 s,
 which the balancer promises only under a steady load. But work is counted in bytes of log, and each of its appends logged a longer list. From 15 s to 120 s
 one controller's work rose from 1,746 to 4,949 bytes a second, and the other's from 56% of that to 88%. At 99 s the balancer moved the idle controller off the
 second one's leader. The test now sends transfers between the same two cells, which are all of one size. Its times, seed and assertions are as they were.
+A second reader found it as strict for a steady load. No test now shows rest under a growing one.
 
 ## Wrong guesses
 
@@ -119,7 +128,7 @@ second one's leader. The test now sends transfers between the same two cells, wh
 
 Shares are of the remaining 105 µs, from one profile of 9,245 samples. Gains are estimates.
 
-1. **Time it on a quiet machine, in a cluster,** at the headline's rate and at a low one, and with `rewrite` and `zipf` for the lanes.
+1. **Run the tests on real processes,** `restores` and `frozen` first, and 10,000 seeds. Then **time it on a quiet machine, in a cluster,** at the headline's rate and at a low one, and with `rewrite` and `zipf` for the lanes.
 2. **Huge pages:** add `thp:always` to `ALLOCATOR_OPTIONS` in `cli/src/main.rs`, and measure a node's memory. Every other stage should gain too.
 3. **Walk a body twice, and not six times** (10%). Let `effects::check` hand back each append's hash and the receipt's key, keep those in `Pending` with the member's
    hash, and drop the walks in `anticipate_votes`, `anticipate`, `remove_pending` and the leader's `keep` and `release_keys`.
