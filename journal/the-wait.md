@@ -53,5 +53,7 @@ timestamp was blamed for that one at first, wrongly. Three had missed their scen
 ## What is left
 
 - Finish `late-date`, whose copy of this entry lists what it lacks. Until then a trade takes 247 ms.
+- On that branch a rolling restart holds a send for 1.55 s: a restarted node takes the directory's lead, and answers no group for 0.65 s. The cause was not found, and may be here too.
+- With the read's early timestamp, 30 seeds and 556 of the simulator's 610 tests were run, and passed. Run the rest, which are the slow ones and most of `broken_links`.
 - Nothing here was timed on real processes, or under the benchmark's load. The margin of a read's timestamp may be too small there.
 - Votes from two disks, and copied seals, would each save a crossing. Neither is built.
