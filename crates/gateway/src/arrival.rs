@@ -1,4 +1,4 @@
-//! Nothing is run or read before a majority of the witnesses has answered a question that left
+//! Nothing is sealed, answered or read before a majority of the witnesses has answered a question that left
 //! after the request came.
 //!
 //! A machine that was paused together with its clock cannot tell. Its fresh time lies below what was

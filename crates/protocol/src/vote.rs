@@ -196,7 +196,8 @@ pub enum AttemptStatus {
     /// Yes, at this time or later. Only the coordinator may count it, since only the coordinator
     /// knows that it has not withdrawn.
     Yes(Time),
-    /// The same Yes, from a participant that knows of every other. It can no longer be withdrawn.
+    /// A Yes from a participant that knows of every other. It can no longer be withdrawn. This is the
+    /// identifier's time, which a late date may have raised above every proposal.
     Sealed(Time),
     /// A Yes that will never be sealed. It is not a No: the directory may yet uphold another's seal.
     Doubting,

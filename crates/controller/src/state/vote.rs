@@ -51,7 +51,7 @@ pub struct Pending {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stance {
     Open,
-    /// Every participant has voted Yes, and this is the highest proposal.
+    /// Every participant has voted Yes, and this is the identifier's time.
     Sealed(Time),
     /// It will never be sealed, so no coordinator has announced a commit, or ever will.
     Doubting,
@@ -73,7 +73,7 @@ impl Pending {
     pub fn status(&self) -> AttemptStatus {
         match self.stance {
             Stance::Open => AttemptStatus::Yes(self.vote.proposal),
-            Stance::Sealed(_) => AttemptStatus::Sealed(self.vote.proposal),
+            Stance::Sealed(time) => AttemptStatus::Sealed(time),
             Stance::Doubting => AttemptStatus::Doubting,
         }
     }

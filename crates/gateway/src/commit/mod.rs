@@ -5,8 +5,9 @@ mod plan;
 mod snapshot;
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{AttemptId, ControllerId, Moment, Record, Time};
+use hopwire_model::{AttemptId, ControllerId, Moment, Record, Time, Verdict};
 use hopwire_protocol::{Address, AttemptStatus};
+use hopwire_task::timing::FUTURE_SLACK;
 use hopwire_task::{Outputs, View};
 
 pub use self::ahead::prepare_ahead;
@@ -58,6 +59,28 @@ impl Commit {
             (_, None) => self.coordinator.announce(&decision, view, out),
         }
         Some(decision)
+    }
+
+    /// For a run whose time is a guess. It must [have several voters](Plan::has_several_voters).
+    pub fn await_date(&mut self) {
+        self.coordinator.await_date();
+    }
+
+    /// Whether its run still holds above a `date` that is later than it guessed. A refusal may be
+    /// owed to the guess, as `future_identifier` is. And programs are told the guess, so it must be near.
+    pub fn may_be_raised_above(&self, date: Time) -> bool {
+        matches!(self.record.verdict, Verdict::Returned(_))
+            && date <= self.record.time + FUTURE_SLACK
+            && self.coordinator.may_commit_at(date.next())
+    }
+
+    pub fn take_date(&mut self, date: Time, view: &View, out: &mut Outputs) {
+        self.coordinator.take_date(date, view, out);
+    }
+
+    /// Instead of [`Self::take_date`]. It has no seal, so a participant that misses this aborts it too.
+    pub fn discard(mut self, view: &View, out: &mut Outputs) {
+        self.coordinator.withdraw(view, out);
     }
 
     pub fn tick(&mut self, reminders: &mut Reminders, view: &View, out: &mut Outputs) {

@@ -21,9 +21,9 @@ impl Plan {
             && !self.finished.claims.iter().any(Claim::appends)
     }
 
-    /// Above the request's time, and so above any cut it read at, and above all that was
-    /// acknowledged before it came. If it `is_dated` by `now()`, as early as that allows. It is also
-    /// above the versions that it read under leases, since their owners propose nothing.
+    /// Above the request's time, and so above any cut it read at, and, unless that time is too low a
+    /// guess, above all that was acknowledged before it came. If it `is_dated` by `now()`, as early as that
+    /// allows. It is also above the versions that it read under leases, since their owners propose nothing.
     pub fn name_attempt(
         (invocation, journey): (&Invocation, &Journey),
         is_dated: bool,
@@ -69,6 +69,12 @@ impl Plan {
     /// Every controller that it read from, even if it read only at a past identifier.
     pub fn sources(&self) -> impl Iterator<Item = ControllerId> {
         self.journey.sources().map(|stop| stop.controller)
+    }
+
+    /// If so, it cannot commit without seals, whatever splits.
+    pub fn has_several_voters(&self) -> bool {
+        let mut sources = self.sources();
+        sources.next().is_some_and(|first| sources.any(|it| it != first))
     }
 
     pub fn learn_leaders(&self, view: &View) {

@@ -144,7 +144,14 @@ impl Attempt {
         };
         let stage = Stage::Voting { withdraw_at: view.now + view.vote_patience() };
         let shares = shares.into_iter().map(share).collect();
-        Coordinator { attempt, address, shares, stage, has_stood_still: false }
+        Coordinator {
+            attempt,
+            address,
+            shares,
+            stage,
+            least: Some(attempt.time),
+            has_stood_still: false,
+        }
     }
 }
 

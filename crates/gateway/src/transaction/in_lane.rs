@@ -174,7 +174,7 @@ impl Request {
             return self.rest(Failure::NoClock, turn);
         };
         let record = self.record(&plan, attempt, turn);
-        Voting::begin(Commit::snapshot(plan, record, me, self.trip, view, turn.out))
+        Voting::begin(Commit::snapshot(plan, record, me, self.trip, view, turn.out), self)
     }
 
     fn hand_over(&mut self, plan: Plan, cause: ObjectId, turn: &mut Turn) -> Phase {

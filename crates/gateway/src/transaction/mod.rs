@@ -10,7 +10,7 @@
 //! The program is launched, what it brings home is put to the vote, and if that meets a conflict it
 //! is handed to a lane. After any other setback it rests, and is launched again. Each phase is a type
 //! with a file of its own, whose methods consume it and return the next. What outlasts a phase is
-//! the [`Request`].
+//! the [`Request`]. The first try does not wait for its date, and may be held up as [`undated`].
 
 mod answered;
 mod failing;
@@ -20,6 +20,7 @@ mod request;
 mod resting;
 mod running;
 mod times;
+mod undated;
 mod voting;
 
 use std::sync::Arc;
@@ -37,6 +38,7 @@ pub use self::patience::Pauses;
 use self::request::Request;
 use self::resting::Resting;
 use self::running::Running;
+use self::undated::Undated;
 use self::voting::{Early, Voting};
 use crate::commit::Commit;
 use crate::commit_wait::Final;
@@ -55,6 +57,7 @@ enum Phase {
     Running(Running),
     Early(Early),
     Voting(Voting),
+    Undated(Undated),
     InLane(InLane),
     Failing(Failing),
     Answered(Answered),
@@ -143,9 +146,9 @@ impl Transaction {
         });
     }
 
-    /// The witnesses have given the date that its next launch may be waiting for.
+    /// The witnesses have given the date that it may be waiting for.
     pub fn wake(&mut self, turn: &mut Turn) {
-        self.step(turn, |phase, request, turn| match phase {
+        self.step(turn, |phase, request, turn| match phase.heed_date(request, turn) {
             Phase::Resting(resting) => resting.tick(request, turn),
             Phase::Running(running) => running.tick(request, turn),
             phase => phase,
@@ -156,11 +159,14 @@ impl Transaction {
     pub fn next_due(&self) -> Moment {
         let Request { patience, recalls, times, .. } = &self.request;
         patience.deadline().min(recalls.next_due()).min(match &self.phase {
+            _ if times.is_guessing() => Moment::default(),
             Phase::Resting(resting) => times.asks_at(resting.until),
             Phase::Running(running) => times.asks_at(running.relaunch_at),
             Phase::Voting(voting) => voting.commit.next_due(),
             Phase::Refreshing | Phase::Answered(_) => Moment::MAX,
-            Phase::Early(_) | Phase::InLane(_) | Phase::Failing(_) => Moment::default(),
+            Phase::Early(_) | Phase::Undated(_) | Phase::InLane(_) | Phase::Failing(_) => {
+                Moment::default()
+            }
         })
     }
 
@@ -168,13 +174,13 @@ impl Transaction {
         if turn.view.now >= self.request.recalls.next_due() {
             self.request.send_recalls(turn);
         }
-        self.step(turn, |phase, request, turn| match phase {
+        self.step(turn, |phase, request, turn| match phase.heed_date(request, turn) {
             Phase::Resting(resting) => resting.tick(request, turn),
             Phase::Running(running) => running.tick(request, turn),
             Phase::Early(early) => early.tick(request, turn),
             Phase::Voting(voting) => voting.tick(turn),
             Phase::InLane(in_lane) => in_lane.tick(request, turn),
-            Phase::Refreshing | Phase::Failing(_) | Phase::Answered(_) => phase,
+            phase => phase,
         });
     }
 
@@ -185,9 +191,12 @@ impl Transaction {
     /// Answers the client now. An attempt that is being voted on goes on without it.
     pub fn abandon(&mut self, turn: &mut Turn) -> Option<Box<Commit>> {
         let mut commit = None;
-        self.step(turn, |phase, request, _| {
+        self.step(turn, |phase, request, turn| {
             request.may_have_committed |= matches!(phase, Phase::Voting(_) | Phase::InLane(_));
             match phase {
+                Phase::Voting(voting) if request.times.is_guessing() => {
+                    voting.commit.discard(turn.view, turn.out)
+                }
                 Phase::Voting(voting) => commit = Some(voting.commit),
                 Phase::Failing(_) => return phase,
                 _ => {}

@@ -7,7 +7,7 @@ use hopwire_task::Local;
 use hopwire_vm::Invocation;
 
 use super::times::Hindrance;
-use super::{Phase, Request, Resting, Turn};
+use super::{Phase, Request, Resting, Turn, Undated};
 use crate::commit::Plan;
 use crate::leasing::forgo_if_outlasted;
 
@@ -37,6 +37,9 @@ impl Running {
 
     /// For a run that it [`awaits`](Self::awaits).
     pub fn handle_result(self, result: RunResult, request: &mut Request, turn: &mut Turn) -> Phase {
+        if request.times.is_guessing() && !matches!(result.ending, Ending::Finished { .. }) {
+            return Phase::Undated(Undated::Home(self, result.into()));
+        }
         let RunResult { mut journey, ending } = result;
         request.trip = turn.view.now.since(self.since);
         request.times.drop_date();
@@ -66,9 +69,10 @@ impl Running {
 }
 
 impl Request {
-    /// The `earlier` launches are still awaited, if there are any.
+    /// The `earlier` launches are still awaited, if there are any, and their time was no guess.
     pub(super) fn launch(&mut self, earlier: Option<Running>, turn: &mut Turn) -> Phase {
         let view = turn.view;
+        let earlier = if self.times.drop_guess() { None } else { earlier };
         let owner = view.placement().owner(&self.call.object);
         let reading = match self.times.read_clock(turn) {
             Ok(reading) => reading,
@@ -80,7 +84,9 @@ impl Request {
             self.times.drop_date();
             return self.rest(Failure::Unreachable(needed), turn);
         }
-        if let Err(hindrance) = self.times.date(&self.call, reading, turn) {
+        if !self.times.guess(&mut self.call, turn)
+            && let Err(hindrance) = self.times.date(&self.call, reading, turn)
+        {
             return self.put_off(hindrance, earlier, turn);
         }
         if self.patience.obstacle == Failure::NoClock {

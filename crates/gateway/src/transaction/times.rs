@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use hopwire_directory::CatalogVersion;
 use hopwire_model::{Moment, Time};
 use hopwire_protocol::{Counter, Journey, TransactionId};
 use hopwire_task::View;
@@ -9,7 +10,7 @@ use hopwire_task::timing::TICK;
 
 use super::Turn;
 use crate::NamedCall;
-use crate::arrival::Arrival;
+use crate::arrival::{Arrival, likely_date};
 
 pub struct Times {
     serial: u64,
@@ -25,10 +26,28 @@ pub struct Times {
     began: Option<Time>,
     /// The lowest fresh time since it came. Any from here on is above all that was acknowledged before.
     earliest: Time,
-    /// The request's own time, once it has a date.
+    /// The request's own time, once it has a date or a guess.
     time: Option<Time>,
+    guess: Option<Guess>,
     /// When the window closes of a dated id that the last run tried to create.
     not_after: Option<Time>,
+}
+
+/// What the first try was launched with, while its date is still to come.
+struct Guess {
+    arrival: Arrival,
+    time: Time,
+    deployment: CatalogVersion,
+}
+
+/// What its date shows of a guess.
+pub enum Guessed {
+    /// The try is as good as one that had waited for this date.
+    Right(Time),
+    /// So it is, but that its time is below this date.
+    Low(Time),
+    /// Nothing may come of the try.
+    Wrong,
 }
 
 /// What the clock says at a launch.
@@ -63,6 +82,7 @@ impl Times {
             began: None,
             earliest: Time::MAX,
             time: None,
+            guess: None,
             not_after: None,
         }
     }
@@ -82,6 +102,57 @@ impl Times {
         Ok(Reading { fresh, now: fresh.min(horizon) })
     }
 
+    /// Instead of [`Self::date`], for a request that has just come. Returns whether it may be launched.
+    pub fn guess(&mut self, call: &mut NamedCall, Turn { memory, view, .. }: &mut Turn) -> bool {
+        if self.began.is_some() || view.now != self.came_at || call.object.is_letter() {
+            return false;
+        }
+        // The lead has passed long before the seals are in. It is also the least that `now()` gets.
+        let time = likely_date(&memory.witnesses, view).map(|it| it + view.crossing() / 2);
+        let (catalog, deployment) = (view.catalog(), view.catalog().last_deployment());
+        if let Some(time) = time
+            && admit(call, time, view).is_ok()
+            && (view.deployment_in_force() == deployment
+                || memory.witnesses.has_said_version(deployment))
+            && call.encode(catalog).is_ok()
+            && let Some(arrival) = self.arrival.take()
+        {
+            memory.witnesses.want_date(self.serial);
+            (self.time, self.guess) = (Some(time), Some(Guess { arrival, time, deployment }));
+        }
+        self.is_guessing()
+    }
+
+    pub fn is_guessing(&self) -> bool {
+        self.guess.is_some()
+    }
+
+    /// Ends the guess, once its date has come or is overdue.
+    pub fn check_guess(&mut self, call: &NamedCall, turn: &mut Turn) -> Option<Guessed> {
+        let (view, guess) = (turn.view, self.guess.as_mut()?);
+        let waited = guess.arrival.waited(view.now);
+        let guessed = match guess.arrival.date(&mut turn.memory.witnesses, view) {
+            None if waited < view.timing.withdraw_after => return None,
+            None => Guessed::Wrong,
+            Some(_) if view.catalog().last_deployment() != guess.deployment => Guessed::Wrong,
+            Some(date) if admit(call, date, view).is_err() => Guessed::Wrong,
+            Some(date) if date > guess.time => Guessed::Low(date),
+            Some(date) => {
+                (self.guess, self.wait_for_date) = (None, waited.min(view.timing.resend_after));
+                return Some(Guessed::Right(date));
+            }
+        };
+        self.drop_guess();
+        Some(guessed)
+    }
+
+    /// The request is then as if it had waited for its date. Returns whether there was a guess.
+    pub fn drop_guess(&mut self) -> bool {
+        let Some(Guess { arrival, .. }) = self.guess.take() else { return false };
+        (self.arrival, self.time, self.not_after) = (Some(arrival), None, None);
+        true
+    }
+
     /// Dates the next try. The first date also fixes the request's own time.
     pub fn date(
         &mut self,
@@ -92,11 +163,7 @@ impl Times {
         let (view, (date, waited)) = (turn.view, self.ask_for_date(turn));
         let date = date.ok_or(Hindrance::Undated(waited))?;
         if self.time.is_none() {
-            if call.token.is_some_and(|token| view.catalog().has_ended(&token, date)) {
-                return Err(Hindrance::TokenEnded);
-            } else if view.catalog().is_closed() {
-                return Err(Hindrance::Closed);
-            }
+            admit(call, date, view)?;
             self.wait_for_date = waited.min(view.timing.resend_after);
             self.time = Some(date.max(reading.now).max(call.not_before));
         }
@@ -158,5 +225,15 @@ impl Times {
 
     fn gain(&self, from: Time, to: Time, view: &View) -> Duration {
         to.since(from).saturating_sub(view.now.since(self.came_at))
+    }
+}
+
+fn admit(call: &NamedCall, date: Time, view: &View) -> Result<(), Hindrance> {
+    if call.token.is_some_and(|token| view.catalog().has_ended(&token, date)) {
+        Err(Hindrance::TokenEnded)
+    } else if view.catalog().is_closed() {
+        Err(Hindrance::Closed)
+    } else {
+        Ok(())
     }
 }

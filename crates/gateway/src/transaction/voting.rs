@@ -4,7 +4,7 @@ use hopwire_model::{AttemptId, ControllerId, Record, Time};
 use hopwire_protocol::trace::{Event, Vote};
 use hopwire_protocol::{Ahead, AttemptStatus, Counter, Failure, Objection, Reason};
 
-use super::{Phase, Request, Resting, Turn};
+use super::{Phase, Request, Resting, Turn, Undated};
 use crate::commit::{Commit, Plan};
 use crate::coordinator::Decision;
 use crate::dating::Timeliness;
@@ -12,6 +12,8 @@ use crate::leasing::Barrier;
 
 pub struct Voting {
     pub commit: Box<Commit>,
+    /// Its run's time is below the request's date, so it serves for this attempt alone.
+    pub is_raised: bool,
 }
 
 /// The program is back, dated too far ahead to be voted on yet. It holds nothing meanwhile.
@@ -30,8 +32,11 @@ impl Early {
 }
 
 impl Voting {
-    pub fn begin(commit: Commit) -> Phase {
-        Phase::Voting(Self { commit: Box::new(commit) })
+    pub fn begin(mut commit: Commit, request: &Request) -> Phase {
+        if request.times.is_guessing() {
+            commit.await_date();
+        }
+        Phase::Voting(Self { commit: Box::new(commit), is_raised: false })
     }
 
     pub fn tick(mut self, Turn { memory, view, out }: &mut Turn) -> Phase {
@@ -48,16 +53,23 @@ impl Voting {
     ) -> Phase {
         request.trace(turn, || Event::Heard(from, Vote::of(&status)));
         match self.commit.count(from, status, turn.view, turn.out) {
+            Some(decision) if request.times.is_guessing() => {
+                Phase::Undated(Undated::Lost(self, decision.into()))
+            }
             Some(decision) => self.conclude(decision, request, turn),
             None => Phase::Voting(self),
         }
     }
 
-    fn conclude(self, decision: Decision, request: &mut Request, turn: &mut Turn) -> Phase {
+    pub fn conclude(self, decision: Decision, request: &mut Request, turn: &mut Turn) -> Phase {
         match decision {
             Decision::Committed(id) => {
                 request.dating.note_commit(&request.call, &mut turn.memory.leads, turn.view);
                 request.answer_committed(id, self.commit.into_record(), turn)
+            }
+            Decision::Aborted { .. } if self.is_raised => {
+                turn.out.count(Counter::Retried);
+                request.launch(None, turn)
             }
             Decision::Aborted { objections, silent } => {
                 turn.out.count(Counter::Retried);
@@ -92,7 +104,7 @@ impl Voting {
         request: &mut Request,
         turn: &mut Turn,
     ) -> Phase {
-        let Self { commit } = self;
+        let Self { commit, .. } = self;
         if objections.iter().any(|no| no.reason == Reason::TooOld) {
             return request.give_up_for_age(turn.view);
         }
@@ -149,12 +161,19 @@ impl Request {
     ) -> Phase {
         let (view, me) = (turn.view, turn.memory.address(turn.view));
         let Plan { invocation, finished, journey } = &plan;
+        let barriers =
+            if ahead.is_none() { Barrier::all_before(&finished.claims, view) } else { Vec::new() };
+        if self.times.is_guessing()
+            && !(plan.has_several_voters() && barriers.is_empty() && journey.doomed_by.is_none())
+        {
+            return Phase::Undated(Undated::Planned(plan.into(), ahead));
+        }
         self.dating.note_run(invocation, journey, finished.called_now, view);
         if let Some(ahead) = ahead {
             let record = self.record(&plan, ahead.attempt, turn);
-            return Voting::begin(Commit::take_up(plan, record, &ahead.owners, me, view, turn.out));
+            let commit = Commit::take_up(plan, record, &ahead.owners, me, view, turn.out);
+            return Voting::begin(commit, self);
         }
-        let barriers = Barrier::all_before(&finished.claims, view);
         if !barriers.is_empty() {
             return self.await_leases(barriers, turn);
         }
@@ -177,7 +196,7 @@ impl Request {
             }
             Some(attempt) => {
                 let record = self.record(&plan, attempt, turn);
-                Voting::begin(Commit::begin(plan, record, me, view, turn.out))
+                Voting::begin(Commit::begin(plan, record, me, view, turn.out), self)
             }
             None => self.rest(Failure::NoClock, turn),
         }

@@ -33,6 +33,7 @@ pub struct Assumptions {
     /// A hash of the claims that each participant was asked to vote on.
     shares: HashMap<(AttemptId, ControllerId), u128>,
     proposals: HashMap<(AttemptId, ControllerId), Time>,
+    seals: HashMap<AttemptId, Time>,
     /// `None` for an abort.
     outcomes: HashMap<AttemptId, Option<HistoryId>>,
     /// A hash of the entry at each term and index of each group's log.
@@ -96,7 +97,11 @@ impl Assumptions {
 
     fn hear_report(&mut self, &Report { from: participant, attempt, ref status }: &Report) {
         let outcome = match status {
-            AttemptStatus::Yes(time) | AttemptStatus::Sealed(time) => {
+            AttemptStatus::Sealed(time) => {
+                assert!(*time >= attempt.time, "{participant} seals {attempt:?} at {time:?}");
+                return hold(&mut self.seals, attempt, *time, "an attempt's seals name one time");
+            }
+            AttemptStatus::Yes(time) => {
                 assert!(*time >= attempt.time, "{participant} proposes {time:?} for {attempt:?}");
                 let vote = (attempt, participant);
                 return hold(&mut self.proposals, vote, *time, "a participant votes once");
@@ -112,7 +117,14 @@ impl Assumptions {
 
     /// For when every attempt has ended.
     pub fn demand_identifiers_above_proposals(&self) {
+        for (attempt, sealed) in &self.seals {
+            if let Some(Some(id)) = self.outcomes.get(attempt) {
+                assert_eq!(id.time, *sealed, "{attempt:?} commits at another time than its seals'");
+            }
+        }
         for ((attempt, participant), proposal) in &self.proposals {
+            let sealed = self.seals.get(attempt);
+            assert!(sealed.is_none_or(|it| it >= proposal), "{sealed:?} is below {proposal:?}");
             if let Some(Some(id)) = self.outcomes.get(attempt) {
                 assert!(id.time >= *proposal, "{id} is below {participant}'s {proposal:?}");
             }

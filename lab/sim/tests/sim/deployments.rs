@@ -55,7 +55,7 @@ fn a_rejected_resend_shuts_out_its_first_send_on_a_controller_that_has_missed_th
     let [cell, ..] = open_cells(&mut world);
     let gateway = bystander(&world);
     let ticket = world.request(gateway, append(&[&cell], "k")).unwrap();
-    run_until_shown(&mut world, Sign::Hop, 1);
+    run_until_dated_hop(&mut world, gateway, 1);
     world.pause(gateway, ms(1_200));
     world.replicas(ControllerId(0)).into_iter().for_each(|node| world.lose_polls_of(node));
     world.run_for(ms(300));
@@ -76,7 +76,7 @@ fn once_a_resend_is_rejected_its_first_send_cannot_commit_even_under_another_lea
         let [cell, ..] = open_cells(&mut world);
         let gateway = bystander(&world);
         let ticket = world.request(gateway, append(&[&cell], "k")).unwrap();
-        run_until_shown(&mut world, Sign::Hop, 1);
+        run_until_dated_hop(&mut world, gateway, 1);
         world.pause(gateway, ms(2_500));
         world.deploy_through(GATEWAY, renamed());
         assert!(is_rejected(&world.ask(GATEWAY, append(&[&cell], "k"))));
@@ -101,7 +101,7 @@ fn once_a_resend_is_rejected_its_first_send_cannot_commit_by_way_of_a_lane() {
     world.run_for(ms(500));
     let gateway = bystander(&world);
     let ticket = world.request(gateway, append(&[&cell], "k")).unwrap();
-    run_until_shown(&mut world, Sign::Hop, 1);
+    run_until_dated_hop(&mut world, gateway, 1);
     world.pause(gateway, ms(2_500));
     world.deploy_through(GATEWAY, renamed());
     assert!(is_rejected(&world.ask(GATEWAY, append(&[&cell], "k"))));

@@ -8,7 +8,7 @@ use hopwire_node::Request;
 use hopwire_protocol::{Answer, Failure};
 use hopwire_sim::Plan;
 use hopwire_sim::interface::JUST_SENT;
-use hopwire_sim::world::{Cut, Death, Sign, World};
+use hopwire_sim::world::{Cut, Death, World};
 
 use crate::retention::{RETENTION, SLACK, pass, pay, stage_with_short_retention};
 use crate::stage::*;
@@ -63,7 +63,7 @@ fn a_send_that_is_held_between_its_run_and_its_vote_does_not_pay_twice() {
     let payment = send(&payer, probe::RUN, &[format!("force {payer} {payee} 1")], "pay");
     let payment = within(ms(60_000), dated(payment, world.cluster_time()));
     let ticket = world.request(gateway, payment.clone()).unwrap();
-    run_until_shown(&mut world, Sign::Hop, 1);
+    run_until_dated_hop(&mut world, gateway, 1);
     world.pause(gateway, RETENTION + SLACK + ms(2_000));
     world.run_for(ms(200));
     assert!(is_committed(&world.ask(GATEWAY, payment)));

@@ -31,6 +31,7 @@ mod lane;
 mod lane_faults;
 mod lane_neighbours;
 mod large;
+mod late_dates;
 mod late_sends;
 mod leaps;
 mod lease_rules;

@@ -69,7 +69,7 @@ fn it_does_not_follow_the_new_one_on_a_controller_that_it_did_not_address() {
     let gateway = follower(&world, 2);
     let request = send(&home, probe::RUN, &[format!("append {shared}")], "old");
     let ticket = world.request(gateway, request).unwrap();
-    run_until_shown(&mut world, Sign::Hop, 3);
+    run_until_dated_hop(&mut world, gateway, 3);
     world.freeze(gateway, ms(1_000));
     keep_ignorant(&mut world, &spread(0), 1_600);
     world.deploy(probe::NEXT_MODULE);
@@ -89,7 +89,7 @@ fn nor_on_one_that_it_read_from_only_at_a_past_identifier() {
         let gateway = follower(&world, 2);
         let steps = [format!("append {home}"), format!("recall {shared} {past}")];
         let ticket = world.request(gateway, send(&home, probe::RUN, &steps, "old")).unwrap();
-        run_until_shown(&mut world, Sign::Hop, 3);
+        run_until_dated_hop(&mut world, gateway, 3);
         world.freeze(gateway, HELD);
         if is_in_a_lane {
             // So that the first No that it hears is for the conflict.
@@ -115,7 +115,7 @@ fn nor_does_it_read_under_a_bookmark_what_the_new_one_wrote() {
     let gateway = follower(&world, 2);
     let request = send(&home, probe::RUN, &[format!("read {shared}")], "old");
     let ticket = world.request(gateway, request).unwrap();
-    run_until_shown(&mut world, Sign::Hop, 3);
+    run_until_dated_hop(&mut world, gateway, 3);
     world.freeze(gateway, ms(500));
     receipt(world.ask(GATEWAY, append(&[&shared], "conflict")));
     run_until_shown(&mut world, Sign::Prepare, 2);
@@ -140,7 +140,7 @@ fn an_add_of_the_new_version_is_not_ordered_before_a_pending_one_of_the_old() {
     let force = |from: &str, key| send(from, probe::RUN, &[format!("force {from} {payee} 1")], key);
     let gateway = follower(&world, 2);
     let ticket = world.request(gateway, force(&payer, "old")).unwrap();
-    run_until_shown(&mut world, Sign::Hop, 3);
+    run_until_dated_hop(&mut world, gateway, 3);
     hold_up(&mut world, gateway);
     run_until_shown(&mut world, Sign::Prepare, 2);
     world.freeze(gateway, HELD);
@@ -203,6 +203,7 @@ fn a_request_that_is_tried_again_after_the_deployment_gets_the_new_version() {
     world.sever(&[gateway], &world.replicas(ControllerId(0)), lossy);
     let ticket = world.request(gateway, append(&[&cell], "k")).unwrap();
     run_until_shown(&mut world, Sign::Hop, 1);
+    world.run_for(DATING + ms(5));
     keep_ignorant(&mut world, &[&[gateway][..], &spread(0)].concat(), 900);
     world.deploy(probe::NEXT_MODULE);
     assert!(is_new(&await_receipt(&mut world, ticket)));

@@ -102,7 +102,7 @@ fn a_resend_that_is_held_up_for_longer_than_the_retention_does_not_commit() {
     // The program is late home, so that its attempt is too new to be closed with the other.
     world.run_for(ms(200));
     world.request(GATEWAY, payment());
-    run_until_shown(&mut world, Sign::Hop, 1);
+    run_until_dated_hop(&mut world, GATEWAY, 1);
     world.pause(GATEWAY, ms(1_200));
     world.run_for(ms(10));
     assert!(is_committed(&world.ask(OTHER_GATEWAY, payment())));

@@ -73,6 +73,6 @@ fn a_members_trade_waits_for_its_date_its_votes_and_its_seals_and_no_more() {
         assert!(matches!(&answer, Some(Notice::Answered(_, it)) if is_committed(it)), "{answer:?}");
         let took = world.now() - began;
         println!("{steps:?}, and the answer at {took:?}");
-        assert!(took < DATING + ms(200), "{took:?}");
+        assert!(took < ms(200), "{took:?}");
     }
 }

@@ -159,7 +159,19 @@ pub fn run_until_shown(world: &mut World, sign: Sign, times: u32) {
     while !matches!(world.run_until(deadline).expect("no such sign"), Notice::Sprung { .. }) {}
 }
 
-/// The same for the first message with this sign that leaves its node.
+/// For a request that has just come to `gateway`. Its program is held up until it has its date, and the
+/// world stops just after so many hops. So whatever befalls the gateway next, that run is no mere guess.
+pub fn run_until_dated_hop(world: &mut World, gateway: NodeId, hops: u32) {
+    let held = Cut { until: world.now() + DATING + ms(5), holds_messages: true };
+    let hosts = world.others(&[&DIRECTORY[..], &[gateway]].concat());
+    world.sever(&[gateway], &hosts, held);
+    assert!(world.run_for(DATING + ms(5)).is_empty());
+    if hops > 1 {
+        run_until_shown(world, Sign::Hop, hops - 1);
+    }
+}
+
+/// As [`run_until_shown`], for the first message with this sign that leaves its node.
 pub fn run_until_sent(world: &mut World, sign: Sign) {
     run_until_shown(world, sign, 1);
     while world.messages_in_flight().all(|(.., message)| Sign::of(&message) != Some(sign)) {
