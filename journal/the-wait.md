@@ -47,11 +47,39 @@ On `late-date` a first try is launched at once, with a guess of its date, and is
 A sole participant gains nothing, and contended programs little: the medians of the generated programs of seed 17, at 300 a second, went from 341–430 ms to 339–430.
 A `now()` beside readers takes 1.015 attempts.
 
+The guess is the fresh time plus half a crossing. It is then seldom low, and the lead has passed long before the seals are in. Each rule was taken out in turn, against `late_dates`.
+
+| Without | This failed |
+|---|---|
+| No seal without the date | `nothing_is_sealed_without_a_date`, and five more |
+| An identifier above the date, or raising in place of aborting | `a_low_guess_is_raised_above_its_date_and_not_run_again` |
+| Recovery by the seal's time | `recovery_commits_at_the_raised_identifier` |
+| Withdrawing for a deployment, or for a revocation | `a_run_of_a_version_that_its_date_shows_replaced…`, `a_token_that_its_date_shows_revoked…` |
+| Keeping to `now()`'s millisecond, or its lead | `now_covers_a_date_that_is_a_little_late…` |
+| Keeping to a lease's end | `no_identifier_is_raised_past_the_end_of_a_lease` |
+| Running a refusal again | `a_refusal_that_is_owed_to_a_low_guess_is_run_again` |
+| Raising by a second at most | `a_guess_that_is_seconds_too_low_is_not_raised` |
+| Holding back a sole participant, a lost vote, a hot object, a recall or a receipt | One of the five `nor_…` each |
+| Guessing only while the witnesses answer | `nothing_is_guessed_once_the_witnesses_are_silent` |
+
 Of the simulator's tests, 27 slow ones were not run to their end on it, and five failed. One is mended, by guessing nothing on a detour. The read's earlier
-timestamp was blamed for that one at first, wrongly. Three had missed their scene, since they took a launched run for a dated one.
+timestamp was blamed for that one at first, wrongly. Three had missed their scene, since they took a launched run for a dated one. They and seven like them,
+in `deployments`, `retention`, `late_sends` and `replaced_versions`, now let the date come first. No assertion changed, and two other models read the change.
 
 ## What is left
 
-- Finish `late-date`, whose copy of this entry lists what it lacks. Until then a trade takes 247 ms.
+Before this branch is merged:
+
+1. **`restarts::restarting_each_node_as_soon_as_the_last_is_ready…` fails.** With its seed 4 a send takes 1.55 s. No guess is dropped in that run. At 6.32 s the
+   directory's lead passes to the restarted node, which is not yet ready, and whose first reply to a group leaves at 6.97 s. Votes are withdrawn meanwhile. Why it waits was not traced.
+2. The simulator learns proposals from reports, and a seal's no longer bears one. Take them from the logged votes, so that a participant that is heard only as sealed is still checked.
+3. See the ten restaged tests fail without their fixes. Two still drop a guess: `nor_on_one_that_it_read_from…` and `nor_does_it_read_under_a_bookmark…`.
+   So do `late_sends::a_held_resend_that_no_longer_fits…` and `replaced_versions::a_request_that_a_deployment_overtakes_in_a_lane…`. They pass, but may miss their scenes.
+4. See `a_raised_run_that_loses_its_vote_is_not_handed_over` fail without its rule. Rename `highest_proposal` in `recovery.rs`, which now holds the seals' time.
+5. Run the slow tests, those on real processes, the check from outside, and more than the 30 seeds that passed, with wild clocks too.
+
+Then:
+
+- A sole participant could be sealed like any other, and take two round trips, not two and a half.
 - Nothing here was timed on real processes, or under the benchmark's load. The margin of a read's timestamp may be too small there.
 - Votes from two disks, and copied seals, would each save a crossing. Neither is built.

@@ -41,4 +41,4 @@ pub use weight::BYTES_PER_WAITER;
 
 /// Nodes talk only if they agree on this. Raise it whenever a message is encoded differently: the
 /// encoding does not describe itself, so old bytes may well decode, and mean something else.
-pub const VERSION: u32 = 23;
+pub const VERSION: u32 = 24;

@@ -20,7 +20,7 @@ pub enum LeaderRequest {
     Prepare(Arc<Prepare>),
     /// From the coordinator, or from a participant that worked it out.
     Outcome(AttemptId, Outcome),
-    /// From a coordinator that has every Yes: log that, with the highest proposal, and tell the asker.
+    /// From a coordinator that has every Yes: log that, with the identifier's time, and tell the asker.
     Seal(AttemptId, Time, ReplyTo),
     /// From a coordinator that will never ask for a seal: make your vote No unless it is sealed.
     Withdraw(AttemptId),

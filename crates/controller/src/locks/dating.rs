@@ -1,7 +1,8 @@
 //! Attempts that may commit only at certain times: in the millisecond that `now()` gave a program,
 //! before the end of a lease that it read under, or within the window of a dated id that it created.
 //!
-//! An identifier is the highest proposal. None is below the attempt's time, and whoever would
+//! An identifier is the highest proposal, unless its gateway raises it within these same bounds.
+//! None is below the attempt's time, and whoever would
 //! propose too late votes No. Every voter does, since recovery commits without asking the gateway.
 //! A store forgets a dated id only once the closed timestamp has passed its window, so whoever votes
 //! Yes on its being unused still knows.

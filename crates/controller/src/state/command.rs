@@ -11,7 +11,7 @@ use super::{Aging, LeaseCommand, SplitCommand, Vote};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     Yes(Vote),
-    /// Every vote is Yes, and the highest proposal is `time`.
+    /// Every vote is Yes, and the identifier has this `time`.
     Seal {
         attempt: AttemptId,
         time: Time,

@@ -165,7 +165,10 @@ pub fn run_until_dated_hop(world: &mut World, gateway: NodeId, hops: u32) {
     let held = Cut { until: world.now() + DATING + ms(5), holds_messages: true };
     let hosts = world.others(&[&DIRECTORY[..], &[gateway]].concat());
     world.sever(&[gateway], &hosts, held);
-    assert!(world.run_for(DATING + ms(5)).is_empty());
+    run_until_shown(world, Sign::Hop, 1);
+    assert!(world.run_until(held.until).is_none());
+    let (from, ..) = in_flight(world, |message| Sign::of(message) == Some(Sign::Hop));
+    assert_eq!(from, gateway, "its launch was not held up");
     if hops > 1 {
         run_until_shown(world, Sign::Hop, hops - 1);
     }
