@@ -60,6 +60,7 @@ The guess is the fresh time plus half a crossing. It is then seldom low, and the
 | Running a refusal again | `a_refusal_that_is_owed_to_a_low_guess_is_run_again` |
 | Raising by a second at most | `a_guess_that_is_seconds_too_low_is_not_raised` |
 | Holding back a sole participant, a lost vote, a hot object, a recall or a receipt | One of the five `nor_…` each |
+| Running a raised loser again | `a_raised_run_that_loses_its_vote_is_not_handed_over` |
 | Guessing only while the witnesses answer | `nothing_is_guessed_once_the_witnesses_are_silent` |
 
 Of the simulator's tests, 27 slow ones were not run to their end on it, and five failed. One is mended, by guessing nothing on a detour. The read's earlier
@@ -75,7 +76,7 @@ Before this branch is merged:
 2. The simulator learns proposals from reports, and a seal's no longer bears one. Take them from the logged votes, so that a participant that is heard only as sealed is still checked.
 3. See the ten restaged tests fail without their fixes. Two still drop a guess: `nor_on_one_that_it_read_from…` and `nor_does_it_read_under_a_bookmark…`.
    So do `late_sends::a_held_resend_that_no_longer_fits…` and `replaced_versions::a_request_that_a_deployment_overtakes_in_a_lane…`. They pass, but may miss their scenes.
-4. See `a_raised_run_that_loses_its_vote_is_not_handed_over` fail without its rule. Rename `highest_proposal` in `recovery.rs`, which now holds the seals' time.
+4. Rename `highest_proposal` in `recovery.rs`, which now holds the seals' time.
 5. Run the slow tests, those on real processes, the check from outside, and more than the 30 seeds that passed, with wild clocks too.
 
 Then:
