@@ -90,7 +90,7 @@ Now a replica is ready only once it is whole. Keeping the bar from rising was no
 so the evidence is `it_has_not_caught_up_while_later_reports…`, which fails without it.
 
 ## How often a seed fails
-Of 13 finished batches of 1,000 fresh seeds, from `cf3bfe4d` to `0e9953c1`, three seeds failed: 804220558575, 156517970691 and 477650957908. Two more batches were cut short, with no failure shown.
+Of 16 finished batches of 1,000 fresh seeds, from `cf3bfe4d` to `0e9953c1`, three seeds failed: 804220558575, 156517970691 and 477650957908. Two more batches were cut short, with no failure shown.
 All of those ran before the mend of the last, `e64cbba4`, on which 30 seeds passed. Of 300 storms that fill the room for letters none failed, and of 300 that forget dated ids, only 9300175.
 
 ## What the seeds draw
