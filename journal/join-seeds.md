@@ -113,3 +113,5 @@ A profile is flat: copying takes 6%, allocating about as much, and no other func
 ## What is left
 - A replica with a gap gives up a peer's checkpoint after 2 s without progress, and that does not double.
 - Nothing cancels the reads of a transfer that was given up.
+- Of 4,000 fresh seeds at `e8040011`, two failed, and neither has been traced. Both fail in the same way at `0e9953c1`.
+  142594558077 does not end: a million events are waiting at 220 s. In 142594558591 a node is not ready after 25 s of calm.

@@ -25,8 +25,22 @@ A merge did not help: of the 10,178 lines that the fixes had added to `controlle
 
 ## Speed
 
-[The headline](../docs/results.md) has the searches for the sustained rate. Two of the three on the joined tree were cut off by a limit of 440 s, which was too short:
-a search that overshoots leaves some 20 million entries to check.
+[The headline](../docs/results.md) has the latest searches for the sustained rate. A search that overshoots leaves some 20 million entries to check, so allow it ten minutes.
+These came before, from `--rate 38000` and `--rate 24000`:
+
+| Commit | Sustained, a second | CPU each, µs | Cold p50 / p99, ms | Hot p50 / p99, ms | Wrong |
+|---|--:|--:|---|---|---|
+| `35bfb3a4` | **38,000** | 646 | 446 / 893 | 481 / 926 | 0 |
+| `383fbcbf` | 26,172 | 862 | 565 / – | – | 0 |
+| `383fbcbf` | 22,008 | 1,004 | 510 / – | – | 0 |
+| `383fbcbf` | 17,154 | 1,226 | 498 / – | – | 0 |
+
+- **Only one of three searches on `35bfb3a4` finished.** The other two were stopped at 440 s, during their checks, so they are unchecked.
+  Their best runs of 30 s that kept up were 32,943 and 41,439 a second.
+- **No checked search reached Tallyhall's peak** of 40,000 a second.
+- The host had other tenants. It withheld 35, 85 and 239 CPU-seconds from the searches of `383fbcbf`, which took 151, 151 and 201 s.
+  From those of `35bfb3a4` it withheld 78, 67 and 47, in 447, 392 and 446 s.
+- The generator was late in most of the runs that failed, so these are limits of the whole machine.
 
 An earlier comparison offered both trees 38,000 a second for 20 s, three times in turn. The host withheld 500 to 980 processor-seconds from each run of about 65 s,
 and both collapsed, so it compares nothing.
@@ -43,3 +57,9 @@ and both collapsed, so it compares nothing.
 - With fewer than five nodes the directory has three replicas, and [two forgetful disks of those](trying-to-break-the-mends.md) are noticed only by what the nodes remember.
 
 Each entry ends with what is left of its package, and [the known issues](../docs/known-issues.md) list what a user can meet.
+
+## What is left before it replaces `main`
+
+1. `.ci/run` has not passed whole. At `0e9953c1` two tests failed: [a stranded follower](bug-follower-stranded-by-lost-history.md), and a search of a running node's folder. Both are mended.
+2. [Two seeds](join-seeds.md#what-is-left) are untraced, and 10,000 have not been run since the last changes of protocol, `e64cbba4` and `443af71e`. Nobody else has read those, nor has the check from outside run on them.
+3. The changes to fault tests in `a48b2f39`, `0e9953c1` and `e8040011` need a second reader.
