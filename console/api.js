@@ -31,7 +31,8 @@ export async function call(method, path, query = {}) {
       headers: { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` },
       signal: AbortSignal.timeout(TIMEOUT_MS),
     });
-    body = JSON.parse(await response.text(), keepIntegersExact);
+    const text = await response.text();
+    body = path === "metrics" && response.ok ? text : JSON.parse(text, keepIntegersExact);
   } catch {
     throw new Problem(0, "The node does not answer");
   }

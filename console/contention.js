@@ -2,6 +2,7 @@
 
 import { duration, element, empty, find, plural, render } from "./dom.js";
 import { objectLink } from "./history.js";
+import { groupName } from "./nodes.js";
 
 /** Most queues last less than a second, which is too short to read. */
 const REMEMBER_MS = 30_000;
@@ -59,12 +60,16 @@ function named({ count, keys }) {
 }
 
 function showDoubts(nodes) {
-  const doubts = nodes.flatMap((node) => node.in_doubt.map((doubt) => ({ ...doubt, node: node.name })));
+  const doubts = nodes.flatMap(({ name, replicas }) =>
+    replicas.flatMap(({ controller, in_doubt }) =>
+      in_doubt.map((doubt) => ({ ...doubt, at: `${groupName(controller)} on ${name}` })),
+    ),
+  );
   doubts.sort((a, b) => b.waited_ms - a.waited_ms);
-  const item = ({ attempt, waited_ms, holds, waiting_for, node }) =>
+  const item = ({ attempt, waited_ms, holds, waiting_for, at }) =>
     entry(
       [
-        element("span", { title: `attempt ${attempt}` }, `${node} needs ${waiting_for.map((c) => `c${c}`).join(", ") || "its own log"}`),
+        element("span", { title: `attempt ${attempt}` }, `${at} needs ${waiting_for.map(groupName).join(", ") || "its own log"}`),
         element("span", { class: "bad" }, duration(waited_ms)),
       ],
       `holds ${plural(holds.length, "object")}: `,

@@ -39,14 +39,16 @@ async function open(id, at) {
   const question = ++questions;
   const path = `v1/objects/${encodeURIComponent(id)}`;
   form.object.value = id;
+  slider.hidden = true;
+  render(body, empty("Loading…"));
   try {
     const [latest, then] = await Promise.all([lastEntry(path), at && lastEntry(path, at)]);
     if (question !== questions) return;
     shown = { path, at: latest.at, entries: [] };
     Object.assign(slider, { min: 1, max: latest.seq, value: (then ?? latest).seq, hidden: false });
-    await moveTo(slider.valueAsNumber);
+    await moveTo(slider.valueAsNumber).catch(showProblem);
   } catch (problem) {
-    showProblem(problem);
+    if (question === questions) showProblem(problem);
   }
 }
 
@@ -96,6 +98,7 @@ function draw(entries, index) {
       { class: "note" },
       `Entry ${grouped(entry.seq)} of ${grouped(Number(slider.max))}, at `,
       element("code", { class: "accent" }, entry.history_id),
+      `, ${entry.time}`,
     ),
     element(
       "div",
@@ -155,7 +158,7 @@ function showProblem({ message }) {
 
 const isAmount = (value) => typeof value === "bigint" || Number.isInteger(value);
 
-function text(value) {
+export function text(value) {
   if (isAmount(value)) return grouped(value);
   return JSON.stringify(value, (_, part) => (typeof part === "bigint" ? String(part) : part));
 }

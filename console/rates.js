@@ -12,7 +12,9 @@ let before = new Map();
 
 /** Returns what each node did in the last second. */
 export function showRates({ gateways, cluster, wait_bounds_ms }) {
-  const now = new Map(gateways.map((gateway) => [gateway.name, countsOf(gateway, cluster)]));
+  // A node that has just been retired still replies, and is no longer in the cluster.
+  const current = gateways.filter(({ name }) => cluster.nodes.some((node) => node.name === name));
+  const now = new Map(current.map((gateway) => [gateway.name, countsOf(gateway, cluster)]));
   const rates = new Map();
   for (const [name, counts] of now) {
     const rate = before.has(name) && perSecond(before.get(name), counts);

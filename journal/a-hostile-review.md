@@ -116,7 +116,7 @@ Left as it is:
   its follower still reports slow times. It still does if its disk stalls. [Since fixed](bug-second-slow-leader.md).
 - A room full of letters whose deliveries each send *more* letters would never empty by itself.
 
-### This round's changes to fault tests
+### The changes to fault tests
 
 | Change | As strict? |
 |---|---|

@@ -66,9 +66,9 @@ requests had the same flaw: about 530 stalled bodies from one firm would have fi
 now hold only as much as it leaves free, and a large answer keeps its room until the client has read it.
 
 ## What it costs
-**The aim of under 10% is missed:** [the last figure](../docs/results-one-machine.md#what-tls-and-the-later-features-cost) is about 11%.
+**The aim of under 10% is missed:** [the last figure](measurements-of-the-old-node.md#what-tls-and-the-later-features-cost) is about 11%.
 [What TLS costs](what-tls-costs.md) takes that apart.
-[Offered 35,000 a second](../docs/results-one-machine.md),
+[Offered 35,000 a second](measurements-of-the-old-node.md),
 as a stand-in for the sustained rate, `--tls --members` settled 9%, 39% and 23% less than plain, on a
 host that was short of CPU. The earlier figures below had promised better. They are of CPU for each
 transaction, on 32 cores with a load average of 40 to 135.
@@ -119,7 +119,7 @@ just as its load begins. That may be why the overloaded runs began behind. It is
 AES-128 would save 0.06 µs on a record of 1,500 bytes, of 0.94, so AES-256 stays. The Rust client now
 reads its socket 16 KiB at a time, as nodes do. That was not timed apart.
 
-**Measuring it.** What settles in overload is the noisiest figure there is. `scripts/measure-cost`
+**Measuring it.** What settles in overload is the noisiest figure there is. `lab/measure/cost`
 compares CPU below the limit, and then walks each cluster up and down a staircase of rates, in turn.
 One short trial on the busy machine (`--scale 0.01 --controllers 3 --rate 6000 --pairs 1`) gave +0.2%
 for the servers' CPU, +9% for the generator's and 9% less rate. The two clusters' CPU differed by up

@@ -44,7 +44,7 @@ settled about as many, with twice the attempts and 7% more CPU. That was not tra
 `single` settles 8,000 bounded adds a second on one escrow with a p99 of 86 ms (`1ffd26b`, scale 0.2,
 30 ms links, 8 s), where the first version settled none. `--find-rate` put its ceiling at 18,340 a
 second for 30 s, in one search just before `279de71`. Three later rounds of 10 s
-[put it at **20,000**](../docs/results-one-machine.md#the-ceilings-of-one-object).
+[put it at **20,000**](measurements-of-the-old-node.md#the-ceilings-of-one-object).
 
 ## Nobody starves
 
@@ -65,7 +65,7 @@ Two things went wrong.
   next time. The simulator had it told `contended` after 1.7 s. Now one that has lost three objects
   reserves all that it uses, at every leader at once (`279de71`).
 
-`crates/sim/tests/sim/starvation.rs` and `reservations.rs` pin these cases in simulated time. If
+`lab/sim/tests/sim/starvation.rs` and `reservations.rs` pin these cases in simulated time. If
 reservations bar nobody, all five tests of starvation fail. If an ended transaction's are not released,
 or its stragglers may make new ones, the sixth does. On real processes, three runs on one cluster, with nothing wrong:
 
@@ -172,7 +172,7 @@ with nothing else to do. The round trip was 61 ms, and nothing was wrong. The fi
 has no `--awkward`, so `3117d51` stands for it: the same server, with that flag added.
 
 ```sh
-scripts/compare --bench '--scale 0.02 --hot-objects 40 --rate 8000 --seconds 7 --warm-up 1 --patience 3' \
+lab/measure/compare --bench '--scale 0.02 --hot-objects 40 --rate 8000 --seconds 7 --warm-up 1 --patience 3' \
   --run 'skewed --awkward' 3117d51 f00837e 279de71 8fb3b2e e20ebfc 4c6e484 5ce49c8 eef3634 2a779b3 5fcb3d8
 ```
 

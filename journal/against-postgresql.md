@@ -2,16 +2,16 @@
 
 Somebody who needs Tallyhall today would shard PostgreSQL and commit in two phases. Beating a
 careless version of that would prove nothing, so the aim was the version that its own experts would
-write. It is in [comparisons/postgres](../comparisons/postgres), and one script runs both systems:
+write. It is in [lab/postgres](../lab/postgres), and one script runs both systems:
 
 ```sh
-comparisons/postgres/compare
+lab/postgres/compare
 ```
 
 ## Results
 
 On `skewed` at 12 shards, one run each, on a 32-core machine that was also building.
-That was at `21bc596`. [A later run](../docs/results-against-postgresql.md), on a quiet machine and with Hopwire at 540 µs,
+That was at `21bc596`. [A later run](results-against-postgresql.md), on a quiet machine and with Hopwire at 540 µs,
 gave 6.3 times per core without delay and 15.5 with. The reasons below still hold.
 
 | | PostgreSQL | Hopwire | Ratio | The aim |

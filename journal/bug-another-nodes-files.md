@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its log and data directory](join-log.md).
+
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** A node was given another controller's `replica` folder, or just its `log`. It gave wrong answers, or

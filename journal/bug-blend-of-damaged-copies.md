@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, in another way: see [its files](join-files.md).
+
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** With one disk empty, two copies of an entry had each lost a sector. If the sectors were neighbours, the

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its peers and ways](join-peers.md).
+
 **Found by.** Who met it first is not recorded. The check of the promises from outside showed it.
 
 **How it showed.** With the link between two regions down, and both still reaching the third, no payment from one that needed a

@@ -14,7 +14,7 @@ did not keep a transaction's object, key, caller or arguments.
 - Identifiers rise strictly, from each page's `after` to its `next`, and from page to page.
 - Each transaction is the one that settled a key, with the message and arguments of a send that could have, or is the delivery
   that ended a letter, or a courier's late try. All sends show one caller. The record does not hold the token's name, so which
-  caller that is, only [the check from outside](../outside/README.md) judges.
+  caller that is, only [the check from outside](../lab/outside/README.md) judges.
 - The entries under each identifier are the same in the feed as in the histories, those of letters too.
 
 On a cluster of the run's own that covers every transaction. With `--url` there may be other traffic, so it covers those that are

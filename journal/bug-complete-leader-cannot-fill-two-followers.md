@@ -1,7 +1,6 @@
 # A leader that has everything cannot fill two followers
 
-**Status.** Open. It breaks [promise D4](../docs/promise-list.md), that the log survives if a peer has the entries. It is a cost of
-[the fix for replicas that had forgotten](bug-vouching-for-a-forgotten-log.md), which is kept because those lost commits.
+**Status.** Closed by [granted terms](join-groups.md): a replica that has the landmark leads, whatever its peers have lost.
 
 **Found by.** A tester of that fix. The check of the promises from outside shows it too.
 
@@ -14,6 +13,6 @@ while the old leader did not know that it was deposed. Filling them from it woul
 **Fix.** None. It needs a witness outside the group that no later leader has committed. Until then the operator brings a real disk back, or
 [accepts a loss](../docs/operating.md), which gives up only what none of the three disks has.
 
-**Test.** [`storage/complete_leader_cannot_fill_two_followers`](../cases/storage/complete_leader_cannot_fill_two_followers.py), expected to fail.
+**Test.** `storage/complete_leader_cannot_fill_two_followers` was its case, until it was closed.
 
 **Cost.** None, since nothing has changed.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its log and data directory](join-log.md).
+
 **Found by.** A tester of the operator's tools.
 
 **How it showed.** The guide said to copy a backup's `catalog` into each stopped node that has none. On nodes with empty disks the file vanished, nothing was said, and the cluster came up without the backup's tokens.

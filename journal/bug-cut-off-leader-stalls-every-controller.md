@@ -4,7 +4,7 @@
 
 **Found by.** [The check of the promises from outside](../docs/checked-from-outside.md), on `23f71df`.
 
-**How it showed.** With links of 100 ms and homed placement, one controller's leader was cut off. [F1](../docs/promise-list.md) promises a pause of about a second, for that controller alone,
+**How it showed.** With links of 100 ms and homed placement, one controller's leader was cut off. [F1](../lab/outside/promise-list.md) promises a pause of about a second, for that controller alone,
 and the check allows 2.5 s. Probes failed on all three controllers until 4.8 s. Nothing was lost, and no answer was wrong.
 
 - In seed 12008, another replica led after about 1 s, and no other leader changed. Yet 98 of 686 probes, and 40 of 178 of busy objects, were slow or `undecided`. From 2.7 to 6.5 s,

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, in `gateway/src/read.rs`.
+
 **Found by.** A tester of the operator's tools.
 
 **How it showed.** For history that could not be repaired, `audit` and `digest` said that the controller was unreachable, and to send again later. All three replicas were up.

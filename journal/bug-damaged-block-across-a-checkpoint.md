@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** The mechanism is gone: history is in [sealed segments](sealed-segments.md), with a hash for each block.
+
 **Found by.** A reviewer of the fix for [history that nobody has](bug-lost-history-blocks-other-repairs.md).
 
 **How it showed.** All three replicas lost one old entry and their `blocks`. The one with the earliest checkpoint also lost its

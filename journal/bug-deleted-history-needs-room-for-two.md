@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** The mechanism is gone: history is in [sealed segments](sealed-segments.md), with a hash for each block.
+
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** `history` was deleted under three running nodes, whose disks were more than half full. Each tried to

@@ -15,7 +15,7 @@ The rest of this entry is as it stood before.
 **Fix.** None is built. A machine at the configured address, with no newer catalog, is just what one that was given up looks like. To let it in would bring the worse bug back.
 The directory could log its addresses before it is polled, but that wait is what notices its old disks.
 
-Start the other nodes with the files that they had, and change those once all are ready, as [the guide](../docs/operating.md#replacing-a-machine) says. Or move one seat at a time with `hopwire replace`.
+Start the other nodes with the files that they had, and change those once all are ready, as [the guide](../docs/faults.md#replacing-a-machine) says. Or move one seat at a time with `hopwire replace`.
 
 **Test.** `storage/directory_cannot_change_addresses_after_a_loss`, expected to fail. With `WAY_OUT=1` it plays the first way out.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again: see [its dates](join-dates.md).
+
 **Found by.** The check of the promises from outside.
 
 **How it showed.** While one controller had no majority, 11 sends of 6,470 were told `unreachable` with no controller, which names

@@ -2,6 +2,8 @@
 
 **Status.** Fixed. What no node remembers, or none that is heard, belongs to [the limits of landmarks](bug-old-disk-beside-an-empty-one.md).
 
+**In the joined node.** Fixed again: see [the directory](join-directory.md).
+
 **Found by.** The check of the promises from outside.
 
 **How it showed.** In the check from outside, one directory replica lagged, and the other two came back with disks that were 5 s old.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again: see [the directory](join-directory.md).
+
 **Found by.** A reviewer of the fix for [a lost controller that locked objects](bug-lost-controller-locks-objects.md).
 
 **How it showed.** With homed placement and one link between regions down, two replicas of the directory kept every decision that

@@ -1,8 +1,7 @@
 # A firm learns the room in a rival's escrow
 
-**Status.** Partly fixed. These ways are closed: a lost key, an emptied account, a timeout, the holds on
-its own objects, the time that its refusals take, and a broker beside the book. **One firm alone can still learn the exact room, for nothing.** And a program must
-help, by asking last and saving before it refuses, which one in Rust cannot do.
+**Status.** Partly fixed. [Tallies are now private](join-shares.md#private-tallies), so only a firm that the owner lets add to one can learn its room.
+Asking last and a refusal's holds, which are described below, are gone. A module that was built before is as open as it was.
 
 **Found by.** The developers, who admitted it in [Free questions](free-questions.md). A tester of recent fixes found the way by a timeout.
 The developer who closed that found the two by way of a second guarantor. A tester of the fix for the escrow's room found the ways by a broker
@@ -75,8 +74,8 @@ grant in its turn, as a commit does, would hold up a hot book for a round trip e
 `a_broker_beside_the_book_does_not_make_a_refusal_hold_it_later`
 and `the_time_that_refusals_take_in_a_lane_does_not_tell_the_room`. Two guard the fix itself:
 `a_refusal_applies_none_of_what_it_holds_whenever_a_leader_dies` and `deposits_with_room_meet_nobody_beside_a_stream_of_refusals`.
-For what is left, `nor_is_room_held_for_an_offer_that_another_guarantor_is_about_to_refuse` is expected to fail, and so is the case
-`security/escrow_room_is_read_with_a_bystanders_escrow`.
+Of these, the ones for asking last went with it. The tests are now `a_deposit_in_a_private_escrow_is_refused_alike_whatever_its_amount_and_holds_nothing`
+and `crates/vm/tests/vm/private_tallies.rs`.
 
 **Cost.** One more round trip for such a transaction, refused or not, unless it is on one controller. In a lane it takes one more, and
 a commit two unless the lane has the room already. Its other

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its log and data directory](join-log.md).
+
 **Found by.** A reader of the fix for [a full disk](bug-full-disk.md) suspected it, and a test then showed it.
 
 **How it showed.** Only in tests. A sync in the node's data directory that failed for lack of room was taken for [a full disk](bug-full-disk.md),

@@ -1,6 +1,6 @@
 # A rejoining replica could report a loss where there was none
 
-**Status.** Fixed.
+**Status.** Fixed. Its mechanism, the reach in a report, is gone with [granted terms](join-groups.md).
 
 **Found by.** The simulator.
 

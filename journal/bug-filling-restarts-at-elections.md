@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** The shared log and sealed segments had this fix already.
+
 **Found by.** The developers, who admitted it in [Catching up](catching-up.md).
 
 **How it showed.** Every election throws away all that an empty replica has been sent. If filling it takes longer than the time

@@ -2,6 +2,8 @@
 
 **Status.** Fixed. It was what was left of [the late send](bug-late-send-pays-twice.md).
 
+**In the joined node.** Fixed again: see [its dates](join-dates.md).
+
 **Found by.** Reading. Whose is not recorded.
 
 **How it showed.** By reading, and against a scripted node. It took all of these: a client has had no answer yet; no key of the

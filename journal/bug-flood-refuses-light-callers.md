@@ -5,7 +5,7 @@ fail some of a light firm's.
 
 **Found by.** The check of the promises from outside.
 
-**How it showed.** In [the check from outside](../docs/checked-from-outside.md#after-the-fixes), on a busy machine, a member with
+**How it showed.** In [the check from outside](checked-from-outside.md), on a busy machine, a member with
 no quota sent a flood that burnt fuel, and up to a third of light callers' requests got `overloaded`, for 11 s. That was in three
 runs of six.
 
@@ -30,7 +30,7 @@ leaders then, and not with three times as much.
 and none is now, and `a_flood_that_fills_the_ramp_keeps_no_light_caller_waiting`.
 `a_burst_of_large_prepares_is_judged_over_many_turns_and_keeps_no_other_caller_waiting`, in the simulator, and
 `a_transaction_whose_request_has_timed_out_is_not_begun`, in `crates/lane`.
-[`commit/a_heavy_flood_gets_light_callers_refused`](../cases/commit/a_heavy_flood_gets_light_callers_refused.py) is still expected to fail. It
+[`commit/a_heavy_flood_gets_light_callers_refused`](../lab/cases/commit/a_heavy_flood_gets_light_callers_refused.py) is still expected to fail. It
 gives twelve nodes part of one core. In five runs each, the light firm had 15% of its payments settled before, and 78 to 100% after.
 
 **Cost.** On a strained replica, members whose runs take over 500,000 fuel get about a quarter of its time between them. `PROTOCOL` 14: a hand-over has its request's deadline.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** The shared log and sealed segments had this fix already.
+
 **Found by.** The tests of [the rebuild](the-rebuild.md), and then a reading of this code.
 
 **How it showed.** In the tests of [the rebuild](the-rebuild.md), where a power cut took a whole log, with writes that had been

@@ -3,6 +3,8 @@
 **Status.** Partly fixed. If every controller is silent for over 3 s, it serves until one is heard, which belongs to
 [the limits of landmarks](bug-old-disk-beside-an-empty-one.md).
 
+**In the joined node.** As before, but it takes a majority of [five disks](join-directory.md).
+
 **Found by.** A tester of the operator's tools.
 
 **How it showed.** The directory's three machines came back from their first image, while the controllers' nodes were paused for 2 s. It

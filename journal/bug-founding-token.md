@@ -2,6 +2,8 @@
 
 **Status.** Fixed. A cluster can still issue only 200,000 tokens in its life, as [the threat model](../docs/threat-model.md) says.
 
+**In the joined node.** Fixed again: see [the directory](join-directory.md).
+
 **Found by.** The developers, who admitted it in [Access](access.md).
 
 **How it showed.** Once a cluster had issued its 200,000 tokens, the founding operator's token could be neither revoked nor

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its peers and ways](join-peers.md).
+
 **Found by.** The check of the promises from outside.
 
 **How it showed.** A follower was cut off from its two peers, or from the directory during a deployment. Sends that came in

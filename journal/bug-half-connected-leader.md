@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its peers and ways](join-peers.md).
+
 **Found by.** The simulator's [demand for progress during a fault](progress-during-a-fault.md).
 
 **How it showed.** Two cuts together left some node no way to a leader, even through one other node, while it still reached both

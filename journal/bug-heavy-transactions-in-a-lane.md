@@ -21,7 +21,7 @@ one that the lane sheds at once has cost the leaders no reservation.
 
 **Test.** `firms_take_turns_at_the_time_that_is_left_for_heavy_work` in `crates/lane`, and
 `in_a_lane_a_pause_holds_back_only_those_whose_own_runs_are_long` in `crates/controller`.
-[`commit/one_firms_heavy_transactions_get_another_firms_shed_from_the_lane`](../cases/commit/one_firms_heavy_transactions_get_another_firms_shed_from_the_lane.py)
+[`commit/one_firms_heavy_transactions_get_another_firms_shed_from_the_lane`](../lab/cases/commit/one_firms_heavy_transactions_get_another_firms_shed_from_the_lane.py)
 is still expected to fail.
 
 **Cost.** A pause leaves the thread less idle, by up to one ration of shorter runs in each turn. A transaction of over 500 objects has its

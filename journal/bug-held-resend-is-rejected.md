@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again: see [its dates](join-dates.md).
+
 **Found by.** A tester of the core.
 
 **How it showed.** With a retention of 60 s, `pay` committed, and a version without `pay` was deployed. The key was sent again in time, and

@@ -10,7 +10,7 @@ The cause is probably the same, but that is not shown: in the simulator such sen
 
 **Found by.** The check of the promises from outside.
 
-**How it showed.** In [the check from outside](../docs/checked-from-outside.md#after-the-fixes), with links of 100 ms,
+**How it showed.** In [the check from outside](checked-from-outside.md), with links of 100 ms,
 transactions on busy objects got `contended` for up to 15 s, also with no fault. With two regions cut apart, about 16% of all
 probes failed for 15 s. And one line of letters, fed at 1.2 a second, fell 85 s behind.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its peers and ways](join-peers.md).
+
 **Found by.** The developers, who admitted it in [Checked from outside](checked-from-outside.md).
 
 **How it showed.** A replica whose disk has hung takes no part in its group, for as long as that lasts. Yet it is `ready`, and its

@@ -2,6 +2,10 @@
 
 **Status.** Partly fixed. Unless a successor vouches for the lost entry, it still needs one peer whose index is sound where it points into that block.
 
+**In the joined node.** A run is fetched from a peer. One that all have lost is [not made again](join-files.md#what-is-left) across a block that all have lost,
+successor or not, so both of the tests of that are expected to fail. The unit of loss is now a compressed block, and nothing says which rows it held.
+A follower that had not yet made the run [takes its leader's checkpoint](bug-follower-stranded-by-lost-history.md).
+
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** One old entry that no replica has, and later one flipped bit in an index, stop a replica for good. On two, they

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again: see [the directory](join-directory.md).
+
 **Found by.** The check of the promises from outside, by playing the operator.
 
 **How it showed.** Everything lost power, and `dir-a` did not come back. `hopwire status` and `hopwire replace` refused every operator's token but the founding one, which had been revoked.

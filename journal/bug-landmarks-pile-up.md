@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again: see [the directory](join-directory.md).
+
 **Found by.** The simulator, in seed 2623 of `--no-storm`.
 
 **How it showed.** A region was lost, where each append could hold one entry. Votes took a second, and then longer, and requests timed out for as long as the load lasted.

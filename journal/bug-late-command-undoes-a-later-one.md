@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again: see [the directory](join-directory.md).
+
 **Found by.** A reader of the SDKs, clients, commands and audit, who had written none of them.
 
 **How it showed.** A deployment stalled in a proxy or a paused node. Its sender turned to another node, and later deployed

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** No machine takes over a node any more: see [its peers and ways](join-peers.md).
+
 **Found by.** A reader of the fix for [`replace` and the directory](bug-replace-needs-the-directory.md) suspected it, and a test then showed it.
 
 **How it showed.** By reading, and then in the tests below. A `replace` stood still, and the operator filled the seat with another machine.

@@ -1,6 +1,8 @@
 # A send that arrived late paid twice
 
-**Status.** Partly fixed. A send without a date that a *proxy* holds has the same bytes as a new one, so nothing can mend that.
+**Status.** Fixed. In `383fbcbf` a send without a date could still pay twice if a *proxy* held it, since it has the same bytes as a new one.
+
+**In the joined node.** Fixed wholly: the receipt of a send with no date [never expires](join-dates.md).
 
 **Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
 A reader of the code for time who had written none of it showed it on real processes.

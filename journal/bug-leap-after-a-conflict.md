@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again: see [its dates](join-dates.md).
+
 **Found by.** The simulator, and then a tester of recent fixes.
 
 **How it showed.** Seed 2009630, one of 10,000. A send had lost once, and would have settled within a fifth of a second. Time leapt by

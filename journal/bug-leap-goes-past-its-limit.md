@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again: see [its dates](join-dates.md).
+
 **Found by.** A tester of the operator's tools.
 
 **How it showed.** The nodes' wall clocks were 50 minutes ahead, and the operator's was right, which is the documented safeguard. `hopwire leap`

@@ -6,6 +6,8 @@ And busy objects can still stall beside a flapping link that is avoided. When th
 In two spells 1 and 0 of about 4,300 probes failed, but in the third 638 of 4,120 failed or were slow, all but one on hot or shared objects. Its cause is not known.
 One lead: in the simulator, a jitter of 1 ms, which reorders a link's messages, fails most sends to a busy cell on such a detour. A change of way reorders them too.
 
+**In the joined node.** A link that fails for 300 ms at a time now stays avoided too, but jitter on a detour still costs sends: see [its peers and ways](join-peers.md).
+
 **Found by.** The check of the promises from outside.
 
 **How it showed.** The link between two regions was down for 1.5 s in every 3.5 s. Up to 8 of its 50 detours ended while it was up, though each

@@ -2,6 +2,8 @@
 
 **Status.** Partly fixed. An empty disk is filled, and one that lags catches up, even with a gap in its log. One that has missed over 1,024 elections may still wait.
 
+**In the joined node.** [Written again](join-files.md#history-that-every-replica-has-lost). The lineage there reaches back 64 terms, but only a hole in history that the laggard lacks makes it wait.
+
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** One old entry of which no replica has a sound copy means that no replica of that controller can ever be
@@ -29,4 +31,4 @@ For a gap, `a_laggard_with_a_gap_in_its_log_catches_up_past_a_lost_entry` and `o
 `a_laggard_that_has_missed_a_thousand_elections_catches_up_past_a_lost_entry` is expected to fail.
 
 **Cost.** Protocol 13: a block may come with keys. The filling pauses at each such block, while the peers are asked and the keys found.
-The promise that damage is never copied to a peer is lost: see D6 and D6a in [the list](../docs/promise-list.md#successors).
+The promise that damage is never copied to a peer is lost: see D6 and D6a in [the list](../lab/outside/promise-list.md#successors).

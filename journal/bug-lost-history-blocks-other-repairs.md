@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, in another way: see [its files](join-files.md).
+
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** After reads of 16 lost entries, a replica dropped every further finding: it was not repaired, listed, logged

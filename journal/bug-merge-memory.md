@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** The mechanism is gone: history is in [sealed segments](sealed-segments.md), with a hash for each block.
+
 **Found by.** A reader who looked at how the system scales, and had written none of it.
 
 **How it showed.** A merge of index runs keeps the whole filter and block index of its output in memory until it ends, about 1.7

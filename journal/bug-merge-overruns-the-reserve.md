@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, in another way: see [its files](join-files.md).
+
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** A node whose disk is nearly full fills the rest itself, by merging its indexes, and exits. It does so again at

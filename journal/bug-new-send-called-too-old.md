@@ -2,6 +2,8 @@
 
 **Status.** Fixed. It needed a grace shorter than a witness's lease of 6 s. Only the simulator had one: a real cluster's is at least 15 s.
 
+**In the joined node.** Fixed again: see [its dates](join-dates.md).
+
 **Found by.** The simulator.
 
 **How it showed.** In one storm of 1,200, a healed cluster answered `too_old` to a send that was 120 ms old. Nothing was applied.

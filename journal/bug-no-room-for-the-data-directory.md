@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its log and data directory](join-log.md).
+
 **Found by.** A tester of the operator's tools.
 
 **How it showed.** A node was started on a full disk, without a data directory. It exited, though [a full disk ends no node](bug-full-disk.md).

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** No machine takes over a node any more: see [its peers and ways](join-peers.md).
+
 **Found by.** A tester of the operator's tools.
 
 **How it showed.** The directory's seats were moved to spare machines, and later back to their own. A node that had been switched off in between, or was

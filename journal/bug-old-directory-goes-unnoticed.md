@@ -2,6 +2,8 @@
 
 **Status.** Partly fixed.
 
+**In the joined node.** Nodes save what they were told within 250 ms when busy, and 5 s when idle: see [the directory](join-directory.md).
+
 **Found by.** A tester of the operator's tools.
 
 **How it showed.** Everything was stopped, the directory's three disks were restored from a backup, and everything was started without a flag. Nothing was said.

@@ -1,6 +1,6 @@
 # Three directory machines that had been given up were let back in, and reads were stale
 
-**Status.** Partly fixed. [A node that missed the new directory](bug-node-stays-with-the-old-directory.md) can still read stale, and [hung machines still stall a later loss](bug-hung-directory-machines-stall-a-later-loss.md).
+**Status.** Closed by [the restore](backups.md), as are the two cases that its first fix left: [a node that missed the new directory](bug-node-stays-with-the-old-directory.md), and [hung machines](bug-hung-directory-machines-stall-a-later-loss.md).
 
 **Found by.** A tester of the operator's tools.
 

@@ -1,7 +1,6 @@
 # An old disk passed for current by restarting before the directory had answered
 
-**Status.** Fixed, but for one instant. A replica that imports a checkpoint, and dies before any write of that life has been synced, still
-becomes [a disk that has lost only its last moment](bug-old-disk-beside-an-empty-one.md).
+**Status.** Closed by [granted terms](join-groups.md). No replica has a landmark of its own any more, so none can pass for current.
 
 **Found by.** The developer who was writing [the storms of forgetful disks](storms-of-forgetful-disks.md).
 

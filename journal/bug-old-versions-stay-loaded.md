@@ -1,6 +1,6 @@
 # A replica kept every version that it had run ready to run
 
-**Status.** Fixed.
+**Status.** Fixed. A node now keeps the code of the last four versions that were replaced (`crates/task/src/programs.rs`).
 
 **Found by.** A tester of the core suspected it, and a measurement then showed it.
 

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again: see [its dates](join-dates.md).
+
 **Found by.** A reader of the code for time, letters and deployments who had written none of it.
 
 **How it showed.** The clock of one directory replica ran 5% fast. The whole cluster crawled, and after the directory had restarted no node

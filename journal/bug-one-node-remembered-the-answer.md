@@ -2,6 +2,8 @@
 
 **Status.** Fixed. What is lost if every node that remembers is absent belongs to [the limits of landmarks](bug-old-disk-beside-an-empty-one.md).
 
+**In the joined node.** It cannot arise: [the directory](join-directory.md) answers only what three machines have on disk.
+
 **Found by.** A tester of the fix for [an old disk beside an empty one](bug-old-disk-beside-an-empty-one.md).
 
 **How it showed.** The directory's third replica was down. A revocation was acknowledged, and at that instant the other two died, with controller 0's nodes.

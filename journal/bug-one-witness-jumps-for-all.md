@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again: see [its dates](join-dates.md).
+
 **Found by.** Not recorded.
 
 **How it showed.** In the simulator, one directory replica's monotonic clock gained a day in the six seconds between the decision of a

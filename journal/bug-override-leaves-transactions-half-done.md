@@ -1,8 +1,6 @@
 # The operator's two flags could leave transactions half done
 
-**Status.** Closed for `--accept-loss-of-commits`, which is gone: [the way back is a restore](backups.md#what-was-retired). The override stays, with the limits below.
-On real processes, `a_controller_that_loses_both_disks_with_its_last_payments_stops_and_is_restored` strikes this fault and restores.
-The rest of this entry is as it stood before.
+**Status.** Closed. `--accept-loss-of-commits` gave way to [a restore](backups.md#what-was-retired), and the override to `--gone`, which trusts no disk: see [granted terms](join-groups.md).
 
 **Until then.** Partly fixed. The override is now safe but for [what the directory forgets while no other node remembers it](bug-old-disk-beside-an-empty-one.md),
 and a last moment that both of the disks that are present have lost.

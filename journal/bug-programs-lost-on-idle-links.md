@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its peers and ways](join-peers.md).
+
 **Found by.** The simulator's [demand for progress during a fault](progress-during-a-fault.md).
 
 **How it showed.** With the links between two controllers cut, a transaction timed out after 5 s, seconds after the cut, though both

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again: see [its dates](join-dates.md).
+
 **Found by.** A tester of the operator's tools.
 
 **How it showed.** With a retention of 60 s, `hopwire send` committed, lost its answer, and could not reach the cluster for 85 s. The operator

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, in `gateway/src/read.rs`.
+
 **Found by.** The developers, who admitted it in [The console, traces and the demo](the-console.md).
 
 **How it showed.** A GET that times out soon after a controller is lost is told that the object's own, healthy, controller is

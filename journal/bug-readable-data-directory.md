@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its log and data directory](join-log.md).
+
 **Found by.** A reader who looked for security holes, and had written none of the code.
 
 **How it showed.** A node was given an empty directory that already existed, as a new disk's mount point does. Every

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** The mechanism is gone: history is in [sealed segments](sealed-segments.md), with a hash for each block.
+
 **Found by.** Not recorded.
 
 **How it showed.** In three ways. A program put a frame in its own data. Its entry was lost, the search beyond it found that frame

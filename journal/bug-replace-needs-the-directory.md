@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** It needs the directory again, which `node --gone` gets going: see [its peers and ways](join-peers.md).
+
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** One directory replica is dead, and a second restarts with its disk intact. The whole cluster stops, and

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** No machine takes over a node any more: see [its peers and ways](join-peers.md).
+
 **Found by.** A tester of the fix for [an old catalog that turned the directory away](bug-old-catalog-turns-the-directory-away.md).
 
 **How it showed.** A node was switched off while all three of the directory's seats were moved, and the old machines were started again. Back on its own

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed in another way: see [its dates](join-dates.md).
+
 **Found by.** A reviewer of the fix for [stale reads](bug-stale-reads-by-clocks.md).
 
 **How it showed.** A witness was paused with its clock, and replaced. A second witness and a reader were paused too, and a payment was

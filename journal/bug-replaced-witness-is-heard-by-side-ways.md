@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed in another way: see [its dates](join-dates.md).
+
 **Found by.** Readers of the fixes for [a replaced witness](bug-replaced-witness-is-let-back-in.md) and [a voided move](bug-voided-move-lets-machines-back-in.md).
 
 **How it showed.** In the tests below, a node took the word of a machine whose seat its own catalog gave to another. No stale read was staged by these ways.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed in another way: see [its dates](join-dates.md).
+
 **Found by.** A tester of the fix for [an old catalog that turned the directory away](bug-old-catalog-turns-the-directory-away.md).
 
 **How it showed.** A directory machine was suspended with its clock, and replaced. A second was suspended too, a payment was acknowledged, and the other

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** No machine takes over a node any more: see [its peers and ways](join-peers.md).
+
 **Found by.** The check of the promises from outside.
 
 **How it showed.** The seats of one machine were replaced at once. Some commands exited with `cannot write cluster.toml`, after the

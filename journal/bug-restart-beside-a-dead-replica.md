@@ -1,6 +1,6 @@
 # A restart beside a dead replica stops its controller
 
-**Status.** Open.
+**Status.** Closed by [granted terms](join-groups.md): a controller's replica asks nobody at its start.
 
 **Found by.** The developers, who admitted it in [Disks that lie](disks-that-lie.md).
 
@@ -16,7 +16,7 @@ must be reworked, and the model must find no lost commit and no second leader fi
 old disk vote. No rule mends a restart before the demotion, or a death in a power cut; there `replace` must work.
 
 **Test.**
-[`storage/restart_beside_a_dead_replica_stops_its_controller`](../cases/storage/restart_beside_a_dead_replica_stops_its_controller.py),
+`storage/restart_beside_a_dead_replica_stops_its_controller`,
 expected to fail.
 
 **Cost.** Not known yet.

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its log and data directory](join-log.md).
+
 **Found by.** [The second hostile review](a-second-hostile-review.md), by people who had written none of the code.
 
 **How it showed.** Each replica of a group had once repaired its log. Later each had one bad sector, in a different

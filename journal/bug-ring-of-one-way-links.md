@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its peers and ways](join-peers.md).
+
 **Found by.** The simulator's [demand for progress during a fault](progress-during-a-fault.md).
 
 **How it showed.** Region A could not send to C, and B not to A. Every message still had a way through one other node. Yet nodes of A

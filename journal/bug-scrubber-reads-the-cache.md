@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, in another way: see [its files](join-files.md).
+
 **Found by.** The developers, who admitted it in [Damage costs what is damaged](damage.md).
 
 **How it showed.** One sector rotted on each of three devices in turn, under a cached page. Three whole scrubs after each found

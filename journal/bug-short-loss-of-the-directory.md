@@ -1,7 +1,9 @@
 # A short loss of the directory's majority stops every request
 
-**Status.** Open. It breaks [promise F11a](../docs/promise-list.md), that the cluster carries on for about 5 s. It is a cost of
+**Status.** Open. It breaks [promise F11a](../lab/outside/promise-list.md), that the cluster carries on for about 5 s. It is a cost of
 [the fix for stale reads](bug-stale-reads-by-clocks.md), which is kept because those were wrong answers.
+
+**In the joined node.** Still open, but it takes [three of five replicas](join-dates.md).
 
 **Found by.** A tester of that fix. The check of the promises from outside shows it too.
 

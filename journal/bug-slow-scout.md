@@ -21,7 +21,7 @@ No order serves both: whoever moves the pointer meanwhile must either wait for t
 
 **Test.** `one_that_follows_a_hot_pointer_and_then_hops_twenty_times_settles`, in `crates/sim/tests/sim/starvation.rs`.
 For what is left,
-[`commit/a_pointer_that_names_twenty_distant_objects_starves_its_reader`](../cases/commit/a_pointer_that_names_twenty_distant_objects_starves_its_reader.py),
+[`commit/a_pointer_that_names_twenty_distant_objects_starves_its_reader`](../lab/cases/commit/a_pointer_that_names_twenty_distant_objects_starves_its_reader.py),
 expected to fail.
 
 **Cost.** `PROTOCOL` 13: a scout carries those ids, and has an ending of its own.

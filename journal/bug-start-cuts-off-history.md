@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, in another way: see [its files](join-files.md).
+
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** One replica had a bad entry in its history, one had an empty disk, and the third had lost a part of

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its peers and ways](join-peers.md).
+
 **Found by.** [The second hostile review](a-second-hostile-review.md), by people who had written none of the code.
 
 **How it showed.** Behind 3,500 silent connections to the peer port, a new one waited 8 s, and a node gives up on a handshake after 3.

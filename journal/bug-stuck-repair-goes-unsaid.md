@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** The mechanism is gone: history is in [sealed segments](sealed-segments.md), with a hash for each block.
+
 **Found by.** A test of the repairs, which failed once.
 
 **How it showed.** `whatever_else_is_lost_each_frame_that_one_replica_has_comes_back_to_all` failed once, after 90 s. Two lost

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** The mechanism is gone: history is in [sealed segments](sealed-segments.md), with a hash for each block.
+
 **Found by.** A tester of the core.
 
 **How it showed.** A stopped replica's `archive/history` and `archive/blocks` were restored from a sibling's. The node became ready, and

@@ -1,6 +1,6 @@
 # A log that had lost its end was excused by an old disk of the directory
 
-**Status.** Fixed. A directory disk that has lost only [its last moment](bug-old-disk-beside-an-empty-one.md) still excuses it.
+**Status.** Fixed. In the joined node a claim by votes needs an intact voter that has the landmark: see [granted terms](join-groups.md).
 
 **Found by.** The simulator, in a storm of forgetful disks.
 

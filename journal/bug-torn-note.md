@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, once for the node: see [its log and data directory](join-log.md).
+
 **Found by.** A reviewer of the fix for [a replica that vouched for a forgotten log](bug-vouching-for-a-forgotten-log.md).
 
 **How it showed.** A power cut tore two writes on each of two replicas: the log's next batch, and `log.end`. No synced

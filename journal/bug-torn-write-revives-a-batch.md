@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** The shared log and sealed segments had this fix already.
+
 **Found by.** The tests of [the rebuild](the-rebuild.md).
 
 **How it showed.** In the tests of [the rebuild](the-rebuild.md), whose log had the same layout. Here a test wrote batches of one

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed in another way: see [its dates](join-dates.md).
+
 **Found by.** [The second hostile review](a-second-hostile-review.md), by people who had written none of the code.
 
 **How it showed.** Two sends of one key were both answered `from_receipt: false`, though only one had changed anything.

@@ -2,6 +2,8 @@
 
 **Status.** Partly fixed. A send whose timeout ends during a long leap is still told `too_old` a moment before any node has the new time.
 
+**In the joined node.** As before: see [its dates](join-dates.md).
+
 **Found by.** The simulator.
 
 **How it showed.** `storms_that_fill_the_room_for_letters_keep_every_promise` failed at seed 3111541933023. In a healed cluster a post had
@@ -17,7 +19,7 @@ If the send gives up then, its answer waits for the new time, for a second at mo
 long leap. No further try is made. A gateway that has heard of no leap answers as before.
 
 **What is left.** A send with a timeout of 700 ms or less was seen to reach its deadline while it waited. It applied nothing, and the leap is by then in the directory's log,
-so only the reason comes early. No other answer is plainly better: `contended` would break [promise F14a](../docs/promise-list.md) if another node already has the new time,
+so only the reason comes early. No other answer is plainly better: `contended` would break [promise F14a](../lab/outside/promise-list.md) if another node already has the new time,
 `unreachable` was this bug, and to wait would overrun the timeout.
 
 **Test.** `retention::a_send_that_gives_up_during_a_short_leap_is_told_of_the_contention` and

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** Fixed again, in another way: see [its files](join-files.md).
+
 **Found by.** [The second hostile review](a-second-hostile-review.md), by people who had written none of the code.
 
 **How it showed.** Three disks that each refused another sector of one large entry could not repair it. And on ext4, the repair

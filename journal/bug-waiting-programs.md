@@ -1,6 +1,7 @@
 # Waiting programs are not bounded in bytes
 
 **Status.** Partly fixed. What waits is counted in bytes, but the same flood can still take a node past 1,024 MB.
+The count is now [one for a whole node](join-shares.md), and that flood has not been measured again.
 
 **Found by.** [The first hostile review](a-hostile-review.md).
 

@@ -1,6 +1,7 @@
 # Wrong wall clocks fired timers
 
-**Status.** Partly fixed. It is fixed while the cluster runs. At a cold start, 3 days are still believed.
+**Status.** Fixed. A cold start after over a minute now [starts closed](join-backup.md#the-closed-cold-start), unless the cluster is set to trust its clocks.
+The rest of this entry is the first fix, and why that left the cold start open.
 
 **Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
 A reader of the code for time who had written none of it showed it on real processes.
@@ -22,7 +23,7 @@ The old fault needs three wrong clocks that agree to within a second. What remai
 
 **Test.** `wall_clocks_alone_move_a_running_cluster_by_a_minute_at_most`, `a_leap_of_over_three_days_waits_for_an_operator`,
 `wall_clocks_that_are_over_three_days_ahead_fire_nothing_early_after_an_accepted_loss` and `a_cluster_with_right_clocks_comes_back_from_an_outage_on_time`.
-What is left is `a_cold_start_does_not_follow_wall_clocks_that_are_all_an_hour_ahead`, which is expected to fail.
+`a_cold_start_does_not_follow_wall_clocks_that_are_all_an_hour_ahead` was expected to fail until the closed start.
 The tests that demanded long leaps now give the operator's word first, and so do the simulator's storms, half the time, and `outside/`.
 
 **Cost.** After every machine was paused with its clock for over a minute, or an outage of over 3 days, or a shorter one from

@@ -2,6 +2,8 @@
 
 **Status.** Fixed.
 
+**In the joined node.** The shared log and sealed segments had this fix already.
+
 **Found by.** A reader of the storage code who had written none of it.
 
 **How it showed.** A follower's storage was full for a moment. It exited, as it should, and was started again. It then acknowledged a

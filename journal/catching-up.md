@@ -1,47 +1,46 @@
 # Catching up
 
+**The sender offers its whole checkpoint, as a manifest and then files. The receiver reads the manifest, and asks for the first
+chunk that it lacks.** So a laggard gets only what it missed, an empty replica gets nothing that its leader has dropped, and an
+interrupted transfer resumes, even after a power cut and from another peer.
+
+| Option | For an absence of a minute, after a day | Why not |
+|---|---|---|
+| Keep more log in memory | 500 MB of memory | Any limit is some outage's length |
+| Read old log back from the disk | 500 MB sent, and every command applied again | The follower must apply faster than a leader that is nearly full |
+| Send the missing history, and all the leader's indexes | 360 MB, and 25 GB | Still in proportion to history |
+| Send the history after the offset that the receiver names, and let it index that | 360 MB | Built first (`0650a44`). An empty replica needed all of history before it could vote, and nothing resumed |
+| Adopt the manifest at once, and fetch the files afterwards | | Two such replicas would be a majority that holds nothing. One lost disk would then lose commits |
+| **Send the files that the receiver lacks, indexes included** | 140 MB of history, and the runs merged since | Built |
+
+The figures are estimates from the busiest controller's rates: about 8 MB a second of log, and 6 of history before compression.
+
 ## The problem
 
-On [sixty controllers](../docs/results-sixty-controllers.md#faults-at-40000-a-second), a region that had
+On [sixty controllers](results-sixty-controllers.md#faults-at-40000-a-second), a region that had
 been away for 15 s cost transactions for a minute after it came back. The busiest controller writes 64 MB
 of log in six seconds, and keeps no more. So its returning replica needed a snapshot, and a snapshot was
 the whole archive: every block of history and every run of both indexes, of which it lacked a few per cent.
 After a day at that rate it would have been half a terabyte.
 
-## The options
-
-Only the last was built. The figures for the others are estimates from that controller's rates: about
-8 MB a second of log, 6 of history, and indexes a twentieth the size of the history.
-
-| Option | For an absence of a minute, after a day | Why not |
-|---|---|---|
-| Keep more log in memory | 500 MB of memory | Any limit is some outage's length, and a replica is to fit in 1 GB |
-| Read old log back from the disk | 500 MB sent, and every ruling applied again | The log is written to be read once, at a start. And the follower must apply faster than a leader that is nearly full |
-| Send the missing history, and the leader's indexes | 360 MB, and 25 GB | Still in proportion to history |
-| Send the missing history, and only the leader's newer runs | Usually little, but a merge can make the newest run the whole index | |
-| **Send the missing history, and let the receiver index it** | 360 MB | Built (`0650a44`) |
-
 ## Why it works
 
-Replicas apply the same log, so they append the same frames in the same order, and a lagging replica's
-history file is the beginning of its leader's. We had never relied on that, and did not know it to be true.
-The simulator compared replicas object by object. It now compares their order too, and no seed objected.
-On real processes, `cmp` found the three files of each controller equal over 250 to 320 MB.
+Replicas [cut the same files](sealed-segments.md), and each has a digest. A file whose name and digest the receiver has
+is not sent. The others are written under names that say exactly which bytes they are, and synced a chunk at a time, so
+only a file's last chunk need be sent again. One manifest then adopts them all. The replica may go on applying meanwhile.
 
-It is still checked, not assumed:
+A segment's digest covers every segment before it, so one comparison says that the receiver's history is the beginning
+of the sender's. A difference is damage. At first the disk was then set aside, [which could lose commits](damage.md). Now the
+transfer starts again, and a difference that keeps coming back stops the replica.
 
-- **A block's checksum is of the whole file up to its end.** Replicas end their blocks in different places,
-  so a checksum of checksums, as we had, could not be compared. The leader starts at the block that holds
-  the follower's last byte, and so one comparison covers everything before it.
-- **Each byte of the file is written once.** The import writes in place, beyond what any manifest counts. The
-  replica may go on applying meanwhile, and whichever comes second must find the same bytes there.
-- A difference is damage. At first the disk was then set aside, [which could lose commits](damage.md). Now the
-  transfer starts again, and a difference that keeps coming back stops the node.
+A new replica gets every receipt and tombstone before it votes. Letting those follow would need a state in which a replica
+votes in Raft but cannot judge. They are a seventh of the history's size, and sending and receiving cost 1.6 s of CPU for
+each GB. With eight chunks of 1 MB in flight over a 60 ms round trip, a replica of 12 GB
+[was sent 2 GB, and was ready in 19 s](results-long-runs.md#filling-an-empty-replica).
 
-An empty disk is the case where everything is missing. So indexes never travel, and the code that sent
-them went, with the numbered generations of the archive.
+## What the first design gained
 
-    scripts/measure-catch-up OLD NEW --history 130 --pause 45 --after 25
+    lab/measure/catch-up OLD NEW --history 130 --pause 45 --after 25
 
 That is three controllers at 8,000 a second with 30 ms links. The two versions ran at the same time on eight cores
 each, three times, and changed cores once. The follower had 435 MB of 568, and every request was in time.
@@ -57,7 +56,7 @@ still reached back, and the old version then took 2.6 and 3.2 s by replaying it.
 On twelve controllers and 39 machines, a region was cut off for 20 s at 40,000 a second. Its busiest
 replica had about 1.5 GB of history, and took the rest in 4 s. One second of the return had 5% late.
 
-## What a reader found
+## What a reader found in it
 
 Somebody who had not written it planted 24 bugs. The tests caught 13, and ten more once they were
 sharpened. The last is a missing sync, which only a cut of power can show. They also found:
@@ -76,8 +75,9 @@ that controller settled, for the 33 s to the end**, and its leader grew to 1.5 G
 **The leader kept all the log that piled up during a transfer.** That was deliberate, for otherwise a follower
 would have needed another whole snapshot as soon as it had one, for ever. But a day's history would take
 hours to send, and the leader would have died of it. A second snapshot is now only the difference, and each
-is shorter than the last if the link is faster than the history grows. So the leader keeps at most 96 MB more, and
-[twice the checkpoint](bug-one-snapshot-after-another.md).
+is shorter than the last if the link is faster than the history grows. So the leader keeps 96 MB more at first.
+[Shorter proved not to be enough](what-a-long-run-showed.md#snapshot-after-snapshot).
+The released node kept at most 96 MB more, and [twice the checkpoint](bug-one-snapshot-after-another.md).
 
 **Admission could not see slow commits.** The counters said that the leader had gone on voting Yes, about
 30,000 times a second, and that the votes had been withdrawn. We tried to make it happen again:
@@ -118,6 +118,6 @@ rule for that, four lines away.
 
 ## What is left
 
-- The leader sends the history, at 15 to 40 MB a second on those machines. The other follower has more time.
-- A transfer that is interrupted starts again from the receiver's last checkpoint.
+- The leader sends the files. The other follower has more time.
+- A long run that was merged during the absence is sent whole, though the receiver has most of its parts.
 - None of this has run on sixty controllers.

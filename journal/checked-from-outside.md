@@ -4,13 +4,13 @@
 
 The simulator, the model check and `hopwire chaos` were written with the implementation in view. If
 their authors misread a promise, the code and its tests can be wrong together. So
-[outside/](../outside/README.md) was written from the documents and the running system alone, in
+[outside/](../lab/outside/README.md) was written from the documents and the running system alone, in
 another language, with its own client, program and judge.
 
 ## Two workloads under one command
 
 A second check was written later, with an open-loop load, timed probes, and faults that overlap. Both are now workloads of
-`outside/check`, with one set of options and one table of verdicts, by the rows of [the list](../docs/promise-list.md).
+`outside/check`, with one set of options and one table of verdicts, by the rows of [the list](../lab/outside/promise-list.md).
 
 | To make one check of two | |
 |---|---|
@@ -49,7 +49,7 @@ judged even if the feed never finishes.
 
 ## What it missed, and the second version
 
-The first version passed on commits that [give wrong answers](../README.md#do-not-use-these-commits). Its one
+The first version passed on commits that [give wrong answers](../docs/known-issues.md#do-not-use-these-commits). Its one
 kind of object never returned to an earlier state, its versions differed only in a number, it compared `now()`
 with nothing but a timer, it damaged one stopped replica at a time, and it left monotonic clocks alone. A judge
 can only be as good as what the clients provoke. So a second author, who had not seen the implementation either,
@@ -122,6 +122,403 @@ about one in forty, and in the three records that were searched all had ended. T
 receipts first, and a letter that is 30 s old must have ended whether or not anybody waited. The same record
 and the same corruption then passed.
 
+## With backups, halts and restores, on f2a0613a
+
+A model that wrote none of the code made these runs, of a release build. Up to four clusters shared four cores, on a machine whose load
+was 50 to 220. **So verdicts about time are weak.** No run lost data or gave a wrong result. Every run is here.
+
+| Seed | Check | Links | Transactions | Faults | Seconds not timed | Rows broken |
+|---|---|---|--:|---|--:|---|
+| 813301 | cells | none, spread | 52,421 | 9 | 215 of 279 | none |
+| 813305 | cells | 30ms, homed | 8,624 | 2 | 89 of 119 | O1, and so B13 and L2 |
+| 813310 | cells | 30ms, spread | 73,618 | 11 | 161 of 272 | F3b and F6b, and so B10, O6 and L2 |
+| 813312 | cells | 30ms, homed | 67,821 | 5 | 29 of 138 | none |
+| 813302 | witness | 30ms, spread | 12,060 | 27 | | F6b, and so L2 |
+| 813306 | witness | none, spread | 21,807 | 23 | | none |
+| 813307 | second | 30ms, spread | 40,895 | 6 | 177 of 232 | O1 and F6b, and so B13 and L2 |
+| 813303 | halts | none, spread | 23,296 | 19 halts, 72 kills and pauses | 148 of 177 | R5 |
+| 813308 | halts | 30ms, spread | 42,563 | 22 halts, 102 kills and pauses | 133 of 237 | R5 |
+| 813311 | halts | 30ms, spread | 49,933 | 25 halts, 111 kills and pauses | 56 of 207 | R5 |
+| 813304 | restores | none, spread | 14,710 | 4 restores, 2 restarts while closed | 87 of 149 | R5 not counted |
+| 813309 | restores | 10ms, spread | 94,156 | A restore, then 10 others | 89 of 254 | none |
+
+The second check is the cells' forerunner, which is not in this repository. It was taught `Hopwire-Seen` and N1. For the halts and restores it also put
+three in ten keys in quotes (N2), and learnt the faults below, which `outside/check` then lacked. Its model replayed the whole feed, as in any run.
+
+**Halts** alternated with `open` every few seconds, while replicas of the directory and of two controllers were killed, paused or frozen with their clocks.
+No send or member's request that lay wholly between them was served, and no send that was first made there was ordered before `open` (R4).
+To see these rules fail, one record was told that each halt had returned 2 s sooner. Each was then broken, 7,033 and 7,537 times.
+
+**R5 is broken as worded: a delivery that is under way still commits after `halt` returns.** The documents and the command excuse only sends.
+Such deliveries came up to 2.5 s of cluster time above a cut that was read after the halt, and sends up to 3.8 s. Each letter still arrived once.
+The judge demanded less than R5: that no letter which fell due above that cut be delivered. Seed 813308 broke even that, 23 times, all in one halt.
+Just before it a directory replica had been frozen, and cluster time fell 2.6 s behind the recorder's clock, while other nodes' clocks ran on.
+By those, all 23 were due before `halt` was called, so they were probably under way. That was not shown. Seed 813311 was added, with no frozen clocks, and kept that rule.
+
+**Restores** happened under the running clients, at the same addresses. In three, every node was killed under load and all disks were given: each was proven whole.
+In two, the cluster was halted and backed up, and one controller's disks were withheld. Every answer from before was in the last cluster's feed, and resends, old cuts, letters
+and revocations held. No restore dropped a transaction, so R11 was not tried above a cut, and nor was `backup --follow`.
+
+**Seeds 813305 and 813307 did not heal within 45 s.** They ran side by side and failed in the same minute, at a load of about 160. In each, controller 2 changed its
+leader every few seconds until the clients stopped. Audits and digests then passed. Seed 813312 dealt those two faults again, mostly with the cores to itself, and healed each time.
+That looks like starvation, but no older build was run beside them.
+
+**In seed 813302 one lone send was told `overloaded`,** naming a controller whose three replicas were being killed, where `unreachable` is the true cause.
+It applied nothing. Seed 100013 had shown that twice, on f842873. Seed 813310's breaches came within 7 s after the override of an old controller had healed.
+
+The cells' tightened O14 held, but none of over 600 tries to set a quota was `overtaken`, so only its unit test reaches the excuse.
+
+**The tests that changed between 36a878ec and f2a0613a** were read again, and each is at least as strict. O14 excuses a subset of what it did. The test of a command's version
+keeps 0 and adds 7. `old_disks_that_nothing_betrays…` has the same assertions round a shared setup. `what_old_disks_lack_is_above_the_cut` can pass only by its last
+assertion's panic, and the test of `--module` is new. The witness's module is byte for byte what this build makes of its unchanged source.
+
+## On the joined tree
+
+**No data was lost and no result was wrong. One fault is open: three sends were told `overloaded` against F6b.** The tester wrote none of the code.
+The build was the development one, on four cores of a machine whose load was about 100, so these runs say little about time.
+
+| Run | Commit | Seed | Transactions | Faults | Verdict |
+|---|---|---|---|---|---|
+| Witness, `--reshape`, 100 s: 10 splits, 6 joins, 6 drains | `334c3486` | 814201 | 18,123 | 15 | **F6b violated once,** and L2 with it. The rest held |
+| The same with links of 30 ms: 6 splits, 4 joins, 4 drains | `334c3486` | 814203 | 2,897 | 9 | **F6b violated twice,** and L2 with it. The rest held |
+| Witness, `--reshape`, 50 s: 6 splits, 4 joins, 4 drains | `e882f354` | 814206 | 7,315 | 4 | Held. It had neither of the faults under which F6b broke |
+| Witness, six nodes, 170 s | `e882f354` | 814204 | | 5 | None. The check itself crashed |
+| The same, with the check mended, and only 110 s for want of time | `e882f354` | 814204 | 21,584 | 16 | Held |
+| Cells, 120 s, `--rate 200` | `334c3486` | 814202 | 43,941 | 5 | Failed, by a mistake in the check's program |
+| The same, with the program mended | `e882f354` | 814202 | 30,574 | 4 | Held. 45 of 139 s could be timed |
+| Cells, 100 s, `--faults forgetting,rot --rest 2 --rate 150` | `e882f354` | 814205 | 37,225 | 4 | Held. 38 of 109 s could be timed |
+
+The witness had `--processes 2`, and the cells `--controllers 3`.
+
+- **F6b.** Each send was a `sweep`, its caller's only request at that node. It got `overloaded`, naming controller 0, when its deadline of 2 s passed, and was `aborted`.
+  All three came during `kill_majority` or `kill_region`, with a drain under way, and only one during a split of that controller. So `unreachable` may have been the true cause.
+  `Blame::of` says `overloaded` if one replica lags and at most one is suspect, but that is a guess. The machine may also truly have been overloaded.
+- **The cells' first run** had 1,750 transactions that the model did not expect, and its feed has exactly 1,750 refusals with `forbidden`. The program made bounded adds to other firms'
+  tallies without `@shared`, which promise 10 forbids. `678c1436` adds that word and changes no judge, so the check is as strict.
+- **The crash.** `mute_lane` passed an argument that `Faults.cut` had lost in the join. It has it again. On six packed nodes that fault can still cut nobody, as it did here,
+  since every node may share a group with the lane's.
+
+### The restore
+
+The scripts of [the earlier test](trying-to-break-the-restore.md) were fitted to packed nodes, and are not kept. Thirty clients paid on six nodes while controllers split, a node was drained,
+and nodes and the backup were killed or paused. Some nodes were emptied, and some clusters dropped what they had archived. Then every node got `kill -9`, in 8 crashes of 11 just after a split was asked for.
+Seeds 1 to 6 and the chains ran on `334c3486`, and 7 to 11 on `e882f354`.
+
+To judge a restore, it was started and opened, every key was sent again, and every recorded read was repeated. Answers at or below the cut had to be the same,
+each balance had to follow from the clients' record, and the audit had to pass with the right total.
+
+| Tried | Count | Seen |
+|---|---|---|
+| Judged: all disks, subsets, one or two regions, and a following or an old backup, alone or with disks | 35, after 11 crashes with 34,835 answers, at least 24 splits and 13 moved controllers. 117,090 keys sent again | All right. Every restore from all disks was proven whole |
+| Judged: a restore of a restore, three deep, under load. Two of the three chains began on `383fbcbf` | 9, with 17,234 keys | All right |
+| Counted against the feed of the restore from all disks: 14 mixes of sources for each crash, `--at` among them | 154 | 5 were refused, each of two disks, for lack of a controller. 65 were called whole, and no answer lay above their cuts. 142 had the same count up to their cut. 7 had one fewer: 4 of those were judged, and were right |
+
+A first try looked for each key in the restored files' bytes, as the earlier test did, and called nearly all of them lost. It was wrong: the same restores gave every answer back.
+
+**Not tried:** most of the cells' 77 faults, any of the cells' with link delay, `--ext4`, a crowd, a release build, and TLS. For the restore: damaged disks and `--salvage`,
+disks of different ages, nodes that had joined, destroyed objects, and histories of more than 8,300 transactions.
+
+## Every fault of the cells, on 35bfb3a4
+
+**All 83 faults were dealt, and no run lost data or gave a wrong result.** A model that wrote none of the server made these runs, of a release build. Up to four clusters shared
+four cores, on a machine whose load was 130 to 280, so **verdicts about time are weak.** Most faults met only one link delay and one layout.
+The cells had `--once --controllers 3 --rate 100`, and rests of 1 or 2 s. Every run is here.
+
+| Seed | Faults | Nodes | Links | Transactions | Seconds not timed | Rows broken |
+|---|---|---|---|--:|--:|---|
+| 815201 | `shapes`, `halts`, the three with `--gone` | apart | none | 52,921 | 242 of 268 | none |
+| 815202 | `forgetting` | apart | 30ms | 52,548 | 317 of 357 | none |
+| 815203 | `seats`, `crossings`: 6 of 9 | apart | 100ms | 57,173 | 281 of 345 | O1, O11: a |
+| 815203 | The same: 7 of 9 | apart | 100ms | 58,464 | 264 of 345 | O1, O2, O11: b |
+| 815203 | The same: all | apart | 100ms | 40,812 | 551 of 608 | none |
+| 815204 | `rot`, `space` | apart | none | 43,445 | 191 of 204 | none |
+| 815205 | The other `overrides` | apart | 30ms | 47,836 | 212 of 307 | none |
+| 815206 | `outages` | 6 | none | 81,165 | 157 of 321 | F11a, which is known to be lost |
+| 815207 | `links`, `syncs` | 6 | 100ms | | | Not judged: c |
+| 815207 | The same | 6 | 100ms | 82,781 | 213 of 390 | **O4, P8d, F6b** |
+| 815208 | `clocks` | 6 | 30ms | 34,047 | 211 of 250 | none |
+| 815209 | `shapes`, `halts`, `override`, `traffic` | 9 | 30ms | 40,385 | 362 of 383 | none |
+| 815210 | The witness, `--reshape`: 14 faults, 12 splits, 5 joins, 5 drains | 9 | 30ms | 5,320 | | **F6b,** six times |
+| 815211 | `hasty_deploys`, with `--self-test` | apart | none | 4,685 | 14 of 28 | none, but: d |
+
+In 815207, requests were slow or failed until 13 s into `throttled` and 6.6 s into `node_link`, where 5 are allowed. Letters were late under `node_link` and `one_way`. That was not traced.
+
+| | The check's own mistake | What was done |
+|---|---|---|
+| a, b | Machines that replaced at once shared one `cluster.toml`, and overwrote each other's lines. In a, `replace` was run again and refused its own data. In b, a node started under its retired id. The digests failed for want of that node | Each has its own copy, and is started with `hopwire node` once `replace` says so |
+| c | On six nodes one side of a partition was empty, which `nft` refused | That rule is left out |
+| d | Three of 24 corruptions were not caught. R4's halt lay before the first request. Those of O1 and P13 fall in the first 6 s, of which too little was timed, which is the likely cause | R4's is aimed properly. The other two are unchanged |
+
+**What changed in the check.** Nobody but its author has read these changes yet.
+
+| Change | Why |
+|---|---|
+| Readiness follows `/v1/placement`, and also demands each group's full size | It had gone by the nodes' names |
+| A node that is declared gone has a successor. It still comes back, for 4 s, where clients reach it | A retired node is never ready |
+| Faults that strike one node of each group choose nodes that share none | Otherwise packed nodes would lose more disks than is promised. With one replica on each, nothing is left out |
+| `dead_then_restart` demands that every probe settles | It demanded both that and `unreachable`, and so could not pass |
+| `closed` is a right answer after a halt, or a cold start with a gap of over 50 s, until `open` | It was always wrong |
+| `rolling` restarts all five of the directory. R4, R6, P6f, N1, F13a and C3 are judged | They were not |
+
+### Growing, and losing machines for good
+
+[`lab/measure/growth`](../lab/measure/growth) ran on the same build and cores, with `--rate 500 --scale 0.005`, members, TLS and links of 30 ms. The benchmark's check found nothing wrong in any.
+
+| Change | Done after | Requests checked | Cold requests that did not settle |
+|---|---|--:|---|
+| Three nodes to nine, and back to three others | 18 s, and 62 s | 100,677 | 5.7%. Two other clusters had the same cores, and the cause was not traced |
+| One machine of nine killed | 70 s | 55,759 | None. The worst took 1.6 s |
+| Two of a controller's three killed | 77 s | 60,788 | 32%. Their controllers stop until `replace_after` has passed |
+
+A first growth reached nine nodes in 45 s, and ended because the script gave `drain` a `--json` that it lacks.
+
+### Again, on 7e631c65
+
+Only two short runs followed the later changes of protocol. Neither lost data or gave a wrong result, but **in both, a node that had just joined aborted,**
+in `Directory::apply`, on an index beyond its placement's nodes. No run of `35bfb3a4` showed that.
+
+| Seed | Run | Transactions | Rows broken |
+|---|---|--:|---|
+| 815212 | The cells, `--nodes 6 --faults split_and_forget,drain_and_forget,override` | 25,174 | O2, by one abort |
+| 815213 | The witness, `--reshape --seconds 45 --processes 1`: 6 faults, 7 splits, 5 joins, 5 drains | 9,841 | O2, O1 and F3b, by two aborts |
+
+## After the join's last fixes
+
+**No run showed lost data, a wrong result or a crash, but one has no verdict on its data.** A model that wrote none of the server made these runs, of release builds. Up to five clusters shared
+four cores, on a machine whose load was 150 to 460, so **verdicts about time are weak.** The cells had `--once --controllers 3 --rate 100`, and mostly `--rest 1`. The witness had `--processes 1`. Every run is here.
+
+| Seed | Commit | Faults | Nodes | Links | Transactions | Seconds timed | Rows broken |
+|---|---|---|---|---|--:|--:|---|
+| 816301 | `7e631c65` | `hasty_deploys`, with `--self-test` | apart | none | 8,099 | 20 of 32 | none, and all 24 corruptions were caught |
+| 815212 | `57e9e0d7` | As above, where a node aborted | 6 | none | 16,897 | 13 of 103 | none |
+| 815213 | `57e9e0d7` | As above, where two aborted | 9 | none | 4,825 | | **F6b,** three times |
+| 816307 | `57e9e0d7` | `forgetting` | 6 | none | 44,224 | 47 of 407 | none |
+| 816302 | `57e9e0d7` | `overrides` | apart | none | 40,498 | 48 of 542 | none |
+| 816306 | `57e9e0d7` | `rot`, `halts`, `all_killed` | 6 | none | 35,246 | 37 of 194 | none |
+| 816305 | `57e9e0d7` | `seats`, `crossings`: 8 of 9 | apart | 30ms | No feed | 70 of 685 | **O1, F9** |
+| 815207 | `57e9e0d7` | `node_link`, `one_way`, `throttled` | 6 | 100ms | 35,299 | all 124 | none |
+| 816309 | `57e9e0d7` | `crossings`, and four of `seats` | 6 | 30ms | 91,462 | 262 of 303 | **O1, O2, O10, O11** |
+| 816311 | `3dc41ebd` | The witness, `--reshape`: a lost region, an emptied disk and a harmed move, with 4 splits, 3 joins and 3 drains | 9 | 30ms | 2,525 | | **F6b,** twice |
+| 816313 | `3dc41ebd` | `many_frozen`, `few_walls`, `cold_leap_forgotten`, `old_directory_override`, `vote_then_forget`, `replace_dead` | apart | none | 36,792 | 38 of 246 | none |
+| 816312 | `3dc41ebd` | `shapes`, `region` | 6 | 100ms | 61,748 | 116 of 368 | **O3, F9** |
+
+- **Seed 816305 did not heal.** `replace_dir_down` paused one of the directory's nodes for good, and restarted two more 2 s later. The directory then [waits for `--gone`](../docs/faults.md#when-a-group-is-stopped),
+  as both `hopwire status` and `replace` said. The fault never gives that word, and is unchanged, so it can fail again. Without a feed the model was not run.
+- **Seed 816309 did not heal either,** by the check's own mistake. It was added to judge the data under most of those faults, and the model found that right. But in `moved_while_away` the last of the six founding addresses went,
+  and `replace`, the audit and the digests were still given only those. So each exited with 4, unable to connect. That is not mended.
+- **F6b is still broken with `--reshape`.** Three lone sends were told `overloaded` at their deadlines, within 2 s of each other. The cores were truly overloaded, and the cause was not traced.
+  It has no case, since it comes by chance. In the same run, a drain that fell among splits took 194 s, where another took 15.
+- **Seed 816312 broke two rows about time.** From 5.3 to 8.7 s after a region was killed, 28 of 292 probes were slow or `contended`, and so were 14 of 68 on busy objects.
+  `split_behind_its_back` took 34 s to heal. Neither was traced.
+- **O4 and P8d held with links of 100 ms,** in a run that mostly had the four cores to itself. It had only the three faults that had broken them, and so other draws. That does not show a fix, so the known issue stays, with no case.
+- **Growth settled every request.** `lab/measure/growth --rate 500 --scale 0.005` on `57e9e0d7`, beside one other cluster, reached nine nodes in 28 s and three others in 43 s.
+  All 83,545 cold requests settled, the worst in 2.04 s, and none of the 91,157 that were checked was wrong.
+- **The self-test** had the default rest of 7 s this time, and more of it could be timed.
+
+The list of promises lacked twelve that the documents make: P9e, P14, F15, F16, D8, D9, L9, O22, R15, R16, C17 and C18. The check reports under none of them yet.
+
+### The restore's new cut
+
+Twelve clients paid, read, posted letters and read at old cuts with the witness's program, until every node was killed. The scripts are not kept. Each restore was started, and had to meet these demands:
+
+- Every recorded read is the same at or below the cut, and `abandoned_history` above it.
+- Each key, sent again, gets its first answer if that was at or below the cut, or was kept. A kept one has the new form of its identifier.
+- Every balance and count of writes follows from the receipts, both before the cluster is opened and after the resends.
+- Each letter is delivered once, and the audit passes with the right total.
+- If it is *proven whole*, no answer lies above the cut.
+
+**All 40 restores met them,** with 29,588 keys and 4,682 reads. Nine were on `7e631c65`, and the rest on `57e9e0d7`. Five were proven whole. The sources were:
+
+- One controller's disks 2 or 3 s older than the other's, with no directory, an old one or the latest. Some were restores of restores, three deep.
+- The original folders of replicas that had died early.
+- Copies of running nodes, made one after another amid a split and a drain.
+- All disks or four of six, after a crash just as a split was asked for, and copies of all with `--stopped`.
+- A following backup, alone or with some disks, and an old one with one controller's.
+
+Four more met them on `3dc41ebd`, with 2,195 keys each: live copies with and without a backup, four disks of six, and copies with `--stopped`. The last two were proven whole.
+Five others were refused, as documented, because the script had put no `cluster.toml` beside its copies.
+
+**Keeping was tried only weakly.** Two restores kept anything above the cut, 139 transactions in all, and both had only payments within one home. The other 35 that were not whole kept nothing.
+In the 30 whose reports were read, some controller's sources were seen to be short, and nothing is kept beyond their end, even if it is whole. The documents had not said so.
+
+### Four changed tests
+
+- `rules::a_voter_commits_on_anothers_word_unless_that_one_has_started_again` has the same assertion. It now first waits, for 200 ms at most, until node 2 has admitted the new incarnation, and fails if it has not.
+  That is as strict for the rule, which is about an admitted restart. It no longer demands admission within 50 ms. It was read, and not run.
+- `frozen::a_copy_of_the_crashed_folder_is_not_proven_whole_and_yet_all_of_it_is_kept` keeps its other assertions. Its last part demanded a proof from files with an original's times, and now forbids one. That is stricter.
+- `93a46ea8` demands of a split's child, as of every other group, that it goes on or says why not. That is as strict, and what C12 promises. It was only read.
+- `0e6e9dc7` takes the fewest stranded requests of eleven looks, in both censuses. That is as strict for a leak that stays. It is looser for a peak that grows but drains within each second, which one look could catch by chance. It was only read.
+
+## After the mends to readiness and to stranded followers
+
+**No run showed a wrong result, a crash, or a loss within the promised faults.** Two went beyond those faults, and have no verdict on their data. A model that wrote none of the server made
+these runs, of a release build of `b3ef9b7c`, or of `3dc41ebd` where starred. So none has `b399fe13`, which was only read. Up to five clusters shared four cores, at a load of 140 to 300, so **verdicts about time are weak.**
+The cells had `--rest 1`, and `--controllers 3 --rate 100`, or 2 and 30 in the first three runs and the last. The witness had `--processes 1`. Every run is here.
+
+| Seed | Faults | Nodes | Transactions | Seconds timed | Rows broken |
+|---|---|---|--:|--:|---|
+| 817400* | `replace_dir_down` | 6 | 8,050 | all 32 | none |
+| 817404* | Three of `seats` | 6 | No feed | all 221 | O1: a |
+| 817404 | The same, mended | 6 | 13,301 | 46 of 131 | none |
+| 817501 | `forgetting` | 6 | 46,658 | 83 of 387 | none |
+| 817502 | `rot`, `shapes`, `rolling`, `all_killed`, `dead_then_restart`: 3 of 15 | 6 | No feed | 17 of 179 | O1: b |
+| 817502 | The same, mended: all | 6 | 110,694 | 172 of 591 | **F11b** |
+| 817503 | Four of `seats`, with links of 30 ms: 3 dealt | 6 | 23,560 | 50 of 220 | O1, O11: c |
+| 817503 | The same, mended: 7 dealt | 6 | 33,607 | 52 of 398 | none |
+| 817504 | The witness: 9 of rot, kills, and empty, old and damaged disks | 3 | 18,347 | | none |
+| 817505 | The witness, `--reshape`: 3 faults, 4 splits, a join and a drain | 9 | 4,053 | | **F6b,** six times, and **C3** |
+| 817506 | `halts`, and some `overrides` and others: 4 of 9 | apart | 12,769 | 23 of 290 | **O1** |
+| 817507 | `shapes`, four of `rot`, `rolling`, `all_killed` | 6 | 47,544 | 18 of 463 | **F11b** |
+| 817508 | A temporary fault that replaces every founder in turn | 6 | 17,609 | all 55 | none |
+
+- **F11b.** `all_killed` put the wall clocks 100 s ahead. Nodes were ready after about 8 s, but the cluster resumed closed, and `open` waited for the leap. So it served after 30 and 31 s. The judge is unchanged.
+- **C3.** A drain had not ended after 240 s. That was not traced.
+- **Seed 817506 did not heal in 45 s** after `old_controller_dir_refilled`. Its 14 nodes ran at as little as 10% of their usual speed, and leaders kept changing. Want of processor time is the likely cause, but was not shown. The model found its data right.
+
+| | The check's own mistake | What was done |
+|---|---|---|
+| | `replace_dir_down` never gave `--gone` | It does after 15 s, if two more nodes have restarted and `/v1/cluster` says that the directory needs only the lost one. The 50 s are as before |
+| | Commands knew only the founders' addresses | They get the present URLs. `replace` gets them only if its configuration lists no node that runs |
+| a | On packed nodes, `replace_concurrent` erased three of the directory's five disks | It chooses nodes that share no group, which on six nodes may be only one |
+| b | On packed nodes, `wreck` destroyed both manifests of two replicas and emptied the third. D3 needs one to survive | Each group loses one replica's manifests and one disk, at most |
+| c | On packed nodes, `moved_while_away` replaced the absent node too, and then started it under its revoked id | That node is not replaced |
+
+The last three change nothing with one replica to a node. Nobody but their author has read these five changes yet.
+
+### Trying to break the two mends
+
+`e64cbba4` only withholds readiness, and no vote rests on the changed function. It was read, and has no new test. No suspicion of `443af71e` held:
+
+| Suspicion | Test | Seen to fail |
+|---|---|---|
+| Skipping to a checkpoint amid other faults loses an entry | `nothing_is_lost_or_changed_while_replicas_are_stranded…`, which passed 2,300 seeds | In 17 seeds of 300, if the log is dropped |
+| The checkpoint replaces the last copy of a block | `a_stranded_replica_keeps_a_block…` | If holes are not filled from the former file |
+| A power cut meanwhile, and then emptied peers, lose a receipt | The simulator's `a_follower_that_was_stranded…` | If the node never says that it is stranded |
+| A follower with a full log is never introduced, and so ignores the checkpoint | `a_stranded_follower_whose_log_is_full…` | No |
+
+### Three more changed tests
+
+These were only read.
+
+- `a48b2f39` is as strict: neither the fewest nor the most may grow. The peak leaves out the first of eleven looks, but the other ten span the period.
+- `e8040011` is as strict. No assertion changed, and a copy that fails now fails its test.
+- `0e9953c1` is as strict about the promises, since every storm is judged. It is looser than the original about orders to move, which have four storms in which to be taken.
+  An order that hangs counts as having met a fault, and one whose placement could not be read leaves no line to judge. [The last of these is mended.](join.md#how-it-ended)
+
+## Sends that share a request
+
+Clients now gather sends by default, so both workloads send a share through `/v1/sends`. Each answer is judged as a lone send's, with one exception:
+the witness records a gathered send as ending with its request, so it cannot tell whether that send's `overloaded` came after its deadline.
+
+The first run of the cells broke P10a, P11 and O16, twice each. Some sends were missing from its record, since the caller did not catch the error for an answer that breaks off between chunks.
+It also broke O13, because listed objects had gained a `time`, which is now checked too. With both mended, the same seed broke nothing.
+
+## With queries, indexes, streams and the late date
+
+**No run showed lost data, a wrong result, a leak or a crash.** They found two wrong refusals, and one did not heal. A model that had written none of the server made these runs, of release builds.
+Up to three clusters and two builds shared four cores, at a load of 90 to 310, so **verdicts about time are weak.** The cells had `--nodes 6 --controllers 3 --rest 1` and `--rate 100`, or 60 on links of 100 ms.
+The witness had `--processes 1`. Every run is here, but for two trials while [the members](../lab/outside/README.md#the-members) were written. The new promises are rows Q1 to Q9 of the list.
+
+| Commit | Seed | Workload | Links, ms | Faults | Transactions | Rows broken |
+|---|---|---|--:|--:|--:|---|
+| `1b5f7ff5` | 920101 | Witness: clocks, pauses, cuts, kills and disks | 0 | 19 | 10,507 | none |
+| | 920102 | Witness, `--reshape` | 30 | 3 | 1,682 | **F6b,** four times |
+| | 920103 | Witness | 100 | 15 | 2,537 | none |
+| | 920104 | Witness, on three nodes | 0 | 20 | 26,160 | none |
+| | 920201 | Cells: clocks, deployments, pauses and cuts | 30 | 10 | 44,525 | none, after a |
+| | 920202 | Cells: `forgetting` | 0 | 6 | 47,865 | none, after a |
+| | 920203 | Cells: `links`, clocks and deployments | 100 | 9 | 51,594 | none |
+| | 920301 | Members, `--restore` | 0 | 4 | 4,541 | **Q1:** b |
+| | 920302 | Members, `--reshape --restore` | 0 | 7 | No feed | **O1:** c |
+| | 920303 | Members, `--restore` | 30 | 18 | 5,071 | **Q1:** b |
+| `bcc56852` | 921101 | Witness, as 920101 | 30 | 7 | 978 | none |
+| | 921102 | Witness, `--reshape` | 0 | 4 | 1,284 | **F6b,** six times |
+| | 921201 | Cells, as 920201 | 30 | 3 | 5,188 | **O1, F9:** d |
+| | 921202 | Cells: `forgetting` | 0 | 6 | 14,751 | none |
+| | 921301 | Members, `--reshape` | 0 | 5 | 1,061 | **Q1:** b |
+| | 921302 | Members, `--restore` | 0 | 14 | 3,331 | **Q1:** b |
+
+- **a. The cells' judge was wrong.** GETs and histories had gained a `time`, so it broke P5a and P10a for each. It now demands the same answer as before, with the right time. The same records were judged again. Nobody but its author has read that change.
+- **b. A query at a date could not read at that date.** `at=T` is the cut a nanosecond before T, and `db.at(T, id)` means that same cut. But the VM compared T itself with the query's time, and refused it as `future_identifier`. It needed no fault.
+  The VM now compares the cut's time, as it does for an identifier. With that, seed 920301 broke no row on a debug build, and its self-test caught all 25 lies.
+- **c. A restore called a drained node's disk damaged,** so that run has no verdict on its data. A node sets a replica's store aside with a copy of its log, and then drops the original log. This one retired in between, and the
+  restore found a log with no checkpoint. The first guess, that a log had been trimmed beyond its checkpoint, was wrong: both copies had the same entries. Without that folder the restore was proven whole.
+  A restore now passes over a log that has no store, if the same disk has an equal log with one. The same disks are then proven whole. Having the node finish before it retires would not have covered a crash.
+- **d. A starved cluster did not heal after `deploy_and_forget`,** and took 40 s after each of two other faults. Its nodes ran at 16 to 57% of their usual speed, and kept losing the time. Its data was right.
+  To see whether the later commit was to blame, those three faults then ran on both commits side by side. `bcc56852` healed from each within 1 s, and `1b5f7ff5` within 8 s. So want of processor time is the likely cause, but that mends nothing.
+
+The members' first trial called 73 letters lost. All were waiting for a `retry`: its operator had read only the first page of the refused letters, which may be empty.
+
+### Again, after the last fixes
+
+These too showed no lost data, wrong result, leak or crash. The last is of a debug build of `bcc56852` with the fixes for b and c. **`69048551`, which has all the fixes together, was not run.**
+
+| Commit | Seed | Workload | Links, ms | Faults | Transactions | Rows broken |
+|---|---|---|--:|--:|--:|---|
+| `e7cf2b58` | 922101 | Witness: pauses, cuts, kills, disks and rot | 30 | 8 | 3,214 | **F6b,** five times, and **D6:** e |
+| | 922102 | Witness, on three nodes | 100 | 10 | 1,882 | none |
+| | 922201 | Cells: `forgetting` and `rot` | 0 | 7 | 21,857 | none |
+| | 922202 | Cells, as 920201 | 30 | 8 | 27,525 | none |
+| | 922301 | Members, `--reshape --restore` | 30 | 5 | 1,257 | **Q1:** b |
+| Fixed | 923302 | Members, `--restore`, on three nodes | 100 | 12 | 850 | O1: f |
+
+- **e. The witness waited for repairs of copies that were no longer in use.** The balancer had moved replicas off both of the nodes named, which later deleted the copies that they had set aside. The audit passed, and the replicas' digests agreed.
+  The check now flips no bits in `set-aside`, and excuses a file only if its own replica has been set aside since the harm. In the same run a restarted replica of the directory followed its leader for 31 s before it was ready. That was not traced.
+- **f. The check asked for three nodes of a cluster that it had restored with six.** That is mended. The restored cluster was then started separately, and its feed agreed with the whole record. It had no audit, and the streams were not read to the end.
+
+## With restores from backups, the archive and upgrades
+
+### How a restore that loses something is judged
+
+A restore from a backup may lose the last seconds, so the final feed no longer judges the whole record.
+
+| Option | |
+|---|---|
+| Halt first, so that nothing is lost | It tries nothing above a cut, which is where a restore decides |
+| Teach the witness's model about eras | It would judge the most, but nearly every rule assumes one past. Not tried |
+| **The members, with the first cluster's feed followed until it dies** | The two feeds must be equal up to the cut, hashes included. What was said above it is set apart, and the usual judge has the rest |
+
+The first trial killed the backup together with the nodes, and only 26 answers lay above the cut. Now the backup, or one controller, goes first, and hurried clients make 100 to 200 more.
+The self-test has 14 more lies, and catches all 39.
+
+| The check's own mistake | What was done |
+|---|---|
+| A restored cluster had the default ports, so two runs could meet | It is given free ones |
+| In seed 930304, 31 reads got 401 from one address, after the first cluster had been killed and before the second began. Another cluster on the machine had evidently taken that port | The clients stop before the ports are freed, and go on once the restore has started |
+| Queries were set apart by the date that they asked for, so the self-test's wrong date escaped | They go by the cut that they were answered at |
+
+### A deleted `origin` is not written again
+
+Seed 930304 deleted `origin` under a running node, which had not written it again two minutes later. That breaks D5. Only a start writes that file, and by the code the same goes for `gone`.
+Nothing is lost: without `origin` a restore takes the disk for a copy, which is the safe side. It is open, with the case `storage/a_deleted_origin_is_not_written_again`.
+The witness reports it as D6 whenever `delete_under_running_node` draws one of the two.
+
+### The runs
+
+A model that wrote none of the server made them. Those of `4a9b54ea` are in [the results](../docs/checked-from-outside.md), at a load of 80 to 210. The breaches of F6b, P8d and F13 there were not traced.
+These came before, while the check was being written:
+
+| Commit | Seed | Workload | Transactions | Rows broken |
+|---|---|---|--:|---|
+| `179bcf9f` | 930101 | Witness, 30 ms | 5,132 | none |
+| | 930301, 930302 | A backup in a folder, and one in S3 with `--restore --reshape` | 6,340, 6,333 | none |
+| `a9b41191` | 930303, 930305 | A backup in a folder, with the self-test | 9,666, 3,545 | none |
+| | 930304, 930306 | In S3, with `--restore`, on 12 nodes | 28,134, 6,329 | Q1 to Q3 in the first, by the port above |
+| | 930307 | Members, with small indexes, 30 ms | 1,732 | none |
+| | 930308 | In a folder, with `--restore`, on 17 nodes | 4,295 | none |
+| | 930201 | Cells: `forgetting` | 27,320 | none |
+| | 1 | Witness, as `scripts/test` runs it | 4,188 | none |
+| `cff33e02`, debug | 930309 | In a folder, through an upgrade | 34,634 | none |
+
+### A restarted follower saved nothing
+
+In seed 931301 the backup's cut stayed 42 s before the crash. Six runs of 2 to 10 s had been killed without moving it, amid faults, splits, a drain and a pause of the S3 server.
+The last follower then had 11 s without faults, while clients' requests mostly took under a second and replicas still moved. It wrote the manifest 5 s in, but no history or catalog, and printed nothing.
+The token had been revoked 10 s before the crash, so it came back. A restore without the directory's disks warns of that.
+
+On a copy of the same disks and bucket, with no load, a follower caught up in 3 s. The check did not find the cause. One guess is that the copier drops all its fetches whenever a range moves,
+and that a start in S3 takes several requests in turn. Seeds 931303 and 931305, also in S3, kept the 5 s.
+
 ## Under a crowd
 
 Python cannot load a cluster, so `--crowd` runs the benchmark beside the check's own clients. Modelling its
@@ -172,56 +569,6 @@ Each was the check's own mistake.
   pause, and c0-b answered nobody from then on, while the other live nodes did. The cut is now made first and
   lifted last. Somebody who had written neither version checked that this is as strict: the same three replicas
   are away for the same 80 s, and the judge is unchanged. It then passed on aad67ff, with the same seed and crowd.
-
-## With backups, halts and restores, on f2a0613a
-
-A model that wrote none of the code made these runs, of a release build. Up to four clusters shared four cores, on a machine whose load
-was 50 to 220. **So verdicts about time are weak.** No run lost data or gave a wrong result. Every run is here.
-
-| Seed | Check | Links | Transactions | Faults | Seconds not timed | Rows broken |
-|---|---|---|--:|---|--:|---|
-| 813301 | cells | none, spread | 52,421 | 9 | 215 of 279 | none |
-| 813305 | cells | 30ms, homed | 8,624 | 2 | 89 of 119 | O1, and so B13 and L2 |
-| 813310 | cells | 30ms, spread | 73,618 | 11 | 161 of 272 | F3b and F6b, and so B10, O6 and L2 |
-| 813312 | cells | 30ms, homed | 67,821 | 5 | 29 of 138 | none |
-| 813302 | witness | 30ms, spread | 12,060 | 27 | | F6b, and so L2 |
-| 813306 | witness | none, spread | 21,807 | 23 | | none |
-| 813307 | second | 30ms, spread | 40,895 | 6 | 177 of 232 | O1 and F6b, and so B13 and L2 |
-| 813303 | halts | none, spread | 23,296 | 19 halts, 72 kills and pauses | 148 of 177 | R5 |
-| 813308 | halts | 30ms, spread | 42,563 | 22 halts, 102 kills and pauses | 133 of 237 | R5 |
-| 813311 | halts | 30ms, spread | 49,933 | 25 halts, 111 kills and pauses | 56 of 207 | R5 |
-| 813304 | restores | none, spread | 14,710 | 4 restores, 2 restarts while closed | 87 of 149 | R5 not counted |
-| 813309 | restores | 10ms, spread | 94,156 | A restore, then 10 others | 89 of 254 | none |
-
-The second check is the cells' forerunner, which is not in this repository. It was taught `Hopwire-Seen` and N1. For the halts and restores it also put
-three in ten keys in quotes (N2), and learnt the faults below, which `outside/check` still lacks. Its model replayed the whole feed, as in any run.
-
-**Halts** alternated with `open` every few seconds, while replicas of the directory and of two controllers were killed, paused or frozen with their clocks.
-No send or member's request that lay wholly between them was served, and no send that was first made there was ordered before `open` (R4).
-To see these rules fail, one record was told that each halt had returned 2 s sooner. Each was then broken, 7,033 and 7,537 times.
-
-**R5 is broken as worded: a delivery that is under way still commits after `halt` returns.** The documents and the command excuse only sends.
-Such deliveries came up to 2.5 s of cluster time above a cut that was read after the halt, and sends up to 3.8 s. Each letter still arrived once.
-The judge demanded less than R5: that no letter which fell due above that cut be delivered. Seed 813308 broke even that, 23 times, all in one halt.
-Just before it a directory replica had been frozen, and cluster time fell 2.6 s behind the recorder's clock, while other nodes' clocks ran on.
-By those, all 23 were due before `halt` was called, so they were probably under way. That was not shown. Seed 813311 was added, with no frozen clocks, and kept that rule.
-
-**Restores** happened under the running clients, at the same addresses. In three, every node was killed under load and all disks were given: each was proven whole.
-In two, the cluster was halted and backed up, and one controller's disks were withheld. Every answer from before was in the last cluster's feed, and resends, old cuts, letters
-and revocations held. No restore dropped a transaction, so R11 was not tried above a cut, and nor was `backup --follow`.
-
-**Seeds 813305 and 813307 did not heal within 45 s.** They ran side by side and failed in the same minute, at a load of about 160. In each, controller 2 changed its
-leader every few seconds until the clients stopped. Audits and digests then passed. Seed 813312 dealt those two faults again, mostly with the cores to itself, and healed each time.
-That looks like starvation, but no older build was run beside them.
-
-**In seed 813302 one lone send was told `overloaded`,** naming a controller whose three replicas were being killed, where `unreachable` is the true cause.
-It applied nothing. Seed 100013 had shown that twice, on f842873. Seed 813310's breaches came within 7 s after the override of an old controller had healed.
-
-The cells' tightened O14 held, but none of over 600 tries to set a quota was `overtaken`, so only its unit test reaches the excuse.
-
-**The tests that changed between 36a878ec and f2a0613a** were read again, and each is at least as strict. O14 excuses a subset of what it did. The test of a command's version
-keeps 0 and adds 7. `old_disks_that_nothing_betrays…` has the same assertions round a shared setup. `what_old_disks_lack_is_above_the_cut` can pass only by its last
-assertion's panic, and the test of `--module` is new. The witness's module is byte for byte what this build makes of its unchanged source.
 
 ## What is weak
 

@@ -41,7 +41,7 @@ commit, but the crate around it is about 2,400 lines. Each of these came from re
 | `RawNode` lets a leader send before it syncs, and holds all of a follower's messages for the sync | Drive `Raft` directly; `outbox.rs` says what each message rests on | An entry on a follower must be on its leader's disk, and a heartbeat must not wait for a busy one |
 | Counts ticks, and draws timeouts from the thread's generator | Never tick it; keep seeded deadlines | Seeds replay, and a pause passes a deadline once |
 | Panics if a heartbeat's commit index is beyond the follower's log | Send the commit as term and index; apply it only on a match | Followers do come back with less |
-| Never lowers a follower's progress | Replace the progress when a new life is admitted | The same |
+| Never lowers a follower's progress | Replace the progress when a new incarnation is admitted | The same |
 | Limits appends in flight by count alone | Narrow the window for a follower that is far behind | It would send a whole backlog at once |
 | Sends a snapshot as one message | Take that as a signal, and send pieces through a window | Checkpoints outgrow memory |
 | Speaks protobuf, and trusts what it is told | Our own messages, checked first | With the check removed, damaged messages fail `a_damaged_message_never_panics` |
@@ -54,10 +54,20 @@ found was in ours (see [disks that lie](disks-that-lie.md)).
 ## What it costs, in simulated time
 From `cargo test -p hopwire-consensus service -- --nocapture`, with 30 ms links and 1 ms syncs:
 
-- An idle group sends 40 messages a second. A lone batch of proposals costs one write on each
+- A group that is awake sends 40 messages a second, and [an idle one none](idle-groups-sleep.md). A lone batch of proposals costs one write on each
   replica and three messages for each follower. Learning of a commit costs no write.
 - From a leader's death until the next one serves, over 100 seeds: median 735 ms and worst 764 ms
   if it just falls silent; 242 and 265 ms if its connections close, as when a process is killed.
   Followers stand in a fixed order, 150 ms apart, so that votes do not split.
 
 These are not measurements of real processes, which add scheduling and real disks.
+
+## What it costs in CPU
+`cargo run --release -p hopwire-consensus --example entry_cost` proposes an entry every millisecond.
+Over all three replicas an entry takes 1.9 µs, 4.04 messages and three writes. That is 0.06% of a core
+for a replica at 1,000 entries a second.
+
+We had expected the library's protobuf types, and messages that carry only a commit index, to matter.
+The types are never encoded, and there are no such messages: a follower learns of a commit by syncing it.
+The profile is flat, and sparing allocations gained 12%. Heartbeats are 1% of a busy group's messages, and
+carry the followers' sync times, so they go on while appends flow.

@@ -1,7 +1,10 @@
 # CPU per transaction
 
+This is what was tried while each replica was a process with one thread, up to ed27496. None of it came near the aim, which is why
+a node now holds many replicas, on [a pool of workers](a-pool-of-workers.md), and [throttles its links](packets.md) where it used to rest.
+
 **The aim** was 40,000 a second on one 32-core machine, at 300 µs of server CPU each.
-**[The latest runs](../docs/results-one-machine.md#the-sustained-rate) kept up with 40,000 six times of seven, and missed the CPU,** at 526 to 542 µs.
+**[The latest runs](measurements-of-the-old-node.md#the-sustained-rate) kept up with 40,000 six times of seven, and missed the CPU,** at 526 to 542 µs.
 The machine below once kept up with 40,000 for 30 s, at 527 µs.
 Before pacing it kept up with 20,000 and not with 30,000, and with pacing alone 30,000 took 720 µs.
 
@@ -18,7 +21,7 @@ differences under 5% as none. Waits are for cold transactions. Every run was che
 At 8,000 a second a transaction cost 2,139 µs and 17.5 writes for its 18.7 messages. Nearly every
 message had a turn to itself, and with it a write, an interrupt to another core, and cold caches.
 
-So a busy node now **rests** between turns (`crates/node/src/pace.rs`). The rest blocks the thread.
+So a busy node **rested** between turns. The rest blocked the thread.
 Waiting on the sockets with a timer would not do, since every message would still wake it.
 
 | Offered | Longest period, and messages a second at which it is reached | CPU µs | Writes | p50 / p99 ms | Kept up |
@@ -53,7 +56,7 @@ My first rule was to rest three times as long as the node had worked. I dropped 
 where a write is dear and peers are many, a node is busy at a low rate, and would pay the whole wait
 and gather nothing. Counting messages has a fault too: `chain` looks busier than it is.
 
-**Rests lengthen the measured link**, since the probe shares the thread: 62 ms at 8,000 a second, 66
+**Rests lengthened the measured link**, since the probe shared the thread: 62 ms at 8,000 a second, 66
 to 70 at 30,000. That flatters waits given in round trips. The injected delay also ends only at a
 turn, which a real link would not, and that counts against us.
 
@@ -103,9 +106,9 @@ All at 30,000 a second and 4 ms at 12,000, and all but the first with relaying.
   commit "Relay a busy gateway's prepares and outcomes through the follower beside it".
 - **Fat LTO** gave 7%, and took the build from one minute to four. So it is not the default, but
   `cargo build --profile dist` has it.
-- **Several replicas in one process** was not built. It would save sockets and syncs, and the kernel
+- **Several replicas in one process** was not built then, which was the wrong guess. We reasoned that it would save sockets and syncs, and the kernel
   was only 20% of the profile at 40,000, the log's thread 1.4%. It would not help the one full thread.
-- **A batched client protocol** was [built later, and saved 2 to 4%](the-front-door.md).
+- **A batched client protocol** was [built later, and saved 2 to 4%](serving-clients.md).
 
 These were kept on the strength of the profile, where each was 1 to 3%. None was timed alone, and
 all the figures above include them:
@@ -122,7 +125,7 @@ of the busiest leader's thread, so the whole should gain some 8%. The machine wa
 on real processes.
 
 Other builds kept its load at 60 to 150, and one binary's cost moved between 290 and 690 µs from
-second to second. So the yardstick became
+second to second. So the yardstick became this example, which is last in `9ad5f53`:
 
     cargo run --release -p hopwire-bench --example replicas
 
@@ -141,7 +144,7 @@ is an Intel Xeon with 2 MB of L2 a core.
 | Times move eight bytes at once, and a claim's bounds are short | −2.5%, and 3% fewer bytes logged | −2.5% | yes |
 | Holders leave in constant time, and a leader keeps its unapplied commits as differences | −4 to 0% | −5 to +3% | the first half |
 | **All that was kept**, with the protocol's changes of the same days, three times | **326, 318, 455 to 282, 276, 406 µs** | **28.6, 27.5, 39.0 to 25.0, 24.4, 36.8** | |
-| wasmtime for wasmi, on top of that | −13, −14, −10% | −12, −11, −7% | no |
+| wasmtime for wasmi, on top of that | −13, −14, −10% | −12, −11, −7% | later |
 | jemalloc, glibc's allocator, or tcmalloc (without huge pages) for mimalloc | −1, −3, +9% | +3, 0, +15% | no |
 | Binaryen inlining far more, or optimising for size | 0% | 0% | no |
 
@@ -152,15 +155,13 @@ the protocol's changes.
   taking away the pointer to its bytes would cure that. It took a tenth still: the gain was in the
   allocator, which no longer frees a cold block at each append. What cured it was to ask for many
   heads in one short loop, so that their misses overlap (`owner/anticipation.rs`). Finding them, that
-  loop included, then took 5%. The price of heads in place is a larger cache: see [storage](storage.md).
+  loop included, then took 5%. The price of heads in place was a larger cache. They [now lie decoded](storage-without-threads.md).
 - **The guest's own code was a wrong guess too.** Most objects were encoded again for nothing,
   and leaving that out gained almost nothing. The interpreter's dearest step is a call, and most of
   that is two loads, so it seems to wait for memory as well.
-- **wasmtime** is the largest gain that was left, at about 7% of a leader's thread. It bounds the stack
-  in native bytes, so the depth at which a program is refused could differ between an auditor's
-  machine and a node's. Modules would need a count of their own. It would also compile on the
-  replica's thread, and it brings some fifty crates. The port is in the commit "Try wasmtime in place
-  of wasmi, as far as it takes to measure it".
+- **wasmtime** was the largest gain that was left, at about 7% of a leader's thread. It bounds the stack
+  in native bytes, so the depth at which a program is refused could have differed between an auditor's
+  machine and a node's. It was taken later, once modules had [a count of their own](metering-programs.md).
 - **Differences for unapplied commits** saved a leader one read of each head. They assumed that
   writes commit in the order of their identifiers, which lending a hot object ended, and the gain was
   within the noise. They were dropped before they were published.
@@ -201,8 +202,8 @@ within a group. In the third the host withheld 1% of the CPU.
 I had expected the 8 ms of the first table to take a quarter off the CPU again. **It took 5%.** By now
 a transaction makes only 2 or 3 writes, so little is left for a rest to gather, and no pace will reach
 300 µs. But 8 ms settled more than 4 in every pair under overload, and 12 was no better. So the period
-now rises from nothing at 15,000 messages a second to 8 ms at 25,000, or follows the old curve where
-that is longer and [the link is long](one-round-trip.md). The old rule and the new, as built, each on
+rose from nothing at 15,000 messages a second to 8 ms at 25,000, or followed the old curve where
+that was longer and [the link was long](one-round-trip.md). The old rule and the new, as built, each on
 a new cluster and before the ways to save packets:
 
 | Offered | Rule | Settled | Cold within 2 s, % | CPU µs | Cold p50 / p99 ms |
@@ -221,7 +222,3 @@ blame was not found out.
 The longer period costs up to 20 ms of the median at 40,000. It was not tried on separate machines,
 where a node that rests gives its core to nobody. Admission needed no change: a probe meets two
 rests, 16 ms at most, and the gate calls anything under 25 ms calm.
-
-## Next
-A full leader needs a second thread, or less to do, more than it needs faster code. HTTP
-[now has one](the-front-door.md), and programs could.

@@ -1,7 +1,7 @@
 # Damage costs what is damaged
 
-**A replica repairs the damaged part in place, and keeps everything else.** History comes from the peers, an entry
-at a time. Indexes are made again from the history. The manifest and the log correct one flipped bit by themselves,
+**A replica repairs the damaged part in place, and keeps everything else.** A block of any file comes from the peers or
+the archive. A run of an index that they lack is made again from the history. Every file corrects one flipped bit by itself,
 and a log that has lost more keeps what follows the gap and fetches the rest. A scrubber looks for all of this in
 the background. [The promises](../docs/promises.md#damage) say exactly what is survived.
 
@@ -9,9 +9,9 @@ the background. [The promises](../docs/promises.md#damage) say exactly what is s
 |---|---|---|---|
 | Set the disk aside, and catch up as an empty one | The group never comes back | Commits are lost | What we had, since `a71db61` |
 | The same, but only once both peers are ready | They wait for each other | They wait | Rejected on paper |
-| Fetch the 512 KB block from a peer that finds its own sound | Fails if all three are hit in one block | Survived | Rejected on paper: our reproduction does just that |
+| Fetch the block from a peer that finds its own sound | Fails if all three are hit in one block | Survived | Rejected on paper: our reproduction does just that |
 | Parity on each disk | Survives a bit, but not a lost file | The same | Rejected on paper: every write would pay |
-| **Fetch unchecked bytes from both peers, and check each frame here** | Survived | Survived | Built (`37f2303`) |
+| **Fetch unchecked bytes from both peers, and check each block here** | Survived | Survived | Built (`37f2303`) |
 
 ## The problem
 
@@ -39,19 +39,21 @@ so the tests also turn it off, or do the harm where no peer can be reached.
 
 ## What is repaired, and how
 
-**History.** Replicas' files are the same byte for byte, and each frame's checksum covers its offset. So the damaged
-replica asks both peers for a range, and they send whatever they have, sound or not. For each bad frame it tries each
-copy, then the majority of each bit, then the beginning of one copy with the end of another. Only a frame that passes is
-written. That needs no leader, and a peer that is itself damaged or half filled still helps. An export waits at
+**Blocks.** Replicas [cut the same files](sealed-segments.md), so the damaged replica asks both peers for a block by its
+name, and they send whatever they have, sound or not. It tries each copy, then the majority of each bit, each of those with one bit
+corrected, and then the beginning of one copy with the end of another. A guess counts only if it passes both the CRC of the stored
+bytes and the hash of the plain ones. That needs no leader, and a peer that is itself damaged still helps. A copy that
+another version of zstd compressed is compressed again, and put at the end of the file if it no longer fits. An export waits at
 damage until it is repaired, so none is passed on.
 
-**Indexes** differ between replicas, and so cannot be fetched. Each run now records which offsets it covers, and is made
-again from those blocks alone. Lost summaries are made again from the frames.
+**Runs of the indexes** are fetched in the same way. But it is usually a merge that finds a run's damage, and by then the peers
+have merged theirs away. So once a peer has none to give, the run is made again from its segments, by the code that first made it.
 
 **The manifest and the log** differ too. The manifest is kept twice. But a bit flipped in the log's *last* batch looks like a
 torn write, and the entry in it may be flipped on all three replicas: a quiet directory's log is mostly one
 deployment. A CRC tells which bit flipped if only one did. A torn megabyte would pass that test one time in 500, so a
-second hash confirms the correction. A running node that finds its log damaged simply writes it again from memory.
+second hash confirms the correction. A running node that finds its log damaged copies out what is sound, and
+[only the groups that were hit](one-log-for-a-node.md) write theirs again from memory.
 
 **A gap in the log** is filled backwards from the first entry after it, from any log that Raft's matching rule says
 is the same, or from a peer's checkpoint. Meanwhile the replica neither votes nor stands, but reports the true end of
@@ -69,7 +71,7 @@ disk, and applies nothing until that part is repaired. Reads and travelling prog
   the longest log, so that nobody else can be elected, while the bytes that it needs are ones that its peers will write
   only after an election. So it votes, and may lead until a peer can.
 - **Starting again made it wait for both peers,** as every start does. A scenario with one link cut then committed nothing.
-  But the process has had the disk all along. If the log has as many batches as when it was closed, one peer will do.
+  But the process has had the disk all along. If the log still has that replica's last entries, one peer will do.
 - **Summaries that were made again could end a block elsewhere than the manifest said.** The next start would have cut the
   two files at different places, with every checksum good. We saw it while explaining another test's failure.
 - **Joining two copies tried only their first 16 differences,** which is no use if one has lost a page.
@@ -79,6 +81,8 @@ disk, and applies nothing until that part is repaired. Reads and travelling prog
 [A second hostile review](a-second-hostile-review.md#damage) then found eight defects in it.
 
 ## What we ran
+
+All but the store's own test is from before sealed segments, when history was one file of checksummed entries.
 
 `hopwire chaos --faults kill,pause,partition,disk,rot --seconds 30 --controllers 2 --rate 500`. The new fault flips a bit
 in half the files of each running replica of a random group. It knows nothing of their formats. The old code is `ed27496` with
@@ -100,11 +104,13 @@ replaced or emptied first, and the stamp and the cached catalog are read only at
 |---|---|
 | Simulator, seeds 0 to 9,999, two in seven with rot and gaps | 4,113 reads met damage. Gaps were narrowed by entries 26,377 times, closed by a checkpoint 3,155 times, and given up 80 times. One seed failed, 4944, which has neither fault: a node spins on a generated program |
 | Consensus alone, seeds 0 to 19,999, with holes in logs | Clean |
-| The real store, 30 groups with a bit flipped in every file of every replica, half of them with only two replicas | Every answer right, and the histories equal again |
+| The real store, ten groups with a byte spoiled in every file of every replica, half of them with only two replicas | Every answer right, and all files equal again |
 | Eleven planted bugs | Ten were caught. The other, applying while a repair is awaited, got a scenario that catches it |
 
 ## What is left
 
 - What the scrubber costs at full load is not measured.
 - If both manifests are beyond repair, the history is fetched again, though it may be sound. [It stays meanwhile](bug-start-cuts-off-history.md).
+- Damage that nobody can repair costs a whole block of 64 KB, where it used to cost one entry. If that is in a segment
+  that has no runs yet, a replica that restarts can answer nothing, since it reads those segments to find its heads.
 - Two replicas that each lose more than a bit of the same last batch are two old disks.

@@ -17,6 +17,7 @@ elects only a log at least as new as the highest position reported, the *bar*. A
 after it has shut out the asker's earlier lives and forgotten their acknowledgements.
 
 The price: with one replica dead, a second that restarts waits for it, or for the operator's word.
+[Demoting the dead one](changing-members.md) has since cut that risk to the first 5 s.
 
 ## Fences: three options
 The starting design has each peer *durably* fence the asker's earlier incarnations. That needs an

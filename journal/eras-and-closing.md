@@ -24,9 +24,7 @@ None of these was measured against another. A cluster that was never restored pa
 - **Exports and digests** show the same identifiers as the API, or nobody could join the two. So a digest's root covers the eras below its cut.
   With none, the root and every byte of an export are those of `383fbcbf`.
 
-A restore that loses nothing at first took a cut above the directory's ceiling, so that a mere migration would abandon no reader's cursor. That was wrong
-for a snapshot of a cluster that ran on, whose next 6 s then passed for shared. It was also needless, since every identifier that was read at is
-logged as a floor. [The cut](restoring-to-one-cut.md) now stops at what was logged.
+A restore that loses nothing takes a cut above all that the old cluster handed out. Otherwise a mere migration would abandon every reader's cursor.
 
 ## Closing
 A send is checked where its token is: after a majority of the directory has dated it, with a catalog that is at least as new as the date.
@@ -35,5 +33,5 @@ So no request that is made after `halt` returns can run, whatever node it reache
 | Question | Choice |
 |---|---|
 | May operators send while it is closed? | No. Whatever is acknowledged in a disaster falls above the cut, whoever sent it. Commands to the directory work, so that revocations can be repeated before opening |
-| Should `halt` wait for sends that are running? | No. They end within their timeouts, and one that waits for the dead controller would hold `halt` up when it is needed most |
+| Should `halt` wait for sends and deliveries that are running? | No. One that has its votes commits whenever its controllers return, so no span of time is enough. To wait for them would hold `halt` up when it is needed most |
 | Is the node's own copy of the catalog enough to refuse a member's read? | No. Just after `open` it would refuse wrongly, so the copy is confirmed first |

@@ -42,7 +42,7 @@ seen, and the p99 of the rest before and after. Run 5 meets the aims for settlin
 a region. **It misses the aim for the rest** after the kill, at +25% against 20%. That figure moves by
 as much either way in every run, because the p99 of a quiet second is anywhere from 90 to over 200 ms.
 
-![Rate and p99 through run 5](../docs/plots/faults-on-18-machines.svg)
+![Rate and p99 through run 5](plots/faults-on-18-machines.svg)
 
 On one machine with a load average near 100, `hopwire bench --link-delay 30ms --controllers 6 --scale
 0.025 --seconds 16 --fault ...` with run 1's code settled everything within 2 s under all three faults.

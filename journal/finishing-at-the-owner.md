@@ -60,7 +60,7 @@ plateau and not a collapse, but not a clear pass until [loans](#two-hot-objects-
 
 `--workload rewrite --hot-objects 1 --hot-share 1`, with 30 ms links. On an idle machine `2f1cbc2` kept
 up with 2,000 a second in three runs of three, with 4,000 in two, and with 8,000 in none.
-[The ceiling is now **10,000**](../docs/results-one-machine.md#the-ceilings-of-one-object). These are earlier runs of 6 s
+[The ceiling is now **10,000**](measurements-of-the-old-node.md#the-ceilings-of-one-object). These are earlier runs of 6 s
 at scale 0.02 on 6 controllers, on a machine whose load average was about 90.
 
 | Offered | Within 2 s, % | p50 / p99 ms | |
@@ -126,7 +126,7 @@ else to do. The round trip was 61 to 63 ms, and nothing was wrong. In the three 
 waited 31, 22 and 4 s for their host. The pair for shorter turns ran only at 8,000, at the end of each round.
 
 ```sh
-scripts/compare --bench '--scale 0.02 --hot-objects 40 --seconds 5 --warm-up 1 --patience 3' \
+lab/measure/compare --bench '--scale 0.02 --hot-objects 40 --seconds 5 --warm-up 1 --patience 3' \
   --run 'tangle --rate 8000' --run 'tangle --rate 16000' first-version 6595b8f 65e317d a8f5e68 4c6e484
 ```
 
@@ -176,13 +176,13 @@ Three things were wrong, and the largest was not in the mechanism.
 So what a client hears above the ceiling is `overloaded`, and not `contended`. The limit is the
 controller's thread, and a request is refused before anyone knows which objects it would touch. A line
 for each decider at each gateway was designed and not built, since admission would act before it did.
-[The figures](../docs/results-one-machine.md#the-ceilings-of-one-object).
+[The figures](measurements-of-the-old-node.md#the-ceilings-of-one-object).
 
 Lost votes as heat, on their own: 4,000 a second at one book, measured from the first request. The
 versions ran in turn, three times, on the same idle machine, and nothing was wrong.
 
 ```sh
-scripts/compare --bench '--scale 0.02 --rate 4000 --seconds 4 --warm-up 0 --patience 3' \
+lab/measure/compare --bench '--scale 0.02 --rate 4000 --seconds 4 --warm-up 0 --patience 3' \
   --run 'rewrite --hot-objects 1 --hot-share 1' first-version 1cac4a3 f56a59c
 ```
 

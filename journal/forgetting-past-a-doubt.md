@@ -27,7 +27,7 @@ keeps the one from latest in the log: the highest time, and then the fewest doub
 A controller that is down publishes nothing. The others keep the last few seconds of commits that it took part
 in, and no more, because no later one has it as a participant.
 
-`crates/spec/src/forgetting.rs` checks four attempts against a mark with room for one span, in 12,952 states.
+`lab/spec/src/forgetting.rs` checks four attempts against a mark with room for one span, in 12,952 states.
 
 | Taken out | What breaks | Steps |
 |---|---|---|
@@ -50,6 +50,19 @@ rate rose sixfold as the busy machine freed up. We did not run it for longer.
 The model had one attempt, so no attempt could stand behind another. The simulator demanded that
 all is forgotten, but only after healing, when no doubt is left. The tests of a lost controller lasted
 seconds, and looked at answers and not at memory. There was no metric either. Now there is `remembered_outcomes`.
+
+## Doubts that gathered behind a broken link
+
+One seed failed the simulator's memory check. Two leaders could not reach each other for over three minutes, though
+other replicas reached both. An inquiry went to a follower instead, but that one could not reach its leader either. So
+the attempts that they shared stayed in doubt, and one controller gathered 58 pending votes.
+
+Now any message goes through a third node if its link is broken. The first scenario in `lab/sim/tests/sim/detours.rs`
+plays this, and with detours switched off its first vote stays pending. My first version cut only the leaders' own
+link, and passed without detours: the followers were enough.
+
+Detours do not help a node that hears and cannot be heard. It goes on applying outcomes, and cannot ask for marks.
+So the nodes that share a group with it send it theirs.
 
 ## A partial partition
 

@@ -8,17 +8,17 @@ had coverage guidance, and none followed an input past its decoder into the code
 
 ## What was built
 
-Twelve targets in `crates/fuzz`. `cargo test` gives each a fixed run of mutations, and
+There are targets in `lab/fuzz`. `cargo test` gives each a fixed run of mutations, and
 `scripts/fuzz SECONDS` gives the same functions to libFuzzer, on a stable toolchain and with no
 sanitizer. Seeds are made afresh from what the real code writes, since saved ones would rot.
 Those for the two ports are written by hand.
 
-- **HTTP and the handshake** are raw bytes on a socket, to six real nodes on threads of the fuzzer's
+- **HTTP and the handshake** are raw bytes on a socket, to three real nodes on threads of the fuzzer's
   own process. Calling the router would be faster, but would skip hyper before it and the replica,
   the VM and the disk behind it. The price is noisy coverage and about 500 inputs a second.
 - **Messages** go to real replicas in the simulator, in the middle of their transactions. One world
   takes 300 inputs, so a crash may need more than the last input to repeat.
-- **Files and chunks** are edited inside their frames, and the checksum is then put right.
+- **Files, chunks and the log** are edited inside their frames, and the checksum is then put right.
   Otherwise the fuzzer would test nothing but CRC-32.
 
 **Out of scope: a peer that lies.** Peers prove that they have the cluster's secret. One that sends
@@ -28,9 +28,10 @@ decoded and judged, but never committed.
 
 Two targets came later:
 
-- **Rulings** replaces one entry of a real log, and applies the whole to a ledger and an archive. Here a
-  falsehood does reach the assertions. So the target lists the seven that name a contradiction, and any
-  other panic, such as an index or an overflow, is a finding.
+- **Commands** (`rulings` in the tables below) replaces one entry of a real log, and applies the whole to a state machine and a store. Here a
+  falsehood does reach the assertions. So the target lists those that name a contradiction, and any
+  other panic, such as an index or an overflow, is a finding. One finding was a missing assertion: the store
+  refused a forged append to a destroyed object only if that object's head had left memory. Now it always does.
 - **TLS** goes to both ports of a cluster that uses it. Raw bytes get no further than the first message,
   since the rest is encrypted. So the target also speaks TLS itself, with the input as its certificate,
   which must never be let in, or as what it says inside. What a node that *dials* is told is not fuzzed.
@@ -76,15 +77,16 @@ It had the lowest priority on a busy machine, started from the seeds alone, and 
 | An instruction after the end of its function tripped an assertion in wasmi's translator | libFuzzer | a deployment; debug builds. Modules are now validated first |
 | A manifest's count of blocks overflowed a multiplication | libFuzzer | needs a good checksum; a released build would have wrapped |
 | A replica answered whatever seat a message named | the mutation test | harmless: the node dropped it, and only the simulator fell over |
+| A run whose home was a node that does not exist indexed past the placement map | the mutation test | a peer; released builds too |
+| A placement map could name nodes, regions and owners that it did not have | reading, while porting the target | a peer, or the catalog cache |
 
-The first three have a test each. The mutation test keeps the last.
+The first three have a test each. The mutation test keeps the rest.
 
 **A false alarm that was worth following.** The continuation target died with no message. It was a
 stack overflow, 46,000 frames deep in wasmi, which goes from one instruction to the next by a call
-that it trusts the compiler to turn into a jump. The fuzzer's flags undo that, so the fuzzer now
-builds wasmi's portable dispatch. But so does every debug build, which means that no ordinary test
-runs the dispatch that is released. A new test loops over the heaviest instructions until the fuel
-is gone. It passes with `--release`, and means something only there.
+that it trusts the compiler to turn into a jump. The fuzzer's flags undid that. Programs are now
+[compiled](metering-programs.md), and the test that came of this still loops over the heaviest
+instructions until the fuel is gone.
 
 **A module that unwinds, but does not rewind.** Rebuilding the committed modules moved the fixed
 mutations, and one made such a module. It was taken for a damaged continuation and dropped, so its

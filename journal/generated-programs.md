@@ -2,7 +2,7 @@
 
 Each seed draws its own programs and data, as scripts for one committed interpreter. The checker
 runs them again, one at a time, in a model that shares no code with the server. The simulator also
-asserts what the models in `crates/spec` assume. [checking.md](../docs/checking.md#generated-programs)
+asserts what the models in `lab/spec` assume. [checking.md](../lab/check/README.md#generated-programs)
 says how to use it.
 
 | Option | Verdict |
@@ -80,7 +80,7 @@ In the real code, one at a time. The numbers are seeds that failed.
 | A revision is only the millisecond of its run | 82 | 96 |
 | Attempts lack their serial | 100 | 95 |
 
-The probe alone sees none of the first four. `crates/check/tests` plants eight more flaws in a
+The probe alone sees none of the first four. `lab/check/tests` plants eight more flaws in a
 sequential cluster, such as an object that no script named.
 
 ## What went wrong

@@ -1,69 +1,52 @@
 # How programs move
 
+**Decision.** A program unwinds its own stack with Binaryen's asyncify, and travels as that stack and
+the bytes by which its memory differs from the program's image. Each thread keeps one instance of each
+program, and resets it.
+
+These were prototypes before the project: 12 reads, 3 hops, 4 writes, about ±20%.
+
+| Method | CPU µs | Bytes at each hop |
+|---|---|---|
+| AssemblyScript, asyncify, wasmi | 45 | 538 / 900 / 1,302 |
+| The same on wasmtime, with fresh instances | 35 | the same |
+| **The same on wasmtime, with one that is reset** | **15** | the same |
+| Run again from a log of reads, wasmi | 45, quadratic in hops | 304 / 592 / 880 |
+| QuickJS inside WebAssembly | 95 | 1,725 / 2,219 / 2,680 |
+
 **The problem.** The requirements have a running program hop to the controller of each object it needs,
 3 to 5 controllers a transaction, 40,000 transactions a second. Auditors later run the same program
 in one place. So a hop must be cheap, and it must be invisible: the same verdict and the same
 claims with hops and without, even when the verdict is "out of fuel".
 
-## Which way to suspend
+Running again from a log is simpler and smaller, but it repeats every step at every hop, and the
+requirement is that the running program move. We began on wasmi, which built in 29 s against 207, and
+[changed to wasmtime](metering-programs.md) later. That entry has today's costs.
 
-These are prototypes before the project: 12 reads, 3 hops, 4 writes, about ±20%.
-
-| Method | CPU µs | Bytes at each hop |
-|---|---|---|
-| AssemblyScript, asyncify, wasmi | 45 | 538 / 900 / 1,302 |
-| The same on wasmtime, fresh / reset instances | 35 / 15 | the same |
-| Run again from a log of reads, wasmi | 45, quadratic in hops | 304 / 592 / 880 |
-| QuickJS inside WebAssembly | 95 | 1,725 / 2,219 / 2,680 |
-
-We took asyncify on wasmi. Running again from a log is simpler and smaller, but it repeats every
-step at every hop, and the requirement is that the running program move. wasmtime is faster, but took
-207 s to build against 29 s, and a packet costs more than the difference. Tried again in the whole
-system, it [saved an eighth of the replicas' work](cpu-per-transaction.md), and still lost.
-
-## What it costs now
-
-`cargo run --release -p hopwire-vm --example cost`: 12 reads, most found from the one before, and 4
-appends, with each continuation encoded and decoded. Medians of 41 batches, on a busy 32-core
-machine (load 40 to 50).
-
-| Instances | No hops | 3 hops | Bytes at each hop |
-|---|---|---|---|
-| One kept for each program, and reset | 21 µs | 46 µs | 684 / 1,133 / 1,563 |
-| A new one for every hop (`renew` made unconditional) | 39 µs | 125-133 µs | the same |
-
-The aim was under 45 µs and at most 1.5 KB, so both are just missed. The starting design said a
-fresh instance for each hop, and here that costs nearly three times as much. We did not find out
-why the prototype's were cheaper; ours look up every export and copy the initial image each time.
-
-Keeping an instance is safe only if all of its state can be reset. So `inspect` rejects a module
-that could keep state outside its memory and exported globals, and an instance whose memory grew is
-thrown away. With the reset taken out, three tests fail.
-
-`perf` over both runs: 41% interpreting, 24% `memmove` and `memcmp`, mostly resetting and scanning
-the 64 KiB page, 7% making and applying patches. A smaller page or a dirty mark is the next thing
-to try. Raising Binaryen's inlining limits changed neither the module's size nor the time.
+The starting design said a fresh instance for each hop, which cost nearly three times as much as
+resetting one. Keeping an instance is safe only if all of its state can be reset. So `inspect` rejects
+a module that could keep state outside its memory and globals, and an instance whose memory grew is
+thrown away.
 
 ## Making a hop invisible
 
 Three things could give a hop away.
 
-**Fuel.** Unwinding and rewinding run guest code, which wasmi charges for. We thought of a counter
-compiled into the guest, but a hostile module would simply leave it out. Measuring the cost and
-refunding it turned out to be more than is needed. wasmi charges on entering a block, so all that is
+**Fuel.** Unwinding and rewinding run guest code, which is charged for. Measuring the cost and
+refunding it turned out to be more than is needed. Fuel is charged on entering a block, so all that is
 charged after `open` returns depends only on where the program is. The host notes the fuel at the
 call, moves on a separate budget, and sets the fuel back at the same call on the other machine. A
 test searches for the last loop count that passes, and checks that hops leave it alone. It fails if
-20 units of the 50 million go missing. Compilation is eager because lazy compilation is charged too.
+20 units of the 50 million go missing.
 
 **Room for the unwound stack.** The usual asyncify buffer can overflow, which would trap a deep
 program only if it hops. Growing memory for it would show in `memory.size`. Instead the host
 records memory *before* unwinding and restores it *after* rewinding, so in between it can use the
-first page as it likes. The limit on the call stack is set so that any stack that runs also fits.
+start of memory as it likes. The limit on the call stack is set so that any stack that runs also fits.
 
 **A limit on a continuation's size.** The first plan had one. But a run without hops has no
 continuation and could never meet it. So there is none: the limits on memory and on bytes read and
-written, which hold in both, keep it under 16 MiB. The price is that a wasteful program can send
+written, which hold in both, keep it under 32 MiB. The price is that a wasteful program can send
 megabytes at a hop.
 
 **Trusting that a module was instrumented.** One that was not can behave differently when asked to move. That gives
@@ -79,6 +62,9 @@ as the host's bytes and not as UTF-16, and one buffer serves for all encoding. T
 reasoning; none was measured against its alternative. Each object travels twice, as
 read and as decoded, because the read set must be complete for the transaction to be run again.
 
+The last hop of a Tallyhall offer takes 1,558 bytes: 852 of memory, 176 of stack, and the rest objects.
+Masking the stack's zeros too would save about 90 of them, and was not thought worth a second patch.
+
 ## Tallies stay on the host
 
 If the guest held a balance, the host could not know what it did with it. So the guest asks, and
@@ -90,7 +76,5 @@ bounds with `min > max` narrowed the range although nothing fits them.
 
 - Random damage to a continuation, 1,000 cases, still passed with the consistency check taken out.
   It was replaced by damage to every byte in turn with a stricter check of the claims, which fails.
-- Fuel does not pay for clearing a function's locals, so a loop calling a function with thousands of
-  them would run far longer than its fuel suggests. Functions are now limited to 512.
 - Fuel is generous so that a 256 KiB list can be read and written. An endless loop therefore holds
-  its thread for up to about 50 ms (two loops and two memory bombs took 0.11 s in a release build).
+  its thread for tens of milliseconds.

@@ -32,14 +32,14 @@ list of things that mattered less.
 | | Share of seeds | What |
 |---|---|---|
 | Timeouts | 45% | Each from a twentieth to twice its default, within the relations that `Timing` names. In three of ten of these, every other node keeps the defaults |
-| Limits | 45% | Places for transactions, reads, waiting programs, errands, adds and deliveries, down to 1 or 2. Log entries down to one ruling |
+| Limits | 45% | Places for transactions, reads, waiting programs, leader requests, adds and deliveries, down to 1 or 2. Log entries down to one command |
 | Retention | 45% | 3, 6 or 20 s |
 | Cold starts | 15% | The directory or everything restarts, with two or three witnesses' wall clocks off by seconds, days or up to 250 years |
 | Deployments | 25% | The clients are a member. Versions come and go that add a parameter, change or remove its default, rename one, or are for operators only |
 | Tokens | 40% | Issued and revoked among the faults |
 | A lasting fault | 5% | A group, its majority or a region is away for one to four minutes, under load |
 
-The versions are made by rewriting a module's schema (`crates/check/src/edition.rs`). The code knows
+The versions are made by rewriting a module's schema (`lab/check/src/edition.rs`). The code knows
 nothing of names, defaults or senders, so one model fits them all, and any program can be given them.
 
 ## What is demanded
@@ -47,8 +47,8 @@ nothing of names, defaults or senders, so one model fits them all, and any progr
   controller first applied the outcome. Until then clients resend, with timeouts that end in time.
   After that they take its receipt from the record, and use the key for a new, empty request.
 - **A settled request is never rejected,** and nothing is rejected before a strict version is deployed.
-- **No replica vouches for a catalog** that lacks a revocation from over 9 s ago.
-- **Memory comes back down.** `Replica::footprint` counts about 40 tables. After healing all must be
+- **No node vouches for a catalog** that lacks a revocation from over 9 s ago.
+- **Memory comes back down.** `Node::footprint` counts about 40 tables. After healing all must be
   empty, but for six that have limits of their own. During a lasting fault the load pauses twice, near
   the beginning and at the end, and no table may be larger the second time. It may differ by a few
   entries, and by what the letters that are still being tried have just left behind.
@@ -81,7 +81,7 @@ with a space. Against the old binary, three runs of 3 s each found two answers t
 
 ## What it found in the mended code
 No wrong answer, but three ways to waste memory or time. Each has a scenario in
-`crates/sim/tests/sim/unreachable.rs` that fails without its fix.
+`lab/sim/tests/sim/unreachable.rs` that fails without its fix.
 
 | What was seen | Cause | Fix |
 |---|---|---|

@@ -3,7 +3,7 @@
 **Decision.** A transaction that meets a conflict is handed to its program's *lane*. The lane runs such transactions one
 after another against cached copies, and commits them in batches through the ordinary vote. It replaces
 [finishing at the owner, loans](finishing-at-the-owner.md), barriers and [the rule for two deciders](two-deciders.md).
-[The tour](../docs/architecture.md) has the design, and [the results](../docs/results-contention.md) have the commands.
+[The tour](../docs/architecture.md) has the design, and [the results](results-contention.md) have the commands.
 
 ## The problem
 

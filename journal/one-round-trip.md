@@ -29,7 +29,7 @@ The steps are cumulative, so each is judged by the row above. C, D and E are in
 [finishing-at-the-owner.md](finishing-at-the-owner.md), from the same runs.
 
 ```sh
-scripts/compare --bench '--scale 0.05 --seconds 6 --warm-up 1 --patience 3' \
+lab/measure/compare --bench '--scale 0.05 --seconds 6 --warm-up 1 --patience 3' \
   --run even --run rewrite --run tangle --run skewed \
   first-version f3ad668 6d057fa d5d36f7 4a343f9 1ffd26b
 ```
@@ -58,7 +58,7 @@ because the rate is low: at 8,000 a second they are about 2,100 µs, and at 18,0
 ## All five steps together
 
 ```sh
-scripts/compare --rounds 1 --bench '--scale 0.2 --seconds 8 --patience 3' 1ffd26b
+lab/measure/compare --rounds 1 --bench '--scale 0.2 --seconds 8 --patience 3' 1ffd26b
 ```
 
 One run each at 8,000 a second, in round trips of 61 ms, with the aim in brackets. All requests
@@ -105,7 +105,7 @@ The commit and its parent ran in turn with the first version, three times, on 32
 else to do. The round trip was 61 ms, and nothing was wrong.
 
 ```sh
-scripts/compare --cluster '--controllers 12 --link-delay 30ms --placement homed' --run skewed \
+lab/measure/compare --cluster '--controllers 12 --link-delay 30ms --placement homed' --run skewed \
   --bench '--scale 0.02 --hot-objects 40 --rate 8000 --seconds 4 --warm-up 1 --patience 3' \
   first-version eef3634 2a779b3
 ```
@@ -168,7 +168,7 @@ earlier round is left out: the host withheld a seventh of the CPU, and `chain` t
 
 Needed rests first began at 12,000 messages a second. `chain` seemed to brush that, for its run took
 3.0 and 3.8 ms, and 16 and 17 when programs ran at the leaders. They begin at 15,000. As built, by
-`scripts/compare --cluster '--controllers 12' --bench '--scale 0.2 --seconds 3 --warm-up 1 --patience 3'`:
+`lab/measure/compare --cluster '--controllers 12' --bench '--scale 0.2 --seconds 3 --warm-up 1 --patience 3'`:
 
 | | `even` p50 / p99 | `skewed` | `chain` | CPU µs, `even` and `chain` |
 |---|---|---|---|---|

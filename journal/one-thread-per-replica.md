@@ -9,7 +9,7 @@ its size. So the budget goes on wake-ups and system calls, and the node is built
 ## What was chosen
 - **One thread** runs the peer sockets, the HTTP server and the replica. There are already more
   processes than cores, so a second busy thread adds no capacity, and each hand-off adds a wake-up.
-  HTTP has [since moved to a thread of its own](the-front-door.md).
+  HTTP has since moved to a thread of its own.
 - **A turn** takes everything that has arrived, advances the replica once, and makes one write to
   each peer. No timer waited for a batch to fill; [a busy node now rests](cpu-per-transaction.md).
 - **One more thread** syncs the log, taking all that was queued during its last sync.

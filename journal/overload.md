@@ -1,6 +1,19 @@
 # Overload
 
-The first half tells of the first design and how it failed. [The second](#the-second-design) is what runs.
+**Decision.** Admission is decided once, at the node where a request enters. Each caller has a window there, which shrinks while work waits
+too long on *any* node that transactions pass through. What exceeds it waits outside, unparsed, and what has been let in is finished.
+
+| Design | Offered far too much |
+|---|---|
+| A limit on open transactions | 216 a second settled of 8,000 |
+| Every node refuses by a rank that the request drew | Fell to 5% of the rate, at twelve controllers |
+| [A window for each caller](#the-second-design), applied at gateways and at controllers | No collapse, but four places decided, and controllers threw away work that others had done |
+| **The same window, at the entrance alone. A node that lags tells the others** | One place. Its price: one slow group holds back work that would never have touched it |
+
+In the last, a node's lag is the least of its latest four samples, as in CoDel, and the aim is 80 ms. Steering by single samples took every hiccup of a
+busy machine for an overload. The price is real: two disks that take 400 ms in one group cut sends to other controllers from 1,000 a second to 230.
+
+The rest of this page tells how the window was found, on the old node and in its words: the *bar* is now the threshold, and a *rank* a priority.
 
 ## The problem
 

@@ -13,6 +13,8 @@ transaction once into new disks. No vote, seal, decision or move crosses a resto
 | Keep later transactions that do not depend on the lost ones | On a small, busy data set, 64% of them did by the third second |
 | **Settle the votes, cut, and check every transaction** | The prototype was right in all of 63 restores. This is what was built |
 
+This entry is of the reader and the rules for `FORMAT` 12. [The joined restore](join-restore.md) says what differs for today's node.
+
 ## The cut
 
 A controller is *whole* if its best log holds the directory's landmark and every commit that any of its disks has heard of, and if
@@ -38,9 +40,8 @@ identifier of `/v1/now` stayed good. But with a snapshot of a cluster that ran o
 at them showed another past. An identifier that was read at is logged, and one that never was gets `abandoned_history`, which is safe.
 
 **What cannot be seen.** Without the directory, a controller whose old disks lack only transactions that touched no other controller
-looks whole, so that result is never called proven, and the report says from where on something may be missing. The cut is not lowered
-to there, since one idle controller would then cost the others hours. With the directory, the same holds of copies younger than its last
-landmark, which it logs four times a second.
+looks whole. So does a copy that is younger than the directory's last landmark. The cut is then the lowest end of any controller, and
+[what lies above it is kept under new identifiers](bug-restore-from-disks-of-different-ages.md).
 
 ## Reading without the server
 
@@ -61,11 +62,10 @@ disk that cannot be read, and uses a log up to its hole.
 ## Writing
 
 Readers decode on a thread for each range, one thread merges and checks that each transaction is whole, and a thread for each new
-controller checks every hash and fills one replica. The other two are file copies with a manifest of their own. Since rows are dealt by
-slot, the number of controllers may change.
+controller checks every hash and fills one replica. Since rows are dealt by key, the number of controllers may change.
 
 - **The prototype had a trap.** It put the checkpoint at the log's founding entry. A replica that later lost its disk would be sent the
-  log from that entry, and never the checkpoint, and so would be empty in silence. A restored log begins at entry 2 or later.
+  log from that entry, and never the checkpoint, and so would be empty in silence. A restored log has no such entry.
 - **The founding token becomes an ordinary one,** but only the one that the old configuration named. One that was replaced there is still
   listed, and must not come back. With no configuration, it is revived only if it is the only one.
 - **Time** starts above the ceiling, 15 s above every logged time, and no earlier than the restoring machine's clock. Without the last,
@@ -77,7 +77,7 @@ slot, the number of controllers may change.
 
 ## Measured
 
-A release build, on four cores of a shared machine, from the page cache. The source was written by `383fbcbf` under
+With the writer for `FORMAT` 16: a release build, on four cores of a shared machine, from the page cache. The source was written by `383fbcbf` under
 `bench --workload skewed --scale 0.05 --rate 6000`, and killed under that load: 573,695 transactions, 3.3 million entries, 790 MB a replica set.
 
 | From | Seconds, in three runs | CPU | Transactions a second |

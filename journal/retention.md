@@ -29,10 +29,10 @@ been resending without a pause. Both date from `2ecba10`.
   than the grace gets No. That applies only once something has expired, and never to a letter. Its age counts from
   [its sending](bug-late-send-pays-twice.md): from its first launch, [a key paid twice](a-second-hostile-review.md).
 
-Every error is toward keeping a key for longer. An outage is not counted, up to 10 s are lost with each leader, and one
+Every error is toward keeping a key for longer. An outage is not counted, up to 10 s are lost with each leader (a 64th of the retention, if it was idle), and one
 vote in doubt holds back the expiry of all later keys on its controller. That costs index on disk, and its filters in memory.
 
-Four scenarios in `crates/sim/tests/sim/retention.rs` play an ordinary expiry, a leap with an outage, a
+Four scenarios in `lab/sim/tests/sim/retention.rs` play an ordinary expiry, a leap with an outage, a
 long doubt, and a resend that is held up. The last at first passed without its rule: its prepare
 arrived before the receipt had expired. A test on processes plays the long doubt too, which takes 100 s.
 

@@ -1,7 +1,7 @@
 # Sixty controllers
 
 The job at full size: 183 machines of 2 cores in three regions, 20 million objects, 40,000 a second.
-The figures are in [the results](../docs/results-sixty-controllers.md). This is how we got there, one
+The figures are in [the results](results-sixty-controllers.md). This is how we got there, one
 run for each step.
 
 ## The guess

@@ -144,7 +144,7 @@ They were only read, except where a row tells of a run.
 | `forgetting::nor_is_it_if_every_controller_was_down…` | As strict about time going back, since it judges the highest time that was told. But the old one also demanded that the time be told after a minute without controllers. The fix gives that up, as its entry records. **Mended** for what remains, which nothing demanded any more: `a_node_knows_the_date_after_a_minute_without_any_controller` |
 | `forgetting::not_even_the_first_time…` | The same steps, of which two moved out of the shared function |
 | `lane`: `a_firm_is_taken_to_lack_room…` | Accepted. The old scene had asserted [the bug](bug-lane-refuses-a-lone-post.md). Both outcomes are still demanded, and two tests of `lane_neighbours` have the lone post |
-| `cases/storage/a_later_accepted_loss_leaves_no_leader.py` | It was not wrong, and was deleted with its fix, as [cases are](../cases/README.md). Run again, it shows its bug at f842873, and passed three times of three at 9113aa3. Its two successors in `forgetting` also demand a commit and the whole history. They do not run on processes, and ask one node for its leader where it asked all whether they were ready |
+| `cases/storage/a_later_accepted_loss_leaves_no_leader.py` | It was not wrong, and was deleted with its fix, as [cases are](../lab/cases/README.md). Run again, it shows its bug at f842873, and passed three times of three at 9113aa3. Its two successors in `forgetting` also demand a commit and the whole history. They do not run on processes, and ask one node for its leader where it asked all whether they were ready |
 | `World::let_the_directory_diverge` | Accepted. Only one new test calls it, once. It forgets what the directory had written until then, and what follows is judged as ever. No storm and no older test is touched. That the directory can diverge there is [an open limit](bug-founding-disks-found-it-again.md) |
 | The simulator's assumptions: `Unarbitrated` and `Unopposed` | New reports, which are passed over as `Doubting` is. Every commit and abort is still held to one outcome |
 | No longer expected to fail: two of `forgetting`, `escrow_room::nor_does_a_timeout_tell…`, `node`'s `nor_is_one_that_was_replaced…`, and the SDK's `assert` with a sum | Stricter. Only the SDK's body changed, and it demands more |
@@ -216,7 +216,7 @@ Someone who had written none of them read the two mendings of 8edd5dd, and the c
 |---|---|
 | `demand_new_work`: a jump excuses `too_old` only if it is of 1 s or more | Accepted, and only stricter. It changes the retentions of 3 s and 6 s alone. No cluster can be given less than 60 s, so it demands nothing that a user was not promised |
 | `order.test.js`: the ten tests beside those that are expected to fail | Accepted, and only stricter. The old ones keep their files and assertions. The new ones were run, and pass. The last accepts no trap, and no error of the build but the known one |
-| `await_drained`: the old test | It was wrong, and the system was not. In the trace, clocks are set ahead at 30.3 s, and the wait ends at 51.47 s. By then dir-c shows the new time, and the leases of the other two run to 51.53 s and 51.60 s. That is the leap after 21 s that [is promised](../docs/operating.md#time), and `/readyz` must not invite the restart of another witness meanwhile |
+| `await_drained`: the old test | It was wrong, and the system was not. In the trace, clocks are set ahead at 30.3 s, and the wait ends at 51.47 s. By then dir-c shows the new time, and the leases of the other two run to 51.53 s and 51.60 s. That is the leap after 21 s that [is promised](../docs/time.md), and `/readyz` must not invite the restart of another witness meanwhile |
 | `await_drained`: its successor | Not quite as strict. It excused any directory node that was not ready, so also one that was stuck in silence until a leap freed it. **Mended:** the node must itself show a time over 1 s beyond the cluster's. Seed 43002643 still passes. The mending is that reader's own, and only adds a demand |
 
 ## A client that hangs up
@@ -248,7 +248,7 @@ The seed passes. A second reader accepted it: the old judge was wrong, and this 
 
 ## Named answers, and the demand for `Hopwire-Seen`
 
-A second reader, who wrote none of them, [has checked these](#a-second-reading-of-these-and-of-the-restores-successors).
+No second reader has checked these yet.
 
 | Test | Change, and why |
 |---|---|
@@ -258,23 +258,3 @@ A second reader, who wrote none of them, [has checked these](#a-second-reading-o
 | `outside/cells`: O14 | A quota may be `overtaken`, but only after an earlier try that was left in doubt, and so may have been applied since the version was read |
 | `outside/witness`: `firms_apart` | It passes over `id` and `key`, but only where they are exactly the request's own |
 | The SDK's `order.test.js` and `meaning.test` | What was allowed to be right or to trap must now fail to build. Two programs gain the bare import that the build asks for. An array that grows by holes traps |
-
-## A second reading of these, and of the restore's successors
-
-Each was compared with its text at `383fbcbf`. The successors are named in [replaced-tests.tsv](replaced-tests.tsv).
-
-| Test | Verdict |
-|---|---|
-| The cells' O14 | **Too loose, and tightened.** The excuse is sound, but one try in doubt excused every later `overtaken` of the run. A success shuts out all earlier tries, so the excuse now ends there. `outside/test_verdicts.py` tests that. The cells were not run again |
-| `a_command_goes_by_the_catalog_that_its_client_names` | **Weaker, and tightened.** It named only version 0, which is also the default and the catalog of before the pause. It names 7 again |
-| The other two tests of a command's age, and `nor_does_one_that_names_no_version` | Stricter: no such command runs. They had no lines in the list of successors, and now have |
-| The operators of both workloads, and `firms_apart` | As strict. An `id` or `key` that is not the request's own is still judged |
-| The SDK's tests of order and meaning | Stricter: a failure to build, in place of "right or traps" |
-| The simulator's two stretches, of `Scan::BYTES` | The same, since the old `u32::MAX` was capped at that |
-| `a_version_that_is_given_back_is_not_put_in_force` | **Its successor never gave a module,** and nothing tested `restore --module`. Now `only_the_very_module_that_was_lost_will_do…` does |
-| The rest of `lost_deployments`, and six tests of `ways_out` | As strict or more. Each keeps its fault, and demands the stop, unchanged sources, the digest, each acknowledgment up to the cut, tokens, timers and the audit. The two tests of a second loss share a successor that no longer starts a directory on old disks, since nothing can |
-| `the_feed_stops_just_before_half_a_transaction…` | The same assertions. Its halves now come from an edited backup, and real ones are in the frozen folders |
-| `excused_controller_aborts_what_it_acknowledged` | **Weaker by design, and in workload.** A restore drops the intact controller's last payments too, and lists them. The case had 60 clients that read on one controller and wrote on another, over 20 ms links. The successor has four that pay. [Such reads and links were tried apart from it](trying-to-break-the-restore.md) |
-| The other nine storage cases | Stricter: they were expected to fail, and their successors must pass. No successor uses the override beside a restore, where it has no part |
-
-Each drill waits for the backup just before its fault, so its bound of 5 s rules out an empty restore but not a slow backup. `a_follower_keeps_up…` tests that.

@@ -34,6 +34,12 @@ It was suspected that an old catalog turns away a peer whose seat has moved agai
 replaced machine's, and the newcomer was told never to start again. That lasted until the catalog was fetched. Now a node whose catalog is not
 fresh turns away only the address in its configuration, and drops any other stranger once it knows better.
 
+## A move is not a revocation
+At first any newer version refused a request that had come under too old a copy. Then the balancer began to make a version
+every second or so. In the 6 s before a leap the witnesses reserve nothing, so every copy grows old, and the simulator saw a healthy
+cluster answer a read with 503 because a replica had been ordered to move. Now such a request waits for the newer
+copy, and is refused only if a token or a program differs in it.
+
 ## Rules taken out
 | Without | What the tests saw |
 |---|---|

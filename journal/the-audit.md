@@ -9,7 +9,7 @@ identifiers. And a replay is serial by definition: each transaction reads what e
 All numbers are from one 32-core VM that other work kept at a load average of 80 to 95. CPU times
 mean something; wall times do not. The alternatives below were reasoned about, and not built.
 
-Later, [on a quiet machine](../docs/results-one-machine.md), `scripts/measure-audit` **missed both targets**:
+Later, [on a quiet machine](measurements-of-the-old-node.md), `lab/measure/audit` **missed both targets**:
 60,020 a second, using half the cores, and a cold p99 52% higher beside audits on the same machine.
 [The second pass](#the-second-pass) is what was done about that, and after it both were met.
 
@@ -144,7 +144,7 @@ for a file being replaced, and writes all of it out when it is closed.
 **`nice` is not enough.** A thread at nice 19 still holds its core for a time slice, and the core does not
 count as idle when a node wakes. The idle scheduling class gives way at once. The script now uses it, and
 the manual says to. `--under 'nice -n 19'` measures as before.
-`scripts/measure-audit --scale 0.05 --seconds 6`, cold p99 in ms:
+`lab/measure/audit --scale 0.05 --seconds 6`, cold p99 in ms:
 
 | Version | Audits under | Alone | Beside audits |
 |---|---|---|---|

@@ -23,7 +23,7 @@ The two checks do differ. With a planted flaw that backdates the identifier of a
 quiet object, the replay and the real-time check both complain and the cycle check finds nothing:
 the data is serializable, and only the identifiers lie. A stale GET trips both.
 
-Time to check a record from the sequential reference in `crates/check/tests` (release build, one
+Time to check a record from the sequential reference in `lab/check/tests` (release build, one
 thread, machine busy with other builds; the audit nearly doubles the number of exchanges):
 
 | Calls | Exchanges | Commits | Seconds |

@@ -38,12 +38,34 @@ is, and nothing takes a node's word for the sum. It gives up beyond a few thousa
 The demo has an address of its own, which passes reads to a living node with the browser's token. So
 the node that serves the console can be killed too, and no node has a route that kills.
 
-## What it costs
+## Ranges, moves and objects
+
+They are two more views, on routes that were already there, so the console can show nothing that its token could not read anyway.
+
+| Question | Chosen | Rejected, and not built |
+|---|---|---|
+| 36 nodes and 100 ranges | Two tables, with trouble first, and a filter by node | A grid of nodes by ranges has 3,600 cells, of which about 300 are filled |
+| A list's pages | Slices of what has been read at one cut, with up to ten requests for each | One request for each page: where most ids are destroyed, as orders are, most pages would be empty |
+| A member's list | It chooses an index, and types its name | A new route that names a token's owner |
+| A monitor | One node's `/metrics`, as a table | Opening `/v1/cluster` to it, which names members and objects |
+| Types | JSDoc, checked by the SDK's `tsc` | TypeScript would put a build step before `cargo build` |
+
+It was looked at on 36 real nodes with 100 controllers, while one node was killed, one drained and one range split. `/v1/activity` was then 509 kB,
+and the page took about 190 ms of CPU a second, on a very busy machine. That showed three faults which six nodes had hidden:
+
+- **The page froze when a node was retired.** The node still replied, but was no longer listed, and the loop that refreshes the page ended with an
+  exception. The last state stayed on the screen as if it were current. Its test fails without the mend.
+- The starved nodes went round many of their links, and one node's list of detours filled the whole panel. Beyond five, they are now only counted.
+- Naming each node's arrivals in the table of nodes pushed its other columns out of view. They are now only under Moves.
+
+CI does not start so large a cluster. Its test enlarges a real answer, and puts the moves and outages into that.
+
+## What tracing costs
 
 Commits 58ef57d (before) and 9e57c6b (after), release builds, `skewed` at scale 0.05 on 4 controllers
 30 ms apart, no console open. The machine was very busy: a load of 40 to 100 on 32 cores.
 
-Running them in turn (`scripts/compare`) told nothing. In µs of CPU a transaction:
+Running them in turn (`lab/measure/compare`) told nothing. In µs of CPU a transaction:
 
 | Offered | Before | After |
 |---|---|---|
@@ -57,7 +79,7 @@ So both ran *at once*, each offered 3,000 a second with the same seed, to suffer
 | After | 1,055 | 1,518 | 1,532 | 1,638 | 1,220 | 1,860 | 1,991 |
 
 The median is 1.0% more, and the worst 1.7%. In an eighth pair both fell behind, settling 2,680 and
-1,717 a second. A [later try](../docs/results-one-machine.md) at the cost to the sustained rate was too noisy to tell.
+1,717 a second. A [later try](measurements-of-the-old-node.md) at the cost to the sustained rate was too noisy to tell.
 
 Held to two cores with `taskset`, the demo settles 128 a second on 0.6 of one core and 515 MB.
 

@@ -5,8 +5,8 @@ leaders, a tally is an ordinary read and write, and a transaction that has lost 
 it lost. Every later version is measured against it.
 
 ```sh
-scripts/compare --rounds 1 --bench '--scale 0.2 --seconds 8 --patience 3' first-version
-scripts/compare --rounds 1 --bench '--scale 0.2 --seconds 8 --patience 3' --cluster '--controllers 12' first-version
+lab/measure/compare --rounds 1 --bench '--scale 0.2 --seconds 8 --patience 3' first-version
+lab/measure/compare --rounds 1 --bench '--scale 0.2 --seconds 8 --patience 3' --cluster '--controllers 12' first-version
 ```
 
 One run each, on an otherwise idle machine with 32 cores (AMD EPYC): 12 controllers, 4 million

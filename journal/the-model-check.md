@@ -1,6 +1,6 @@
 # The model check
 
-**Decision.** The protocols are checked as seven small models in `crates/spec`, in every reachable
+**Decision.** The protocols are checked as seven small models in `lab/spec`, in every reachable
 state. Each assumes what another shows. Each rule is taken out in turn, and a test demands a
 counterexample. The lane is modelled as an adversary that may run on anything, so that its caches,
 queues and reservations need no model, and may change without one.
@@ -61,6 +61,7 @@ under a minute together.
 | `commit` | 2 participants | 54,674 | 3 participants | 7.4 million |
 | | The same, as a lane's batch | 54,674 | | |
 | | The same, with prepares sent ahead | 55,952 | | |
+| | The same, voted on before its date | 164,535 | | |
 | | A sole participant | 324 | | |
 | | A bookmark | 208 | | |
 | `forgetting` | 4 attempts, and a mark with room for one span | 12,952 | | |
@@ -71,6 +72,7 @@ under a minute together.
 | | A letter sent, cancelled and delivered | 74,858 | 4 runs | 2,751,892 |
 | `adds` | 3 attempts, one a batch of 2; 6 kinds of claim; a cut inside a batch | 187,913 | 3 batches | 1,295,054 |
 | `dating` | 3 requests, 3 ticks, a lane's clock that says anything | 230,400 | 6 ticks | 6,681,805 |
+| `seats` | 5 seats on 3 to 5 machines and a newcomer, 1 pause, 3 restarts or moves | 120,653 | 6 of those | 8,463,868 |
 | `hand_over` | 2 hand-overs, 2 nodes, frozen clocks, 1 restart | 623,226 | 3 restarts | 3,027,090 |
 | `seating` | 3 machines, 1 logged move, 2 claims, 1 peer that forgets | 1,952,255 | | |
 | `rejoin` | 4 terms | 505,441 | | |
@@ -116,6 +118,10 @@ are always three or four. The five rules of `forgetting` are in [its own entry](
 | Only a pending bookmark is closed | one outcome | 9 |
 | A bookmark's coordinator awaits its commit | the answer | 5 |
 | Of prepares sent ahead, the gateway keeps one | the answer | 9 |
+| A seal awaits the date | dated | 11 |
+| An identifier is above its date | dated | 12 |
+| A seal is reported with the identifier's time | agreement | 16 |
+| A sole participant is asked only after the date | the answer | 9 |
 | **Receipts** (`receipt`) | | |
 | A receipt bars a vote | at most once | 10 |
 | So does a pending one | the same | 8 |

@@ -1,35 +1,53 @@
 # The simulator
 
-## The problem
-A fault test on real processes meets a few dozen faults a minute, and cannot meet the same one twice.
-The bugs that matter here need three faults within one round trip. So `crates/sim` runs every node's
-real `Replica` in one thread, and supplies only time, disks and links, all drawn from a seed.
+**Decision.** `lab/sim` runs every real `Node` of a cluster in one thread, and supplies only time, threads,
+disks and links, all drawn from a seed. Each turn of each task is an event of its own.
+
+| To simulate a node that has many threads | For | Against |
+|---|---|---|
+| Run it until it is idle at each input, as when a node was one replica | The cheapest: 0.28 s a seed | Nothing could fall between a gateway's turn and its replica's, which is where the new races are |
+| **One task's turn at a time, in a seeded order, each keeping a thread for a while** | Messages, syncs and crashes fall between any two turns. Queues form, so admission has something to measure | 0.39 s a seed. Two turns never overlap |
+| Real threads under a scheduler that explores, such as shuttle | It would also reach inside a turn | Not tried. Every lock and atomic would have to be its own |
 
 ```
 cargo run --profile sim -p hopwire-sim -- --seeds 0..20000    # or --fresh 500
 cargo run --profile sim -p hopwire-sim -- --seed 2550 --trace
+SIM_TRACE=1 cargo test -p hopwire-sim NAME -- --nocapture     # a scripted scenario
 ```
 
 `--release` works too, but has fewer checks and stops at the first seed that fails. A seed is about
-620 calls and 36 simulated seconds, and costs 0.11 to 0.14 s of CPU (on a busy machine).
+840 calls and 50 simulated seconds. The costs above are CPU time over seeds 0..1500 on a busy machine,
+when stores were still imitated.
+
+## The problem
+A fault test on real processes meets a few dozen faults a minute, and cannot meet the same one twice.
+The bugs that matter here need three faults within one round trip.
 
 ## Choices
-- **Each seed enables only some faults**, and draws its own topology, delays, heat and log limits.
+- **Each seed enables only some faults**, and draws its own delays, heat and log limits.
   Most also draw [timeouts, limits and retention](limits-and-timeouts-at-random.md).
+- **Each seed draws its cluster:** one to four regions, spread or homed, and anything from three nodes
+  that hold everything to a node for each replica. Each node has one to four threads and gateways.
+- **A turn takes time:** up to 0.3 ms, and a nanosecond for each unit of fuel. It has its effects at
+  once, and its thread is busy afterwards. In two seeds of three, tasks overtake each other.
+- **A fault befalls a node,** with all its replicas. Only damage restarts one replica alone. A disk
+  lies only to those of its groups that have no other liar, as the promises assume.
+- **The world overhears** what a task tells its own node. Where replicas share nodes that is many of the
+  prepares and reports, which its checks and ambushes would otherwise miss.
+- **A link is cut, or severed.** Nodes go round a cut. Severing also loses what goes round, so
+  the protocol must still be safe with no detour.
 - **Half of the seeds draw [their own programs](generated-programs.md)** as well.
 - **Ambushes.** A random crash seldom falls between two prepares. So the world watches what nodes
-  send, stops one in the middle of its turn, and strikes it, its peer, or their leaders.
+  send, stops one in the middle of its outputs, and strikes it, its peer, or their leaders.
 - **Faults fall inside bursts of calls.** Idle time is cheap, and shows little.
-- **A failure is a panic**, whether the assertion is a replica's or the simulator's. Each seed runs on
+- **A failure is a panic**, whether the assertion is a node's or the simulator's. Each seed runs on
   a thread named for it, so even a panic inside the Raft library names its seed.
 - **Healing is demanded, not assumed**: every request answered once, twelve new calls that may not be
   turned away, no holds, no remembered outcomes, the preferred leaders back, and every replica
   holding all that any replica ever applied. Three of the four bugs below were found only by this.
 - **So is [progress while a fault lasts](progress-during-a-fault.md).**
 - **The HTTP layer is imitated** (`interface.rs`), since the real handlers are tied to the runtime.
-  The files on disk are too: a write that a crash tears keeps some of its entries and loses its term
-  and vote. That is harsher than the real log, which drops it whole by its checksum, as the simulator
-  also did at first. Seeds 0 to 1,500 passed with it unchanged: nothing leaned on a write being whole.
+- **Storage is [not imitated](real-storage-in-the-simulator.md).** The real log and stores run on a disk in memory.
 
 ## Bugs it found
 Each has a test of its own that fails without the fix, because any change moves what a seed does.
@@ -53,8 +71,26 @@ last. I first gave the test the client's whole 5 s, which was the wrong way roun
 comes to suspect one replica pings the other two, a transaction is not launched again toward a
 controller known to be gone, and the test has its first limit back.
 
+### When nodes came to hold many replicas
+Two of these were rules that the rewrite had dropped. No promise of safety was broken.
+
+| Found by | What was seen | Cause | Fix |
+|---|---|---|---|
+| 63 of 1,500 seeds | A gateway kept a caller's entry for ever | Entries were dropped at a tick, and an idle gateway now gets none | Drop them when the last transaction ends |
+| 1 of 1,500 | A follower's outcomes grew throughout a one-way partition | It heard its leader, but could not ask the directory what to forget. Siblings no longer told it, since detours were thought to make that needless | A node tells the siblings that it cannot hear |
+| 2 of 3,000 | A lone transaction sat in its lane until it was shed | Its scout had only gathered copies. It came home having stopped at no replica, and was dropped as malformed | Copies count as well as stops |
+| 1 of 15,000 | A healed cluster said `contended` of an object that nobody else wanted | The last call's outcome came during a change of leader, found the queue full, and was dropped | Outcomes have room of their own |
+| A scenario | `unknown` after 5 s, where `unreachable` was due after 1.5 | A program tried a lost controller's nodes one by one | A node that falls silent has its groups watched, as before |
+| A scenario | A group of two was leaderless for 2 s | The restarted leader and its follower each thought that its turn came first, and split the vote twice | Candidates count turns without regard to who led |
+
+Three kinds of failure were the simulator's own. A healed lane with a patience of 73 ms shed a call that met
+a letter dated 170 ms ahead: `Timing` now names that relation, and such seeds let letters arrive between their last calls.
+Nodes that took a wait of 1 ms for overload turned work away when
+healed, since waking took 2. And three seeds gave a replica 300 bytes of log, which lasts less long than a snapshot
+takes, so a follower needed one after another. That is a true limit: **the memory for logs must outlast a transfer.**
+
 ## Planted bugs
-One at a time, against seeds 0..400. The number is how many seeds failed.
+One at a time, against seeds 0..400, when a node was one replica. The number is how many seeds failed.
 
 | Planted | Seeds | Mostly caught as |
 |---|---|---|
@@ -100,12 +136,16 @@ has a checksum, and a sender checks what it reads. That leaves bad memory, a bug
 The simulator damages history and logs, but no chunk.
 
 ## What it does not reach
-- Sockets, HTTP and real files. Tests on real processes cover those.
-- Time spent computing: a turn takes no time, so there is no overload.
+- Sockets, HTTP and the kernel's file systems. Tests on real processes cover those.
+- Two turns at the same instant. A program reads all the replicas of its node between the same two turns,
+  and a race within a mailbox or a lock cannot show. The scheduler has a test with real threads.
+- Overload. Turns are cheap, and only nodes that are made touchy shed work.
 - Faults before the program is deployed, and the operator's override.
 
 Receipts that expire, tokens, full queues and deployments were on this list, and
 [defects hid there](limits-and-timeouts-at-random.md).
 
-Seeds 0 to 20,000 were run again at `e4aca83`, with letters, upgrades and relaying: all clean, in
-2,678,851 transactions and 203 simulated hours.
+With nodes that hold many replicas, and the real log and stores, seeds 0 to 15,000 were run while the code
+still moved: 12.5 million calls, 2.0 million transactions and 227 simulated hours, at about 0.4 s a seed. Each
+2,500 reached every counted path that a storm can. Four failed, and none for a wrong answer: the outcome and the
+impatient lane above, a node that spun on cold reads, and the simulator's own check of a torn log.

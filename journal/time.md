@@ -13,6 +13,7 @@ argument. The bounds hold if **every monotonic clock runs within 200 ppm of true
 on them, and [no longer does](paused-clocks.md): a majority of the witnesses now dates each request, and has shown its time
 before its answer leaves. The bounds only propose identifiers, choose when to ask, and count spans of time.
 [Wall clocks](wall-clocks.md) decides how far those are followed.
+There are now [five seats](five-seats.md), which move.
 
 - **One rule instead of two.** The starting design had a lifetime for readings and, apart from it, a
   ceiling in the log. Here a reading expires when its upper bound reaches the ceiling, so the
@@ -29,10 +30,10 @@ Not tried: reading the time from the directory's leader for each transaction (ev
 would pass through one node), and hybrid logical clocks (they do not order unrelated transactions).
 
 ## Numbers
-All from the seeded world in `crates/directory/tests/simulated`, none from real machines. It runs the
+All from a seeded world (the tests are now in `lab/sim/tests/sim/directory`), none from real machines. It runs the
 real Raft group, with each clock at -200, 0 or +200 ppm, and 50 µs added to every trip. The worst
 wait on any node at any instant, over 24 seeds
-(`cargo test -p hopwire-directory --test simulated wait -- --nocapture`):
+(`cargo test -p hopwire-sim directory::wait -- --nocapture`):
 
 | | No link delay | 30 ms links |
 |---|---|---|

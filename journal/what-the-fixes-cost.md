@@ -67,4 +67,4 @@ The later fixes change only what follows a fault, a command, or a refusal by a m
 
 `FORMAT` went from 7 to 12, and `PROTOCOL` from 8 to 15. The log, its new note, the history's frames, manifests, checkpoints and the
 directory's log all changed, and nothing converts an older disk. Exports keep their format. The API gains the code `too_old`, the routes
-`/v1/catalog` and `/v1/modules`, and [headers that date a request](../docs/operating.md#late-requests). AssemblyScript programs that are built again [trap on overflow](bug-i32-wraps.md). Each bug's entry has its own costs.
+`/v1/catalog` and `/v1/modules`, and [headers that date a request](../docs/api.md#late-requests). AssemblyScript programs that are built again [trap on overflow](bug-i32-wraps.md). Each bug's entry has its own costs.

@@ -1,6 +1,6 @@
 # What TLS costs
 
-**The problem.** TLS and tokens may cost a tenth of the sustained rate. They [cost 12.8%](../docs/results-one-machine.md#what-tls-and-the-later-features-cost),
+**The problem.** TLS and tokens may cost a tenth of the sustained rate. They [cost 12.8%](measurements-of-the-old-node.md#what-tls-and-the-later-features-cost),
 though the CPU for a transaction rose by only 3%. [Access](access.md) has the earlier work. This entry looks for
 the rest. **It found no change to the product that was worth keeping.**
 
@@ -69,12 +69,12 @@ of five, by 9% or more, but in five more pairs by only 5% on average. So shares 
 
 ## The measure
 
-`scripts/measure-cost` had three faults. Only the plain cluster got the opening climb, and so a warmer start.
+`lab/measure/cost` had three faults. Only the plain cluster got the opening climb, and so a warmer start.
 A rate was the mean of a few turns, some of them strides of 10%. And the generator took a thread for each 2,000
 a second, as if it had a machine of its own, where beside its own cluster it takes one for each 4,000. Halving
 its connections should favour TLS a little. The script now treats both alike, averages every step, and says why a run failed.
 
-    scripts/measure-cost --controllers 6 --scale 0.03 --pairs 1 --budget 160 --rate RATE
+    lab/measure/cost --controllers 6 --scale 0.03 --pairs 1 --budget 160 --rate RATE
 
 | | `--rate` | Without | With | |
 |---|---|---|---|---|
@@ -89,7 +89,7 @@ a budget of 150 s. With about ten steps each, on this machine, **these do not sh
 rougher staircase of eight steps put TLS alone at 0%, members alone at +6% and both at -3%. So members alone are
 within the noise, though in the last row they twice failed at rates that plain had passed, with no more CPU.
 
-On all 32 cores, with nothing else running, [three runs](../docs/results-one-machine.md#what-tls-and-the-later-features-cost) gave
+On all 32 cores, with nothing else running, [three runs](measurements-of-the-old-node.md#what-tls-and-the-later-features-cost) gave
 -5.2%, -16.7% and -11.9%. The aim is missed.
 
 ## Not tried

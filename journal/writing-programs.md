@@ -36,7 +36,8 @@ at a V8 flag it does not know. A Rust program is now compiled again [even if it 
 
 ## A trap's line
 
-wasmi does not say which instruction trapped, so a source map beside the module would be of no use.
+Not every engine says which instruction trapped, and a verdict must be the same on all, so a source map
+beside the module would be of no use.
 The program has to keep its place in a global, and the question was where to set it.
 
 - Before each statement, in the syntax tree. In `a / f(b)` the call overwrites it, and the division
@@ -94,7 +95,7 @@ price is that a Rust author needs Node.js.
 ## The tutorial
 
 A test runs the page's shell blocks, and looks in their output for the lines that the page shows.
-From a fresh clone, with empty npm, pip and SDK caches and a nearby registry, they took 23 s in all,
+From a fresh clone, with empty npm, pip and SDK caches and a fast network, they took 23 s in all,
 15 s of it the Python environment. That is a machine pasting. No person has been timed.
 
 Trying it by hand found: `hopwire new my-app` was refused for its hyphen; `hopwire test` in the

@@ -1,5 +1,5 @@
 // The interpreter: it runs generated scripts over kinds of object whose stored bytes differ.
-// crates/check/src/probe/script.rs says the same in Rust, and a change to either must be made to
+// lab/check/src/probe/script.rs says the same in Rust, and a change to either must be made to
 // both. An @object cannot inherit, so each kind spells out the same three messages.
 
 import { Script, receive, run } from "./script";

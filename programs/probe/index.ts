@@ -1,5 +1,5 @@
 // The probe: a program made to be checked. One message performs a list of steps over any cells,
-// and returns everything that it observed. crates/check/src/probe says the same in Rust, and a
+// and returns everything that it observed. lab/check/src/probe says the same in Rust, and a
 // change to either must be made to both.
 
 import { Probe } from "./steps";

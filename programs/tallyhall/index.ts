@@ -21,6 +21,7 @@ const ESCROWS_PER_TRADE_MAX = 4;
 const CUSTODIANS_PER_TRADE_MAX = 32;
 const BOOKS_PER_TRADE_MAX = 32;
 const CUSTODY_DEPTH_MAX = 16;
+const USERS_PER_ESCROW_MAX = 256;
 const BULK_MAX = 500;
 
 /** Cash, and a position in one instrument. */
@@ -110,7 +111,8 @@ const BULK_MAX = 500;
 
   /**
    * Offers securities for sale. The new order holds them until it is bought or cancelled. The
-   * broker earns a commission, and each escrow that guarantees the offer earns a levy.
+   * broker earns a commission, and each escrow that guarantees the offer earns a levy. Give the order
+   * a dated id, `order:~MILLISECONDS-name@firm`, so that it can be forgotten once it is gone.
    *
    * The buyer chooses the guarantors of the purchase, and could choose its own. So the seller pays
    * its levy to no more of them than `sharedLevies`.
@@ -236,17 +238,32 @@ const BULK_MAX = 500;
   }
 }
 
-/** Money that a firm holds for others, up to a cap. */
+/**
+ * Money that a firm holds for others, up to a cap. A firm that may pay into it can also find out how
+ * much room is left, so its owner says which may.
+ */
 @object class Escrow {
   @owner firm: string = "";
   cap: i64 = 0;
-  balance: Tally = new Tally();
+  @shared balance: Tally = new Tally();
+  /** Whether every firm may use it. They may also if it belongs to no firm. */
+  openToAll: bool = false;
+  /** The firms that may use it, besides its own. */
+  users: string[] = [];
 
-  @create("owner") open(cap: i64, firm: string = ""): void {
+  @create("owner") open(cap: i64, firm: string = "", users: string[] = [], openToAll: bool = false): void {
     if (!actsFor(firm)) refuse("forbidden", "give your own name as the firm");
     requirePositive(cap, "cap");
     this.firm = firm;
     this.cap = cap;
+    this.admit(users, openToAll);
+  }
+
+  /** Says which firms may use it from now on, in place of those before. */
+  @message("owner") admit(users: string[] = [], openToAll: bool = false): void {
+    requireAtMost(USERS_PER_ESCROW_MAX, users.length, "too_many_users");
+    this.users = users;
+    this.openToAll = openToAll;
   }
 
   @message("owner") release(to: Ref<Account>, amount: i64): void {
@@ -298,6 +315,8 @@ const BULK_MAX = 500;
   }
 
   tryReceive(amount: i64): bool {
+    const mayUse = this.openToAll || this.firm == "" || actsFor(this.firm) || this.users.includes(caller().name);
+    if (!mayUse) refuse("forbidden", "the escrow's owner has not said that your firm may use it");
     return this.balance.tryAdd(amount, 0, this.cap);
   }
 }
@@ -408,10 +427,10 @@ const BULK_MAX = 500;
     }
   }
 
-  @message openEscrows(first: i32, count: i32, cap: i64): void {
+  @message openEscrows(first: i32, count: i32, cap: i64, openToAll: bool = false): void {
     requireBulk(first, count);
     for (let number = first; number < first + count; number++) {
-      Ref.named<Escrow>(this.nameOf(number)).create().open(cap, this.name);
+      Ref.named<Escrow>(this.nameOf(number)).create().open(cap, this.name, [], openToAll);
     }
   }
 
@@ -479,18 +498,13 @@ function findGuarantors(escrows: Ref<Escrow>[]): Escrow[] {
  *
  * Nor does it stop at a full one. The sender could keep changing one of its own that comes next,
  * and see from `attempts` whether the run had got that far.
- *
- * It saves before it refuses, so that the refusal holds the books just as a trade does. Otherwise the
- * sender could arrange a conflict that only a trade meets, and leave before it is tried again.
  */
 function payGuarantors(guarantors: Escrow[], levy: i64): void {
   let allFit = true;
   for (let i = 0; i < guarantors.length; i++) {
     if (!guarantors[i].tryReceive(levy)) allFit = false;
   }
-  if (allFit) return;
-  Ref.saveAll();
-  refuse("escrow_full", "this exceeds its cap");
+  if (!allFit) refuse("escrow_full", "this exceeds its cap");
 }
 
 function tradeValue(quantity: i64, price: i64): i64 {

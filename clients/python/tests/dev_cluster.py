@@ -14,6 +14,9 @@ from typing import Any
 REPOSITORY = Path(__file__).parents[3]
 BINARY = os.environ.get("HOPWIRE_BINARY", REPOSITORY / "target/debug/hopwire")
 
+#: `scripts/test-clients` builds it, and generates `sampler_api.py` from it.
+SAMPLER = os.environ.get("HOPWIRE_SAMPLER", REPOSITORY / "clients/sampler/sampler.wasm")
+
 
 @dataclass
 class DevCluster:
@@ -27,6 +30,11 @@ class DevCluster:
 
     def node(self, name: str) -> dict[str, Any]:
         return next(node for node in self.nodes if node["name"] == name)
+
+    def deploy_sampler(self) -> None:
+        settings = {"HOPWIRE_URL": ",".join(self.urls), "HOPWIRE_TOKEN": self.token}
+        command = [BINARY, "deploy", SAMPLER, "--patience=90s"]
+        subprocess.run(command, env=os.environ | settings, check=True)
 
     def signal(self, name: str, number: int) -> None:
         os.kill(self.node(name)["pid"], number)

@@ -3,9 +3,11 @@
 It is held more strictly than it is written: an answer may have no member that it does not name.
 """
 
+import base64
 import json
 import re
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, suppress
@@ -14,13 +16,22 @@ from typing import Any
 from uuid import uuid4
 
 import pytest
-from dev_cluster import DevCluster, dev_cluster
+from dev_cluster import BINARY, REPOSITORY, DevCluster, dev_cluster
 from jsonschema import Draft202012Validator
 from openapi_spec_validator import validate
 
 SEND = "POST /v1/objects/{id}/{message}"
+SENDS = "POST /v1/sends"
+QUERY = "POST /v1/objects/{id}/queries/{name}"
 RECEIPT = "GET /v1/objects/{id}/requests/{key}"
+WATCH = "GET /v1/watch"
 BODY_BYTES_MAX = 512 << 10
+#: Of a stream, only the first event's data is read.
+JSON_MEDIA = ("application/json", "text/event-stream")
+PUBLIC_KEY = (
+    "3059301306072a8648ce3d020106082a8648ce3d0301070342000493dec0eb44f49009c0b8768ebe6efee5a67089"
+    "b5638262b5f749e17ab3e058f8617c4ba5dbed3b8b45fd45fe425fb8b93533e9bcaa31e9448a43c29de57e26ac"
+)
 
 
 class Api:
@@ -43,10 +54,10 @@ class Api:
         self.disagreements: set[str] = set()
         #: What a path's parameter is, unless a call says otherwise.
         self.usual = {"id": "account:a", "message": "statement", "key": "paid", "kind": "account"}
-        self.usual |= {"controller": "0", "name": "c0-a", "hash": "0", "member": "bolt"}
+        self.usual |= {"controller": "0", "name": "east-2", "hash": "0", "member": "bolt"}
 
     def connect(self) -> HTTPConnection:
-        return HTTPConnection(self.cluster.node("c0-a")["url"].removeprefix("http://"))
+        return HTTPConnection(self.cluster.node("east-2")["url"].removeprefix("http://"))
 
     def call(
         self, line: str, body: Any = None, headers: dict[str, str] | None = None, **given: str
@@ -60,9 +71,10 @@ class Api:
         with closing(self.connect()) as connection:
             connection.request(method, path + given.get("query", ""), sent, headers)
             response = connection.getresponse()
-            status, answer = response.status, response.read()
-        media = response.getheader("Content-Type", "").split(";")[0]
-        answer = json.loads(answer) if media == "application/json" else answer
+            status, media = response.status, response.getheader("Content-Type", "").split(";")[0]
+            events = (each.removeprefix(b"data:") for each in response if each.startswith(b"data:"))
+            answer = next(events) if media == "text/event-stream" else response.read()
+        answer = json.loads(answer) if media in JSON_MEDIA else answer
         self.seen.add((line, str(status)))
         if status == 200 and "Hopwire-Seen" in parameters:
             self.version = self.expect(200, "GET /v1/catalog")["version"]
@@ -84,8 +96,11 @@ class Api:
     def compare(self, what: str, described: Any, media: str, value: Any) -> None:
         if media not in described.get("content", {}):
             self.disagreements.add(f"{what}: {media} is not described")
-        elif media == "application/json":
+        elif media in JSON_MEDIA:
             schema = described["content"][media]["schema"] | {"components": self.components}
+            if "$ref" in schema:
+                # It may be a part of another schema too, but here it is the whole.
+                schema["unevaluatedProperties"] = False
             for error in Draft202012Validator(schema).iter_errors(value):
                 self.disagreements.add(f"{what} at {error.json_path}: {error.message}")
 
@@ -120,7 +135,19 @@ def test_the_document_is_valid_and_describes_every_parameter_of_its_paths(api: A
 
 
 def test_every_described_answer_is_given_and_every_answer_is_as_described(api: Api) -> None:
-    for stage in (transact, operate, read_everything, trespass, err, overload, fail):
+    for stage in (
+        transact,
+        send_many,
+        operate,
+        query,
+        page_and_watch,
+        grow,
+        read_everything,
+        trespass,
+        err,
+        overload,
+        fail,
+    ):
         stage(api)
     assert not api.disagreements, "\n".join(sorted(api.disagreements))
     described = {(line, s) for line, each in api.operations.items() for s in each["responses"]}
@@ -140,15 +167,38 @@ def transact(api: Api) -> None:
     api.expect(200, "GET /v1/kinds/{kind}/objects", query="?limit=1")
 
 
+def send_many(api: Api) -> None:
+    payment = {"object": "account:a", "message": "pay"}
+    sends = [
+        {**payment, "key": key, "arguments": {"to": "account:b", "amount": amount}}
+        for key, amount in (("paid", 1), ("paid", 2), ("refused", -1))
+    ]
+    answers = api.expect(200, SENDS, {"sends": sends})["answers"]
+    assert [answer["status"] for answer in answers] == [200, 409, 422]
+    api.expect(413, SENDS, {"sends": sends * 334})
+    api.expect(429, SENDS, {"sends": sends}, {"Hopwire-Sent-After": "0"})
+
+
 def operate(api: Api) -> None:
     api.version = api.expect(200, "GET /v1/catalog")["version"]
     api.usual["hash"] = api.expect(200, "GET /v1/modules")["modules"][0]
     api.expect(200, "POST /v1/programs", api.expect(200, "GET /v1/modules/{hash}"))
+    api.version = api.expect(200, "GET /v1/catalog")["version"]
+    api.expect(200, "POST /v1/modules/{hash}/rollback")
     node = api.expect(200, "GET /v1/node")
     api.expect(200, "PUT /v1/members/{name}", {"peer": node["peer"], "url": node["url"]})
     api.expect(200, "PUT /v1/rehearsal/cuts", {"nodes": []})
+    replicas = api.expect(200, "GET /v1/placement")["controllers"][1]["replicas"]
+    api.expect(200, "PUT /v1/rehearsal/moves", {"controller": 1, "nodes": replicas})
     api.expect(200, "GET /v1/catalog")
     api.expect(200, "PUT /v1/time/leap", {"to": "2020-01-01T00:00:00Z"})
+    api.expect(200, "PUT /v1/protocol", {"protocol": 1})
+    api.expect(409, "PUT /v1/protocol", {"protocol": 1000})
+    cluster = api.expect(200, "GET /v1/backup")["identity"]["cluster"]
+    api.expect(200, "PUT /v1/backup/cut", {"cluster": cluster, "cut": "1" * 32})
+    api.expect(200, "GET /v1/switches")
+    api.expect(200, "PUT /v1/switches/{name}", {"on": True}, name="leases")
+    api.expect(200, "POST /v1/controllers/{controller}/split", {"at": None})
     api.expect(200, "PUT /v1/closed", {"closed": False})
     api.expect(200, "PUT /v1/quotas", {"connections": 1000})
     api.expect(200, "PUT /v1/quotas/{member}", {"fuel_per_second": 1})
@@ -157,10 +207,49 @@ def operate(api: Api) -> None:
     api.expect(200, "DELETE /v1/tokens/{id}", id=token)
 
 
+def query(api: Api) -> None:
+    api.cluster.deploy_sampler()
+    api.version = api.expect(200, "GET /v1/catalog")["version"]
+    api.expect(422, QUERY, id="odd_one:a", name="list")
+    api.expect(200, SEND, id="odd_one:a", message="get")
+    api.expect(200, QUERY, id="odd_one:a", name="list")
+
+
+def page_and_watch(api: Api) -> None:
+    blotter = REPOSITORY / "lab/measure/blotter"
+    access = ["--url", api.cluster.node("east-2")["url"], "--token", api.cluster.token]
+    subprocess.run([BINARY, "deploy", blotter, "--patience=90s", *access], check=True)
+    api.version = api.expect(200, "GET /v1/catalog")["version"]
+    api.expect(200, SEND, {"parties": ["acme"], "number": 1}, id="trade:1", message="book")
+    page = api.expect(200, "GET /v1/kinds/{kind}/objects", kind="trade", query="?index=unsettled")
+    assert len(page["objects"]) == 1
+    api.expect(200, WATCH, query="?kinds=trade&member=acme")
+    api.expect(410, WATCH, query=f"?kinds=trade&member=acme&after={0:032}")
+
+
+def grow(api: Api) -> None:
+    """A node joins, and never runs. The later stages may revoke it or drain it."""
+    token = api.expect(200, "POST /v1/invitations", {"expires_in_seconds": 60})["token"]
+    packed = base64.urlsafe_b64decode(token.removeprefix("hopwire_join_") + "==")
+    invited = bearer(re.findall(rb"0([0-9a-f]{48})", packed[16:])[0].decode())
+    address = {"peer": "127.0.0.1:1", "url": "http://127.0.0.1:2"}
+    machine = {"protocol": 0, "address": address, "key": PUBLIC_KEY}
+    enrolment = {"name": "south-1", "region": "south", "machine": machine, "claim": "0" * 64}
+    mismatch = api.expect(400, "POST /v1/join", enrolment, invited)["message"]
+    machine["protocol"] = int(re.findall(r"speaks protocol (\d+)", mismatch)[0])
+    api.expect(200, "POST /v1/join", enrolment, invited)
+    api.usual["name"] = "south-1"
+    api.expect(200, "DELETE /v1/nodes/{name}/drain")
+    api.expect(200, "PUT /v1/nodes/{name}/drain")
+    # Last, since the cluster retires a revoked node by itself, which would overtake a drain.
+    api.expect(200, "PUT /v1/members/{name}/machine", machine)
+    api.expect(200, "DELETE /v1/members/{name}/machine")
+
+
 def read_everything(api: Api) -> None:
     page = f"?first=0&last=0&after={0:032}&at={1:032}"
     for line in api.operations:
-        if line.startswith("GET"):
+        if line.startswith("GET") and line != WATCH:
             api.expect(200, line, query=page if line == "GET /v1/backup/history" else "")
 
 
@@ -204,9 +293,10 @@ def overload(api: Api) -> None:
 
 def fail(api: Api) -> None:
     api.expect(504, SEND, {"frozen": False}, {"Hopwire-Timeout-Ms": "1"}, message="freeze")
-    api.cluster.signal("c2-c", signal.SIGKILL)
+    api.cluster.signal("north-2", signal.SIGKILL)
     api.expect(200, "GET /v1/cluster")
-    for name in ("dir-a", "dir-b"):
+    api.expect(409, "PUT /v1/nodes/{name}/drain", name="north-1")
+    for name in ("east-1", "west-1", "north-1"):
         api.cluster.signal(name, signal.SIGKILL)
     while api.call("GET /readyz")[0] == 200 or api.call("GET /v1/now")[0] == 200:
         time.sleep(0.1)

@@ -73,6 +73,15 @@ def test_refusals_and_rejections_are_raised_and_absence_is_none(client: Client) 
     assert client.receipt("account:owing", "never") is None
 
 
+def test_a_dated_id_can_be_created_and_an_old_one_cannot(client: Client) -> None:
+    fresh = client.dated_id("account", "brief@acme")
+    client.send(fresh, "open", {"balance": 1})
+    assert fresh.startswith("account:~")
+    assert client.get(fresh)
+    with pytest.raises(Refused, match="id_too_old"):
+        client.send("account:~1000-brief@acme", "open", {"balance": 1})
+
+
 def test_text_is_sent_as_utf8_and_takes_no_more_of_the_limit(client: Client) -> None:
     instrument = "é" * 100_000
     client.send("account:accented", "open", {"balance": 0, "instrument": instrument})
@@ -100,8 +109,8 @@ def assert_each_applied_once(cluster: DevCluster, commits: list[Committed]) -> N
 
 
 def gateways(cluster: DevCluster) -> list[str]:
-    """Whichever of the first two the client prefers, it loses it."""
-    return [cluster.node(name)["url"] for name in ("c0-a", "c1-b", "c2-c")]
+    """Whichever of the first two the client prefers, it loses it. Each leads a controller."""
+    return [cluster.node(name)["url"] for name in ("east-2", "west-1", "north-1")]
 
 
 def test_threads_pay_exactly_once_while_their_node_is_killed(distant: DevCluster) -> None:
@@ -113,7 +122,7 @@ def test_threads_pay_exactly_once_while_their_node_is_killed(distant: DevCluster
             commits.append(client.send("account:payer", "pay", arguments))
 
     def strike() -> None:
-        for name, count in (("c0-a", 30), ("c1-b", 90)):
+        for name, count in (("east-2", 30), ("west-1", 90)):
             while len(commits) < count and not all(payer.done() for payer in payers):
                 client.now()
             distant.signal(name, signal.SIGKILL)
@@ -132,7 +141,7 @@ def test_threads_pay_exactly_once_while_their_node_is_killed(distant: DevCluster
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "paused"])
 def test_tasks_pay_exactly_once_while_their_node_is(distant: DevCluster, fault: int) -> None:
     commits: list[Committed] = []
-    victims = {30: "c0-a", 90: "c1-b"}
+    victims = {30: "east-2", 90: "west-1"}
 
     async def pay(client: AsyncClient) -> None:
         for _ in range(PAYMENTS_EACH):
@@ -156,3 +165,13 @@ def test_tasks_pay_exactly_once_while_their_node_is(distant: DevCluster, fault: 
         for victim in victims.values() if fault == signal.SIGSTOP else ():
             distant.signal(victim, signal.SIGCONT)
     assert_each_applied_once(distant, commits)
+
+
+def test_a_client_that_follows_the_nodes_outlives_the_only_one_that_it_was_given() -> None:
+    with dev_cluster("--tls") as cluster:
+        url = cluster.node("east-2")["url"]
+        with Client(url, cluster.token, ca=cluster.ca, follow_nodes=True) as client:
+            client.send("account:payer", "open", {"balance": 5})
+            client.send("account:payee", "open", {"balance": 0})
+            cluster.signal("east-2", signal.SIGKILL)
+            client.send("account:payer", "pay", {"to": "account:payee", "amount": 5})

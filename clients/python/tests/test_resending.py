@@ -36,11 +36,13 @@ def serve(*script: Answer, distance: float = 0) -> Iterator[tuple[str, list[str]
 
         def do_POST(self) -> None:
             self.rfile.read(int(self.headers["Content-Length"]))
+            if self.path == "/v1/sends":
+                return self.answer(404, {"outcome": "rejected", "code": "unknown_route"}, {})
             keys.append(self.headers["Idempotency-Key"])
             status, body, headers = script[min(len(keys), len(script)) - 1]
             if isinstance(body, dict) and "id" not in body:
                 body = {"id": "a:b", "key": keys[-1], **body}
-            self.answer(status, body, headers)
+            return self.answer(status, body, headers)
 
         def answer(self, status: int, body: Any, headers: dict[str, str]) -> None:
             time.sleep(distance)
@@ -106,6 +108,7 @@ def test_a_proxys_200_does_not_pass_for_a_commit(body: Any) -> None:
 
 
 STATE = {"seq": 1, "history_id": "0a", "fields": {}, "at": "0a", "entries": []}
+STATE |= {"time": "2027-01-08T00:00:00.000Z"}
 
 
 @pytest.mark.parametrize(

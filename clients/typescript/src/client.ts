@@ -1,15 +1,38 @@
 import { randomUUID } from "node:crypto";
 
-import type { Committed, Entry, Fields, HopwireObject, Transaction, Value } from "./answers.js";
+import type {
+  Committed,
+  Change,
+  Cut,
+  Entry,
+  Event,
+  Fields,
+  HopwireObject,
+  Page,
+  Queried,
+  Returned,
+  Search,
+  Transaction,
+  Value,
+} from "./answers.js";
 import { Cluster } from "./cluster.js";
 import { HopwireError, Rejected } from "./errors.js";
 import { headerText, type Names, path } from "./http.js";
 import { encode } from "./json.js";
 import type { Options } from "./options.js";
+import type { ProgramSchema } from "./schemas.js";
+import { watch, type Watching } from "./watch.js";
 
 const PAGE = 1000;
 const COMMITTED = ["outcome", "historyId", "result", "hops", "attempts"];
 const OBJECT = ["id", "seq", "historyId", "fields", "at"];
+
+export interface Span {
+  after?: number | undefined;
+  at?: Cut | undefined;
+  from?: Cut | undefined;
+  to?: Cut | undefined;
+}
 
 /**
  * A handle on a cluster. Make one and share it.
@@ -44,6 +67,7 @@ export class Client {
       headers,
       body: encode(args),
       names: { id: object, key },
+      message,
     };
     try {
       return committed(
@@ -54,6 +78,28 @@ export class Client {
       if (failure instanceof HopwireError) failure.key = key;
       throw failure;
     }
+  }
+
+  /**
+   * Runs one of the program's queries at the cut `at`, or else now. It leaves no record.
+   *
+   * Throws `Refused` if the program says no.
+   */
+  async query<Result = Value>(
+    object: string,
+    query: string,
+    args: Fields = {},
+    { at }: { at?: Cut | undefined } = {},
+  ): Promise<Queried<Result>> {
+    const answer = (await this.#cluster.ask({
+      method: "POST",
+      path: path(["objects", object, "queries", query], { at }),
+      headers: { "content-type": "application/json" },
+      body: encode(args),
+      members: ["result", "at", "time"],
+      names: { id: object },
+    })) as Queried<Result>;
+    return { ...returned(answer), at: answer.at, time: answer.time };
   }
 
   /** The stored answer to a send; a refusal is thrown. Null if it has not settled so far. */
@@ -69,7 +115,7 @@ export class Client {
   /** An object at the cut `at`, or else now. Null if it does not exist there. */
   async get<State = Fields>(
     object: string,
-    { at }: { at?: string | undefined } = {},
+    { at }: { at?: Cut | undefined } = {},
   ): Promise<HopwireObject<State> | null> {
     return this.#fetchUnlessAbsent(path(["objects", object], { at }), OBJECT, { id: object });
   }
@@ -79,13 +125,29 @@ export class Client {
     return (await this.#fetch<{ historyId: string }>(path(["now"]), ["historyId"])).historyId;
   }
 
-  /** An object's entries beyond the number `after`, up to the cut `at` or else to now. */
+  /**
+   * `kind:~MILLISECONDS-name`, dated by the cluster's clock. `name` may end in `@home`.
+   *
+   * It can be created only within an hour, so the cluster need not remember it for ever once it is
+   * destroyed. Keep it with the key: a resend must name the same id.
+   */
+  async datedId(kind: string, name: string): Promise<string> {
+    type Now = { milliseconds: number | bigint };
+    const { milliseconds } = await this.#fetch<Now>(path(["now"]), ["milliseconds"]);
+    return `${kind}:~${milliseconds}-${name}`;
+  }
+
+  /**
+   * An object's entries beyond the number `after`, up to the cut `at` or else to now.
+   *
+   * With `from` and `to`, only those between the two cuts.
+   */
   async *history<State = Fields>(
     object: string,
-    { after, at }: { after?: number | undefined; at?: string | undefined } = {},
+    { after, at, from, to }: Span = {},
   ): AsyncIterable<Entry<State>> {
     do {
-      const wanted = path(["objects", object, "history"], { after, at, limit: PAGE });
+      const wanted = path(["objects", object, "history"], { after, at, from, to, limit: PAGE });
       const page = await this.#fetch<{ entries: Entry<State>[]; at: string }>(
         wanted,
         ["entries", "at"],
@@ -104,7 +166,7 @@ export class Client {
   async *feed({
     after,
     at,
-  }: { after?: string | undefined; at?: string | undefined } = {}): AsyncIterable<Transaction> {
+  }: { after?: Cut | undefined; at?: Cut | undefined } = {}): AsyncIterable<Transaction> {
     type Page = { transactions: Transaction[]; next: string; caughtUp: boolean };
     at ??= await this.now();
     for (;;) {
@@ -122,7 +184,7 @@ export class Client {
   /** The objects of a kind at one cut, in order of id. For auditors and operators. */
   async *list<State = Fields>(
     kind: string,
-    { at }: { at?: string | undefined } = {},
+    { at }: { at?: Cut | undefined } = {},
   ): AsyncIterable<HopwireObject<State>> {
     type Page = { objects: Omit<HopwireObject<State>, "at">[]; next: string | null; at: string };
     let after: string | undefined;
@@ -132,6 +194,46 @@ export class Client {
       [after, at] = [page.next ?? undefined, page.at];
       for (const listed of page.objects) yield { ...listed, at };
     } while (after !== undefined);
+  }
+
+  /** One page of an index that the kind's program declares. */
+  async page<State = Fields>(
+    kind: string,
+    index: string,
+    { is, from, to, ...rest }: Search = {},
+  ): Promise<Page<HopwireObject<State>>> {
+    const [json, start, end] = [is, from, to].map((it) => (it === undefined ? it : encode(it)));
+    const wanted = path(["kinds", kind, "objects"], {
+      index,
+      is: json,
+      from: start,
+      to: end,
+      ...rest,
+    });
+    const { objects, next, at } = await this.#fetch<Page<HopwireObject<State>>>(wanted, [
+      "objects",
+      "next",
+      "at",
+    ]);
+    return { objects: objects.map((listed) => ({ ...listed, at })), next, at };
+  }
+
+  /**
+   * What each transaction changes of a member's objects of these kinds, once and in order.
+   *
+   * It reconnects by itself, and throws if it has made no progress when patience runs out.
+   */
+  watch<State = Fields>(
+    kinds: readonly string[],
+    options: Watching = {},
+  ): AsyncIterable<Event<Change<State>>> {
+    return watch(this.#cluster, kinds, options) as AsyncIterable<Event<Change<State>>>;
+  }
+
+  /** The programs in force, with their schemas. */
+  async programs(): Promise<ProgramSchema[]> {
+    return (await this.#fetch<{ programs: ProgramSchema[] }>(path(["programs"]), ["programs"]))
+      .programs;
   }
 
   /** Closes the connections. Sends that are still open end as `Unknown`. */
@@ -159,6 +261,14 @@ export class Client {
 }
 
 function committed<Result>(body: object, key: string): Committed<Result> {
-  const { historyId, result, hops, attempts } = body as Omit<Committed<Result>, "key">;
-  return { key, historyId, result, hops, attempts };
+  const { historyId, committedAt, hops, attempts, ...rest } = body as Omit<
+    Committed<Result>,
+    "key"
+  >;
+  const dated = committedAt && { committedAt: new Date(committedAt) };
+  return { key, historyId, ...dated, ...returned(rest), hops, attempts };
+}
+
+function returned<Result>({ result, resultType }: Returned<Result>): Returned<Result> {
+  return resultType ? { result, resultType } : { result };
 }

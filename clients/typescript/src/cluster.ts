@@ -1,10 +1,12 @@
 // Choosing a node, and trying again.
 
+import { randomUUID } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { ResendBudget } from "./budget.js";
 import { Dates, type Tries } from "./dates.js";
+import { chooseUrls, type NodeList } from "./discovery.js";
 import { Aborted, HopwireError, Refused, Rejected, Unknown } from "./errors.js";
 import { headerText, type Request, success } from "./http.js";
 import { Node } from "./node.js";
@@ -16,13 +18,19 @@ const NEAR_MS = 5;
 const GRACE_MS = 1_000;
 /** With no other node to turn to, hanging up on a busy one gains nothing. */
 const SILENCE_ALONE_MS = 12_000;
+const DISCOVER_EVERY_MS = 5_000;
 const PAUSE_FIRST_MS = 10;
 const PAUSE_MAX_MS = 500;
 
 type Attempt = { body: object } | { failure: HopwireError; waitMs: number };
 
 export class Cluster {
-  readonly #nodes: Node[];
+  readonly #given: Node[];
+  /** Those that it has discovered, and then the rest of those that it was given. */
+  #nodes: Node[];
+  readonly #newNode: (url: string) => Node;
+  readonly #seed = randomUUID();
+  #discoverAt: number;
   readonly #headers: Record<string, string>;
   readonly #timeoutMs: number;
   readonly #patienceMs: number;
@@ -37,8 +45,11 @@ export class Cluster {
     if (urls.length === 0) throw new TypeError("give the URL of at least one node");
     const caPath = options.ca ?? process.env["HOPWIRE_CA"]?.trim();
     const ca = caPath ? readFileSync(caPath, "utf8") : undefined;
-    const silenceMs = options.silenceMs ?? (urls.length > 1 ? 1_000 : SILENCE_ALONE_MS);
-    this.#nodes = urls.map((url) => new Node(url, ca, silenceMs));
+    const isAlone = urls.length === 1 && !options.followNodes;
+    const silenceMs = options.silenceMs ?? (isAlone ? SILENCE_ALONE_MS : 1_000);
+    this.#newNode = (url) => new Node(url.trim(), ca, silenceMs);
+    this.#nodes = this.#given = urls.map(this.#newNode);
+    this.#discoverAt = options.followNodes ? -Infinity : Infinity;
     this.#timeoutMs = options.timeoutMs ?? 5_000;
     this.#patienceMs = options.patienceMs ?? 30_000;
     const token = options.token ?? variable("HOPWIRE_TOKEN");
@@ -54,13 +65,15 @@ export class Cluster {
     let doubt: Unknown | undefined;
     const tries: Tries = { latest: 0 };
     for (let longest = PAUSE_FIRST_MS; ; longest = Math.min(longest * 2, PAUSE_MAX_MS)) {
+      request.stream?.signal.throwIfAborted();
       let attempt = await this.#askOnce(request, tries);
       // A client that has been idle is told the time this way. After a doubt, patience comes first.
       if (isTooOld(attempt) && !doubt) attempt = await this.#askOnce(request, tries);
+      if (request.stream?.hasAdvanced()) return {};
       if ("body" in attempt) return attempt.body;
       const { failure, waitMs } = attempt;
-      if (failure instanceof Refused) throw failure;
-      if (failure instanceof Unknown && request.method === "POST") {
+      if (failure instanceof Refused || failure.code === "index_too_large") throw failure;
+      if (failure instanceof Unknown && request.message !== undefined) {
         doubt = failure;
         tries.doubt ??= tries.latest;
       }
@@ -86,11 +99,15 @@ export class Cluster {
     let waitMs = 0;
     try {
       if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
-      if (this.#nodes.length > 1) for (const node of this.#nodes) node.probeIfDue(this.#headers);
-      const dates = request.method === "POST" && this.#dates.headers(tries);
+      if (this.#nodes.length > 1 || this.#discoverAt < Infinity) {
+        for (const node of this.#nodes) node.probeIfDue(this.#headers);
+      }
+      // If it fails, the nodes that it has will do until the next time.
+      if (performance.now() >= this.#discoverAt) this.#discover().catch(() => {});
+      const dates = request.message !== undefined && this.#dates.headers(tries);
       const signed = { ...request, headers: { ...this.#headers, ...request.headers, ...dates } };
       const node = this.#bestNode();
-      const response = await node.exchange(signed, this.#timeoutMs + GRACE_MS);
+      const response = await node.gatherer.exchange(signed, this.#timeoutMs + GRACE_MS);
       this.#dates.hear(response.time);
       if (response.status < 500 && response.status !== 429) this.#budget.earn();
       // A node in trouble speaks only for itself. Overload and contention are everywhere.
@@ -106,6 +123,23 @@ export class Cluster {
     } catch (error) {
       const failure = error instanceof HopwireError ? error : new Unknown("no_answer", `${error}`);
       return { failure, waitMs };
+    }
+  }
+
+  async #discover(): Promise<void> {
+    this.#discoverAt = performance.now() + DISCOVER_EVERY_MS;
+    const request = { method: "GET", path: "/v1/nodes", headers: this.#headers } as const;
+    const response = await this.#bestNode().exchange(request, DISCOVER_EVERY_MS);
+    const list = success(response, { ...request, members: ["nodes"] }) as NodeList;
+    if (this.#isClosed) return;
+    const before = this.#nodes;
+    const chosen = chooseUrls(list, new URL(this.#given[0]!.url).protocol, this.#seed).map(
+      (url) => before.find((node) => node.url === url) ?? this.#newNode(url),
+    );
+    this.#nodes = [...new Set([...chosen, ...this.#given])];
+    for (const node of before.filter((node) => !this.#nodes.includes(node))) {
+      // Its open requests have ended by then.
+      setTimeout(() => node.close(), this.#timeoutMs + GRACE_MS).unref();
     }
   }
 

@@ -13,6 +13,8 @@ const WINDOW_BYTES = 16 << 20;
  * limit of 10 MB it drops every answer. So the limit is put out of reach.
  */
 const SESSION_MEGABYTES = 2 ** 31 - 1;
+/** A node that works says something on a stream well within this. */
+export const STREAM_SILENCE_MS = 20_000;
 
 export class Connection {
   readonly #url: string;
@@ -69,7 +71,8 @@ export class Connection {
     this.#session.destroy(new Error(reason));
   }
 
-  #transmit({ method, path, headers, body }: Request, waitMs: number): Promise<Response> {
+  #transmit(request: Request, waitMs: number): Promise<Response> {
+    const { method, path, headers, body, onLine } = request;
     return new Promise((resolve, reject) => {
       const target = { ":method": method, ":authority": this.#authority, ":path": path };
       const stream = this.#session.request({ ...target, ...headers });
@@ -78,10 +81,12 @@ export class Connection {
         clearTimeout(timer);
         reject(new Unknown("no_answer", `no answer from ${this.#url}: ${reason}`));
       };
-      const timer = setTimeout(() => {
-        fail(`waited ${waitMs} ms`);
-        stream.close(constants.NGHTTP2_CANCEL);
-      }, waitMs);
+      const giveUpAfter = (ms: number): NodeJS.Timeout =>
+        setTimeout(() => {
+          fail(`waited ${ms} ms`);
+          stream.close(constants.NGHTTP2_CANCEL);
+        }, ms);
+      let timer = giveUpAfter(waitMs);
       stream.on("response", (answer) => {
         response.status = Number(answer[":status"]);
         response.retryAfterMs = Math.max(Number(answer["retry-after"]) * 1000 || 0, 0);
@@ -94,6 +99,22 @@ export class Connection {
         }
         response.body += text;
         this.#silentTurns = 0;
+        if (!onLine || response.status !== 200 || !text.includes("\n")) return;
+        const lines = response.body.split("\n");
+        response.body = lines.pop()!;
+        try {
+          for (const line of lines) onLine(line, response.time);
+        } catch {
+          fail("its answers are not a Hopwire node's");
+          stream.close(constants.NGHTTP2_CANCEL);
+        }
+        if (!request.stream) return;
+        clearTimeout(timer);
+        stream.pause();
+        void request.stream.drained().then(() => {
+          if (!stream.destroyed) timer = giveUpAfter(STREAM_SILENCE_MS);
+          stream.resume();
+        });
       });
       stream.on("end", () => response.status !== 0 && resolve(response));
       stream.on("error", (error: Error) => fail(error.message));

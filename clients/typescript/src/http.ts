@@ -12,6 +12,21 @@ export interface Request {
   members?: string[];
   /** What every answer to it names. */
   names?: Names;
+  /** Only a send has one. */
+  message?: string;
+  /** Takes each line of a 200 as it comes, with the response's time. They are not in its body. */
+  onLine?: (line: string, time: string | undefined) => void;
+  /** Only for an answer that has no end. */
+  stream?: Stream;
+}
+
+export interface Stream {
+  /** Hangs up. */
+  signal: AbortSignal;
+  /** No more is read until this has resolved. */
+  drained(): Promise<void>;
+  /** If so, it must not be asked for again from the same place. */
+  hasAdvanced(): boolean;
 }
 
 export interface Names {
@@ -35,6 +50,8 @@ interface Problem {
   controller?: number | null;
   limit?: string;
   historyId?: string;
+  /** A query's cut. */
+  at?: string;
 }
 
 const FAILURES = new Map<string, typeof HopwireError>([
@@ -57,7 +74,8 @@ export function success({ status, body }: Response, { members = [], names = {} }
     object,
     controller,
     limit,
-    historyId,
+    at,
+    historyId = at,
   }: Problem = found ?? {};
   const isWhole = found && members.every((name) => name in found);
   if (status === 200 && isWhole && (outcome ?? "committed") === "committed") return found;
@@ -71,7 +89,8 @@ export function success({ status, body }: Response, { members = [], names = {} }
 
 export function path(segments: string[], query: Record<string, unknown> = {}): string {
   const given = Object.entries(query).filter(([, value]) => value !== undefined);
-  const pairs = given.map(([name, value]) => `${name}=${encodeURIComponent(String(value))}`);
+  const spell = (it: unknown): string => (it instanceof Date ? it.toISOString() : String(it));
+  const pairs = given.map(([name, value]) => `${name}=${encodeURIComponent(spell(value))}`);
   const start = `/v1/${segments.map(encodeURIComponent).join("/")}`;
   return pairs.length > 0 ? `${start}?${pairs.join("&")}` : start;
 }

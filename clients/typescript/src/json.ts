@@ -9,13 +9,19 @@ const PAYLOADS = new Set(["fields", "result", "arguments"]);
 /** From here on a number is written with an exponent, which no node takes for an integer. */
 const EXPONENT_FROM = 1e21;
 
-export function encode(value: object): string {
-  return stringify(value, refuseInexact) ?? "null";
+export function encode(value: unknown): string {
+  return stringify(value, forJson) ?? "null";
 }
 
 /** A program's values keep their names and have `bigint`s. What surrounds them is JavaScript's. */
 export function decode(text: string): unknown {
   return envelope(parse(text));
+}
+
+/** A `Map` would otherwise be sent as an empty object, and a huge integer be taken for a float. */
+function forJson(name: string, value: unknown): unknown {
+  if (typeof value === "bigint") return BigInt.asIntN(64, value) === value ? value : String(value);
+  return value instanceof Map ? Object.fromEntries(value) : refuseInexact(name, value);
 }
 
 function refuseInexact(name: string, value: unknown): unknown {
@@ -34,7 +40,11 @@ function envelope(value: unknown): unknown {
   if (typeof value !== "object" || value === null) return value;
   const members = Object.entries(value).map(([name, member]) => [
     name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase()),
-    PAYLOADS.has(name) ? member : envelope(member),
+    PAYLOADS.has(name)
+      ? member
+      : name === "time" && typeof member === "string"
+        ? new Date(member)
+        : envelope(member),
   ]);
   return Object.fromEntries(members);
 }

@@ -1,6 +1,8 @@
 // One node, and what a client believes about it. A wrong belief costs time and no more.
 
-import { Connection } from "./connection.js";
+import { Connection, STREAM_SILENCE_MS } from "./connection.js";
+import { Aborted } from "./errors.js";
+import { Gatherer } from "./gather.js";
 import type { Request, Response } from "./http.js";
 
 /** Other nodes are preferred for this long after one has failed, or has come back. */
@@ -11,15 +13,19 @@ const PROBE_UP_MS = 30_000;
 const ROUND_TRIPS_PER_PROBE = 3;
 
 export class Node {
+  readonly url: string;
+  readonly gatherer: Gatherer = new Gatherer(this);
   roundTripMs = Infinity;
   /**
    * Time alone does not clear this. Finding that a node is still silent is slow, so a probe pays
    * for it and no request does.
    */
   isDown = false;
-  readonly #connect: () => Connection;
+  readonly #connect: (silenceMs: number) => Connection;
   readonly #silenceMs: number;
   #connection: Connection | undefined;
+  /** Each stream has a connection to itself, so that a quiet one is seldom pinged. */
+  readonly #streams = new Set<Connection>();
   #failedAt = -Infinity;
   #probeAt = -Infinity;
   #isProbing = false;
@@ -29,7 +35,8 @@ export class Node {
     if (!URL.canParse(url) || !/^https?:\/\/[^/]+\/?$/.test(url)) {
       throw new TypeError(`"${url}" is not a node's URL: write it as https://HOST:PORT`);
     }
-    this.#connect = () => new Connection(url, ca, silenceMs);
+    this.url = new URL(url).origin;
+    this.#connect = (silence) => new Connection(url, ca, silence);
     this.#silenceMs = silenceMs;
   }
 
@@ -40,14 +47,23 @@ export class Node {
   }
 
   async exchange(request: Request, waitMs: number): Promise<Response> {
-    if (!this.#connection || this.#connection.isClosed) this.#connection = this.#connect();
+    // A send may have waited for company since.
+    if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
+    const connection = request.stream ? this.#connect(STREAM_SILENCE_MS) : this.#shared();
+    const hangUp = (): void => connection.close();
+    const signal = request.stream?.signal;
+    signal?.addEventListener("abort", hangUp);
+    if (signal) this.#streams.add(connection);
     try {
-      const response = await this.#connection.exchange(request, waitMs);
+      const response = await connection.exchange(request, waitMs);
       if (response.status >= 500) this.noteFailure();
       return response;
     } catch (failure) {
-      this.#handleSilence();
+      if (!signal?.aborted) this.#handleSilence();
       throw failure;
+    } finally {
+      signal?.removeEventListener("abort", hangUp);
+      if (this.#streams.delete(connection)) hangUp();
     }
   }
 
@@ -65,7 +81,12 @@ export class Node {
 
   close(): void {
     this.#isClosed = true;
-    this.#connection?.close();
+    for (const connection of [this.#connection, ...this.#streams]) connection?.close();
+  }
+
+  #shared(): Connection {
+    if (this.#connection?.isClosed) this.#connection = undefined;
+    return (this.#connection ??= this.#connect(this.#silenceMs));
   }
 
   async #measure(probe: Request): Promise<void> {

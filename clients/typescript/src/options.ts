@@ -4,6 +4,11 @@ export interface Options {
    * `HOPWIRE_URL`, separated by commas, by default.
    */
   urls?: string | readonly string[] | undefined;
+  /**
+   * Ask the cluster for its nodes every 5 s, use a near one of this client's own choosing, and fall
+   * back on `urls`. Off by default, since it must be able to reach the nodes' own addresses.
+   */
+  followNodes?: boolean | undefined;
   /** `HOPWIRE_TOKEN` by default. */
   token?: string | undefined;
   /** The path of the cluster's `ca.pem`. `HOPWIRE_CA` by default, or else Node's authorities. */

@@ -1,13 +1,15 @@
 // A real cluster, run by `hopwire dev`.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+
+const BINARY = process.env["HOPWIRE_BINARY"] ?? "hopwire";
 
 export interface DevCluster {
   token: string;
@@ -18,8 +20,7 @@ export interface DevCluster {
 /** It stops when the test ends. */
 export async function devCluster(test: TestContext, ...flags: string[]): Promise<DevCluster> {
   const folder = mkdtempSync(join(tmpdir(), "hopwire-"));
-  const binary = process.env["HOPWIRE_BINARY"] ?? "hopwire";
-  const dev = spawn(binary, ["dev", "--dir", folder, ...flags], { stdio: "ignore" });
+  const dev = spawn(BINARY, ["dev", "--dir", folder, ...flags], { stdio: "ignore" });
   const exited = once(dev, "exit");
   test.after(async () => {
     dev.kill();
@@ -32,4 +33,14 @@ export async function devCluster(test: TestContext, ...flags: string[]): Promise
     await sleep(100);
   }
   return JSON.parse(readFileSync(manifest, "utf8"));
+}
+
+/** Runs `hopwire` as the operator, and returns what it printed. */
+export function operate({ nodes, token }: DevCluster, ...words: string[]): string {
+  const env = {
+    ...process.env,
+    HOPWIRE_URL: nodes.map(({ url }) => url).join(),
+    HOPWIRE_TOKEN: token,
+  };
+  return execFileSync(BINARY, words, { env, encoding: "utf8" });
 }

@@ -72,6 +72,14 @@ test("on a healthy cluster", async (t) => {
     assert.deepEqual(fed.map((each) => each.object).sort(), names);
   });
 
+  await t.test("a dated id can be created, and an old one cannot", async () => {
+    const fresh = await client.datedId("account", "brief@acme");
+    await client.send(fresh, "open", { balance: 1 });
+    assert.match((await client.get(fresh))?.id ?? "", /^account:~\d{13}-brief@acme$/);
+    const old = client.send("account:~1000-brief@acme", "open", { balance: 1 });
+    await assert.rejects(old, { name: "Refused", code: "id_too_old" });
+  });
+
   await t.test("refusals and rejections are thrown, and absence is null", async () => {
     const open = (balance: number) =>
       client.send("account:owing", "open", { balance }, { key: "k" });
@@ -95,7 +103,8 @@ for (const fault of ["SIGKILL", "SIGSTOP"]) {
   test(`payments apply exactly once while their node gets ${fault}`, async (t) => {
     // The delay keeps commits in flight, so that a fault loses the answers to some.
     const { nodes, token, ca } = await devCluster(t, "--tls", "--link-delay", "20ms");
-    const gateways = nodes.filter(({ name }) => ["c0-a", "c1-b", "c2-c"].includes(name));
+    // The first two share no group, so the cluster outlives them both.
+    const gateways = nodes.filter(({ name }) => ["east-1", "west-2", "north-2"].includes(name));
     // A timeout beyond its patience: only noticing the silence can save a send.
     const client = new Client({
       urls: gateways.map(({ url }) => url),
@@ -137,3 +146,13 @@ for (const fault of ["SIGKILL", "SIGSTOP"]) {
     });
   });
 }
+
+test("a client that follows the nodes outlives the only one that it was given", async (t) => {
+  const { nodes, token, ca } = await devCluster(t, "--tls");
+  const given = nodes.find(({ name }) => name === "east-2")!;
+  const client = new Client({ urls: given.url, token, ca, followNodes: true });
+  await client.send("account:payer", "open", { balance: 5 });
+  await client.send("account:payee", "open", { balance: 0 });
+  process.kill(given.pid, "SIGKILL");
+  await client.send("account:payer", "pay", { to: "account:payee", amount: 5 });
+});

@@ -180,3 +180,18 @@ test("a number that may have lost digits is not sent", async () => {
   const sending = new Client({ urls: DEAD, token }).send("a:b", "m", { amount: 2 ** 53 });
   await assert.rejects(sending, /give a bigint/);
 });
+
+test("a Map is sent as an object, and a Date as its time", async () => {
+  let sent = "";
+  const server = createServer(async (request, response) => {
+    for await (const piece of request) sent += piece;
+    response.end(named(COMMITTED[1], request.headers));
+  });
+  server.on("session", (session) => session.unref());
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  const urls = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  const given = { fees: new Map([["levy", 5n]]), due: new Date(0) };
+  // The types rule these out, but JavaScript does not.
+  await new Client({ urls, token }).send("a:b", "m", given as never);
+  assert.equal(sent, '{"fees":{"levy":5},"due":"1970-01-01T00:00:00.000Z"}');
+});

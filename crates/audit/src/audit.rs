@@ -32,6 +32,8 @@ pub struct Audit {
     pub allows_later: bool,
     /// A key that is used again sooner than this is a finding.
     pub receipt_retention: Duration,
+    /// How far from its date a dated id could be created.
+    pub dated_id_window: Duration,
     /// Where it keeps its place, and goes on from if it has been there before.
     pub workspace: PathBuf,
     /// The workspace will be deleted afterwards, so nothing in it needs to be durable.
@@ -74,9 +76,13 @@ impl Audit {
         let resumed_at = saved.as_ref().map(|saved| saved.digest.at);
         let mut progress = match saved {
             Some(saved) => self.resume(saved, source, watcher)?,
-            None => Progress { from: self.from, totals: self.zeros(), ..Progress::default() },
+            None => {
+                let digest = ClusterDigest::empty(source.programs().migration);
+                Progress { from: self.from, digest, totals: self.zeros(), ..Progress::default() }
+            }
         };
         progress.receipt_retention = self.receipt_retention;
+        progress.eras = eras.clone();
         let mut pass = Pass::new(end, watcher);
         // The digest may be what is wrong, so this is not saved with the record's own faults.
         let mut mismatch = Vec::new();
@@ -141,10 +147,13 @@ impl Audit {
 
     fn resume(
         &self,
-        saved: Progress,
+        mut saved: Progress,
         source: &mut dyn Source,
         watcher: Watcher,
     ) -> Result<Progress> {
+        if saved.digest.at == source.start() {
+            saved.opening = Some(saved.digest.clone());
+        }
         let names = |totals: &[Total]| totals.iter().map(|t| t.sum.clone()).collect::<Vec<_>>();
         let reason = if saved.from != self.from || names(&saved.totals) != names(&self.zeros()) {
             "it was begun with another start or other sums"
@@ -157,6 +166,8 @@ impl Audit {
         } else if !is_same_record(&saved, source, watcher)? {
             "it was made from another record, or this record has changed since"
         } else {
+            // An export that ends before the migration does not say how much later that was.
+            saved.digest.migration = source.programs().migration;
             return Ok(saved);
         };
         Err(Error::CannotResume(reason))
@@ -251,19 +262,27 @@ impl Audit {
             findings.extend(found.map(|finding| finding.on(&record.call.object, *id)));
         }
         for ((object, entry), before) in entries.iter().zip(before) {
-            findings.extend(chain::check(object, before.get(), entry));
+            findings.extend(chain::check(object, before.get(), entry, programs.migration));
+            findings.extend(chain::check_birth(object, entry, self.dated_id_window));
         }
-        let case = Case { transaction, before, past, programs };
+        let entry_at = &|object: &_, cut| past.entry_at(object, cut);
+        let case =
+            Case { transaction, before, entry_at, programs, dated_id_window: self.dated_id_window };
         case.check_whole(&mut findings);
         case.check_nothing_is_missing(&mut findings)?;
         if *id > self.from {
+            case.check_leased_reads(&mut findings)?;
             case.replay(&mut findings)?;
         }
         let changes = (self.sums.iter().map(|sum| sum.change(transaction, before)).enumerate())
             .filter(|(_, amount)| *amount != 0)
             .map(|(place, amount)| (place, message_of(transaction), amount))
             .collect();
-        Ok(Examined { fingerprint: Fingerprint::of(transaction), findings, changes })
+        Ok(Examined {
+            fingerprint: Fingerprint::of(transaction, programs.migration),
+            findings,
+            changes,
+        })
     }
 }
 
@@ -291,11 +310,15 @@ fn unvouched_cut(cut: PublicId) -> Finding {
 /// A cluster is known again by its last transaction. An export has to be read again.
 fn is_same_record(saved: &Progress, source: &mut dyn Source, watcher: Watcher) -> Result<bool> {
     if source.is_export() {
-        return Ok(ClusterDigest::of(source, saved.digest.at, watcher)? == saved.digest);
+        let opening = saved.opening.clone().filter(|opening| opening.at == source.start());
+        let again = opening.unwrap_or_default().continued(source, saved.digest.at, watcher)?;
+        let shares_past = source.programs().eras.up_to(again.at) == saved.eras.up_to(again.at);
+        return Ok(shares_past && again.is_of_the_same_record_as(&saved.digest));
     }
     let Some((id, hash)) = saved.last else { return Ok(true) };
     let window = source.read(id.previous(), id)?;
-    Ok(window.transactions.first().is_some_and(|last| Fingerprint::of(last).hash == hash))
+    let migration = source.programs().migration;
+    Ok(window.transactions.first().is_some_and(|last| migration.transaction_hash(last) == hash))
 }
 
 /// A request's time names its letters and limits what it may read at a cut, so a replay takes it

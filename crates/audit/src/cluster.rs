@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use hopwire_client::{Client, Controllers};
-use hopwire_model::{ControllerId, Era, HistoryId, Placement, PublicId, Topology, Transaction};
+use hopwire_model::{Era, Eras, GivenCut, HistoryId, Key, KeyRange, Transaction};
 use rayon::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::error::malformed;
 use crate::source::{Reading, decode_item};
 use crate::stream::{Origin, Stream};
-use crate::{Check, Error, Finding, Programs, Result, Source, Window};
+use crate::{Check, Error, Finding, Migration, Programs, Result, Source, Window};
 
 /// Of encoded items. Enough that the cores seldom wait for each other at a window's end.
 const WINDOW_BYTES: usize = 12 << 20;
@@ -18,22 +18,22 @@ const FETCHING_THREADS: usize = 2;
 
 pub struct Cluster {
     runtime: Runtime,
-    topology: Topology,
     end: HistoryId,
     programs: Programs,
     receipt_retention: Duration,
+    dated_id_window: Duration,
     origins: Vec<Origin>,
     /// Where the last window ended, and each controller's stream from there.
     streams: Option<(HistoryId, Vec<Stream>)>,
 }
 
-/// An item's identifier, the controller that gave it, and its encoding.
-type Row<'a> = (HistoryId, ControllerId, &'a [u8]);
+/// An item's identifier, whom it was asked of, and its encoding.
+type Row<'a> = (HistoryId, &'a Origin, &'a [u8]);
 
 impl Cluster {
     /// Reads up to `end`, or else the present. With `replica`, only from that one of each
     /// controller's three.
-    pub fn open(client: &Client, end: Option<PublicId>, replica: Option<u8>) -> Result<Self> {
+    pub fn open(client: &Client, end: Option<GivenCut>, replica: Option<u8>) -> Result<Self> {
         let runtime =
             Builder::new_multi_thread().worker_threads(FETCHING_THREADS).enable_all().build();
         let runtime = runtime.map_err(|error| Error::Workspace(error.to_string()))?;
@@ -42,18 +42,25 @@ impl Cluster {
             None => runtime.block_on(client.now())?.parse().map_err(malformed)?,
         };
         let programs = runtime.block_on(fetch_programs(client))?;
-        let end = programs.eras.resolve(end)?;
-        let Controllers { controllers: replicas, receipt_retention_ms } =
+        let end = end.resolve(&programs.eras)?;
+        let Controllers { controllers, receipt_retention_ms, dated_id_window_ms } =
             runtime.block_on(client.controllers())?;
         let receipt_retention = Duration::from_millis(receipt_retention_ms);
-        let controllers = u16::try_from(replicas.len()).ok().filter(|&count| count > 0);
-        let controllers = controllers.ok_or_else(|| malformed("no cluster has that size"))?;
-        // Which controller owns what does not depend on the placement.
-        let topology = Topology { controllers, placement: Placement::Spread };
-        let origins = (topology.controller_ids().zip(replicas))
-            .map(|(controller, replicas)| Origin::new(controller, client, replicas, replica))
-            .collect::<Result<_>>()?;
-        Ok(Self { runtime, topology, end, programs, receipt_retention, origins, streams: None })
+        let dated_id_window = Duration::from_millis(dated_id_window_ms);
+        let origins = controllers.into_iter().map(|it| Origin::new(it, client, replica));
+        let origins = origins.collect::<Result<Vec<_>>>()?;
+        if !cover_every_key_once(origins.iter().map(|origin| origin.keys).collect()) {
+            return Err(malformed("controllers whose ranges leave a gap, or overlap"));
+        }
+        Ok(Self {
+            runtime,
+            end,
+            programs,
+            receipt_retention,
+            dated_id_window,
+            origins,
+            streams: None,
+        })
     }
 
     /// Each fetches its share of a window ahead, so the next window is there when it is wanted.
@@ -67,10 +74,25 @@ impl Cluster {
     }
 }
 
+fn cover_every_key_once(mut ranges: Vec<KeyRange>) -> bool {
+    ranges.sort_by_key(|range| range.first);
+    let next = ranges.iter().try_fold(0, |next, KeyRange { first: Key(first), last }| {
+        (u128::from(*first) == next && *first <= last.0).then_some(u128::from(last.0) + 1)
+    });
+    next == Some(1 << 64)
+}
+
 async fn fetch_programs(client: &Client) -> Result<Programs> {
     let eras = client.eras().await?;
-    let eras = eras.iter().map(|era| Era::parse(&era.after, &era.tag).map_err(malformed));
-    let mut programs = Programs::new(eras.collect::<Result<Vec<_>>>()?.into());
+    let eras = eras.iter().map(|era| {
+        Era::parse(&era.after, &era.tag, era.kept_through.as_deref()).map_err(malformed)
+    });
+    let eras = Eras::from(eras.collect::<Result<Vec<_>>>()?);
+    let cut = match client.format12_through().await? {
+        Some(cut) => eras.resolve(cut.parse().map_err(malformed)?)?,
+        None => HistoryId::default(),
+    };
+    let mut programs = Programs::new(eras, Migration { cut });
     for hash in client.modules().await? {
         programs.add(hash.parse().map_err(malformed)?, client.module(&hash).await?)?;
     }
@@ -90,6 +112,10 @@ impl Source for Cluster {
         Some(self.receipt_retention)
     }
 
+    fn dated_id_window(&self) -> Option<Duration> {
+        Some(self.dated_id_window)
+    }
+
     fn read(&mut self, after: HistoryId, through: HistoryId) -> Result<Window> {
         let mut streams = match self.streams.take() {
             Some((position, streams)) if position == after => streams,
@@ -97,14 +123,13 @@ impl Source for Cluster {
         };
         let through = fill(&mut streams, after, through.min(self.end))?;
         let mut rows = Vec::new();
-        for (controller, stream) in self.topology.controller_ids().zip(&streams) {
-            rows.extend(stream.rows(after, through).map(|(id, item)| (id, controller, item)));
+        for (origin, stream) in self.origins.iter().zip(&streams) {
+            rows.extend(stream.rows(after, through).map(|(id, item)| (id, origin, item)));
         }
         // Sorted while they are small, so that an item is decoded straight into its transaction.
         rows.par_sort_by_key(|(id, ..)| *id);
-        let (topology, groups) = (self.topology, rows.par_chunk_by(|a, b| a.0 == b.0));
-        let (transactions, findings): (Vec<_>, Vec<_>) =
-            groups.map(|rows| read_transaction(topology, rows)).unzip();
+        let groups = rows.par_chunk_by(|a, b| a.0 == b.0);
+        let (transactions, findings): (Vec<_>, Vec<_>) = groups.map(read_transaction).unzip();
         streams.iter_mut().for_each(|stream| stream.release(through));
         self.streams = Some((through, streams));
         let transactions = transactions.into_iter().flatten().collect();
@@ -127,10 +152,10 @@ fn fill(streams: &mut [Stream], after: HistoryId, through: HistoryId) -> Result<
 }
 
 /// `rows` share an identifier. There is no transaction if none of them can be decoded.
-fn read_transaction(topology: Topology, rows: &[Row]) -> (Option<Transaction>, Vec<Finding>) {
+fn read_transaction(rows: &[Row]) -> (Option<Transaction>, Vec<Finding>) {
     let mut findings = Vec::new();
     let items = rows.iter().filter_map(|row| {
-        let (item, finding) = read_row(topology, *row);
+        let (item, finding) = read_row(*row);
         findings.extend(finding);
         item
     });
@@ -139,14 +164,14 @@ fn read_transaction(topology: Topology, rows: &[Row]) -> (Option<Transaction>, V
 }
 
 /// An item on a controller that does not own it is one that no reader would ever find.
-fn read_row(topology: Topology, (id, controller, item): Row) -> Reading {
+fn read_row((id, Origin { controller, keys, .. }, item): Row) -> Reading {
     let Some(item) = decode_item(item).filter(|item| item.history_id() == id) else {
         let detail = format!("controller {controller} holds something that cannot be decoded");
         return (None, Some(Check::Form.failed(detail).in_transaction(id)));
     };
-    let owner = topology.owner(item.object());
-    let misplaced = (owner != controller).then(|| {
-        let detail = format!("it is stored on controller {controller}, but belongs on {owner}");
+    let is_owner = keys.contains(item.object().key());
+    let misplaced = (!is_owner).then(|| {
+        let detail = format!("it is stored on controller {controller}, but belongs on another");
         Check::Form.failed(detail).at_item(&item)
     });
     (Some(item), misplaced)

@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use crate::error::At;
 use crate::source::Pass;
-use crate::{Check, Finding, Result, Source, Watcher};
+use crate::{Check, Finding, Migration, Result, Source, Watcher};
 
 const LANDMARKS_MAX: usize = 8192;
 const BUCKETS: usize = 8192;
@@ -25,6 +25,7 @@ const SUSPECTS_MAX: usize = 20;
 pub struct ClusterDigest {
     pub at: HistoryId,
     pub transactions: u64,
+    pub(crate) migration: Migration,
     chain: Digest,
     signposts: Signposts,
 }
@@ -64,10 +65,10 @@ struct DigestFile {
 }
 
 impl Fingerprint {
-    pub fn of(transaction: &Transaction) -> Self {
+    pub fn of(transaction: &Transaction, migration: Migration) -> Self {
         let Transaction { id, records, entries } = transaction;
-        let hash = Digest::of_encoded(transaction);
-        let records = records.iter().map(|r| (&r.call.object, Digest::of_encoded(&(id, r))));
+        let hash = migration.transaction_hash(transaction);
+        let records = records.iter().map(|r| (&r.call.object, migration.record_hash(*id, r)));
         let entries = entries.iter().map(|(object, entry)| (object, entry.hash));
         let marks = records.chain(entries).map(|(object, hash)| (bucket(object), start_of(hash)));
         Self { id: *id, hash, marks: marks.collect() }
@@ -76,18 +77,41 @@ impl Fingerprint {
 
 impl Default for ClusterDigest {
     fn default() -> Self {
-        let signposts = Signposts { spacing: 1, landmarks: Vec::new(), buckets: vec![0; BUCKETS] };
-        Self { at: HistoryId::default(), transactions: 0, chain: Digest::default(), signposts }
+        Self::empty(Migration::default())
     }
 }
 
 impl ClusterDigest {
+    pub(crate) fn empty(migration: Migration) -> Self {
+        let signposts = Signposts { spacing: 1, landmarks: Vec::new(), buckets: vec![0; BUCKETS] };
+        let (at, chain) = Default::default();
+        Self { at, transactions: 0, migration, chain, signposts }
+    }
+
+    pub(crate) fn is_of_the_same_record_as(&self, other: &Self) -> bool {
+        *self == Self { migration: self.migration, ..other.clone() }
+    }
+
     /// Reads everything up to `end`, and checks only its form.
     pub fn of(source: &mut dyn Source, end: HistoryId, watcher: Watcher) -> Result<Self> {
-        let mut digest = Self::default();
-        Pass::new(end, watcher).read_well_formed(source, end, |window| {
-            let prints: Vec<_> =
-                window.transactions.into_par_iter().map(|found| Fingerprint::of(&found)).collect();
+        Self::empty(source.programs().migration).continued(source, end, watcher)
+    }
+
+    /// The same, from this one's cut on.
+    pub(crate) fn continued(
+        self,
+        source: &mut dyn Source,
+        end: HistoryId,
+        watcher: Watcher,
+    ) -> Result<Self> {
+        let migration = source.programs().migration;
+        let mut digest = Self { migration, ..self };
+        Pass::new(end, watcher).read_well_formed(source, (digest.at, end), |window| {
+            let prints: Vec<_> = window
+                .transactions
+                .into_par_iter()
+                .map(|found| Fingerprint::of(&found, migration))
+                .collect();
             prints.iter().for_each(|print| digest.add(print));
             digest.at = window.through;
             Ok(())
@@ -96,7 +120,7 @@ impl ClusterDigest {
     }
 
     pub(crate) fn add(&mut self, print: &Fingerprint) {
-        self.chain = Digest::of([self.chain.0, print.hash.0].as_flattened());
+        self.chain = self.migration.link(self.chain, print.id, print.hash);
         self.transactions += 1;
         let signposts = &mut self.signposts;
         for &(bucket, mark) in &print.marks {
@@ -111,13 +135,8 @@ impl ClusterDigest {
         }
     }
 
-    /// Eras show in an export, so it covers those below its cut. A later restore leaves it as it is.
     fn root(&self, eras: &Eras) -> Digest {
-        let record = ("hopwire cluster digest 1", self.at, self.transactions, self.chain);
-        match eras.up_to(self.at) {
-            eras if eras.is_empty() => Digest::of_encoded(&record),
-            eras => Digest::of_encoded(&(record, eras)),
-        }
+        self.migration.root(self.at, self.transactions, self.chain, eras)
     }
 
     /// `CUT:ROOT`, short enough to print, sign or publish.
@@ -165,7 +184,7 @@ impl KeptDigest {
 
     /// Stands for its cut and its root together.
     pub(crate) fn name(&self) -> Digest {
-        Digest::of_encoded(&(self.at, self.root))
+        Digest::of(&hopwire_model::encoding::encode(&(self.at, self.root)))
     }
 
     /// Compares it with the digest of `source` at the same cut.
@@ -254,7 +273,9 @@ mod tests {
 
     fn signposts(times: impl Iterator<Item = u64>) -> Signposts {
         let mut digest = ClusterDigest::default();
-        times.for_each(|time| digest.add(&Fingerprint::of(&Transaction::of(id(time), []))));
+        times.for_each(|time| {
+            digest.add(&Fingerprint::of(&Transaction::of(id(time), []), Migration::default()))
+        });
         digest.signposts
     }
 

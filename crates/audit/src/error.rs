@@ -21,15 +21,24 @@ pub enum Error {
     CannotResume(&'static str),
     #[error("the module given for program {hash} {reason}; get it from another source")]
     Program { hash: Digest, reason: String },
+    #[error("program {hash} could not be run, which says nothing of the record: {reason}")]
+    Engine { hash: Digest, reason: String },
     #[error(
         "no verdict: {transaction} cannot be run again, since the cluster lacks the module {hash}; \
-         restore from a backup that has it, or give a later --from"
+         audit an export that has the module, or give a later --from"
     )]
     ModuleLost { hash: Digest, transaction: PublicId },
     #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]
     NotATally(String),
     #[error("{what} is beyond the cut {end}; give an earlier one, or read further")]
     BeyondTheCut { what: &'static str, end: PublicId },
+    #[error(
+        "this export lacks all up to {0}; give the earlier exports too, or audit it with the --work \
+         folder that has read them"
+    )]
+    LacksBeginning(PublicId),
+    #[error("an export must begin before it ends")]
+    EmptySpan,
     #[error("abandoned_history: {0}")]
     Abandoned(#[from] AbandonedHistory),
     #[error("{0}; run `hopwire audit` on it")]
@@ -41,10 +50,9 @@ pub enum Error {
 impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         Self::Workspace(match error {
-            StoreError::Failed(what) | StoreError::Full(what) | StoreError::OtherVersion(what) => {
-                what
-            }
+            StoreError::Failed(what) | StoreError::OtherVersion(what) => what,
             StoreError::Damaged(damage) => damage.what,
+            other => other.to_string(),
         })
     }
 }

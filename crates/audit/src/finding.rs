@@ -19,6 +19,8 @@ pub enum Check {
     Whole,
     /// Run again, the program does something else.
     Replay,
+    /// A version that was read under a lease was not the latest at the transaction's identifier.
+    Lease,
     /// A record's times do not fit its identifier.
     Time,
     /// A key was used again while its receipt should have answered.

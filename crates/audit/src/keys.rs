@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hopwire_model::{
     Caller, Change, Digest, Entry, HistoryId, ObjectId, RequestKey, Seq, Transaction, Version,
-    letter,
+    hashed, letter,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -86,7 +86,7 @@ impl Reuses {
 fn use_of_key(Transaction { id, records, .. }: &Transaction) -> Transaction {
     let entries = records.first().map(|record| {
         let call = &record.call;
-        let hash = Digest::of_encoded(&(&call.object, &call.caller, &call.key)).to_string();
+        let hash = hashed::request(&call.object, &call.caller, &call.key).to_string();
         let object = format!("{}:{hash:.40}", letter::KIND);
         (object.parse().expect("hex digits make a name"), blank(*id))
     });

@@ -5,14 +5,15 @@
 
 use std::array;
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
     Archive, Checkpoint, Checkpoints, Entry, HistoryId, LogPosition, ObjectId, RequestKey, Seq,
     Transaction,
 };
-use hopwire_store::{FileStore, Options, Room};
+use hopwire_storage::fs::OsFileSystem;
+use hopwire_storage::{FileStore, Options, Storage};
 use rayon::prelude::*;
 
 use crate::{Error, Result};
@@ -20,14 +21,16 @@ use crate::{Error, Result};
 pub(crate) const SHARDS: usize = 32;
 /// How many shards are opened or saved at a time. More would hold up others who sync to that disk.
 pub(crate) const SYNCING_AT_ONCE: usize = 4;
-/// Small, since each shard holds some in memory while the disk catches up.
-const BLOCK_BYTES: usize = 64 << 10;
+/// Small, since a read of one old entry decompresses a whole block.
+const BLOCK_BYTES: usize = 8 << 10;
+/// Small, since every shard has one open, and its heads cannot leave memory until it is sealed.
+const SEGMENT_BYTES: u64 = 2 << 20;
 /// A window's entries are dealt out to the shards in about this many pieces at once.
 const DEALERS: usize = 64;
 
 pub(crate) struct Past {
     shards: Vec<Mutex<Shard>>,
-    room: Room,
+    storage: Storage,
 }
 
 /// The entry before another in its history. It stays empty for the first.
@@ -48,12 +51,19 @@ struct Shard {
 
 impl Past {
     pub fn open(dir: &Path, cache_bytes: usize, is_scratch: bool) -> Result<Self> {
-        let (cache_bytes, block_bytes) = (cache_bytes / SHARDS, BLOCK_BYTES);
-        let options = Options { cache_bytes, block_bytes, is_scratch, ..Options::default() };
-        let open = |number| Shard::open(&dir.join(format!("past-{number}")), options.clone());
+        let options = Options {
+            memory_bytes: cache_bytes,
+            block_bytes: BLOCK_BYTES,
+            segment_bytes: SEGMENT_BYTES,
+            reads_block: true,
+            is_scratch,
+            ..Options::default()
+        };
+        let storage = Storage::new(Arc::new(OsFileSystem), options);
+        let open = |number| Shard::open(&dir.join(format!("past-{number}")), &storage);
         let numbers = (0..SHARDS).into_par_iter().with_min_len(SHARDS / SYNCING_AT_ONCE);
         let shards = numbers.map(|number| open(number).map(Mutex::new)).collect::<Result<_>>()?;
-        Ok(Self { shards, room: options.room })
+        Ok(Self { shards, storage })
     }
 
     /// Whether it has everything up to `cut`.
@@ -76,13 +86,16 @@ impl Past {
             transactions.par_chunks(piece).zip(before.par_chunks(piece)).map(deal).collect();
         (0..SHARDS).into_par_iter().with_max_len(1).try_for_each(|number| {
             let mut shard = self.shard(number);
-            deals.iter().flat_map(|deal| &deal[number]).try_for_each(|dealt| shard.add(*dealt))
+            deals.iter().flat_map(|deal| &deal[number]).try_for_each(|dealt| shard.add(*dealt))?;
+            shard.store.keep_itself_up()?;
+            drop(shard);
+            self.storage.run_jobs();
+            Ok::<_, Error>(())
         })?;
         Ok(before)
     }
 
-    /// Starts making one shard durable, which also lets its cache give up what was added.
-    /// It has had everything up to `through`, and is not being saved already.
+    /// Starts making one shard durable. It has had everything up to `through`, and is not being saved already.
     pub fn begin_save(&self, number: usize, through: HistoryId) -> Result<()> {
         self.shard(number).begin_save(through)
     }
@@ -92,11 +105,9 @@ impl Past {
         (0..SHARDS).map(|number| self.shard(number).state_bytes).sum()
     }
 
-    /// How many shards are being saved. A replica's store waits for room, but nobody watches an audit's disk.
+    /// How many shards are being saved, after all that can be done for them now.
     pub fn saving(&self) -> Result<usize> {
-        if self.room.is_awaited() {
-            return Err(Error::Workspace("its disk is full".into()));
-        }
+        (0..SYNCING_AT_ONCE).into_par_iter().for_each(|_| self.storage.run_jobs());
         (0..SHARDS).map(|number| self.shard(number).is_saving().map(usize::from)).sum()
     }
 
@@ -113,13 +124,13 @@ impl Drop for Past {
 }
 
 impl Shard {
-    fn open(dir: &Path, options: Options) -> Result<Self> {
+    fn open(dir: &Path, storage: &Storage) -> Result<Self> {
         let unusable = |error: &dyn std::error::Error| Error::Workspace(error.to_string());
-        let opened = hopwire_store::open(dir, options).map_err(|error| unusable(&error))?;
-        let position = opened.checkpoint.as_ref().map(|saved| saved.position).unwrap_or_default();
-        let saved = opened.checkpoint.map(|checkpoint| decode(&checkpoint.memory)).transpose();
+        let (store, checkpoint) = storage.open(dir, || {}).map_err(|error| unusable(&error))?;
+        let position = checkpoint.as_ref().map(|saved| saved.position).unwrap_or_default();
+        let saved = checkpoint.map(|checkpoint| decode(&checkpoint.memory)).transpose();
         let saved_through = saved.map_err(|error| unusable(&error))?.unwrap_or_default();
-        Ok(Self { store: opened.store, saved_through, position, state_bytes: 0 })
+        Ok(Self { store, saved_through, position, state_bytes: 0 })
     }
 
     fn add(&mut self, ((object, entry), before): Dealt) -> Result<()> {

@@ -1,62 +1,104 @@
-//! The program versions that a record names, each checked against its hash, and the eras that
-//! they ran in.
+//! The program versions that a record names, each checked against its hash, and the eras and
+//! rules that they ran under.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use hopwire_model::schema::Kind;
-use hopwire_model::{Digest, Eras, ObjectId, Record, Schema, Version};
+use hopwire_model::{Digest, Eras, ObjectId, Record, Schema, Version, letter};
+use hopwire_rules12::{InvalidModule, Program as Interpreted};
 use serde_json::Value;
 
-use crate::{Error, Result};
+use crate::{Error, Migration, Result};
 
 #[derive(Clone, Default)]
 pub struct Programs {
-    versions: BTreeMap<Digest, (Bytes, Arc<Schema>)>,
+    versions: BTreeMap<Digest, Arc<Module>>,
+    /// Each kind as its objects are shown.
+    widest: BTreeMap<String, Kind>,
     pub eras: Eras,
+    pub migration: Migration,
+}
+
+struct Module {
+    bytes: Bytes,
+    schema: Schema,
+    /// For records from before a migration. It is made when the first is met.
+    interpreted: OnceLock<std::result::Result<Interpreted, InvalidModule>>,
 }
 
 impl Programs {
-    pub fn new(eras: Eras) -> Self {
-        Self { versions: BTreeMap::new(), eras }
+    pub fn new(eras: Eras, migration: Migration) -> Self {
+        Self { versions: BTreeMap::new(), widest: BTreeMap::new(), eras, migration }
     }
 
     pub fn add(&mut self, hash: Digest, module: Bytes) -> Result<()> {
         if Digest::of(&module) != hash {
             return Err(Error::Program { hash, reason: "has another hash".into() });
         }
-        let schema = hopwire_vm::inspect(&module)
+        // Today's limits on a module are tighter than those that an old one was deployed under.
+        let as_of_old = |error| {
+            let old =
+                (self.migration != Migration::default()).then(|| Interpreted::compile(&module));
+            old.and_then(|old| old.ok()).map(|old| old.schema().clone()).ok_or(error)
+        };
+        let schema = (hopwire_vm::inspect(&module).or_else(as_of_old))
             .map_err(|error| Error::Program { hash, reason: format!("cannot run: {error}") })?;
-        self.versions.insert(hash, (module, Arc::new(schema)));
+        let names = Vec::from_iter(schema.kinds.iter().map(|kind| kind.name.to_string()));
+        let module = Module { bytes: module, schema, interpreted: OnceLock::new() };
+        self.versions.insert(hash, Arc::new(module));
+        for name in names.into_iter().chain([letter::KIND.into()]) {
+            let widest = self.kind_among(self.versions.keys().copied(), &name).cloned();
+            self.widest.extend(widest.map(|kind| (name, kind)));
+        }
         Ok(())
     }
 
     pub(crate) fn module(&self, hash: Digest) -> Option<&Bytes> {
-        self.versions.get(&hash).map(|(module, _)| module)
+        self.versions.get(&hash).map(|module| &module.bytes)
+    }
+
+    /// The same version, under the rules of `FORMAT` 12.
+    pub(crate) fn interpreted(&self, hash: Digest) -> Result<&Interpreted> {
+        let module = &self.versions[&hash];
+        let interpreted = module.interpreted.get_or_init(|| Interpreted::compile(&module.bytes));
+        interpreted
+            .as_ref()
+            .map_err(|error| Error::Program { hash, reason: format!("cannot run: {error}") })
     }
 
     /// As one version declares it.
     pub(crate) fn kind_in(&self, hash: Digest, name: &str) -> Option<&Kind> {
-        self.versions.get(&hash)?.1.kind(name)
+        self.versions.get(&hash)?.schema.kind(name)
     }
 
     /// Versions only ever add fields at the end, so the first with the most names them all.
+    /// Another with as many may have renamed or widened some.
     pub(crate) fn kind_among(
         &self,
-        versions: impl DoubleEndedIterator<Item = Digest>,
+        versions: impl Iterator<Item = Digest>,
         name: &str,
     ) -> Option<&Kind> {
-        let kinds = versions.rev().filter_map(|hash| self.kind_in(hash, name));
-        kinds.max_by_key(|kind| kind.fields.len())
+        versions.filter_map(|hash| self.kind_in(hash, name)).reduce(|widest, other| {
+            let is_later = || other.extends(widest) && !widest.extends(other);
+            if other.fields.len() > widest.fields.len() || is_later() { other } else { widest }
+        })
     }
 
     pub(crate) fn kind(&self, name: &str) -> Option<&Kind> {
-        self.kind_among(self.versions.keys().copied(), name)
+        self.widest.get(name)
     }
 
     pub(crate) fn fields(&self, object: &ObjectId, version: &Version) -> Value {
         render(self.kind(object.kind()), version)
+    }
+
+    pub(crate) fn result(&self, record: &Record, result: &[u8]) -> Value {
+        match self.versions.get(&record.program) {
+            Some(version) => version.schema.render_result(&record.call, result),
+            None => hopwire_model::value::render(result),
+        }
     }
 
     pub(crate) fn arguments(&self, Record { call, program, .. }: &Record) -> Value {
@@ -68,5 +110,11 @@ impl Programs {
 
 /// Null for an object that does not exist.
 pub(crate) fn render(kind: Option<&Kind>, version: &Version) -> Value {
-    kind.zip(version.state.as_ref()).map_or(Value::Null, |(kind, state)| kind.render_fields(state))
+    let Some((kind, state)) = kind.zip(version.state.as_ref()) else { return Value::Null };
+    let mut fields = kind.render_fields(state);
+    // An export from before there were retries must be written again byte for byte.
+    if let (letter::KIND, Some(named)) = (kind.name.as_str(), fields.as_object_mut()) {
+        named.retain(|name, value| name != "retries" || *value != 0);
+    }
+    fields
 }

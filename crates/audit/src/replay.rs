@@ -1,18 +1,41 @@
 //! One transaction: is it whole, and does its program really do that?
 
 use std::cell::RefCell;
+use std::fmt::Display;
+use std::time::Duration;
 
 use hopwire_model::{
-    Change, Claim, HistoryId, ObjectId, Record, Revision, Transaction, Verdict, Version, value,
+    Change, Claim, Entry, HistoryId, LeasedRead, ObjectId, Record, Revision, Transaction, Verdict,
+    Version, value,
 };
-use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
+use hopwire_rules12::Finished;
+use hopwire_vm::{Invocation, Machine, Need, Step, World};
 use smallvec::SmallVec;
 
-use crate::past::{Before, Past};
+use crate::past::Before;
 use crate::{Check, Error, Finding, Programs, Result};
 
 thread_local! {
     static MACHINE: RefCell<Machine> = RefCell::default();
+}
+
+/// An object's last entry at or below a cut.
+pub type EntryAt<'a> = &'a dyn Fn(&ObjectId, HistoryId) -> Result<Option<Entry>>;
+
+/// Whether a whole transaction, run again on that past, does just what its record and entries say.
+pub fn replays_as_recorded(
+    transaction: &Transaction,
+    entry_at: EntryAt,
+    programs: &Programs,
+    dated_id_window: Duration,
+) -> Result<bool> {
+    let before = transaction.entries.iter().map(|(object, _)| {
+        Ok(entry_at(object, transaction.id.previous())?.map(Before::from).unwrap_or_default())
+    });
+    let (before, mut findings) = (&before.collect::<Result<Vec<_>>>()?, Vec::new());
+    let case = Case { transaction, before, entry_at, programs, dated_id_window };
+    case.check_leased_reads(&mut findings)?;
+    case.replay(&mut findings).map(|()| findings.is_empty())
 }
 
 /// A transaction in its place in the order.
@@ -20,8 +43,9 @@ pub(crate) struct Case<'a> {
     pub transaction: &'a Transaction,
     /// The entry before each of its entries.
     pub before: &'a [Before],
-    pub past: &'a Past,
+    pub entry_at: EntryAt<'a>,
     pub programs: &'a Programs,
+    pub dated_id_window: Duration,
 }
 
 impl Case<'_> {
@@ -53,6 +77,24 @@ impl Case<'_> {
         for object in listed.filter(|object| self.place_of(object).is_none()) {
             let detail = "the record lists an entry here, and the history has none";
             findings.push(self.where_due(Check::Whole.failed(detail).on(object, *id), object)?);
+        }
+        Ok(())
+    }
+
+    /// No owner voted on these, so the record says which versions they were.
+    pub fn check_leased_reads(&self, findings: &mut Vec<Finding>) -> Result<()> {
+        let Transaction { id, records, .. } = self.transaction;
+        for LeasedRead { object, seq } in records.iter().flat_map(|record| &record.leased) {
+            let latest = (self.entry_at)(object, *id)?.map_or(0, |entry| entry.seq.0);
+            if self.programs.migration.covers(*id) {
+                let detail = "it is said to have been read under a lease, before there were any";
+                findings.push(Check::Lease.failed(detail).on(object, *id));
+            } else if latest != seq.0 {
+                let detail =
+                    format!("it was read under a lease, but the latest was entry {latest}");
+                let finding = Check::Lease.failed(detail).on(object, *id);
+                findings.push(Finding { seq: Some(seq.0), ..finding });
+            }
         }
         Ok(())
     }
@@ -89,17 +131,29 @@ impl Case<'_> {
         let Some(module) = self.programs.module(record.program) else { return Ok(None) };
         let Record { call, program, time, .. } = record;
         let now = self.transaction.id.time;
-        let eras = self.programs.eras.as_of(*time);
-        let invocation =
-            Invocation { call: call.clone(), program: *program, time: *time, now, eras };
+        let invocation = Invocation {
+            call: call.clone(),
+            program: *program,
+            time: *time,
+            now,
+            dated_id_window: self.dated_id_window,
+            eras: self.programs.eras.as_of(*time),
+        };
         let mut world = JustBefore { case: self, failure: None };
+        if self.programs.migration.covers(self.transaction.id) {
+            let finished = self.programs.interpreted(*program)?.run(&invocation, &mut world);
+            return finished.map(Some).ok_or_else(|| world.into_failure());
+        }
+        let failed =
+            |reason: &dyn Display| Error::Engine { hash: *program, reason: reason.to_string() };
         let step = MACHINE.with_borrow_mut(|machine| {
-            machine.load(*program, module).expect("it was inspected");
-            machine.start(&invocation, Revision::UNBORN, &mut world)
+            let loaded = machine.load(*program, module);
+            loaded.map(|()| machine.start(&invocation, Revision::UNBORN, &mut world))
         });
-        match step {
-            Step::Finished(finished) => Ok(Some(finished)),
-            Step::Suspended { .. } => Err(world.failure.expect("only a failure withholds a read")),
+        match step.map_err(|error| failed(&error))? {
+            Step::Finished(it) => Ok(Some(Finished { verdict: it.verdict, claims: it.claims })),
+            Step::Suspended { .. } => Err(world.into_failure()),
+            Step::Failed(failure) => Err(failed(&failure)),
         }
     }
 
@@ -140,7 +194,7 @@ impl Case<'_> {
 
     /// Adds the number that an entry for `object` would have had.
     fn where_due(&self, finding: Finding, object: &ObjectId) -> Result<Finding> {
-        let before = self.past.entry_at(object, self.transaction.id.previous())?;
+        let before = (self.entry_at)(object, self.transaction.id.previous())?;
         Ok(Finding { seq: Some(before.map_or(0, |before| before.seq.0) + 1), ..finding })
     }
 
@@ -155,7 +209,7 @@ impl Case<'_> {
             (None, Some(place)) => self.before[place].get().map(|entry| entry.version.clone()),
             _ => {
                 let cut = at.map_or(just_before, |at| HistoryId::min(at, just_before));
-                self.past.entry_at(object, cut)?.map(|entry| entry.version)
+                (self.entry_at)(object, cut)?.map(|entry| entry.version)
             }
         };
         Ok(version.unwrap_or_default())
@@ -169,6 +223,12 @@ impl Case<'_> {
 struct JustBefore<'a> {
     case: &'a Case<'a>,
     failure: Option<Error>,
+}
+
+impl JustBefore<'_> {
+    fn into_failure(self) -> Error {
+        self.failure.expect("only a failure withholds a read")
+    }
 }
 
 impl World for JustBefore<'_> {

@@ -14,6 +14,11 @@ use crate::{Error, Finding, Programs, Result};
 const ITEM_BYTES_MAX: usize = 16 << 20;
 
 pub trait Source: Send {
+    /// It has the record only after this.
+    fn start(&self) -> HistoryId {
+        HistoryId::default()
+    }
+
     /// The cut up to which it has the record.
     fn end(&self) -> HistoryId;
 
@@ -45,6 +50,11 @@ pub trait Source: Send {
 
     /// How long it says that receipts are kept. That is not in the record, so an export cannot.
     fn receipt_retention(&self) -> Option<Duration> {
+        None
+    }
+
+    /// Nor is this, though whether an id could be created depends on it.
+    fn dated_id_window(&self) -> Option<Duration> {
         None
     }
 }
@@ -86,7 +96,14 @@ impl Window {
 
 /// `None` for bytes that no replica can have written.
 pub(crate) fn decode_item(bytes: &[u8]) -> Option<Item> {
-    let item: Item = encoding::decode(bytes).ok().filter(|_| bytes.len() <= ITEM_BYTES_MAX)?;
+    decode_item_by(bytes, |bytes| encoding::decode(bytes).ok())
+}
+
+pub(crate) fn decode_item_by(
+    bytes: &[u8],
+    decode: impl FnOnce(&[u8]) -> Option<Item>,
+) -> Option<Item> {
+    let item = decode(bytes).filter(|_| bytes.len() <= ITEM_BYTES_MAX)?;
     item.object().as_str().parse::<ObjectId>().is_ok().then_some(item)
 }
 
@@ -135,19 +152,19 @@ impl<'a> Pass<'a> {
         })
     }
 
-    /// Reads from the start, for a digest or a copy. Those would pass for the original, so they
+    /// Reads a span, for a digest or a copy. Those would pass for the original, so they
     /// are not made of a source that shows anything but its transactions.
     pub fn read_well_formed(
         &mut self,
         source: &mut dyn Source,
-        through: HistoryId,
+        span: (HistoryId, HistoryId),
         mut take: impl FnMut(Window) -> Result<()>,
     ) -> Result<()> {
         let refuse = |findings: &[Finding]| match findings.first() {
             Some(finding) => Err(Error::Malformed(Box::new(finding.clone()))),
             None => Ok(()),
         };
-        self.stream(source, (HistoryId::default(), through), |window| {
+        self.stream(source, span, |window| {
             refuse(&window.findings)?;
             take(window).map(ControlFlow::Continue)
         })?;

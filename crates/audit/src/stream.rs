@@ -1,31 +1,37 @@
-//! One controller's record, fetched a stretch at a time and ahead of its reader.
+//! The record in one controller's range, fetched a page at a time and ahead of its reader. It is
+//! asked for by its keys, so it goes on whole if that controller splits.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopwire_client::{Client, Replica};
-use hopwire_model::{ControllerId, Eras, HistoryId, Stretch, encoding};
+use hopwire_client::{Client, Controller};
+use hopwire_model::{ControllerId, Eras, HistoryId, KeyRange, Stretch, encoding};
 use tokio::sync::mpsc;
 
 use crate::Result;
 use crate::error::malformed;
 
 /// About what a replica gives at a time.
-const STRETCH_BYTES: usize = 512 << 10;
+const PAGE_BYTES: usize = 512 << 10;
 /// Failures in a row, after which a controller's own replicas count as out of this machine's reach.
 const DIRECT_FAILURES_MAX: u8 = 3;
 
 /// Whom to ask.
 #[derive(Clone)]
 pub(crate) struct Origin {
-    controller: ControllerId,
+    pub controller: ControllerId,
+    pub keys: KeyRange,
+    /// The same, as the API spells them.
+    range: hopwire_client::KeyRange,
     /// Its own replicas, followers first. Asking them keeps bulk off the links between nodes.
     direct: Client,
     direct_failures: u8,
-    /// Any node can pass a request on. `None` if only one replica's disk will do.
-    relay: Option<Client>,
+    /// Any node can pass a request on.
+    relay: Client,
+    /// If only one replica's disk will do: its place among the three, and its URL.
+    only: Option<(u8, String)>,
 }
 
 pub(crate) struct Stream {
@@ -34,7 +40,7 @@ pub(crate) struct Stream {
     reach: HistoryId,
 }
 
-/// A stretch whose rows have been found to lie within it.
+/// A page whose rows have been found to lie within it.
 struct Page {
     through: HistoryId,
     data: Vec<u8>,
@@ -44,22 +50,25 @@ struct Page {
 
 impl Origin {
     pub fn new(
-        controller: ControllerId,
+        Controller { id, range, mut replicas }: Controller,
         client: &Client,
-        mut replicas: Vec<Replica>,
         only: Option<u8>,
     ) -> Result<Self> {
-        let (direct, relay) = match only {
-            Some(only) => {
-                (client.with_nodes(replicas.get(usize::from(only)).map(|r| &r.url))?, None)
+        let (direct, only) = match only {
+            Some(place) => {
+                let url = replicas.get(usize::from(place)).map(|replica| &replica.url);
+                (client.with_nodes(url)?, url.map(|url| (place, url.clone())))
             }
             None => {
                 replicas.sort_by_key(|replica| (!replica.ready, replica.leader));
                 let direct = client.with_nodes(replicas.iter().map(|replica| &replica.url))?;
-                (direct.with_patience(Duration::ZERO), Some(client.clone()))
+                (direct.with_patience(Duration::ZERO), None)
             }
         };
-        Ok(Self { controller, direct, direct_failures: 0, relay })
+        let [first, last] = [&range.first, &range.last].map(|key| key.parse().map_err(malformed));
+        let keys = KeyRange { first: first?, last: last? };
+        let (controller, relay) = (ControllerId(id), client.clone());
+        Ok(Self { controller, keys, range, direct, direct_failures: 0, relay, only })
     }
 
     /// Goes on until `end`, the first error, or the reader's leaving.
@@ -82,18 +91,32 @@ impl Origin {
     }
 
     async fn fetch(&mut self, after: &str, end: &str) -> Result<Bytes> {
-        let controller = self.controller.0;
-        let Some(relay) = &self.relay else {
-            return Ok(self.direct.stretch(controller, after, end, true).await?);
-        };
+        while self.only.is_some() {
+            let page = self.direct.scan_page(&self.range, after, end, true).await;
+            if page.is_ok() || self.follow_move().await.is_none() {
+                return Ok(page?);
+            }
+        }
+        let (range, relay) = (&self.range, &self.relay);
         if self.direct_failures < DIRECT_FAILURES_MAX {
-            if let Ok(bytes) = self.direct.stretch(controller, after, end, false).await {
+            if let Ok(bytes) = self.direct.scan_page(range, after, end, false).await {
                 self.direct_failures = 0;
                 return Ok(bytes);
             }
             self.direct_failures += 1;
         }
-        Ok(relay.stretch(controller, after, end, false).await?)
+        Ok(relay.scan_page(range, after, end, false).await?)
+    }
+
+    /// Turns to the successor of the one replica that is read. `None` if it has none.
+    async fn follow_move(&mut self) -> Option<()> {
+        let (place, url) = self.only.as_mut()?;
+        let controllers = self.relay.controllers().await.ok()?.controllers;
+        let controller = controllers.into_iter().find(|it| it.id == self.controller.0)?;
+        let successor = controller.replicas.get(usize::from(*place)).filter(|it| it.url != *url)?;
+        self.direct = self.relay.with_nodes([&successor.url]).ok()?;
+        url.clone_from(&successor.url);
+        Some(())
     }
 }
 
@@ -106,17 +129,17 @@ impl Stream {
         end: HistoryId,
         ahead_bytes: usize,
     ) -> Self {
-        let (pages, ahead) = mpsc::channel(ahead_bytes / STRETCH_BYTES + 2);
+        let (pages, ahead) = mpsc::channel(ahead_bytes / PAGE_BYTES + 2);
         tokio::spawn(origin.send_pages(eras, after, end, pages));
         Self { ahead, held: VecDeque::new(), reach: after }
     }
 
-    /// How far the stretches in hand go.
+    /// How far the pages in hand go.
     pub fn reach(&self) -> HistoryId {
         self.reach
     }
 
-    /// Waits for the next stretch, and returns its size. The end has not been reached.
+    /// Waits for the next page, and returns its size. The end has not been reached.
     pub fn extend(&mut self) -> Result<usize> {
         let page = self.ahead.blocking_recv().expect("pages go on to the end, or to an error")?;
         let bytes = page.data.len();
@@ -136,7 +159,7 @@ impl Stream {
         })
     }
 
-    /// Lets go of the stretches that have been read to their ends.
+    /// Lets go of the pages that have been read to their ends.
     pub fn release(&mut self, through: HistoryId) {
         self.held.retain(|page| page.through > through);
     }
@@ -147,7 +170,7 @@ impl Page {
         let stretch: Stretch = encoding::decode(bytes).map_err(malformed)?;
         let (through, rows) = (stretch.through, stretch.rows().map_err(malformed)?);
         if through <= after || rows.iter().any(|(id, _)| *id <= after || *id > through) {
-            return Err(malformed("a stretch that does not follow the one before it"));
+            return Err(malformed("a page that does not follow the one before it"));
         }
         let mut data = Vec::with_capacity(bytes.len());
         let rows = rows.into_iter().map(|(id, item)| {

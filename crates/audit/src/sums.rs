@@ -23,6 +23,8 @@ pub struct Sum {
 struct Term {
     kind: String,
     name: String,
+    /// That, and those that it had in earlier versions.
+    names: Vec<String>,
     index: u8,
 }
 
@@ -74,7 +76,10 @@ impl Sum {
         let Term { kind, name, .. } = self.terms.iter().find(|term| {
             let declared = programs.kind_in(record.program, &term.kind).into_iter();
             let mut names = declared.flat_map(tally_names).enumerate();
-            names.any(|(index, name)| (index == usize::from(term.index)) != (name == term.name))
+            names.any(|(index, name)| match index == usize::from(term.index) {
+                true => !term.names.iter().any(|known| known == name),
+                false => name == term.name,
+            })
         })?;
         let detail =
             format!("the version that it ran and another disagree on which is {kind}.{name}");
@@ -89,8 +94,11 @@ impl Sum {
 
 fn tally(term: &str, programs: &Programs) -> Option<Term> {
     let (kind, name) = term.split_once('.')?;
-    let index = tally_names(programs.kind(kind)?).position(|found| found == name)? as u8;
-    Some(Term { kind: kind.into(), name: name.into(), index })
+    let declared = programs.kind(kind)?;
+    let all_names = |tally| Vec::from_iter(declared.names_of(tally).map(String::from));
+    let mut tallies = (0..).zip(tally_names(declared).map(all_names));
+    let (index, names) = tallies.find(|(_, names)| names.iter().any(|found| found == name))?;
+    Some(Term { kind: kind.into(), name: name.into(), names, index })
 }
 
 fn tally_names(kind: &Kind) -> impl Iterator<Item = &str> {

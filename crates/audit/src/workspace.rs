@@ -10,7 +10,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use hopwire_model::{Digest, HistoryId, encoding};
+use hopwire_model::{Digest, Eras, HistoryId, encoding};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
@@ -27,6 +27,9 @@ const UNSAVED_ENTRY_BYTES: usize = 256;
 pub(crate) struct Progress {
     pub from: HistoryId,
     pub digest: ClusterDigest,
+    /// The same at the start of the last source that began late, by which to know that one again.
+    pub opening: Option<ClusterDigest>,
+    pub eras: Eras,
     /// The last transaction and its hash, by which to know the same record again.
     pub last: Option<(HistoryId, Digest)>,
     pub entries: u64,
@@ -247,7 +250,8 @@ mod tests {
         let (mut workspace, _) = Workspace::open(dir.path(), 1 << 20, false).unwrap();
         let mut progress = Progress::default();
         take_window(&mut workspace, &mut progress);
-        let draft = dir.path().join("past-0/data/manifest.new");
+        let draft = dir.path().join("past-0/manifest.new");
+        fs::create_dir_all(draft.parent().unwrap()).unwrap();
         std::os::unix::fs::symlink("/dev/full", &draft).unwrap();
         let (tell, told) = std::sync::mpsc::channel();
         std::thread::spawn(move || {

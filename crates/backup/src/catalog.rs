@@ -20,6 +20,10 @@ pub struct Catalog {
     pub quotas: Vec<Quota>,
     /// One for each restore in the cluster's past, oldest first.
     pub eras: Vec<Era>,
+    /// In a cluster that was migrated, the transactions up to here ran under the rules of `FORMAT` 12.
+    /// A backup whose items are in that format's encoding leaves it out, since all of them did.
+    #[serde(default)]
+    pub format12_through: Id,
 }
 
 /// From the cluster's configuration, as defaults for the cluster that is restored.
@@ -32,6 +36,9 @@ pub struct Settings {
     /// Of the operator's token that the configuration names. It may be missing from the tokens,
     /// or be revoked there. Any other operator's token that was issued at time zero has no power.
     pub founding_token: Hash,
+    /// `None` from a release that had no dated ids.
+    #[serde(default)]
+    pub dated_id_window: Option<Duration>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +69,7 @@ pub enum Role {
     Operator,
     Auditor,
     Member,
+    Monitor,
 }
 
 /// What an operator has set. `None` leaves a quota to the default.
@@ -72,6 +80,8 @@ pub struct Quota {
     pub fuel_per_second: Option<u64>,
     pub memory_bytes: Option<u64>,
     pub connections: Option<u64>,
+    #[serde(default)]
+    pub storage_bytes: Option<u64>,
 }
 
 /// The part of a cluster's history that follows one restore.
@@ -81,6 +91,8 @@ pub struct Era {
     pub after: Id,
     /// Drawn by the restore. Clients see it at the end of this era's identifiers.
     pub tag: u64,
+    /// The transactions up to here ran before the restore. It is never below `after`.
+    pub kept_through: Id,
 }
 
 impl Catalog {

@@ -1,26 +1,29 @@
 //! The manifest and the catalog are JSON, below one line: `hopwire-backup VERSION CHECKSUM`.
 
-use std::fs;
 use std::path::Path;
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::At;
-use crate::{Error, Hash, Result, VERSION, files};
+use crate::{Error, Hash, Place, Result, VERSION};
 
 const MAGIC: &str = "hopwire-backup";
 
-pub fn write(path: &Path, value: &impl Serialize) -> Result<()> {
+pub fn encode(value: &impl Serialize) -> Bytes {
     let json = serde_json::to_string(value).expect("it has only strings for keys") + "\n";
     let checksum = Hash::of(json.as_bytes());
-    files::replace(path, format!("{MAGIC} {VERSION} {checksum}\n{json}").as_bytes())
+    format!("{MAGIC} {VERSION} {checksum}\n{json}").into()
 }
 
-pub fn read<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let bytes = fs::read(path).promised_at(path)?;
+pub fn read<T: DeserializeOwned>(place: &Place, path: &Path) -> Result<T> {
+    decode(path, &place.read(path).promised_at(path)?)
+}
+
+pub fn decode<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
     let (version, checksum, json) =
-        split(&bytes).ok_or_else(|| Error::damaged(path, "its first line is not a backup's"))?;
+        split(bytes).ok_or_else(|| Error::damaged(path, "its first line is not a backup's"))?;
     if version > VERSION {
         return Err(Error::LaterVersion { path: path.into(), found: version });
     }

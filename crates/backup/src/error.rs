@@ -21,6 +21,12 @@ pub enum Error {
     LaterVersion { path: PathBuf, found: u32 },
     #[error("another `hopwire backup` is writing to {0}; stop that one, or give another folder")]
     InUse(PathBuf),
+    #[error("another `hopwire backup` has taken over {0}; run only one for each prefix")]
+    TakenOver(PathBuf),
+    #[error(
+        "{0} was copied between a folder and a bucket, so it can be restored but not continued; back up to a new place"
+    )]
+    Copied(PathBuf),
     #[error(
         "{path} is a backup of cluster {kept}, and this is cluster {offered}; give a new folder, as every restored cluster needs"
     )]

@@ -103,18 +103,8 @@ impl fmt::Display for KeyRange {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum KeySpace {
-    /// An object's key is its slot, modulo this.
+    /// An object's key is its slot, modulo this. Each range has one such key, and the last all above it too.
     SlotsModulo(u16),
-}
-
-impl KeySpace {
-    /// The smallest ranges that it can be divided into, in order. They cover every key.
-    pub fn ranges(self) -> impl Iterator<Item = KeyRange> {
-        let Self::SlotsModulo(count) = self;
-        let count = u64::from(count);
-        (0..count).map(move |key| KeyRange {
-            first: key,
-            last: if key + 1 == count { u64::MAX } else { key },
-        })
-    }
+    /// It is the 64-bit hash of its home and its id, as from `FORMAT` 17 on.
+    Hashed,
 }

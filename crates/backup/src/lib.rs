@@ -12,6 +12,9 @@
 //! is on the disk. So whatever interrupts a writer, the folder is a whole backup as of its
 //! manifest, and a reader needs no lock. Every byte that a reader uses is under a checksum.
 //!
+//! A bucket has the same names, but no `lock`. Its manifest has a `claim` instead, and each history
+//! file then begins with 16 bytes of its writer's claim, which no length in the manifest counts.
+//!
 //! The format knows ranges of keys, and not the controllers that held them. Entries and records
 //! stay in the encoding that [`Identity::item_encoding`] names, which this crate never looks into.
 
@@ -23,8 +26,10 @@ mod history;
 mod ids;
 mod manifest;
 mod page;
+mod place;
 mod reader;
 mod transfer;
+mod uploader;
 mod writer;
 
 pub use catalog::{Catalog, Era, Program, Quota, Role, Settings, Token};
@@ -33,8 +38,9 @@ pub use history::Pages;
 pub use ids::{ClusterId, Hash, Id, InvalidId, KeyRange, KeySpace};
 pub use manifest::{Expiry, Identity, Range};
 pub use page::{Page, Row};
+pub use place::{Bucket, ETag, Place, Put};
 pub use reader::{Backup, Rows};
-pub use transfer::{Delivery, Holder, Offer};
+pub use transfer::{Delivery, Holder, Offer, Report};
 pub use writer::Writer;
 
 /// Of the folder's layout. A reader refuses a later one.

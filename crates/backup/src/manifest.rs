@@ -1,12 +1,12 @@
 //! What a backup holds. Its size follows the number of ranges, and not the length of history.
 
-use std::path::Path;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
-use crate::{ClusterId, Error, Hash, Id, KeyRange, KeySpace, Result, document, files};
+use crate::uploader::Claim;
+use crate::{ClusterId, Error, Hash, Id, KeyRange, KeySpace, Place, Result, document, files};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -14,6 +14,9 @@ pub(crate) struct Manifest {
     /// The catalog's version is at least this. `None` until there is a catalog.
     pub catalog_version: Option<u64>,
     pub ranges: Vec<Range>,
+    /// Only a backup that was written to a bucket has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub claim: Option<Claim>,
 }
 
 /// Whose backup it is.
@@ -84,14 +87,22 @@ impl Range {
 }
 
 impl Manifest {
-    /// `None` if the folder has none.
-    pub fn read(folder: &Path) -> Result<Option<Self>> {
+    pub fn empty(identity: Identity) -> Self {
+        Self { identity, catalog_version: None, ranges: Vec::new(), claim: None }
+    }
+
+    /// `None` if the place has none.
+    pub fn read(place: &Place) -> Result<Option<Self>> {
+        let folder = place.path();
         let path = folder.join(files::MANIFEST);
-        if path.try_exists().at(&path)? {
-            return document::read(&path).map(Some);
+        if place.has(&path).at(&path)? {
+            return document::read(place, &path).map(Some);
         }
         // A writer saves a manifest before anything else.
-        match folder.join(files::CATALOG).exists() && folder.join(files::LOCK).exists() {
+        match place.is_folder()
+            && folder.join(files::CATALOG).exists()
+            && folder.join(files::LOCK).exists()
+        {
             true => Err(Error::damaged(&path, "it is missing")),
             false => Ok(None),
         }

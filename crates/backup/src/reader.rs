@@ -2,18 +2,19 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use bytes::Bytes;
 
 use crate::error::At;
 use crate::manifest::Manifest;
-use crate::{Catalog, Error, Hash, Id, Identity, Pages, Range, Result, Row, document, files};
+use crate::{
+    Catalog, Error, Hash, Id, Identity, Pages, Place, Range, Result, Row, document, files,
+};
 
 /// A backup as it was when it was opened.
 pub struct Backup {
-    folder: PathBuf,
+    place: Place,
     manifest: Manifest,
     catalog: Catalog,
 }
@@ -21,11 +22,16 @@ pub struct Backup {
 impl Backup {
     /// Checks the manifest and the catalog. The rest is checked as it is read.
     pub fn open(folder: &Path) -> Result<Self> {
-        let manifest = Manifest::read(folder)?.filter(|it| it.catalog_version.is_some());
-        let manifest = manifest.ok_or_else(|| Error::NoBackup(folder.into()))?;
+        Self::open_at(&Place::folder(folder))
+    }
+
+    /// As [`Self::open`], in a folder or a bucket.
+    pub fn open_at(place: &Place) -> Result<Self> {
+        let manifest = Manifest::read(place)?.filter(|it| it.catalog_version.is_some());
+        let manifest = manifest.ok_or_else(|| Error::NoBackup(place.path().into()))?;
         // In this order, a writer can only make the catalog newer than the manifest demands.
-        let catalog = read_catalog(folder, &manifest)?;
-        Ok(Self { folder: folder.into(), manifest, catalog })
+        let catalog = read_catalog(place, &manifest)?;
+        Ok(Self { place: place.clone(), manifest, catalog })
     }
 
     pub fn identity(&self) -> Identity {
@@ -38,7 +44,7 @@ impl Backup {
     }
 
     pub fn module(&self, hash: Hash) -> Result<Bytes> {
-        read_module(&self.folder, hash)
+        read_module(&self.place, hash)
     }
 
     /// The latest cut that is complete for every key, as every earlier one is too. `None` if some
@@ -54,7 +60,12 @@ impl Backup {
 
     /// The pages of one of [`Self::ranges`], with only the rows above `after`.
     pub fn pages(&self, range: &Range, after: Id) -> Pages {
-        Pages::new(&self.folder, self.manifest.identity.cluster, range, after)
+        Pages::new(&self.place, &self.manifest, range, after)
+    }
+
+    /// A range's last transaction at or below `cut`. It reads only a few of the range's files.
+    pub fn last_transaction(&self, range: &Range, cut: Id) -> Result<Option<Id>> {
+        self.pages(range, cut).last_unwanted()
     }
 
     /// The rows of all ranges above `after`, in identifier order, so that a transaction's are
@@ -67,9 +78,9 @@ impl Backup {
 }
 
 /// The file says whose catalog it is, so that another backup's cannot pass for it.
-pub(crate) fn read_catalog(folder: &Path, manifest: &Manifest) -> Result<Catalog> {
-    let path = folder.join(files::CATALOG);
-    let (identity, catalog): (Identity, Catalog) = document::read(&path)?;
+pub(crate) fn read_catalog(place: &Place, manifest: &Manifest) -> Result<Catalog> {
+    let path = place.path().join(files::CATALOG);
+    let (identity, catalog): (Identity, Catalog) = document::read(place, &path)?;
     if identity != manifest.identity {
         return Err(Error::damaged(&path, format!("it is of cluster {}", identity.cluster)));
     }
@@ -79,11 +90,11 @@ pub(crate) fn read_catalog(folder: &Path, manifest: &Manifest) -> Result<Catalog
     Ok(catalog)
 }
 
-pub(crate) fn read_module(folder: &Path, hash: Hash) -> Result<Bytes> {
-    let path = files::module(folder, hash);
-    let module = fs::read(&path).promised_at(&path)?;
+pub(crate) fn read_module(place: &Place, hash: Hash) -> Result<Bytes> {
+    let path = files::module(place.path(), hash);
+    let module = place.read(&path).promised_at(&path)?;
     match Hash::of(&module) == hash {
-        true => Ok(module.into()),
+        true => Ok(module),
         false => Err(Error::damaged(&path, "it does not match its hash")),
     }
 }

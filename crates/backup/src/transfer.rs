@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Expiry, Id, Identity, KeyRange, Page, Settings};
+use crate::{ClusterId, Expiry, Id, Identity, KeyRange, Page, Settings};
 
 /// What there is to copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,6 +15,17 @@ pub struct Offer {
     pub settings: Settings,
     /// They cover every key once.
     pub ranges: Vec<Holder>,
+    /// Every node's URL, for the [`Report`].
+    #[serde(default)]
+    pub nodes: Vec<String>,
+}
+
+/// What a follower tells each node, so that the nodes can show its lag even once it has died.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub cluster: ClusterId,
+    /// The latest that is saved for every key.
+    pub cut: Id,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,55 +7,58 @@ use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::thread;
 
+use bytes::Bytes;
+
 use crate::error::At;
 use crate::manifest::{End, Manifest};
 use crate::reader::{read_catalog, read_module};
+use crate::uploader::{Claim, Uploader};
 use crate::{
-    Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Page, Range, Result, document, files,
-    history,
+    Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Page, Place, Range, Result, document,
+    files, history,
 };
 
 /// A file that has reached this size is never written again.
 const FILE_BYTES: u64 = 64 << 20;
 /// A disk takes several syncs in the time of one.
 const SYNCING_THREADS: usize = 8;
+/// So many of a bucket's objects are in memory while they are checked.
+const CHECKED_AT_ONCE: usize = 32;
 
 /// After an [`Error::Io`], what was written cannot be trusted to reach the disk. Call
 /// [`Self::roll_back`] before anything else.
 pub struct Writer {
-    folder: PathBuf,
-    _lock: File,
+    place: Place,
+    output: Output,
     committed: Manifest,
     draft: Manifest,
     catalog: Option<Catalog>,
-    unsynced: BTreeMap<PathBuf, File>,
     file_bytes: u64,
+}
+
+enum Output {
+    Folder { _lock: File, unsynced: BTreeMap<PathBuf, File> },
+    Bucket(Uploader),
 }
 
 impl Writer {
     /// Begins a backup in a new or empty folder, or goes on with the one that is there.
     pub fn open(folder: &Path, identity: Identity) -> Result<Self> {
-        files::create_folder(folder)?;
-        if Manifest::read(folder)?.is_none() {
-            check_is_empty(folder)?;
-            fs::set_permissions(folder, Permissions::from_mode(0o700)).at(folder)?;
-        }
-        let lock = files::open_to_write(&folder.join(files::LOCK))?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => return Err(Error::InUse(folder.into())),
-            locked => locked.map_err(Into::into).at(folder)?,
-        }
-        let empty = Manifest { identity, catalog_version: None, ranges: Vec::new() };
-        if Manifest::read(folder)?.is_none() {
-            document::write(&folder.join(files::MANIFEST), &empty)?;
-        }
+        Self::open_at(&Place::folder(folder), identity)
+    }
+
+    /// As [`Self::open`]. In a bucket it takes over from any other writer, which then fails.
+    pub fn open_at(place: &Place, identity: Identity) -> Result<Self> {
+        let output = match &place.bucket {
+            Some(bucket) => Output::Bucket(Uploader::new(place, bucket.clone())),
+            None => Output::Folder { _lock: lock(place, identity)?, unsynced: BTreeMap::new() },
+        };
         let mut writer = Self {
-            folder: folder.into(),
-            _lock: lock,
-            committed: empty.clone(),
-            draft: empty,
+            place: place.clone(),
+            output,
+            committed: Manifest::empty(identity),
+            draft: Manifest::empty(identity),
             catalog: None,
-            unsynced: BTreeMap::new(),
             file_bytes: FILE_BYTES,
         };
         writer.roll_back()?;
@@ -70,22 +73,31 @@ impl Writer {
 
     /// Forgets all that was not committed, and checks that the rest is there to build on.
     pub fn roll_back(&mut self) -> Result<()> {
-        let (folder, offered) = (&self.folder, self.draft.identity);
-        let manifest = Manifest::read(folder)?.ok_or_else(|| Error::NoBackup(folder.clone()))?;
-        check_identity(folder, manifest.identity, offered)?;
-        for range in &manifest.ranges {
-            check_files(folder, range)?;
-        }
-        let catalog = manifest.catalog_version.map(|_| read_catalog(folder, &manifest));
+        let (place, offered) = (&self.place, self.draft.identity);
+        let manifest = match &mut self.output {
+            Output::Folder { unsynced, .. } => {
+                let folder = place.path();
+                let manifest = Manifest::read(place)?.ok_or(Error::NoBackup(folder.into()))?;
+                check_identity(folder, manifest.identity, offered)?;
+                manifest.ranges.iter().try_for_each(|range| check_files(folder, range))?;
+                unsynced.clear();
+                manifest
+            }
+            Output::Bucket(uploader) => {
+                let manifest = uploader.claim(offered)?;
+                check_last_objects(place, &manifest.ranges)?;
+                manifest
+            }
+        };
+        let catalog = manifest.catalog_version.map(|_| read_catalog(place, &manifest));
         self.catalog = catalog.transpose()?;
-        self.unsynced.clear();
         (self.committed, self.draft) = (manifest.clone(), manifest);
         Ok(())
     }
 
     /// Fails unless this is a backup of that cluster.
     pub fn check_is_of(&self, offered: Identity) -> Result<()> {
-        check_identity(&self.folder, self.draft.identity, offered)
+        check_identity(self.place.path(), self.draft.identity, offered)
     }
 
     /// The latest cut that is complete for every key, as committed.
@@ -104,24 +116,39 @@ impl Writer {
 
     /// Whether it is there and undamaged.
     pub fn has_module(&self, hash: Hash) -> bool {
-        read_module(&self.folder, hash).is_ok()
+        read_module(&self.place, hash).is_ok()
     }
 
     pub fn add_module(&mut self, module: &[u8]) -> Result<()> {
-        files::create_folder(&self.folder.join(files::MODULES))?;
-        files::replace(&files::module(&self.folder, Hash::of(module)), module)
+        if self.place.is_folder() {
+            files::create_folder(&self.place.path().join(files::MODULES))?;
+        }
+        let path = files::module(self.place.path(), Hash::of(module));
+        self.replace(path, Bytes::copy_from_slice(module))
+    }
+
+    fn replace(&self, path: PathBuf, contents: Bytes) -> Result<()> {
+        match &self.output {
+            Output::Folder { .. } => files::replace(&path, &contents),
+            Output::Bucket(uploader) => uploader.store(vec![(path, contents)]),
+        }
     }
 
     /// Its modules come first. It must be no older than any row that is then committed.
     pub fn set_catalog(&mut self, catalog: Catalog) -> Result<()> {
         if let Some(what) = self.catalog.as_ref().and_then(|kept| catalog.first_lost_of(kept)) {
-            return Err(Error::WentBack { path: self.folder.clone(), what });
+            return Err(Error::WentBack { path: self.place.path().into(), what });
         }
-        let mut hashes = catalog.programs.iter().map(|program| program.hash);
-        if let Some(hash) = hashes.find(|&hash| !files::module(&self.folder, hash).exists()) {
-            return Err(Error::ModuleMissing(hash));
+        for program in &catalog.programs {
+            // To look in a bucket is to fetch the module, so only a new one is looked for.
+            let is_known = self.catalog.as_ref().is_some_and(|it| it.programs.contains(program));
+            let path = files::module(self.place.path(), program.hash);
+            if (self.place.is_folder() || !is_known) && !self.place.has(&path).at(&path)? {
+                return Err(Error::ModuleMissing(program.hash));
+            }
         }
-        document::write(&self.folder.join(files::CATALOG), &(self.draft.identity, &catalog))?;
+        let contents = document::encode(&(self.draft.identity, &catalog));
+        self.replace(self.place.path().join(files::CATALOG), contents)?;
         self.draft.catalog_version = Some(catalog.version);
         self.catalog = Some(catalog);
         Ok(())
@@ -158,7 +185,7 @@ impl Writer {
         let expected = kept.filter(|&(last, _)| after < last && last <= page.through);
         if known.last_transaction() != expected {
             let what = format!("the history of keys {keys} up to {reach}");
-            return Err(Error::WentBack { path: self.folder.clone(), what });
+            return Err(Error::WentBack { path: self.place.path().into(), what });
         }
         if let Some((last, fingerprint)) = new.last_transaction() {
             self.write_frame(place, new, last, fingerprint)?;
@@ -173,30 +200,40 @@ impl Writer {
 
     fn write_frame(&mut self, place: usize, page: Page, last: Id, fingerprint: Hash) -> Result<()> {
         let range = &mut self.draft.ranges[place];
+        let (folder, keys) = (self.place.path(), range.keys);
+        let is_closed = |end: End| match &self.output {
+            Output::Folder { .. } => false,
+            Output::Bucket(uploader) => !uploader.is_open(&files::history(folder, keys, end.file)),
+        };
         let (number, offset) = match range.end {
             None => (0, 0),
-            Some(end) if end.length >= self.file_bytes => (end.file + 1, 0),
+            Some(end) if end.length >= self.file_bytes || is_closed(end) => (end.file + 1, 0),
             Some(end) => (end.file, end.length),
         };
-        let path = files::history(&self.folder, range.keys, number);
-        let file = match self.unsynced.entry(path.clone()) {
-            Entry::Occupied(open) => open.into_mut(),
-            Entry::Vacant(closed) => {
-                files::create_folder(&files::range(&self.folder, range.keys))?;
-                let file = files::open_to_write(&path)?;
-                // An interrupted writer may have left more than its manifest names.
-                file.set_len(offset).at(&path)?;
-                if offset == 0 {
-                    files::sync_name(&path)?;
-                }
-                closed.insert(file)
-            }
-        };
+        let path = files::history(folder, keys, number);
         let after = range.end.map_or(range.after, |end| end.last);
         let frame = Page { after, through: last, ..page };
         let head = history::head(self.draft.identity.cluster, &frame);
-        file.write_all_at(&head, offset).at(&path)?;
-        file.write_all_at(&frame.rows, offset + head.len() as u64).at(&path)?;
+        match &mut self.output {
+            Output::Bucket(uploader) => uploader.append(path, [&head, &frame.rows]),
+            Output::Folder { unsynced, .. } => {
+                let file = match unsynced.entry(path.clone()) {
+                    Entry::Occupied(open) => open.into_mut(),
+                    Entry::Vacant(closed) => {
+                        files::create_folder(&files::range(folder, keys))?;
+                        let file = files::open_to_write(&path)?;
+                        // An interrupted writer may have left more than its manifest names.
+                        file.set_len(offset).at(&path)?;
+                        if offset == 0 {
+                            files::sync_name(&path)?;
+                        }
+                        closed.insert(file)
+                    }
+                };
+                file.write_all_at(&head, offset).at(&path)?;
+                file.write_all_at(&frame.rows, offset + head.len() as u64).at(&path)?;
+            }
+        }
         let bytes = (head.len() + frame.rows.len()) as u64;
         range.bytes += bytes;
         range.end = Some(End { file: number, length: offset + bytes, last, fingerprint });
@@ -209,12 +246,42 @@ impl Writer {
             self.draft.ranges.iter_mut().for_each(|it| it.forget_expiries_superseded_at(cut));
         }
         if self.draft != self.committed {
-            sync_all(&Vec::from_iter(std::mem::take(&mut self.unsynced)))?;
-            document::write(&self.folder.join(files::MANIFEST), &self.draft)?;
+            match &mut self.output {
+                Output::Bucket(uploader) => uploader.commit(&self.draft)?,
+                Output::Folder { unsynced, .. } => {
+                    sync_all(&Vec::from_iter(std::mem::take(unsynced)))?;
+                    let path = self.place.path().join(files::MANIFEST);
+                    files::replace(&path, &document::encode(&self.draft))?;
+                }
+            }
             self.committed = self.draft.clone();
         }
         Ok(())
     }
+}
+
+/// Locks a folder, and gives it a manifest if it is new.
+fn lock(place: &Place, identity: Identity) -> Result<File> {
+    let folder = place.path();
+    files::create_folder(folder)?;
+    match Manifest::read(place)? {
+        None => {
+            check_is_empty(folder)?;
+            fs::set_permissions(folder, Permissions::from_mode(0o700)).at(folder)?;
+        }
+        Some(Manifest { claim: Some(_), .. }) => return Err(Error::Copied(folder.into())),
+        Some(_) => {}
+    }
+    let lock = files::open_to_write(&folder.join(files::LOCK))?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => return Err(Error::InUse(folder.into())),
+        locked => locked.map_err(Into::into).at(folder)?,
+    }
+    if Manifest::read(place)?.is_none() {
+        let empty = document::encode(&Manifest::empty(identity));
+        files::replace(&folder.join(files::MANIFEST), &empty)?;
+    }
+    Ok(lock)
 }
 
 fn sync_all(files: &[(PathBuf, File)]) -> Result<()> {
@@ -228,7 +295,7 @@ fn sync_all(files: &[(PathBuf, File)]) -> Result<()> {
     })
 }
 
-fn check_identity(folder: &Path, kept: Identity, offered: Identity) -> Result<()> {
+pub(crate) fn check_identity(folder: &Path, kept: Identity, offered: Identity) -> Result<()> {
     let (path, is_same) = (folder.into(), kept == offered);
     let (kept, offered) = (kept.cluster, offered.cluster);
     is_same.then_some(()).ok_or(Error::OtherCluster { path, kept, offered })
@@ -241,6 +308,23 @@ fn check_is_empty(folder: &Path) -> Result<()> {
         let name = entry.at(folder)?.file_name();
         if name != files::LOCK && name != draft && name != "lost+found" {
             return Err(Error::NotEmpty(folder.into()));
+        }
+    }
+    Ok(())
+}
+
+/// A range has too many objects to ask after each. Nothing is saved meanwhile, so they go together.
+fn check_last_objects(place: &Place, ranges: &[Range]) -> Result<()> {
+    let bucket = place.bucket.as_ref().expect("only a bucket has objects");
+    let last_of = |range: &Range| {
+        range.end.map(|end| (files::history(place.path(), range.keys, end.file), end.length))
+    };
+    for lasts in Vec::from_iter(ranges.iter().filter_map(last_of)).chunks(CHECKED_AT_ONCE) {
+        let names = Vec::from_iter(lasts.iter().map(|(path, _)| place.name_of(path)));
+        for ((path, length), found) in lasts.iter().zip(bucket.get_all(&names)) {
+            if found.promised_at(path)?.0.len() as u64 != Claim::BYTES + length {
+                return Err(Error::damaged(path, "it has changed in size"));
+            }
         }
     }
     Ok(())

@@ -1,5 +1,8 @@
 //! A backup folder, written and read with no cluster.
 
+#[path = "folder/bucket.rs"]
+mod bucket;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -33,11 +36,13 @@ fn catalog(version: u64, revoked: bool) -> Catalog {
             placement: "spread".into(),
             receipt_retention: Duration::from_secs(60),
             founding_token: Hash::of(b"founder"),
+            dated_id_window: None,
         },
         programs: vec![Program { name: "bank".into(), hash: Hash::of(MODULE), in_force: true }],
         tokens: vec![Token { hash, role: Role::Member, name, issued: 1, expires: 9, revoked }],
         quotas: Vec::new(),
         eras: Vec::new(),
+        format12_through: Id::default(),
     }
 }
 
@@ -95,6 +100,29 @@ fn rows_come_back_once_each_in_order_from_any_cut() {
         let expected = Vec::from_iter(FILLED.into_iter().filter(|&time| time > after));
         assert_eq!(times_after(folder.path(), id(after)).unwrap(), expected);
     }
+}
+
+#[test]
+fn the_end_of_a_range_is_found_without_its_old_files() {
+    let (folder, all) = (TempDir::new().unwrap(), Vec::from_iter((2..200).step_by(2)));
+    let mut writer = begin(folder.path());
+    (5..=200).step_by(5).for_each(|through| _ = copy(&mut writer, LOW, &all, through).unwrap());
+    writer.commit().unwrap();
+    let backup = Backup::open(folder.path()).unwrap();
+    let check = |cut| {
+        let (before, after) = all.split_at(all.partition_point(|&time| time <= cut));
+        let last = backup.last_transaction(&backup.ranges()[0], id(cut)).unwrap();
+        assert_eq!(last, before.last().copied().map(id));
+        assert_eq!(times_after(folder.path(), id(cut)).unwrap(), after);
+    };
+    (0..=200).for_each(check);
+
+    let file = |number: u32| folder.path().join(format!("history/{LOW}/{number:08}"));
+    (0..10).for_each(|number| fs::remove_file(file(number)).unwrap());
+    (150..=200).for_each(check);
+    // An old file in a later one's place must not make it skip what lies between.
+    fs::copy(file(10), file(20)).unwrap();
+    assert!(times_after(folder.path(), id(70)).is_err());
 }
 
 #[test]

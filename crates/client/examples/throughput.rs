@@ -1,6 +1,7 @@
 //! Measures what the client itself costs, against a server that answers at once.
 //!
-//! `cargo run --release -p hopwire-client --example throughput` (Linux only)
+//! `cargo run --release -p hopwire-client --example throughput` (Linux only). Add `-- singly` to
+//! give each send a request of its own.
 
 use std::time::{Duration, Instant};
 
@@ -15,17 +16,20 @@ const SERVERS: u32 = 12;
 const IN_FLIGHT_EACH: u32 = 64;
 const SENDS_EACH: u32 = 400;
 const ANSWER: &str = r#""outcome":"committed","history_id":"18f78a53975926c60035f9d02148ff39",
-    "result":null,"hops":3,"attempts":1,"route":["c0-a","c1-b","c2-c","c3-a"]}"#;
+    "result":null,"hops":3,"attempts":1,"route":["east-1","east-2"],"controllers":[1,4]}"#;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let servers = Runtime::new()?;
     let mut clients = Vec::new();
     for _ in 0..SERVERS {
         let listener = servers.block_on(TcpListener::bind("127.0.0.1:0"))?;
-        clients.push(Client::new([format!("http://{}", listener.local_addr()?)], "token")?);
-        let app = axum::Router::new().fallback(async |headers: HeaderMap, _body: String| {
+        let client = Client::new([format!("http://{}", listener.local_addr()?)], "token")?;
+        let is_singly = std::env::args().any(|argument| argument == "singly");
+        clients.push(if is_singly { client.sending_singly() } else { client });
+        let app = axum::Router::new().route("/v1/sends", axum::routing::post(answer_many));
+        let app = app.fallback(async |headers: HeaderMap, _body: String| {
             let key = headers["idempotency-key"].to_str().unwrap_or_default();
-            format!(r#"{{"id":"account:acme","key":"{key}",{ANSWER}"#)
+            ([("hopwire-time", "1")], format!(r#"{{"id":"account:acme","key":"{key}",{ANSWER}"#))
         });
         servers.spawn(axum::serve(listener, app).into_future());
     }
@@ -40,6 +44,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let cost = (thread_cpu_time()? - cpu_before) / sends;
     println!("{rate:.0} sends a second from one thread, at {cost:.1?} of its CPU time each");
     Ok(())
+}
+
+async fn answer_many(body: String) -> String {
+    let rest = ANSWER.replace('\n', "");
+    let keys = body.split(r#""key":""#).skip(1).flat_map(|after| after.split('"').next());
+    let line = |(index, key)| {
+        format!(r#"{{"index":{index},"status":200,"id":"account:acme","key":"{key}",{rest}"#) + "\n"
+    };
+    keys.enumerate().map(line).collect()
 }
 
 async fn send(client: Client) {

@@ -1,5 +1,6 @@
 //! Choosing a node, and the probes that inform the choice.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,29 +18,34 @@ const ROUND_TRIPS_PER_MEASUREMENT: usize = 3;
 impl Client {
     /// The first near node that has not failed lately, or else the one that failed longest ago.
     /// Silent ones come last.
-    pub(crate) fn best_endpoint(&self) -> &Endpoint {
-        let rank = |endpoint: &Endpoint| {
+    pub(crate) fn best_endpoint(&self) -> Arc<Endpoint> {
+        let endpoints = self.endpoints.current();
+        let rank = |endpoint: &Arc<Endpoint>| {
             let health = endpoint.health();
             let round_trip = health.round_trip().filter(|_| self.prefers_nearest);
             ((health.is_silent(), health.standing_failure()), round_trip.unwrap_or(Duration::MAX))
         };
-        let best = self.endpoints.iter().map(rank).min().unwrap_or_default();
+        let best = endpoints.iter().map(rank).min().unwrap_or_default();
         let good_enough = (best.0, best.1.saturating_add(NEAR));
-        let found = self.endpoints.iter().find(|endpoint| rank(endpoint) <= good_enough);
-        found.unwrap_or(&self.endpoints[0])
+        let found = endpoints.iter().find(|endpoint| rank(endpoint) <= good_enough);
+        found.unwrap_or(&endpoints[0]).clone()
     }
 
     /// Starts those that are due. A client that is not used sends none.
     pub(crate) fn send_probes(&self) {
-        let measures = self.prefers_nearest && self.endpoints.len() > 1;
-        for (place, endpoint) in self.endpoints.iter().enumerate() {
+        if self.follows_nodes {
+            self.discover_if_due();
+        }
+        let endpoints = self.endpoints.current();
+        let measures = self.prefers_nearest && (endpoints.len() > 1 || self.follows_nodes);
+        for endpoint in endpoints.iter() {
             let mut health = endpoint.health();
             if health.take_probe() {
-                let client = self.clone();
-                tokio::spawn(async move { client.probe(&client.endpoints[place]).await });
+                let (client, endpoint) = (self.clone(), endpoint.clone());
+                tokio::spawn(async move { client.probe(&endpoint).await });
             } else if measures && health.take_measurement() {
-                let client = self.clone();
-                tokio::spawn(async move { client.measure(&client.endpoints[place]).await });
+                let (client, endpoint) = (self.clone(), endpoint.clone());
+                tokio::spawn(async move { client.measure(&endpoint).await });
             }
         }
     }

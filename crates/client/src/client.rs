@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::backoff::Backoff;
 use crate::dates::Dates;
+use crate::discovery::Endpoints;
 use crate::endpoint::Endpoint;
 use crate::{Error, Problem, ResendBudget, Trust};
 
@@ -33,19 +34,21 @@ const SILENCE_ALONE: Duration = Duration::from_secs(12);
 /// one runtime per thread, make one client per thread.
 #[derive(Clone)]
 pub struct Client {
-    pub(crate) endpoints: Arc<[Endpoint]>,
+    pub(crate) endpoints: Arc<Endpoints>,
     pub(crate) budget: Arc<ResendBudget>,
     pub(crate) dates: Arc<Dates>,
     /// For a resend, the date of the first try that may have been applied.
     pub(crate) doubt_after: Option<u64>,
     /// The version of the catalog that changes are made against, if it has been fixed.
     pub(crate) seen: Option<u64>,
-    authorization: HeaderValue,
-    timeout: Duration,
+    pub(crate) authorization: HeaderValue,
+    pub(crate) timeout: Duration,
     timeout_header: HeaderValue,
     pub(crate) patience: Duration,
-    silence: Duration,
+    pub(crate) silence: Duration,
+    pub(crate) gathers: bool,
     pub(crate) prefers_nearest: bool,
+    pub(crate) follows_nodes: bool,
 }
 
 /// An answer as HTTP carried it.
@@ -72,7 +75,7 @@ impl Client {
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         token: impl AsRef<str>,
     ) -> Result<Self, Error> {
-        let endpoints = endpoints(urls)?;
+        let endpoints = Endpoints::new(urls)?;
         Ok(Self {
             silence: silence_for(&endpoints),
             endpoints,
@@ -84,7 +87,9 @@ impl Client {
             timeout: Duration::from_secs(5),
             timeout_header: HeaderValue::from_static("5000"),
             patience: Duration::from_secs(30),
+            gathers: true,
             prefers_nearest: false,
+            follows_nodes: false,
         })
     }
 
@@ -96,10 +101,18 @@ impl Client {
         self
     }
 
+    /// Gives each send a request of its own. Otherwise, sends that are made at the same time share
+    /// one `POST /v1/sends`, which costs both ends less.
+    #[must_use]
+    pub fn sending_singly(mut self) -> Self {
+        self.gathers = false;
+        self
+    }
+
     /// Checks `https` nodes against `trust`, on connections of its own.
     #[must_use]
     pub fn with_trust(mut self, trust: &Trust) -> Self {
-        self.endpoints = self.endpoints.iter().map(|endpoint| endpoint.trusting(trust)).collect();
+        self.endpoints = self.endpoints.trusting(trust);
         self
     }
 
@@ -114,9 +127,9 @@ impl Client {
         &self,
         urls: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, Error> {
-        let endpoints = endpoints(urls)?;
+        let endpoints = Endpoints::new(urls)?;
         let client = Self { silence: silence_for(&endpoints), endpoints, ..self.clone() };
-        Ok(client.with_trust(&self.endpoints[0].trust))
+        Ok(client.with_trust(self.endpoints.trust()))
     }
 
     /// How long a node may work on one request before it answers `unknown`. 5 s by default.
@@ -147,7 +160,7 @@ impl Client {
     /// probed in the background, for as long as this is asked or requests are made.
     pub fn seems_up(&self) -> bool {
         self.send_probes();
-        self.endpoints.iter().any(|endpoint| !endpoint.health().is_silent())
+        self.endpoints.current().iter().any(|endpoint| !endpoint.health().is_silent())
     }
 
     /// Makes one request of any sort, with no second try. For routes that have no method here.
@@ -160,25 +173,23 @@ impl Client {
     ) -> Result<Response, Error> {
         // The date 0 would only ask for the time, and there is no second try.
         let key = key.map(|key| (key, self.dates.told().max(1)));
-        self.request_dated(method, path, key, body.into()).await
+        self.send_probes();
+        let response = self.ask(&self.best_endpoint(), method, path, key, body.into()).await;
+        response.inspect(|response| self.earn_by(response))
     }
 
-    /// A key comes with the date of its send.
-    pub(crate) async fn request_dated(
-        &self,
-        method: Method,
-        path: &str,
-        key: Option<(&str, u64)>,
-        body: Bytes,
-    ) -> Result<Response, Error> {
-        self.send_probes();
-        let response = self.ask(self.best_endpoint(), method, path, key, body).await?;
+    pub(crate) fn earn_by(&self, response: &Response) {
         if !matches!(response.status, 429 | 500..) {
             self.budget.earn();
         }
-        Ok(response)
     }
 
+    /// How long it listens for an answer.
+    pub(crate) fn wait(&self) -> Duration {
+        self.timeout.saturating_add(GRACE)
+    }
+
+    /// A key comes with the date of its send.
     pub(crate) async fn ask(
         &self,
         endpoint: &Endpoint,
@@ -187,6 +198,33 @@ impl Client {
         key: Option<(&str, u64)>,
         body: Bytes,
     ) -> Result<Response, Error> {
+        let (key, date) = key.unzip();
+        let mut request = self.compose(endpoint, method, path, date, body)?;
+        if let Some(key) = key {
+            let mut key = HeaderValue::try_from(key).map_err(|_| Error::InvalidText("key"))?;
+            // Keeps a value that never repeats out of HTTP/2's table of those that do.
+            key.set_sensitive(true);
+            request.headers_mut().insert(IDEMPOTENCY_KEY, key);
+        }
+        let response = endpoint.exchange(request, self.wait(), self.silence).await?;
+        self.hear_time_in(&response);
+        Ok(response)
+    }
+
+    pub(crate) fn hear_time_in(&self, response: &Response) {
+        if let Some(time) = response.time {
+            self.dates.hear(time);
+        }
+    }
+
+    pub(crate) fn compose(
+        &self,
+        endpoint: &Endpoint,
+        method: Method,
+        path: &str,
+        date: Option<u64>,
+        body: Bytes,
+    ) -> Result<Request<Full<Bytes>>, Error> {
         let content_type =
             if body.starts_with(b"\0asm") { "application/wasm" } else { "application/json" };
         let mut request = Request::new(Full::new(body));
@@ -196,11 +234,7 @@ impl Client {
         headers.insert(AUTHORIZATION, self.authorization.clone());
         headers.insert(TIMEOUT_MS, self.timeout_header.clone());
         headers.insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
-        if let Some((key, date)) = key {
-            let mut key = HeaderValue::try_from(key).map_err(|_| Error::InvalidText("key"))?;
-            // Keeps a value that never repeats out of HTTP/2's table of those that do.
-            key.set_sensitive(true);
-            headers.insert(IDEMPOTENCY_KEY, key);
+        if let Some(date) = date {
             let mut told = HeaderValue::from(date);
             told.set_sensitive(true);
             headers.insert(SENT_AFTER, told);
@@ -211,12 +245,7 @@ impl Client {
         if let Some(seen) = self.seen {
             headers.insert(SEEN, seen.into());
         }
-        let response =
-            endpoint.exchange(request, self.timeout.saturating_add(GRACE), self.silence).await?;
-        if let Some(time) = response.time {
-            self.dates.hear(time);
-        }
-        Ok(response)
+        Ok(request)
     }
 
     /// Makes a request that is safe to repeat, until some node gives a lasting answer. Once a try of
@@ -227,10 +256,21 @@ impl Client {
         path: &str,
         body: Bytes,
     ) -> Result<Response, Error> {
+        let is_change = method != Method::GET;
+        self.repeat(method, path, body, is_change).await
+    }
+
+    pub(crate) async fn repeat(
+        &self,
+        method: Method,
+        path: &str,
+        body: Bytes,
+        is_change: bool,
+    ) -> Result<Response, Error> {
         let (mut backoff, mut doubt) = (Backoff::new(self), None);
         loop {
             let result = self.request(method.clone(), path, None, body.clone()).await;
-            if method != Method::GET {
+            if is_change {
                 doubt = doubt_in(&result).or(doubt);
             }
             let may_pass = match &result {
@@ -239,7 +279,9 @@ impl Client {
             };
             let problem =
                 result.as_ref().ok().filter(|_| may_pass).and_then(|it| it.problem().ok());
-            if !may_pass || !backoff.pause(problem.as_ref()).await {
+            // Only an operator can end that.
+            let lasts = problem.as_ref().is_some_and(|problem| problem.code == "index_too_large");
+            if !may_pass || lasts || !backoff.pause(problem.as_ref()).await {
                 let is_success = result.as_ref().is_ok_and(|response| response.status < 300);
                 return doubt.filter(|_| !is_success).map_or(result, Err);
             }
@@ -268,12 +310,12 @@ fn doubt_in(result: &Result<Response, Error>) -> Option<Error> {
     }
 }
 
-fn silence_for(endpoints: &[Endpoint]) -> Duration {
-    if endpoints.len() > 1 { Client::FAILOVER_SILENCE } else { SILENCE_ALONE }
+fn silence_for(endpoints: &Endpoints) -> Duration {
+    if endpoints.current().len() > 1 { Client::FAILOVER_SILENCE } else { SILENCE_ALONE }
 }
 
 /// A setting that comes from a file may have its byte order mark, or the end of its line.
-fn trimmed(setting: &str) -> &str {
+pub(crate) fn trimmed(setting: &str) -> &str {
     setting.trim_start_matches('\u{feff}').trim()
 }
 
@@ -282,13 +324,6 @@ fn authorization(token: &str) -> Result<HeaderValue, Error> {
     let mut value = value.map_err(|_| Error::InvalidText("token"))?;
     value.set_sensitive(true);
     Ok(value)
-}
-
-fn endpoints(urls: impl IntoIterator<Item = impl AsRef<str>>) -> Result<Arc<[Endpoint]>, Error> {
-    let urls = urls.into_iter().filter(|url| !trimmed(url.as_ref()).is_empty());
-    let endpoints: Arc<[Endpoint]> =
-        urls.map(|url| Endpoint::new(trimmed(url.as_ref()))).collect::<Result<_, _>>()?;
-    if endpoints.is_empty() { Err(Error::NoUrls) } else { Ok(endpoints) }
 }
 
 impl Response {

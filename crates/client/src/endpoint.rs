@@ -1,22 +1,28 @@
 //! One node, and the single HTTP/2 connection that carries every request to it.
+//! A proxy that lacks HTTP/2 gets a connection for each open request.
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::RETRY_AFTER;
+use http::header::{HOST, RETRY_AFTER};
 use http::uri::{Authority, Scheme};
 use http::{HeaderMap, Request, Uri};
 use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::client::conn::TrySendError;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, timeout};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::gather::{Gathering, OPEN_MAX};
 use crate::health::Health;
+use crate::http1::{self, Fallback};
 use crate::unhurried::Unhurried;
-use crate::{Error, Response, Trust};
+use crate::{Error, Resolver, Response, Trust};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const WINDOW_BYTES: u32 = 16 << 20;
@@ -24,14 +30,23 @@ const WINDOW_BYTES: u32 = 16 << 20;
 const FRAME_BYTES: u32 = 256 << 10;
 
 type Sender = SendRequest<Full<Bytes>>;
+type Sent = Result<http::Response<Incoming>, TrySendError<Request<Full<Bytes>>>>;
+
+trait Transport: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Transport for T {}
 
 pub(crate) struct Endpoint {
-    url: String,
-    scheme: Scheme,
+    pub url: String,
+    pub scheme: Scheme,
     authority: Authority,
     pub trust: Trust,
     sender: Mutex<Option<Sender>>,
+    fallback: Arc<Fallback>,
+    resolver: Resolver,
     health: Mutex<Health>,
+    pub gathering: Mutex<Gathering>,
+    /// For open sends.
+    pub places: Semaphore,
     /// Held while connecting. It keeps the last failure, and when that was.
     dialing: tokio::sync::Mutex<Option<(Instant, Error)>>,
 }
@@ -51,9 +66,23 @@ impl Endpoint {
     }
 
     fn unconnected(scheme: Scheme, authority: Authority, trust: Trust) -> Self {
-        let (url, (sender, health, dialing)) =
+        let (url, (sender, health, gathering, dialing)) =
             (format!("{scheme}://{authority}"), Default::default());
-        Self { url, scheme, authority, trust, sender, health, dialing }
+        let places = Semaphore::new(OPEN_MAX);
+        let (fallback, resolver) = Default::default();
+        Self {
+            url,
+            scheme,
+            authority,
+            trust,
+            sender,
+            fallback,
+            resolver,
+            health,
+            gathering,
+            places,
+            dialing,
+        }
     }
 
     pub fn uri(&self, path: &str) -> Result<Uri, Error> {
@@ -75,49 +104,95 @@ impl Endpoint {
         wait: Duration,
         silence: Duration,
     ) -> Result<Response, Error> {
-        let result = self.connect_and_transmit(request, wait, silence).await;
-        match &result {
+        let read = |head, body| self.read_whole(head, body);
+        let result = self.converse(request, wait, silence, read).await;
+        self.note(result.as_ref());
+        result
+    }
+
+    /// Judges the node's health by how a request has ended.
+    pub fn note(&self, result: Result<&Response, &Error>) {
+        match result {
             Ok(response) if response.blames_the_node() => self.health().handle_failure(),
             Ok(_) => self.health().handle_success(),
             Err(_) => self.health().handle_silence(),
         }
-        result
     }
 
-    async fn connect_and_transmit(
+    /// `read` is given the answer's head, and its body as that comes.
+    pub async fn converse<T, F: Future<Output = Result<T, Error>>>(
         &self,
         request: Request<Full<Bytes>>,
         wait: Duration,
         silence: Duration,
-    ) -> Result<Response, Error> {
+        read: impl FnOnce(Response, Incoming) -> F,
+    ) -> Result<T, Error> {
         let sender = match self.open_sender() {
-            Some(sender) => sender,
+            _ if self.fallback.is_needed() => None,
+            Some(sender) => Some(sender),
             // Boxed, so that the future of every request does not carry room for a handshake.
-            None => Box::pin(self.dial(silence)).await?,
+            None => Some(Box::pin(self.dial(silence)).await?),
         };
-        timeout(wait, self.transmit(sender, request))
+        let answer = async {
+            let (head, body) = self.transmit(sender, request, silence).await?;
+            read(head, body).await
+        };
+        timeout(wait, answer)
             .await
             .unwrap_or_else(|_| Err(self.no_answer(format_args!("waited {wait:?}"))))
     }
 
+    pub async fn read_whole(&self, head: Response, body: Incoming) -> Result<Response, Error> {
+        let body = body.collect().await.map_err(|error| self.no_answer(error))?;
+        Ok(Response { body: body.to_bytes(), ..head })
+    }
+
     async fn transmit(
         &self,
-        mut sender: Sender,
-        request: Request<Full<Bytes>>,
-    ) -> Result<Response, Error> {
-        let response =
-            sender.try_send_request(request).await.map_err(|mut failure| {
-                match failure.take_message() {
-                    Some(_never_sent) => self.unreachable(failure.error()),
-                    None => self.no_answer(failure.error()),
-                }
-            })?;
+        sender: Option<Sender>,
+        mut request: Request<Full<Bytes>>,
+        silence: Duration,
+    ) -> Result<(Response, Incoming), Error> {
+        if let Some(mut sender) = sender {
+            let is_untried = || !self.fallback.has_heard_http2();
+            let copy = is_untried().then(|| Box::new(request.clone()));
+            let sent = sender.try_send_request(request).await;
+            match copy.filter(|_| self.fallback.is_needed() && is_untried()) {
+                Some(copy) => request = *copy,
+                None => return self.receive(sent),
+            }
+        }
+        Box::pin(self.transmit_by_http1(request, silence)).await
+    }
+
+    async fn transmit_by_http1(
+        &self,
+        mut request: Request<Full<Bytes>>,
+        silence: Duration,
+    ) -> Result<(Response, Incoming), Error> {
+        let host = self.authority.as_str().parse().map_err(|_| Error::InvalidText("host"))?;
+        request.headers_mut().insert(HOST, host);
+        *request.uri_mut() =
+            request.uri().path_and_query().cloned().map(Uri::from).unwrap_or_default();
+        let mut sender = match self.fallback.take_idle() {
+            Some(sender) => sender,
+            None => self.speak_http1(silence).await?,
+        };
+        let sent = sender.try_send_request(request).await;
+        self.fallback.keep(sender);
+        self.receive(sent)
+    }
+
+    fn receive(&self, sent: Sent) -> Result<(Response, Incoming), Error> {
+        let response = sent.map_err(|mut failure| match failure.take_message() {
+            Some(_never_sent) => self.unreachable(failure.error()),
+            None => self.no_answer(failure.error()),
+        })?;
         let status = response.status().as_u16();
         let retry_after = retry_after(response.headers());
         let time = response.headers().get("hopwire-time");
         let time = time.and_then(|time| time.to_str().ok()?.parse().ok());
-        let body = response.into_body().collect().await.map_err(|error| self.no_answer(error))?;
-        Ok(Response { status, body: body.to_bytes(), retry_after, time })
+        Ok((Response { status, body: Bytes::new(), retry_after, time }, response.into_body()))
     }
 
     /// Requests that queue behind one attempt to connect share its result, good or bad.
@@ -130,32 +205,44 @@ impl Endpoint {
         if let Some((_, error)) = last_failure.as_ref().filter(|(failed, _)| *failed > queued) {
             return Err(error.clone());
         }
-        let result = timeout(CONNECT_TIMEOUT.min(silence), self.handshake(silence))
-            .await
-            .unwrap_or_else(|_| Err(self.unreachable("timed out")));
+        let result = self.speak_http2(silence).await;
         *lock(&self.sender) = result.as_ref().ok().cloned();
         *last_failure = result.as_ref().err().map(|error| (Instant::now(), error.clone()));
         result
     }
 
-    async fn handshake(&self, silence: Duration) -> Result<Sender, Error> {
+    async fn connect(&self, silence: Duration) -> Result<Box<dyn Transport>, Error> {
+        let deadline = Instant::now() + CONNECT_TIMEOUT.min(silence);
         let (host, is_secure) = (self.authority.host(), self.scheme == Scheme::HTTPS);
         let port = self.authority.port_u16().unwrap_or(if is_secure { 443 } else { 80 });
-        let address = format!("{host}:{port}");
-        let stream = TcpStream::connect(address).await.map_err(|error| self.unreachable(error))?;
-        stream.set_nodelay(true).map_err(|error| self.unreachable(error))?;
-        if !is_secure {
-            return self.speak_http2(stream, silence).await;
-        }
-        let stream = self.trust.secure(host, stream).await;
-        self.speak_http2(stream.map_err(|reason| self.unreachable(reason))?, silence).await
+        let addresses = timeout_at(deadline, self.resolver.resolve(&format!("{host}:{port}")))
+            .await
+            .map_err(|_| self.unreachable("the lookup of its name is slow"))?
+            .map_err(|error| self.unreachable(error))?;
+        let opening = async {
+            let socket =
+                TcpStream::connect(&*addresses).await.map_err(|error| error.to_string())?;
+            socket.set_nodelay(true).map_err(|error| error.to_string())?;
+            Ok::<Box<dyn Transport>, String>(match is_secure {
+                true => Box::new(self.trust.secure(host, socket).await?),
+                false => Box::new(socket),
+            })
+        };
+        let opened =
+            timeout_at(deadline, opening).await.unwrap_or_else(|_| Err("timed out".into()));
+        opened.map_err(|reason| self.unreachable(reason))
     }
 
-    async fn speak_http2(
-        &self,
-        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-        silence: Duration,
-    ) -> Result<Sender, Error> {
+    async fn speak_http1(&self, silence: Duration) -> Result<http1::Sender, Error> {
+        let stream = TokioIo::new(self.connect(silence).await?);
+        let shaken = hyper::client::conn::http1::handshake(stream).await;
+        let (sender, connection) = shaken.map_err(|error| self.unreachable(error))?;
+        tokio::spawn(connection);
+        Ok(sender)
+    }
+
+    async fn speak_http2(&self, silence: Duration) -> Result<Sender, Error> {
+        let stream = self.fallback.sniff(self.connect(silence).await?);
         let (sender, connection) = Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             // A machine that loses power closes nothing, so silence has to be noticed.
@@ -178,7 +265,7 @@ impl Endpoint {
         Error::Unreachable { url: self.url.clone(), reason: reason.to_string() }
     }
 
-    fn no_answer(&self, reason: impl ToString) -> Error {
+    pub fn no_answer(&self, reason: impl ToString) -> Error {
         Error::NoAnswer { url: self.url.clone(), reason: reason.to_string() }
     }
 }
@@ -188,6 +275,6 @@ fn retry_after(headers: &HeaderMap) -> Option<Duration> {
     Some(Duration::from_secs(seconds.into()))
 }
 
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

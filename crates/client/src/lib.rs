@@ -3,33 +3,64 @@
 
 mod answer;
 mod backoff;
+mod balance;
 mod budget;
 mod choice;
 mod client;
+mod cluster;
 mod dates;
+mod discovery;
 mod endpoint;
 mod error;
+mod gather;
 mod health;
+mod http1;
+mod index;
 mod operate;
 mod outcome;
+mod query;
 mod quotas;
 mod read;
+mod resolver;
 mod scan;
 mod send;
+mod split;
+mod switches;
 mod tokens;
 mod trust;
 mod unhurried;
+mod watch;
+mod window;
 
-pub use answer::{BlockedLetter, Cluster, Deployed, Entry, InDoubt, Node, Object};
+pub use answer::{Deployed, Entry, Object};
+pub use balance::{Balancer, Drain, Load, Move, Standing};
 pub use budget::ResendBudget;
 pub use client::{Client, Response};
+pub use cluster::{
+    BlockedLetter, Build, Certificate, Cluster, Detour, Group, InDoubt, KeyRange, Node, Outage,
+    Placement, ReplicaStatus, Split,
+};
+pub use discovery::{ListedNode, NodeList};
 pub use error::Error;
 pub use http::Method;
-pub use operate::Era;
+pub use index::Search;
+pub use operate::{Era, Invitation};
 pub use outcome::{Committed, Outcome, Problem, Refused};
-pub use quotas::{QuotaList, Quotas};
-pub use read::Page;
-pub use scan::{Append, Controllers, Cursor, FeedPage, ListPage, Listed, Replica, Transaction};
+pub use query::{Queried, Verdict};
+pub use quotas::{QuotaList, Quotas, ShortOfStorage};
+pub use read::{Page, dated_id};
+// The nodes use it too.
+#[doc(hidden)]
+pub use resolver::Resolver;
+pub use scan::{
+    Append, Controller, Controllers, Cursor, FeedPage, ListPage, Listed, Replica, Transaction,
+};
 pub use send::fresh_key;
+pub use split::SplitOrder;
 pub use tokens::{Issued, Token};
 pub use trust::Trust;
+pub use watch::{Change, Event, Watch, WatchOptions};
+// The nodes use it too.
+#[doc(hidden)]
+pub use unhurried::Unhurried;
+pub use window::Window;

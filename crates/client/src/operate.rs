@@ -1,12 +1,24 @@
 //! What operators ask: programs, members and health.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use http::Method;
-use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::client::escaped;
-use crate::{Client, Cluster, Deployed, Error, Response};
+use crate::{Client, Cluster, Deployed, Error, Placement, Response};
+
+/// The right of one machine to join a cluster.
+#[derive(Clone, Deserialize, Serialize)]
+pub struct Invitation {
+    /// A secret.
+    pub token: String,
+    /// RFC 3339.
+    pub expires: String,
+}
 
 /// The time from one restore to the next.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -15,6 +27,8 @@ pub struct Era {
     pub after: String,
     /// What the era's history identifiers end with.
     pub tag: String,
+    /// The transactions from the cut up to here ran before the restore, under other identifiers.
+    pub kept_through: Option<String>,
 }
 
 impl Client {
@@ -57,6 +71,21 @@ impl Client {
         self.replace(Method::POST, "/v1/programs", module.into()).await?.success()?.json()
     }
 
+    /// The same, even if it widens a field. No narrower version can then be rolled back to.
+    pub async fn deploy_one_way(&self, module: impl Into<Bytes>) -> Result<Deployed, Error> {
+        self.replace(Method::POST, "/v1/programs?one_way=true", module.into())
+            .await?
+            .success()?
+            .json()
+    }
+
+    /// Puts the module with this hash, which was deployed before, in force again. Without
+    /// `past_tallies` that is refused if it lacks a tally that a later version added.
+    pub async fn roll_back(&self, hash: &str, past_tallies: bool) -> Result<Deployed, Error> {
+        let path = format!("/v1/modules/{}/rollback?past_tallies={past_tallies}", escaped(hash));
+        self.replace(Method::POST, &path, Bytes::new()).await?.success()?.json()
+    }
+
     /// The deployed programs, with their kinds and messages.
     pub async fn programs(&self) -> Result<Value, Error> {
         self.fetch("/v1/programs").await?.success()?.json()
@@ -67,6 +96,29 @@ impl Client {
         let path = format!("/v1/members/{}", escaped(name));
         let body = json!({"peer": peer, "url": url}).to_string();
         confirmed(self.replace(Method::PUT, &path, body.into()).await?, "peer")
+    }
+
+    /// Makes a token for `hopwire join`, with which one machine can join within `lasts`.
+    pub async fn invite(&self, lasts: Duration) -> Result<Invitation, Error> {
+        let body = json!({"expires_in_seconds": lasts.as_secs()});
+        self.command(Method::POST, "/v1/invitations", &body).await
+    }
+
+    /// Shuts out for good the machine that runs the node called `name`.
+    pub async fn revoke_machine(&self, name: &str) -> Result<(), Error> {
+        let path = format!("/v1/members/{}/machine", escaped(name));
+        self.request_patiently(Method::DELETE, &path, Bytes::new()).await?.success().map(drop)
+    }
+
+    /// Gives any command that is safe to repeat, until some node gives a lasting answer.
+    pub async fn command<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
+        let body = serde_json::to_vec(body).map_err(|_| Error::InvalidText("body"))?;
+        self.request_patiently(method, path, body.into()).await?.success()?.json()
     }
 
     /// Lets the cluster's time follow the wall clocks up to `to`, which is in RFC 3339.
@@ -81,6 +133,24 @@ impl Client {
         confirmed(self.replace(Method::PUT, "/v1/closed", body.into()).await?, "closed")
     }
 
+    /// Finishes an upgrade to this version of the protocol, and returns the one that is then in force.
+    /// No node can go back to an older build afterwards.
+    pub async fn finish_upgrade(&self, protocol: u32) -> Result<u32, Error> {
+        #[derive(Serialize, Deserialize)]
+        struct InForce {
+            protocol: u32,
+        }
+        let answer: InForce =
+            self.command(Method::PUT, "/v1/protocol", &InForce { protocol }).await?;
+        Ok(answer.protocol)
+    }
+
+    /// After a migration, the cut up to which transactions have the hashes and rules of `FORMAT` 12.
+    pub async fn format12_through(&self) -> Result<Option<String>, Error> {
+        let body: Value = self.fetch("/v1/eras").await?.success()?.json()?;
+        Ok(body["format12_through"].as_str().map(String::from))
+    }
+
     /// The restores that led to this cluster, oldest first.
     pub async fn eras(&self) -> Result<Vec<Era>, Error> {
         #[derive(Deserialize)]
@@ -91,9 +161,14 @@ impl Client {
         Ok(eras)
     }
 
-    /// Every node's role and health.
+    /// Every node's health, and its replicas'.
     pub async fn cluster(&self) -> Result<Cluster, Error> {
         self.fetch("/v1/cluster").await?.success()?.json()
+    }
+
+    /// Which nodes hold each group's replicas, and which of them leads.
+    pub async fn placement(&self) -> Result<Placement, Error> {
+        self.fetch("/v1/placement").await?.success()?.json()
     }
 
     /// The status and counters of the node that answers.

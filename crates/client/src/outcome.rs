@@ -30,6 +30,9 @@ pub enum Outcome {
 pub struct Committed {
     /// Its place in the serial order. Identifiers compare as strings.
     pub history_id: String,
+    /// That identifier's time, in RFC 3339.
+    #[serde(default)]
+    pub committed_at: String,
     /// What the program returned.
     #[serde(default)]
     pub result: Value,
@@ -40,9 +43,12 @@ pub struct Committed {
     /// An earlier send of this key settled it, and the last one changed nothing.
     #[serde(default)]
     pub from_receipt: bool,
-    /// The nodes that it ran on, in order. Empty for members, and if the answer is from a receipt.
+    /// The node of each stop, in order. Empty for members, and if the answer is from a receipt.
     #[serde(default)]
     pub route: Vec<String>,
+    /// The controller of each of those stops.
+    #[serde(default)]
+    pub controllers: Vec<u16>,
 }
 
 /// A transaction that its program turned down.
@@ -62,9 +68,12 @@ pub struct Refused {
     /// An earlier send of this key settled it, and the last one changed nothing.
     #[serde(default)]
     pub from_receipt: bool,
-    /// The nodes that it ran on, in order. Empty for members, and if the answer is from a receipt.
+    /// The node of each stop, in order. Empty for members, and if the answer is from a receipt.
     #[serde(default)]
     pub route: Vec<String>,
+    /// The controller of each of those stops.
+    #[serde(default)]
+    pub controllers: Vec<u16>,
 }
 
 /// Why a request was not settled.
@@ -87,7 +96,7 @@ pub struct Problem {
     /// The controller at fault, where one is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub controller: Option<u16>,
-    /// With `overloaded`: `fuel_quota`, `memory_quota`, `connection_quota` or `disk_space`.
+    /// With `overloaded`: `disk_space`, or a quota such as `fuel_quota` or `storage_quota`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit: Option<String>,
 }

@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::client::escaped;
 use crate::{Client, Error};
 
-/// How much of each node a member may use. `None` leaves a quota to the default.
+/// How much a member may use: of each node, but for storage. `None` leaves a quota to the default.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Quotas {
     /// For its programs, and for the bytes that they send on and store.
@@ -18,6 +18,8 @@ pub struct Quotas {
     pub memory_bytes: Option<u64>,
     /// Open at once.
     pub connections: Option<u64>,
+    /// For all that it has ever added to the history, in the whole cluster.
+    pub storage_bytes: Option<u64>,
 }
 
 /// All of a cluster's quotas.
@@ -29,6 +31,19 @@ pub struct QuotaList {
     pub all: Quotas,
     /// What is set for single members, by name.
     pub members: BTreeMap<String, Quotas>,
+    /// What each member had stored a few seconds ago, by name.
+    pub stored_bytes: BTreeMap<String, u64>,
+}
+
+/// A member that has used most of its storage quota, or all of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShortOfStorage {
+    /// Its name.
+    pub member: String,
+    /// A few seconds ago.
+    pub stored_bytes: u64,
+    /// Its new transactions are refused once it has stored this much.
+    pub quota_bytes: u64,
 }
 
 impl Client {

@@ -28,14 +28,27 @@ impl Client {
 
     /// One page of an object's history. It is empty if the object was never created.
     pub async fn history_page(&self, object: &str, page: Page<'_>) -> Result<Vec<Entry>, Error> {
+        self.history_page_between(object, None, None, page).await
+    }
+
+    /// The same, with only the entries from one date or time, and before another.
+    pub async fn history_page_between(
+        &self,
+        object: &str,
+        from: Option<&str>,
+        to: Option<&str>,
+        page: Page<'_>,
+    ) -> Result<Vec<Entry>, Error> {
         #[derive(Deserialize)]
         struct Body {
             entries: Vec<Entry>,
         }
         let limit = page.limit.map(|limit| format!("&limit={limit}")).unwrap_or_default();
-        let at = page.at.map(|at| format!("&at={}", escaped(at))).unwrap_or_default();
+        let cuts = [("at", page.at), ("from", from), ("to", to)].into_iter();
+        let cuts: String =
+            cuts.filter_map(|(name, it)| Some(format!("&{name}={}", escaped(it?)))).collect();
         let path =
-            format!("/v1/objects/{}/history?after={}{limit}{at}", escaped(object), page.after);
+            format!("/v1/objects/{}/history?after={}{limit}{cuts}", escaped(object), page.after);
         let body: Option<Body> =
             unless_absent(self.fetch(&path).await?.about(Some(object), None)?)?;
         Ok(body.map_or_else(Vec::new, |body| body.entries))
@@ -78,6 +91,23 @@ impl Client {
         Ok(self.fetch("/v1/now").await?.about(None, None)?.success()?.json::<Body>()?.history_id)
     }
 
+    /// The cluster's time, in milliseconds since 1970.
+    pub async fn milliseconds(&self) -> Result<u64, Error> {
+        #[derive(Deserialize)]
+        struct Body {
+            milliseconds: u64,
+        }
+        Ok(self.fetch("/v1/now").await?.success()?.json::<Body>()?.milliseconds)
+    }
+
+    /// `kind:~MILLISECONDS-name`, dated now. It can be created only within an hour, and so the
+    /// cluster need not remember it for ever once it is destroyed. `name` may end in `@home`.
+    ///
+    /// This asks the cluster for its time. To make many, ask once, and use [`dated_id`].
+    pub async fn dated_id(&self, kind: &str, name: &str) -> Result<String, Error> {
+        Ok(dated_id(kind, self.milliseconds().await?, name))
+    }
+
     /// The controller that owns an object, whether or not the object exists.
     pub async fn owner(&self, object: &str) -> Result<u16, Error> {
         #[derive(Deserialize)]
@@ -93,6 +123,11 @@ impl Client {
             .json::<Body>()?
             .controller)
     }
+}
+
+/// `kind:~MILLISECONDS-name`. See [`Client::dated_id`].
+pub fn dated_id(kind: &str, milliseconds: u64, name: &str) -> String {
+    format!("{kind}:~{milliseconds}-{name}")
 }
 
 fn unless_absent<T: DeserializeOwned>(response: Response) -> Result<Option<T>, Error> {

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::client::escaped;
-use crate::{Client, Error, Response};
+use crate::{Client, Error, KeyRange};
 
 /// Where to go on from in the feed or a list. The default is the start, as of now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,6 +34,9 @@ pub struct FeedPage {
 pub struct Transaction {
     /// Its place in the order of all transactions.
     pub history_id: String,
+    /// That identifier's time, in RFC 3339.
+    #[serde(default)]
+    pub time: String,
     /// The object it addressed.
     pub object: String,
     /// The message it sent.
@@ -68,7 +71,7 @@ pub struct Append {
 /// A page of a kind's objects.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ListPage {
-    /// In order of id. There may be none, and yet more to come.
+    /// In the index's order, or else that of id. There may be none, and yet more to come.
     pub objects: Vec<Listed>,
     /// Where the next page starts; `None` at the end.
     pub next: Option<String>,
@@ -85,8 +88,22 @@ pub struct Listed {
     pub seq: u64,
     /// The transaction that last changed it.
     pub history_id: String,
+    /// That identifier's time, in RFC 3339.
+    #[serde(default)]
+    pub time: String,
     /// Its fields, by name.
     pub fields: Value,
+}
+
+/// Where a range of the record can be read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Controller {
+    /// Its number.
+    pub id: u16,
+    /// The keys that it owns, until it splits.
+    pub range: KeyRange,
+    /// Always in the same order.
+    pub replicas: Vec<Replica>,
 }
 
 /// One of a controller's replicas.
@@ -101,7 +118,7 @@ pub struct Replica {
 }
 
 impl Cursor<'_> {
-    fn query(self) -> String {
+    pub(crate) fn query(self) -> String {
         let after = self.after.map(|after| format!("after={}", escaped(after)));
         let limit = self.limit.map(|limit| format!("limit={limit}"));
         let at = self.at.map(|at| format!("at={}", escaped(at)));
@@ -110,12 +127,29 @@ impl Cursor<'_> {
 }
 
 /// Where the record can be read, and how long a key is remembered.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Controllers {
-    /// Each controller's replicas, in order.
-    pub controllers: Vec<Vec<Replica>>,
+    /// Their ranges cover every key once.
+    pub controllers: Vec<Controller>,
     /// How long the node that answered keeps receipts.
     pub receipt_retention_ms: u64,
+    /// How far from its date a dated id can be created.
+    pub dated_id_window_ms: u64,
+}
+
+/// [`Controllers`], as a node gives them.
+#[derive(Deserialize)]
+struct Listing {
+    controllers: Vec<Vec<Replica>>,
+    ranges: Vec<OwnedRange>,
+    receipt_retention_ms: u64,
+    dated_id_window_ms: u64,
+}
+
+#[derive(Deserialize)]
+struct OwnedRange {
+    controller: u16,
+    range: KeyRange,
 }
 
 impl Client {
@@ -131,34 +165,51 @@ impl Client {
         self.fetch(&path).await?.success()?.json()
     }
 
-    /// What an audit needs to know before it reads the record.
-    pub async fn controllers(&self) -> Result<Controllers, Error> {
-        self.fetch("/v1/controllers").await?.success()?.json()
+    /// A page of the letters that were refused, and are not tried again. An operator can send each
+    /// the message `retry` or `discard`.
+    pub async fn refused_letters(&self, cursor: Cursor<'_>) -> Result<ListPage, Error> {
+        let path = format!("/v1/kinds/letter/objects?refused=true&{}", cursor.query());
+        self.fetch(&path).await?.success()?.json()
     }
 
-    /// A stretch of one controller's record, still encoded. With `here`, only from the disk of
+    /// What an audit needs to know before it reads the record.
+    pub async fn controllers(&self) -> Result<Controllers, Error> {
+        let Listing { controllers, ranges, receipt_retention_ms, dated_id_window_ms } =
+            self.fetch("/v1/controllers").await?.success()?.json()?;
+        let controller =
+            |(OwnedRange { controller: id, range }, replicas)| Controller { id, range, replicas };
+        let controllers = ranges.into_iter().zip(controllers).map(controller).collect();
+        Ok(Controllers { controllers, receipt_retention_ms, dated_id_window_ms })
+    }
+
+    /// A page of the record in a range of keys, still encoded. With `here`, only from the disk of
     /// the node that is asked.
-    pub async fn stretch(
+    pub async fn scan_page(
         &self,
-        controller: u16,
+        KeyRange { first, last }: &KeyRange,
         after: &str,
         at: &str,
         here: bool,
     ) -> Result<Bytes, Error> {
         let query = Cursor { after: Some(after), limit: None, at: Some(at) }.query();
-        let path = format!("/v1/controllers/{controller}/stretch?{query}&here={here}");
+        let path = format!("/v1/scan?first={first}&last={last}&{query}&here={here}");
         Ok(self.fetch(&path).await?.success()?.body)
     }
 
-    /// As [`Self::stretch`], without the records.
-    pub async fn entries(&self, controller: u16, after: &str, at: &str) -> Result<Bytes, Error> {
+    /// As [`Self::scan_page`], without the records.
+    pub async fn entries(
+        &self,
+        KeyRange { first, last }: &KeyRange,
+        after: &str,
+        at: &str,
+    ) -> Result<Bytes, Error> {
         let query = Cursor { after: Some(after), limit: None, at: Some(at) }.query();
-        let path = format!("/v1/controllers/{controller}/stretch?{query}&entries_only=true");
+        let path = format!("/v1/scan?first={first}&last={last}&{query}&entries_only=true");
         Ok(self.fetch(&path).await?.success()?.body)
     }
 
     /// The answer of `/v1/backup`, or of the route `below` it, in the terms of the backup's format.
-    pub async fn backup_part(&self, below: &str) -> Result<Response, Error> {
+    pub async fn backup_part(&self, below: &str) -> Result<crate::Response, Error> {
         self.fetch(&format!("/v1/backup{below}")).await?.success()
     }
 

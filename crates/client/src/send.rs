@@ -1,5 +1,6 @@
 //! Sending a message to an object.
 
+use std::fmt::Write;
 use std::time::Instant;
 
 use http::Method;
@@ -7,7 +8,11 @@ use serde::Serialize;
 
 use crate::backoff::Backoff;
 use crate::client::escaped;
-use crate::{Client, Error, Outcome};
+use crate::gather::Written;
+use crate::{Client, Error, Outcome, Problem};
+
+/// Enough for most requests. Growing from nothing costs more than writing does.
+const PATH_ROOM: usize = 64;
 
 /// A random idempotency key.
 pub fn fresh_key() -> String {
@@ -99,12 +104,28 @@ impl Client {
         key: &str,
         date: u64,
     ) -> Outcome {
-        let Ok(body) = serde_json::to_vec(arguments) else {
+        let Ok(written) = Written::new(object, message, arguments, key) else {
             return Outcome::from_error(Error::InvalidText("JSON"));
         };
-        let path = format!("/v1/objects/{}/{}", escaped(object), escaped(message));
-        let response =
-            self.request_dated(Method::POST, &path, Some((key, date)), body.into()).await;
+        self.send_probes();
+        let endpoint = self.best_endpoint();
+        let Some(_place) = endpoint.open_send(self.wait()).await else {
+            let (code, message) =
+                ("overloaded".into(), "this client has too many sends open".into());
+            return Outcome::Aborted(Problem { code, message, ..Problem::default() });
+        };
+        let response = match self.send_with_others(&endpoint, &written, date).await {
+            Some(response) => response,
+            None => {
+                let mut path = String::with_capacity(PATH_ROOM);
+                write!(path, "/v1/objects/{}/{}", escaped(object), escaped(message))
+                    .expect("a string takes any text");
+                let (key, body) = (Some((key, date)), written.arguments());
+                // Boxed, so that sends that share a request do not each carry room for one.
+                Box::pin(self.ask(&endpoint, Method::POST, &path, key, body)).await
+            }
+        };
+        let response = response.inspect(|response| self.earn_by(response));
         match response.and_then(|response| response.about(Some(object), Some(key))) {
             Ok(response) => Outcome::from_response(&response),
             Err(error) => Outcome::from_error(error),

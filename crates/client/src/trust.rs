@@ -37,7 +37,7 @@ impl Trust {
         let builder = ClientConfig::builder_with_provider(provider().into());
         let builder = builder.with_protocol_versions(&[&TLS13]).expect("ring has TLS 1.3");
         let mut config = builder.with_root_certificates(roots).with_no_client_auth();
-        config.alpn_protocols = vec![b"h2".into()];
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
         Ok(Self(Some(Arc::new(config).into())))
     }
 
@@ -50,7 +50,16 @@ impl Trust {
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
         let name = name.map_err(|error| error.to_string())?;
         let socket = BufReader::with_capacity(READ_BYTES, socket);
-        connector.connect(name, socket).await.map_err(|error| error.to_string())
+        connector.connect(name, socket).await.map_err(explain)
+    }
+}
+
+fn explain(error: std::io::Error) -> String {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::AlertReceived(rustls::AlertDescription::ProtocolVersion)) => {
+            "it does not speak TLS 1.3; in nginx, set `ssl_protocols TLSv1.3`".into()
+        }
+        _ => error.to_string(),
     }
 }
 

@@ -63,6 +63,15 @@ async fn aborts_after_an_unknown_leave_the_outcome_unknown() {
     assert!(matches!(client.send("a:b", "m", &json!({})).await, Outcome::Unknown(_)));
 }
 
+/// As when its token is revoked between two tries.
+#[tokio::test]
+async fn a_rejection_after_an_unknown_leaves_the_outcome_unknown() {
+    let (url, _) =
+        serve(&[UNKNOWN, (401, r#"{"outcome":"rejected","code":"unauthorized"}"#)]).await;
+    let client = Client::new([url], "token").unwrap();
+    assert!(matches!(client.send("a:b", "m", &json!({})).await, Outcome::Unknown(_)));
+}
+
 #[tokio::test]
 async fn a_request_that_never_left_is_aborted() {
     let outcome =

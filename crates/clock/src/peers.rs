@@ -1,4 +1,4 @@
-//! What a witness makes of the other two: where to start, where to steer, and when to give way.
+//! What a witness makes of the others: where to start, where to steer, and when to give way.
 
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -6,7 +6,7 @@ use std::time::Duration;
 use hopwire_model::{Moment, Time};
 
 use crate::bounds::Bounds;
-use crate::{Clock, LEASE, WITNESSES};
+use crate::{Clock, LEASE, MAJORITY, SEATS};
 
 /// A peer unheard for this long is no guide, though its bounds still hold.
 const FRESH_FOR: Duration = Duration::from_secs(1);
@@ -25,7 +25,7 @@ pub(crate) struct Peers {
 
 impl Peers {
     pub fn heard_by(clock: &Clock, now: Moment) -> Self {
-        let bounds = (0..WITNESSES).filter_map(|witness| clock.bounds(witness, now));
+        let bounds = (0..SEATS).filter_map(|witness| clock.bounds(witness, now));
         Self { speaking: bounds.filter(|b| now.since(b.heard) < FRESH_FOR).copied().collect(), now }
     }
 
@@ -34,14 +34,17 @@ impl Peers {
     }
 
     /// Where a witness that may not go below `floor` starts; `None` if it had better wait.
-    /// It follows the later of two: the earlier may have stood still, and must gain no majority.
+    /// It follows the third earliest, or the latest of fewer: the earliest two may be of a machine
+    /// that stood still, and must gain no majority.
     pub fn starting_time(&self, floor: Time) -> Option<Time> {
         if self.speaking.iter().any(|peer| peer.samples < SAMPLES_TO_START) {
             return None;
         }
-        let present = self.speaking.iter().map(|peer| peer.middle(self.now)).max()?;
-        // A lone peer tells no time without us. Rather than wait long, have it come to us.
-        let must_lead = self.speaking.len() == 1 && floor.since(present) > LEASE;
+        let mut times = Vec::from_iter(self.speaking.iter().map(|peer| peer.middle(self.now)));
+        times.sort_unstable();
+        let present = *times.iter().take(MAJORITY).next_back()?;
+        // So few tell no time without us. Rather than wait long, have them come to us.
+        let must_lead = times.len() < MAJORITY && floor.since(present) > LEASE;
         (present >= floor || must_lead).then_some(present.max(floor))
     }
 
@@ -56,23 +59,25 @@ impl Peers {
 
     /// Whether a majority shows about `own`.
     pub fn second(&self, own: Time) -> bool {
-        self.speaking.iter().any(|peer| self.compare(peer, own).is_eq())
+        1 + self.count(own, Ordering::is_eq) >= MAJORITY
     }
 
-    /// Whether `own` is the time that should give way. Between just two witnesses that
-    /// is the earlier, which can jump; the later would have to wait.
+    /// Whether `own` is the time that should give way. With no majority on either side that is the
+    /// earlier, which can jump; the later would have to wait.
     pub fn outvote(&self, own: Time) -> bool {
-        match &self.speaking[..] {
-            [a, b] => self.compare(a, own).is_ne() && self.compare(a, own) == self.compare(b, own),
-            [peer] => self.compare(peer, own).is_gt(),
-            _ => false,
-        }
+        let is_outnumbered = 1 + self.count(own, Ordering::is_le) < MAJORITY;
+        self.count(own, Ordering::is_lt) >= MAJORITY
+            || (is_outnumbered && self.count(own, Ordering::is_gt) > 0)
     }
 
     /// Whether `own` will be outvoted, and must then wait long for the others to reach it.
     pub fn lag_far_behind(&self, own: Time) -> bool {
-        let lags = |peer: &Bounds| own.since(peer.upper(self.now)) > FAR_AHEAD;
-        matches!(&self.speaking[..], [a, b] if lags(a) && lags(b))
+        let lags = |peer: &&Bounds| own.since(peer.upper(self.now)) > FAR_AHEAD;
+        self.speaking.iter().filter(lags).count() >= MAJORITY
+    }
+
+    fn count(&self, own: Time, is_counted: fn(Ordering) -> bool) -> usize {
+        self.speaking.iter().filter(|peer| is_counted(self.compare(peer, own))).count()
     }
 
     /// Equal unless the peer is far from `own`. This goes by the best guess and not by proof, which

@@ -1,7 +1,7 @@
 //! What a replica asks of its owner.
 
 use bytes::Bytes;
-use hopwire_model::{Checkpoint, LogWrite};
+use hopwire_model::{Checkpoint, LogWrite, NodeId};
 
 use crate::Message;
 
@@ -9,7 +9,7 @@ use crate::Message;
 #[derive(Debug)]
 pub enum Event {
     /// May be lost, delayed, duplicated or reordered.
-    Send { to: u8, message: Message },
+    Send { to: NodeId, message: Message },
     /// Write it after all earlier writes, sync, and call [`crate::Group::handle_synced`].
     Write(LogWrite),
     /// The next committed entry. Never empty.
@@ -21,9 +21,7 @@ pub enum Event {
     Follow,
     /// A peer's checkpoint has replaced the store. Load its memory before touching the store.
     Restore(Checkpoint),
-    /// Begin a checkpoint now, of the state after the entries applied so far. It lacks only its memory.
+    /// Begin a checkpoint now, of the state after the entries applied so far. The owner fills in
+    /// its memory.
     Checkpoint(Checkpoint),
-    /// Comes among the entries, where the log goes on after an operator has accepted a loss. This term
-    /// is later than any that was lost.
-    LossAccepted { term: u64 },
 }

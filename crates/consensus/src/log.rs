@@ -135,7 +135,7 @@ mod tests {
     /// Takes and gives positions as (term, index): the reconciled log's base and last.
     fn reconciled(saved: &[(u64, u64)], checkpoint: (u64, u64)) -> [(u64, u64); 2] {
         let at = |(term, index)| LogPosition { term, index };
-        let entry = |&position| LogEntry { position: at(position), data: Bytes::new() };
+        let entry = |&position| LogEntry::command(at(position), Bytes::new());
         let log = Log::reconcile(&saved.iter().map(entry).collect::<Vec<_>>(), at(checkpoint));
         [log.base(), log.last()].map(|position| (position.term, position.index))
     }

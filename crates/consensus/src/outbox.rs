@@ -2,16 +2,19 @@
 //!
 //! That goes for a leader's appends as well, which Raft would let it send while it syncs. Here an
 //! entry on a follower is always on its leader's disk too. A follower that has synced an entry in
-//! the entry's own term therefore knows of a majority, without asking anyone.
+//! the entry's own term therefore knows of two copies, without asking anyone.
 
 use std::collections::VecDeque;
 use std::mem;
 
+use hopwire_model::ReplicaId;
+
 use crate::disk::{AfterSync, Disk};
+use crate::group::Canvass;
 use crate::message::{Body, Message, Rpc};
 
 pub(crate) struct Outgoing {
-    pub to: u8,
+    pub to: ReplicaId,
     pub message: Message,
 }
 
@@ -22,9 +25,11 @@ enum RestsOn {
 }
 
 fn rests_on(body: &Body) -> RestsOn {
-    let Body::Raft { rpc, .. } = body else {
+    let rpc = match body {
+        Body::Raft { rpc, .. } => rpc,
+        Body::Canvass(Canvass::AskVote { .. } | Canvass::Vote { .. }) => return RestsOn::Log,
         // A report promises nothing: one that overstates only makes the asker more careful.
-        return RestsOn::Nothing;
+        _ => return RestsOn::Nothing,
     };
     match rpc {
         Rpc::Append(_)
@@ -35,10 +40,10 @@ fn rests_on(body: &Body) -> RestsOn {
         | Rpc::Vote { .. } => RestsOn::Log,
         Rpc::Heartbeat { .. }
         | Rpc::HeartbeatReply(_)
-        | Rpc::Backed { .. }
         | Rpc::TakeOver
         | Rpc::Piece(_)
-        | Rpc::PiecesTaken { .. } => RestsOn::TermAndVote,
+        | Rpc::PiecesTaken { .. }
+        | Rpc::Introduction(_) => RestsOn::TermAndVote,
     }
 }
 
@@ -48,16 +53,22 @@ pub(crate) struct Outbox {
     drafts: Vec<Outgoing>,
     after_term_and_vote: VecDeque<AfterSync<Outgoing>>,
     after_log: VecDeque<AfterSync<Outgoing>>,
+    /// Empty between calls, and kept for its allocation.
+    released: Vec<Outgoing>,
 }
 
 impl Outbox {
-    pub fn push(&mut self, to: u8, message: Message) {
+    pub fn push(&mut self, to: ReplicaId, message: Message) {
         self.drafts.push(Outgoing { to, message });
     }
 
     /// The messages that may leave now. Every change so far must have been given to `disk`.
-    pub fn release(&mut self, disk: &Disk, append_bytes: u64) -> Vec<Outgoing> {
-        let mut released = Vec::new();
+    pub fn release(
+        &mut self,
+        disk: &Disk,
+        append_bytes: u64,
+    ) -> impl Iterator<Item = Outgoing> + use<'_> {
+        let released = &mut self.released;
         for draft in self.drafts.drain(..) {
             match rests_on(&draft.message.body) {
                 RestsOn::Nothing => released.push(draft),
@@ -76,7 +87,7 @@ impl Outbox {
                 }
             }
         }
-        released
+        released.drain(..)
     }
 }
 
@@ -91,14 +102,13 @@ fn absorb(earlier: &mut Message, later: &mut Message, append_bytes: u64) -> bool
         return false;
     }
     match (rpc, later_rpc) {
-        (Rpc::Accepted { index }, Rpc::Accepted { index: later }) => *index = (*index).max(*later),
-        (Rpc::AlsoAccepted { leader, index }, Rpc::AlsoAccepted { leader: same, index: later })
-            if leader == same =>
-        {
-            *index = (*index).max(*later);
+        (Rpc::Accepted { index }, Rpc::Accepted { index: later })
+        | (Rpc::AlsoAccepted { index }, Rpc::AlsoAccepted { index: later }) => {
+            *index = (*index).max(*later)
         }
         (Rpc::Append(append), Rpc::Append(later))
             if append.last_index() == later.previous.index
+                && later.introduction.is_none()
                 && append.bytes() + later.bytes() <= append_bytes =>
         {
             append.entries.extend(mem::take(&mut later.entries));

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 
 /// A disk is judged by the syncs of this long, or by the last few if those are more.
 const WINDOW: Duration = Duration::from_secs(1);
+/// Its worst sync is of this long. Under a slow leader a follower syncs so seldom that one second
+/// of an erratic disk may well look good.
+const WORST_WINDOW: Duration = Duration::from_secs(2);
 const SYNCS_MIN: usize = 5;
 /// A checkpoint can hold up a sync or two on a good disk.
 const SYNCS_EXCUSED: usize = 2;
@@ -48,11 +51,15 @@ impl SyncTimes {
 pub(crate) struct SyncHistory {
     /// When each ended, and how long it took.
     syncs: VecDeque<(Moment, Duration)>,
+    /// Those that no later one has exceeded, the worst first.
+    peaks: VecDeque<(Moment, Duration)>,
     probation: Option<(Moment, Duration)>,
 }
 
 impl SyncHistory {
     pub fn note(&mut self, took: Duration, now: Moment) {
+        self.peaks.retain(|&(ended, peak)| peak > took && now.since(ended) < WORST_WINDOW);
+        self.peaks.push_back((now, took));
         self.syncs.push_back((now, took));
         while self.syncs.len() > SYNCS_MIN && now.since(self.syncs[0].0) > WINDOW {
             self.syncs.pop_front();
@@ -63,7 +70,8 @@ impl SyncHistory {
         let remembered = self.syncs.iter().filter(|(ended, _)| now.since(*ended) < MEMORY);
         let mut times: Vec<Duration> = remembered.map(|(_, took)| *took).collect();
         times.sort_unstable();
-        let worst = times.last().copied().unwrap_or_default();
+        let peak = self.peaks.iter().find(|(ended, _)| now.since(*ended) < WORST_WINDOW);
+        let worst = times.last().max(peak.map(|(_, took)| took)).copied().unwrap_or_default();
         times.truncate(times.len().saturating_sub(SYNCS_EXCUSED));
         let usual = times.iter().sum::<Duration>().checked_div(times.len() as u32);
         SyncTimes { usual: usual.unwrap_or_default(), worst, probation: None }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopwire_model::{Checkpoints, Chunk, LogPosition, Moment, StoreResult};
+use hopwire_model::{Checkpoints, Chunk, LogPosition, Moment, ReplicaId, StoreResult};
 
 use crate::SnapshotProgress;
 use crate::message::Piece;
@@ -12,7 +12,7 @@ use crate::message::Piece;
 pub(crate) const WINDOW: u64 = 8;
 
 pub(crate) struct Export {
-    peer: u8,
+    peer: ReplicaId,
     transfer: u64,
     position: LogPosition,
     taken: u64,
@@ -27,8 +27,7 @@ pub(crate) struct Export {
 
 impl Export {
     pub fn begin(
-        peer: u8,
-        archived: u64,
+        peer: ReplicaId,
         transfer: u64,
         now: Moment,
         store: &mut impl Checkpoints,
@@ -36,7 +35,7 @@ impl Export {
         Ok(Self {
             peer,
             transfer,
-            position: store.begin_export(peer, archived)?,
+            position: store.begin_export(peer)?,
             taken: 0,
             sent: 0,
             has_sent_last: false,
@@ -47,8 +46,9 @@ impl Export {
     }
 
     pub fn handle_taken(&mut self, transfer: u64, count: u64, now: Moment) {
-        if transfer == self.transfer && count > self.taken && count <= self.sent {
-            self.taken = count;
+        if transfer == self.transfer && count > self.taken {
+            // The receiver skips what it has.
+            (self.taken, self.sent) = (count, self.sent.max(count));
             self.progressed_at = now;
             self.resend_at = if count < self.suspect_below { now } else { Moment::MAX };
         }
@@ -105,28 +105,57 @@ impl Export {
 }
 
 pub(crate) struct Import {
-    peer: u8,
+    peer: ReplicaId,
     transfer: u64,
     position: LogPosition,
     taken: u64,
+    has_skipped: bool,
+    /// Some chunk lacked history that this replica has not applied.
+    has_hole: bool,
+    /// The next chunk has a hole that the log may fill.
+    awaits_log: bool,
     early: BTreeMap<u64, Chunk>,
 }
 
 impl Import {
-    pub fn begin(peer: u8, piece: &Piece) -> Self {
+    pub fn begin(peer: ReplicaId, piece: &Piece) -> Self {
         let Piece { transfer, position, .. } = *piece;
-        Self { peer, transfer, position, taken: 0, early: BTreeMap::new() }
+        Self {
+            peer,
+            transfer,
+            position,
+            taken: 0,
+            has_skipped: false,
+            has_hole: false,
+            awaits_log: false,
+            early: BTreeMap::new(),
+        }
     }
 
     pub fn transfer(&self) -> u64 {
         self.transfer
     }
 
+    pub fn has_skipped(&self) -> bool {
+        self.has_skipped
+    }
+
+    pub fn has_hole(&self) -> bool {
+        self.has_hole
+    }
+
+    pub fn awaits_log(&self) -> bool {
+        self.awaits_log
+    }
+
     /// Gives the store every chunk that is now in order. True once it has had the last.
+    ///
+    /// A checkpoint replaces the log. So one that lacks some history waits while the replica
+    /// `has_entries_to_apply`, which may be the last copy of that history.
     pub fn take(
         &mut self,
         piece: Piece,
-        has_unapplied_log: bool,
+        has_entries_to_apply: bool,
         store: &mut impl Checkpoints,
     ) -> StoreResult<bool> {
         let in_window = (self.taken..self.taken + WINDOW).contains(&piece.number);
@@ -134,11 +163,15 @@ impl Import {
             self.early.insert(piece.number, piece.chunk);
         }
         while let Some(chunk) = self.early.remove(&self.taken) {
-            if !store.may_import(self.taken, &chunk, has_unapplied_log) {
+            let has_hole = store.has_hole_ahead(self.taken, &chunk);
+            self.has_hole |= has_hole;
+            self.awaits_log = has_entries_to_apply && has_hole;
+            if self.awaits_log {
                 break;
             }
-            store.import(self.taken, &chunk)?;
-            self.taken += 1;
+            let next = store.import(self.taken, &chunk)?;
+            self.has_skipped |= next > self.taken + 1;
+            (self.taken, self.early) = (next, self.early.split_off(&next));
             if chunk.is_last {
                 return Ok(true);
             }

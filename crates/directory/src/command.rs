@@ -1,11 +1,12 @@
 //! What an operator may ask of the directory, and why it may say no.
 
 use bytes::Bytes;
-use hopwire_model::{Digest, NodeId, Time, Topology};
+use hopwire_model::{Digest, NodeId, PlacementError, Standing, Step, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::INVITATIONS_MAX;
 use crate::credentials::CREDENTIALS_MAX;
-use crate::{Address, Catalog, Credential, Program, QuotaSettings};
+use crate::{Address, Catalog, Credential, MachineChange, Program, QuotaSettings, SPOKEN, Switch};
 
 const ADDRESS_BYTES_MAX: usize = 512;
 
@@ -13,20 +14,35 @@ const ADDRESS_BYTES_MAX: usize = 512;
 pub enum Command {
     /// Makes a module the current version of the program that it names.
     Deploy { module: Bytes },
-    /// Says where the machine that now fills a seat is to be found.
+    /// Says where the machine that now runs a node is to be found.
     Relocate { node: NodeId, address: Address },
+    /// Invites, enrols, replaces or revokes a machine.
+    Machine(MachineChange),
     /// Issues the credentials that are new, and expires or revokes those that are known.
     Record(Vec<Credential>),
+    /// Expires or revokes a token, even a founding one that is not listed yet. It needs no room.
+    Curtail(Credential),
     /// Replaces what was set for a member, or with `None` the defaults for all.
     SetQuotas { member: Option<String>, settings: QuotaSettings },
     /// Lets cluster time follow the wall clocks up to this time, however far ahead it is.
     AllowLeap(Time),
-    /// Expires or revokes a token, even one that is not listed yet. It is never short of room.
-    Curtail(Credential),
-    /// Keeps a version that the directory has lost, for the record that names it. It is not put in force.
-    GiveBack { module: Bytes },
+    /// Changes where a group's replicas are, or which of them leads.
+    Place(Step),
+    /// Begins or ends the draining of a node, or retires it.
+    SetStanding { node: NodeId, standing: Standing },
+    /// Turns something on or off, for the whole cluster.
+    SetSwitch { switch: Switch, is_on: bool },
     /// Closes the cluster, or opens it.
     SetClosed(bool),
+    /// Puts a version that was deployed before in force again, even if it lacks later fields.
+    /// One that lacks a later tally needs `past_tallies`.
+    RollBack { to: Digest, past_tallies: bool },
+    /// Deploys a module even if it widens a field, after which no narrower one can be rolled back to.
+    DeployOneWay { module: Bytes },
+    /// Shuts out for good the builds that do not speak this version of the protocol.
+    RequireProtocol(u32),
+    /// Lets nodes use a version that is required. Give it only once every node has saved that.
+    UseProtocol(u32),
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -34,13 +50,35 @@ pub enum Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Change {
     Deploy(Program),
-    Relocate { node: NodeId, address: Address },
+    Relocate {
+        node: NodeId,
+        address: Address,
+    },
     Record(Vec<Credential>),
-    SetQuotas { member: Option<String>, settings: QuotaSettings },
-    AllowLeap(Time),
     Curtail(Credential),
-    GiveBack(Program),
+    SetQuotas {
+        member: Option<String>,
+        settings: QuotaSettings,
+    },
+    AllowLeap(Time),
+    Place(Step),
+    SetStanding {
+        node: NodeId,
+        standing: Standing,
+    },
+    Machine(MachineChange),
+    SetSwitch {
+        switch: Switch,
+        is_on: bool,
+    },
+    /// Closes the cluster, or opens it.
     SetClosed(bool),
+    RollBack {
+        to: Digest,
+        past_tallies: bool,
+    },
+    RequireProtocol(u32),
+    UseProtocol(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,7 +86,9 @@ pub enum DirectoryError {
     #[error(transparent)]
     Rejected(#[from] Rejection),
     /// A command may or may not have taken effect. Giving it again is safe.
-    #[error("the directory did not answer in time; check that two of its nodes are up, then retry")]
+    #[error(
+        "the directory did not answer in time; check that most of its nodes are up, then retry"
+    )]
     Unavailable,
 }
 
@@ -61,8 +101,8 @@ pub enum Rejection {
     Incompatible(String),
     #[error("the kind \"{kind}\" belongs to the program \"{owner}\"; give yours another name")]
     KindTaken { kind: String, owner: String },
-    #[error("this cluster has no node {0}; `hopwire status` lists those it has")]
-    NoSuchNode(NodeId),
+    #[error("this cluster has no such node; `hopwire status` lists those it has")]
+    NoSuchNode,
     #[error("a peer address and a url are both needed, each of at most {ADDRESS_BYTES_MAX} bytes")]
     InvalidAddress,
     #[error("someone else changed {0} at the same time, and theirs is in force; look, then retry")]
@@ -71,22 +111,88 @@ pub enum Rejection {
     TooManyTokens,
     #[error("this token was revoked or has expired; ask the operator")]
     Unauthorized,
+    #[error(
+        "this join token has expired, or is not this cluster's; `hopwire invite` makes another"
+    )]
+    NoInvitation,
+    #[error("another machine has used this join token; `hopwire invite` makes another")]
+    SpentInvitation,
+    #[error("{INVITATIONS_MAX} join tokens are open; wait for some to expire")]
+    TooManyInvitations,
+    #[error("this machine has been revoked or retired; to join again, start from an empty folder")]
+    RevokedKey,
+    #[error(
+        "the directory would lose its majority for good; first let its replicas leave the nodes that are revoked"
+    )]
+    StrandsDirectory,
+    #[error(transparent)]
+    Placement(#[from] PlacementError),
+    #[error("{0}")]
+    OneWay(String),
+    #[error("a node of the directory does not speak protocol {0}; `hopwire upgrade` shows which")]
+    UnspokenProtocol(u32),
+}
+
+impl Change {
+    /// Whether requests must go by it from the moment that it is answered.
+    pub fn concerns_access(&self) -> bool {
+        matches!(
+            self,
+            Self::Deploy(_)
+                | Self::RollBack { .. }
+                | Self::Record(_)
+                | Self::Curtail(_)
+                | Self::SetClosed(_)
+        )
+    }
 }
 
 impl Command {
-    pub(crate) fn check(self, catalog: &Catalog, topology: Topology) -> Result<Change, Rejection> {
+    /// The module that it deploys.
+    pub fn module(&self) -> Option<&Bytes> {
+        let (Self::Deploy { module } | Self::DeployOneWay { module }) = self else { return None };
+        Some(module)
+    }
+
+    pub(crate) fn check(self, catalog: &Catalog) -> Result<Change, Rejection> {
+        let may_widen = matches!(self, Self::DeployOneWay { .. });
         match self {
-            Self::Deploy { module } => inspect(module, catalog).map(Change::Deploy),
-            Self::GiveBack { module } => inspect(module, catalog).map(Change::GiveBack),
+            Self::Deploy { module } | Self::DeployOneWay { module } => {
+                let hash = Digest::of(&module);
+                let schema = match catalog.program(hash) {
+                    Some(known) => known.schema.clone(),
+                    None => hopwire_vm::inspect(&module)
+                        .map_err(|error| Rejection::InvalidModule(error.to_string()))?,
+                };
+                if hopwire_vm::is_script(&module) {
+                    let past =
+                        Vec::from_iter(catalog.versions_of(&schema.name).map(|past| &past.schema));
+                    (schema.check_defaults(&past))
+                        .map_err(|reason| Rejection::Incompatible(reason.to_string()))?;
+                }
+                if !may_widen && let Some(widest) = catalog.widest_version(&schema.name) {
+                    (schema.check_widens_nothing(&widest.schema))
+                        .map_err(|reason| Rejection::OneWay(reason.to_string()))?;
+                }
+                Ok(Change::Deploy(Program { hash, schema, module }))
+            }
+            Self::RollBack { to, past_tallies } => Ok(Change::RollBack { to, past_tallies }),
             Self::Record(credentials) => Ok(Change::Record(credentials)),
             Self::Curtail(credential) => Ok(Change::Curtail(credential)),
             Self::SetQuotas { member, settings } => Ok(Change::SetQuotas { member, settings }),
+            Self::Machine(change) => Ok(Change::Machine(change)),
             Self::AllowLeap(time) => Ok(Change::AllowLeap(time)),
+            Self::Place(step) => Ok(Change::Place(step)),
+            Self::SetStanding { node, standing } => Ok(Change::SetStanding { node, standing }),
             Self::SetClosed(closed) => Ok(Change::SetClosed(closed)),
+            Self::SetSwitch { switch, is_on } => Ok(Change::SetSwitch { switch, is_on }),
+            Self::RequireProtocol(to) if SPOKEN.contains(to) => Ok(Change::RequireProtocol(to)),
+            Self::RequireProtocol(to) => Err(Rejection::UnspokenProtocol(to)),
+            Self::UseProtocol(to) => Ok(Change::UseProtocol(to)),
             Self::Relocate { node, address } => {
                 let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());
-                if usize::from(node.0) >= topology.nodes().len() {
-                    Err(Rejection::NoSuchNode(node))
+                if !catalog.placement().has_node(node) {
+                    Err(Rejection::NoSuchNode)
                 } else if !fits(&address.peer) || !fits(&address.url) {
                     Err(Rejection::InvalidAddress)
                 } else {
@@ -95,14 +201,4 @@ impl Command {
             }
         }
     }
-}
-
-fn inspect(module: Bytes, catalog: &Catalog) -> Result<Program, Rejection> {
-    let hash = Digest::of(&module);
-    let schema = match catalog.program(hash) {
-        Some(known) => known.schema.clone(),
-        None => hopwire_vm::inspect(&module)
-            .map_err(|error| Rejection::InvalidModule(error.to_string()))?,
-    };
-    Ok(Program { hash, schema, module })
 }

@@ -26,9 +26,28 @@ pub struct Credential {
     pub revoked: bool,
 }
 
-/// Shared between versions of the catalog until one of them changes it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Credentials(Arc<BTreeMap<Digest, Dated>>);
+#[serde(from = "Table", into = "Table")]
+pub(crate) struct Credentials {
+    table: Table,
+    last_change: CatalogVersion,
+}
+
+/// Shared between versions of the catalog until one of them changes it.
+type Table = Arc<BTreeMap<Digest, Dated>>;
+
+impl From<Table> for Credentials {
+    fn from(table: Table) -> Self {
+        let last_change = table.values().map(|dated| dated.changed_in).max().unwrap_or_default();
+        Self { table, last_change }
+    }
+}
+
+impl From<Credentials> for Table {
+    fn from(credentials: Credentials) -> Self {
+        credentials.table
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Dated {
@@ -38,11 +57,11 @@ pub(crate) struct Dated {
 
 impl Credentials {
     pub fn get(&self, hash: &Digest) -> Option<&Credential> {
-        self.0.get(hash).map(|dated| &dated.credential)
+        self.table.get(hash).map(|dated| &dated.credential)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Credential> {
-        self.0.values().map(|dated| &dated.credential)
+        self.table.values().map(|dated| &dated.credential)
     }
 
     /// Adds those that are new, and curtails those that are known. Says whether any changed.
@@ -52,7 +71,7 @@ impl Credentials {
         changed_in: CatalogVersion,
     ) -> Result<bool, Rejection> {
         let new = credentials.iter().filter(|given| self.get(&given.hash).is_none()).count();
-        if new > CREDENTIALS_MAX.saturating_sub(self.0.len()) {
+        if new > CREDENTIALS_MAX.saturating_sub(self.table.len()) {
             return Err(Rejection::TooManyTokens);
         }
         let mut has_changed = false;
@@ -62,32 +81,34 @@ impl Credentials {
         Ok(has_changed)
     }
 
-    /// The same for one, however full the table is: only a founding token comes in this
-    /// way, and there is at most one of those for each node's configuration.
+    /// The same for one, however full the table is. The only unknown token that comes this way is a
+    /// founding one, and each node's configuration has at most one of those.
     pub fn merge(&mut self, given: Credential, changed_in: CatalogVersion) -> bool {
-        let Some(credential) = self.merged(&given) else { return false };
-        self.adopt([Dated { credential, changed_in }]);
-        true
-    }
-
-    /// What merging it would leave, unless that is what is known already.
-    pub fn merged(&self, given: &Credential) -> Option<Credential> {
         let known = self.get(&given.hash);
         let credential = Credential {
             expires: known.map_or(given.expires, |known| known.expires.min(given.expires)),
             revoked: given.revoked || known.is_some_and(|known| known.revoked),
-            ..known.unwrap_or(given).clone()
+            ..known.cloned().unwrap_or(given)
         };
-        (known != Some(&credential)).then_some(credential)
+        let is_change = known != Some(&credential);
+        if is_change {
+            self.adopt([Dated { credential, changed_in }]);
+        }
+        is_change
+    }
+
+    pub fn last_change(&self) -> CatalogVersion {
+        self.last_change
     }
 
     pub fn changed_after(&self, version: CatalogVersion) -> Vec<Dated> {
-        self.0.values().filter(|dated| dated.changed_in > version).cloned().collect()
+        self.table.values().filter(|dated| dated.changed_in > version).cloned().collect()
     }
 
     pub fn adopt(&mut self, changes: impl IntoIterator<Item = Dated>) {
         for dated in changes {
-            Arc::make_mut(&mut self.0).insert(dated.credential.hash, dated);
+            self.last_change = self.last_change.max(dated.changed_in);
+            Arc::make_mut(&mut self.table).insert(dated.credential.hash, dated);
         }
     }
 }
@@ -124,17 +145,8 @@ pub(crate) mod tests {
     }
 
     #[test]
-    fn a_full_table_takes_no_new_token_but_still_revokes() {
-        let mut credentials = Credentials::default();
-        let mut record = |given| credentials.record(given, CatalogVersion(1));
-        record((0..CREDENTIALS_MAX).map(|n| credential(&n.to_string())).collect()).unwrap();
-        assert_eq!(record(vec![credential("late")]), Err(Rejection::TooManyTokens));
-        assert_eq!(record(vec![Credential { revoked: true, ..credential("7") }]), Ok(true));
-    }
-
-    #[test]
     fn a_full_table_still_curtails_the_founding_token() {
-        let mut catalog = Catalog::default();
+        let mut catalog = Catalog::example();
         catalog.record((0..CREDENTIALS_MAX).map(|n| credential(&n.to_string())).collect()).unwrap();
         let founding = Credential { issued: Time(0), ..credential("founder") };
         let revoked = Credential { revoked: true, ..founding.clone() };
@@ -145,5 +157,14 @@ pub(crate) mod tests {
         }
         assert_eq!(catalog.record(vec![credential("7")]), Ok(()), "an issue that is repeated");
         assert_eq!(catalog.record(vec![credential("late")]), Err(Rejection::TooManyTokens));
+    }
+
+    #[test]
+    fn a_full_table_takes_no_new_token_but_still_revokes() {
+        let mut credentials = Credentials::default();
+        let mut record = |given| credentials.record(given, CatalogVersion(1));
+        record((0..CREDENTIALS_MAX).map(|n| credential(&n.to_string())).collect()).unwrap();
+        assert_eq!(record(vec![credential("late")]), Err(Rejection::TooManyTokens));
+        assert_eq!(record(vec![Credential { revoked: true, ..credential("7") }]), Ok(true));
     }
 }

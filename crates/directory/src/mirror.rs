@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_model::{Digest, Moment, Time};
+use hopwire_model::{Digest, Moment, Split, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{Listing, Remnant};
+use crate::catalog::Listing;
 use crate::credentials::Dated;
 use crate::{Catalog, CatalogVersion, Freshness, Program};
 
@@ -29,13 +29,13 @@ pub(crate) struct Held {
 pub(crate) struct Parcel {
     programs: Vec<Arc<Program>>,
     /// Comes with the last of them.
-    rest: Option<Rest>,
+    rest: Option<Box<Rest>>,
     pub version: CatalogVersion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Rest {
-    listing: Box<Listing>,
+    listing: Listing,
     /// Those that changed after the version `after`.
     credentials: Vec<Dated>,
     after: CatalogVersion,
@@ -45,29 +45,20 @@ impl Parcel {
     pub fn pack(catalog: &Catalog, held: &Held) -> Self {
         let mut lacking =
             catalog.programs.values().filter(|p| held.programs.binary_search(&p.hash).is_err());
-        let programs = fill_parcel(&mut lacking);
-        let is_outdated = held.version < catalog.listing.renewed_in;
-        let after = if is_outdated { CatalogVersion(0) } else { held.version };
+        let (mut programs, mut bytes) = (Vec::new(), 0);
+        while bytes < PARCEL_BYTES
+            && let Some(program) = lacking.next()
+        {
+            bytes += program.module.len();
+            programs.push(Arc::clone(program));
+        }
         let rest = lacking.next().is_none().then(|| Rest {
-            listing: Box::new(catalog.listing.clone()),
-            credentials: catalog.credentials.changed_after(after),
-            after,
+            listing: catalog.listing.clone(),
+            credentials: catalog.credentials.changed_after(held.version),
+            after: held.version,
         });
-        Self { programs, rest, version: catalog.version() }
+        Self { programs, rest: rest.map(Box::new), version: catalog.version() }
     }
-}
-
-pub(crate) fn fill_parcel<'a>(
-    lacking: &mut impl Iterator<Item = &'a Arc<Program>>,
-) -> Vec<Arc<Program>> {
-    let (mut programs, mut bytes) = (Vec::new(), 0);
-    while bytes < PARCEL_BYTES
-        && let Some(program) = lacking.next()
-    {
-        bytes += program.module.len();
-        programs.push(Arc::clone(program));
-    }
-    programs
 }
 
 #[derive(Debug)]
@@ -79,20 +70,12 @@ pub(crate) struct Mirror {
     as_of: Time,
     /// Versions that were offered and have not arrived, each with the `as_of` that it will bring.
     awaited: BTreeMap<CatalogVersion, Time>,
-    remnant: Option<Remnant>,
 }
 
 impl Mirror {
     pub fn new(catalog: Catalog, now: Moment) -> Self {
         let (held, awaited) = (catalog.programs.clone(), BTreeMap::new());
-        Self {
-            catalog: Arc::new(catalog),
-            held,
-            next_fetch: now,
-            as_of: Time(0),
-            awaited,
-            remnant: None,
-        }
+        Self { catalog: Arc::new(catalog), held, next_fetch: now, as_of: Time(0), awaited }
     }
 
     pub fn catalog(&self) -> &Arc<Catalog> {
@@ -121,13 +104,25 @@ impl Mirror {
     pub fn begin_fetch(&mut self, offered: CatalogVersion, now: Moment) -> Option<Held> {
         (offered > self.catalog.version() && now >= self.next_fetch).then(|| {
             self.next_fetch = now + FETCH_AGAIN_AFTER;
-            Held { programs: self.held.keys().copied().collect(), version: self.catalog.version() }
+            self.held()
         })
     }
 
-    /// What the last parcel's catalog lacked of this one, which was therefore kept.
-    pub fn take_remnant(&mut self) -> Option<Remnant> {
-        self.remnant.take()
+    pub fn held(&self) -> Held {
+        Held { programs: self.held.keys().copied().collect(), version: self.catalog.version() }
+    }
+
+    /// For another node, if its copy is older. That says nothing of how fresh either is.
+    pub fn lend(&self, held: &Held) -> Option<Parcel> {
+        (held.version < self.catalog.version()).then(|| Parcel::pack(&self.catalog, held))
+    }
+
+    /// Says whether that was news.
+    pub fn learn(&mut self, split: Split) -> bool {
+        let map = self.catalog.placement();
+        map.is_being_born(split.child)
+            && !map.has_keys(split.child)
+            && Arc::make_mut(&mut self.catalog).learn(split)
     }
 
     /// Says whether the catalog changed.
@@ -140,27 +135,20 @@ impl Mirror {
         // The parcel may have been packed for an earlier process in this seat, which held more.
         let version = self.catalog.version();
         let is_whole = |rest: &Rest| {
-            let kept = if version < rest.listing.renewed_in { CatalogVersion(0) } else { version };
-            rest.after <= kept && rest.listing.deployed.iter().all(|h| self.held.contains_key(h))
+            rest.after <= version && rest.listing.deployed.iter().all(|h| self.held.contains_key(h))
         };
-        let newer = parcel.rest.filter(|rest| rest.listing.version > version);
+        let newer = parcel.rest.map(|rest| *rest).filter(|rest| rest.listing.version > version);
         let Some(Rest { listing, credentials: changes, .. }) = newer.filter(is_whole) else {
             return false;
         };
-        let is_renewed = version < listing.renewed_in;
-        let kept = (!is_renewed).then(|| self.catalog.credentials.clone());
-        let mut credentials = kept.unwrap_or_default();
+        self.next_fetch = now;
+        let arrived = self.awaited.extract_if(..=listing.version, |_, _| true);
+        self.as_of = arrived.map(|(_, as_of)| as_of).fold(self.as_of, Time::max);
+        let mut credentials = self.catalog.credentials.clone();
         credentials.adopt(changes);
         let programs = listing.deployed.iter().map(|hash| (*hash, Arc::clone(&self.held[hash])));
-        let programs = programs.collect();
-        let catalog = Catalog { programs, listing: *listing, credentials };
-        self.remnant = is_renewed.then(|| self.catalog.remnant(&catalog)).flatten();
-        if self.remnant.is_some() {
-            return false;
-        }
-        self.next_fetch = now;
-        let arrived = self.awaited.extract_if(..=catalog.version(), |_, _| true);
-        self.as_of = arrived.map(|(_, as_of)| as_of).fold(self.as_of, Time::max);
+        let mut catalog = Catalog { programs: programs.collect(), listing, credentials };
+        self.catalog.placement().learned().for_each(|split| _ = catalog.learn(split));
         self.catalog = Arc::new(catalog);
         true
     }
@@ -168,6 +156,7 @@ impl Mirror {
 
 #[cfg(test)]
 mod tests {
+    use hopwire_model::encoding::encode;
     use hopwire_model::schema::Schema;
 
     use super::*;
@@ -197,7 +186,7 @@ mod tests {
 
     #[test]
     fn each_module_travels_once_and_parcels_stay_small() {
-        let (mut catalog, mut mirror) = (Catalog::default(), Mirror::new(Catalog::default(), NOW));
+        let (mut catalog, mut mirror) = (Catalog::example(), Mirror::new(Catalog::example(), NOW));
         (0..5).for_each(|fill| deploy(&mut catalog, fill));
         assert_eq!(catch_up(&mut mirror, &catalog), [2, 2, 1]);
         assert_eq!(catch_up(&mut mirror, &catalog), [0; 0]);
@@ -207,7 +196,7 @@ mod tests {
 
     #[test]
     fn a_parcel_packed_for_someone_who_held_more_is_not_adopted() {
-        let (mut catalog, mut mirror) = (Catalog::default(), Mirror::new(Catalog::default(), NOW));
+        let (mut catalog, mut mirror) = (Catalog::example(), Mirror::new(Catalog::example(), NOW));
         deploy(&mut catalog, 0);
         let held = Held { programs: vec![Digest::of(&[0])], version: CatalogVersion(0) };
         assert!(!mirror.unpack(Parcel::pack(&catalog, &held), NOW));
@@ -216,19 +205,19 @@ mod tests {
 
     #[test]
     fn a_revocation_travels_alone_and_only_to_a_node_that_has_the_rest() {
-        let (mut catalog, mut mirror) = (Catalog::default(), Mirror::new(Catalog::default(), NOW));
+        let (mut catalog, mut mirror) = (Catalog::example(), Mirror::new(Catalog::example(), NOW));
         catalog.record((0..4_000).map(|firm| credential(&firm.to_string())).collect()).unwrap();
         catch_up(&mut mirror, &catalog);
         catalog.record(vec![Credential { revoked: true, ..credential("7") }]).unwrap();
         let parcel = Parcel::pack(&catalog, &mirror.begin_fetch(catalog.version(), NOW).unwrap());
-        assert!(hopwire_model::encoding::encode(&parcel).len() < 200);
-        assert!(!Mirror::new(Catalog::default(), NOW).unpack(parcel.clone(), NOW));
+        assert!(encode(&parcel).len() < encode(&catalog.listing).len() + 80);
+        assert!(!Mirror::new(Catalog::example(), NOW).unpack(parcel.clone(), NOW));
         assert!(mirror.unpack(parcel, NOW) && **mirror.catalog() == catalog);
     }
 
     #[test]
     fn a_copy_is_only_as_fresh_as_the_latest_word_about_a_version_that_it_has() {
-        let (mut catalog, mut mirror) = (Catalog::default(), Mirror::new(Catalog::default(), NOW));
+        let (mut catalog, mut mirror) = (Catalog::example(), Mirror::new(Catalog::example(), NOW));
         let offer =
             |version, as_of| Freshness { version: CatalogVersion(version), as_of: Time(as_of) };
         mirror.note(offer(0, 10));

@@ -1,7 +1,7 @@
-//! How much of a node one member may use.
+//! How much one member may use.
 //!
-//! Each quota holds on each node by itself. A node is what can run out, and it then needs to ask
-//! no other before it refuses.
+//! Each quota but that of storage holds on each node by itself. A node is what can run out, and it
+//! then needs to ask no other before it refuses.
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,8 @@ pub struct Quotas {
     /// For its open requests, and the answers that it has not read.
     pub memory_bytes: u64,
     pub connections: u64,
+    /// For all that it has ever added to the history, in the whole cluster.
+    pub storage_bytes: Option<u64>,
 }
 
 /// What an operator has set, for one member or for all. `None` leaves a quota to the default.
@@ -21,18 +23,24 @@ pub struct QuotaSettings {
     pub fuel_per_second: Option<u64>,
     pub memory_bytes: Option<u64>,
     pub connections: Option<u64>,
+    pub storage_bytes: Option<u64>,
 }
 
 impl Quotas {
     /// Enough for a firm that fills a controller by itself. Fair shares do the rest.
-    pub const BUILT_IN: Self =
-        Self { fuel_per_second: 1_000_000_000, memory_bytes: 64 << 20, connections: 4_096 };
+    pub const BUILT_IN: Self = Self {
+        fuel_per_second: 1_000_000_000,
+        memory_bytes: 64 << 20,
+        connections: 4_096,
+        storage_bytes: None,
+    };
 
     pub(crate) fn overridden_by(self, settings: QuotaSettings) -> Self {
         Self {
             fuel_per_second: settings.fuel_per_second.unwrap_or(self.fuel_per_second),
             memory_bytes: settings.memory_bytes.unwrap_or(self.memory_bytes),
             connections: settings.connections.unwrap_or(self.connections),
+            storage_bytes: settings.storage_bytes.or(self.storage_bytes),
         }
     }
 }

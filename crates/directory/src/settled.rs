@@ -3,11 +3,13 @@
 use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
-use hopwire_model::Time;
+use hopwire_model::{ControllerId, Time};
 use serde::{Deserialize, Serialize};
 
-/// Every poll carries every controller's mark, and one fault can leave thousands in doubt.
+/// Polls and bulletins carry many marks, and one fault can leave thousands in doubt.
 const SPANS_MAX: usize = 8;
+/// A node is sent one page for each round of polls, so its traffic does not grow with the cluster.
+const MARKS_PER_PAGE: usize = 256;
 
 /// A mark stays true for ever, so an old one only delays forgetting.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +48,28 @@ impl SettledMark {
     }
 }
 
+/// The marks of consecutive controllers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct MarkPage {
+    first: ControllerId,
+    marks: Vec<SettledMark>,
+}
+
+impl MarkPage {
+    pub fn of(all: &[SettledMark], first: ControllerId) -> Self {
+        let marks = all.iter().skip(first.0.into()).take(MARKS_PER_PAGE).cloned().collect();
+        Self { first, marks }
+    }
+
+    /// Raises the marks in `all`. Returns where the next page begins.
+    pub fn merge_into(self, all: &mut [SettledMark]) -> ControllerId {
+        let next = usize::from(self.first.0) + MARKS_PER_PAGE;
+        let known = all.iter_mut().skip(self.first.0.into());
+        known.zip(self.marks).for_each(|(known, heard)| known.raise(heard));
+        ControllerId(if next < all.len() { next as u16 } else { 0 })
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -65,6 +89,18 @@ mod tests {
         let mark = SettledMark::new(Time(10_000), bursts.clone().map(Time));
         assert!(bursts.map(Time).all(|doubt| !mark.covers(doubt)));
         assert_eq!((mark.spans.len(), covered(&mark).len()), (2, 10_000 - 2 * 298));
+    }
+
+    #[test]
+    fn pages_stay_small_and_bring_every_mark_in_turn() {
+        let all = Vec::from_iter((1..=1_000).map(|closed| SettledMark::new(Time(closed), [])));
+        let (mut known, mut next) = (vec![SettledMark::default(); all.len()], ControllerId(0));
+        for _ in 0..4 {
+            let page = MarkPage::of(&all, next);
+            assert!(page.marks.len() <= MARKS_PER_PAGE);
+            next = page.merge_into(&mut known);
+        }
+        assert_eq!((known, next), (all, ControllerId(0)));
     }
 
     #[test]

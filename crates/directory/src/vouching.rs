@@ -1,11 +1,16 @@
 //! Which operators' tokens a node may believe, if it has started while the directory is down.
+//! All that is said here of operators' tokens holds for monitors' too.
 //!
 //! Its cached catalog may lack a revocation, and so may the catalogs of replicas that have started
-//! too, and cannot apply their logs. But an acknowledged one is in the log of one of any two. So each
-//! says what its log would end, committed or not, and a node goes by two such answers to its own polls.
+//! too, and cannot apply their logs. But an acknowledged revocation is in the log of one of any
+//! majority. So each replica says what its log would end, committed or not, and a node goes by a
+//! majority of such answers to its own polls.
 
-use hopwire_consensus::Group;
-use hopwire_model::{Digest, LogPosition, Moment, REPLICAS, Role, Time};
+use std::collections::BTreeMap;
+
+use hopwire_model::{
+    Digest, EntryKind, GroupId, LogEntry, Moment, NodeId, ReplicaSet, Role, SavedLog, Time,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::command::Change;
@@ -17,12 +22,10 @@ use crate::{Catalog, CatalogVersion, Credential};
 pub(crate) struct Voucher {
     version: CatalogVersion,
     /// When its log would end operators' tokens, beyond that version.
-    endings: Vec<(Digest, Time)>,
-    last: LogPosition,
-    reach: LogPosition,
+    endings: BTreeMap<Digest, Time>,
     logged_time: Time,
-    /// The operator has said that what it lacks is gone, so it needs no second.
-    accepts_loss: bool,
+    /// Its log is not known to have lost anything.
+    is_intact: bool,
 }
 
 /// With the node's catalog, it covers every change to an operator's token that was answered by `at`.
@@ -33,6 +36,17 @@ pub struct Vouched {
     logged_time: Time,
 }
 
+/// What a replica's log says of operators' tokens, until its catalog says as much.
+#[derive(Debug)]
+pub(crate) struct Endings {
+    by_token: BTreeMap<Digest, Time>,
+    began_intact: bool,
+}
+
+/// The latest from each replica, and when it came.
+#[derive(Debug, Default)]
+pub(crate) struct Vouchers(BTreeMap<NodeId, (Moment, Voucher)>);
+
 impl Vouched {
     /// Nobody can tell cluster time, so a token expires by the `wall` clock, or by the log if sooner.
     pub fn covers(&self, credential: &Credential, wall: Time) -> bool {
@@ -42,61 +56,72 @@ impl Vouched {
     }
 }
 
-impl Voucher {
-    /// The log is not read again if it is as it was for `previous`.
-    pub fn of(state: &State, group: &Group, previous: Option<Self>) -> Self {
-        let (last, reach) = group.last_and_reach();
-        let known = previous.filter(|it| it.last == last).map(|it| it.endings);
-        Self {
-            version: state.catalog.version(),
-            endings: known.unwrap_or_else(|| endings(group, &state.catalog)),
-            last,
-            reach,
-            logged_time: state.roster.logged_time(),
-            accepts_loss: group.accepts_loss(),
+impl Endings {
+    pub fn new(log: &SavedLog, catalog: &Catalog) -> Self {
+        let began_intact = log.term_and_vote.is_some() && log.before_damage.is_empty();
+        let mut endings = Self { by_token: BTreeMap::new(), began_intact };
+        log.before_damage.iter().chain([&log.entries]).for_each(|it| endings.note(it, catalog));
+        endings
+    }
+
+    /// For entries that are written to the log.
+    pub fn note(&mut self, entries: &[LogEntry], catalog: &Catalog) {
+        let commands = entries.iter().filter(|entry| entry.kind == EntryKind::Command);
+        let given = commands.flat_map(|entry| match Entry::read(&entry.data) {
+            Ok(Entry::Request { change: Some(order), .. }) => match order.command {
+                Change::Record(credentials) => credentials,
+                Change::Curtail(credential) => vec![credential],
+                _ => Vec::new(),
+            },
+            _ => Vec::new(),
+        });
+        let may_diagnose = |it: &Credential| {
+            let role = catalog.credential(&it.hash).unwrap_or(it).caller.role;
+            matches!(role, Role::Operator | Role::Monitor)
+        };
+        for credential in given.filter(may_diagnose) {
+            let end = self.by_token.entry(credential.hash).or_insert(Time::MAX);
+            *end = end_of(&credential).min(*end);
         }
     }
-}
 
-fn endings(group: &Group, catalog: &Catalog) -> Vec<(Digest, Time)> {
-    let given = group.unapplied().flat_map(|entry| match Entry::read(&entry) {
-        Ok(Entry::Request { change: Some(order), .. }) => match order.command {
-            Change::Record(credentials) => credentials,
-            Change::Curtail(credential) => vec![credential],
-            _ => Vec::new(),
-        },
-        _ => Vec::new(),
-    });
-    let is_operators =
-        |it: &Credential| catalog.credential(&it.hash).unwrap_or(it).caller.role == Role::Operator;
-    given.filter(is_operators).map(|it| (it.hash, end_of(&it))).collect()
+    pub fn vouch(&mut self, State { catalog, roster, .. }: &State, is_ready: bool) -> Voucher {
+        self.by_token
+            .retain(|hash, end| catalog.credential(hash).is_none_or(|it| end_of(it) > *end));
+        Voucher {
+            version: catalog.version(),
+            endings: self.by_token.clone(),
+            logged_time: roster.logged_time(),
+            is_intact: self.began_intact || is_ready,
+        }
+    }
 }
 
 fn end_of(credential: &Credential) -> Time {
     if credential.revoked { Time(0) } else { credential.expires }
 }
 
-/// The latest from each replica, and when it came.
-#[derive(Debug, Default)]
-pub(crate) struct Vouchers([Option<(Moment, Voucher)>; REPLICAS as usize]);
-
 impl Vouchers {
-    pub fn note(&mut self, replica: u8, voucher: Voucher, now: Moment) {
-        self.0[usize::from(replica)] = Some((now, voucher));
+    pub fn note(&mut self, from: NodeId, voucher: Voucher, now: Moment) {
+        self.0.insert(from, (now, voucher));
     }
 
-    /// For a node whose catalog has this `version`.
-    pub fn vouched(&self, version: CatalogVersion) -> Option<Vouched> {
-        let heard = || self.0.iter().flatten().filter(|(_, it)| it.version <= version).enumerate();
-        let pairs = heard().flat_map(|one| heard().map(move |other| (one, other)));
-        let suffice = pairs.filter_map(|((i, (first, one)), (j, (second, other)))| {
-            let has_all = one.last >= one.reach.max(other.reach);
-            (has_all && (i != j || one.accepts_loss)).then(|| *first.min(second))
-        });
-        let all = || self.0.iter().flatten().map(|(_, voucher)| voucher);
+    /// For a node that has this catalog. In a move, either set of replicas may have committed.
+    pub fn vouched(&self, catalog: &Catalog) -> Option<Vouched> {
+        let heard_at = |node| {
+            let (at, voucher) = self.0.get(&node)?;
+            (voucher.is_intact && voucher.version <= catalog.version()).then_some(*at)
+        };
+        let by_a_majority = |replicas: ReplicaSet| {
+            let mut moments = Vec::from_iter(replicas.nodes().filter_map(heard_at));
+            moments.sort_unstable();
+            moments.into_iter().nth_back(replicas.len() / 2)
+        };
+        let directory = catalog.placement().replicas(GroupId::Directory);
+        let all = || self.0.values().map(|(_, voucher)| voucher);
         Some(Vouched {
-            at: suffice.max()?,
-            endings: all().flat_map(|it| it.endings.iter().copied()).collect(),
+            at: by_a_majority(directory.serving)?.min(by_a_majority(directory.wanted)?),
+            endings: all().flat_map(|it| it.endings.clone()).collect(),
             logged_time: all().map(|it| it.logged_time).max()?,
         })
     }
@@ -107,36 +132,40 @@ mod tests {
     use super::*;
     use crate::credentials::tests::credential;
 
-    fn voucher(last: u64, reach: u64) -> Voucher {
-        let [last, reach] = [last, reach].map(|index| LogPosition { term: 2, index });
-        let (version, logged_time) = (CatalogVersion(5), Time(10));
-        Voucher { version, endings: Vec::new(), last, reach, logged_time, accepts_loss: false }
+    fn voucher() -> Voucher {
+        let (version, endings) = Default::default();
+        Voucher { version, endings, logged_time: Time(10), is_intact: true }
     }
 
-    fn vouched(given: &[Voucher], version: u64) -> Option<Vouched> {
-        let mut vouchers = Vouchers::default();
-        (0..)
-            .zip(given)
-            .for_each(|(seat, it)| vouchers.note(seat, it.clone(), Moment(seat.into())));
-        vouchers.vouched(CatalogVersion(version))
+    /// The directory has five replicas.
+    fn vouched(given: &[Voucher]) -> Option<Vouched> {
+        let (mut vouchers, catalog) = (Vouchers::default(), Catalog::example());
+        let nodes = catalog.placement().replicas(GroupId::Directory).nodes();
+        for ((node, voucher), at) in nodes.zip(given).zip(0..) {
+            vouchers.note(node, voucher.clone(), Moment(at));
+        }
+        vouchers.vouched(&catalog)
     }
 
     #[test]
-    fn it_takes_two_replicas_of_which_one_has_every_commit_and_their_catalog() {
-        let at = |given: &[Voucher], version| vouched(given, version).map(|it| it.at.0);
-        assert_eq!(at(&[voucher(7, 9), voucher(9, 9)], 5), Some(0));
-        assert_eq!(at(&[voucher(7, 9), voucher(9, 9)], 4), None);
-        assert_eq!(at(&[voucher(9, 9)], 5), None);
-        assert_eq!(at(&[voucher(9, 9), voucher(0, u64::MAX)], 5), None, "an empty disk");
-        assert_eq!(at(&[Voucher { accepts_loss: true, ..voucher(9, 9) }], 5), Some(0));
+    fn it_takes_a_majority_of_replicas_with_intact_logs_and_their_catalog() {
+        let at = |third: &[Voucher]| {
+            vouched(&[&[voucher(), voucher()], third].concat()).map(|it| it.at.0)
+        };
+        assert_eq!(
+            [at(&[]), at(&[voucher()]), at(&[voucher(), voucher()])],
+            [None, Some(0), Some(1)]
+        );
+        assert_eq!(at(&[Voucher { version: CatalogVersion(1), ..voucher() }]), None);
+        assert_eq!(at(&[Voucher { is_intact: false, ..voucher() }]), None, "an empty disk");
     }
 
     #[test]
     fn a_token_ends_by_either_log_and_by_either_clock() {
         let token = credential("anna");
         let covers = |end, wall| {
-            let laggard = Voucher { endings: vec![(token.hash, Time(end))], ..voucher(7, 7) };
-            vouched(&[voucher(9, 9), laggard], 5).unwrap().covers(&token, Time(wall))
+            let other = Voucher { endings: [(token.hash, Time(end))].into(), ..voucher() };
+            vouched(&[voucher(), voucher(), other]).unwrap().covers(&token, Time(wall))
         };
         assert!(covers(50, 49));
         assert_eq!([covers(50, 50), covers(10, 0), covers(200, 100)], [false; 3]);

@@ -133,6 +133,10 @@ impl Cluster {
         self.has_whole_directory
     }
 
+    pub fn used_tls(&self) -> bool {
+        self.config.as_ref().is_some_and(|config| config.tls)
+    }
+
     pub fn is_for_rehearsal(&self) -> bool {
         self.config.as_ref().is_some_and(|config| config.rehearsal)
     }

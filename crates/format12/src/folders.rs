@@ -35,6 +35,7 @@ pub struct Folder {
 pub struct Config {
     pub founding_token: Hash,
     pub receipt_retention: Duration,
+    pub tls: bool,
     pub rehearsal: bool,
 }
 
@@ -101,6 +102,7 @@ impl Folder {
             (text("cluster_id")?.parse().ok() == Some(self.stamp.cluster())).then_some(Config {
                 founding_token: text("operator_token_hash")?.parse().ok()?,
                 receipt_retention: humantime::parse_duration(text("receipt_retention")?).ok()?,
+                tls: table.get("tls").and_then(toml::Value::as_bool) == Some(true),
                 rehearsal: table.get("rehearsal").and_then(toml::Value::as_bool) == Some(true),
             })
         };

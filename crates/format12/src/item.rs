@@ -6,7 +6,7 @@ pub use hopwire_backup::Role;
 use hopwire_backup::{Hash, Id};
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{decode, decode_prefix, encode};
+use crate::encoding::{decode, encode};
 
 /// A backup's name for the encoding of [`Item`].
 pub const ENCODING: u32 = 12;
@@ -165,16 +165,5 @@ impl Entry {
     pub(crate) fn chained_hash(&self, object: &ObjectId, previous: Option<Digest>) -> Digest {
         let Self { seq, id, request, change, version, hash: _ } = self;
         Digest(blake3::hash(&encode(&(previous, object, seq, id, request, change, version))).into())
-    }
-
-    /// For an entry of a letter: the caller whose request caused the letter. Its first two fields
-    /// name a member and an operator, each as a tag and a string.
-    pub fn poster(&self) -> Option<Caller> {
-        let plain = &self.version.state.as_ref()?.plain;
-        let ((_, member, _, operator), _) = decode_prefix::<(u8, &str, u8, &str)>(plain)?;
-        Some(match member.is_empty() && !operator.is_empty() {
-            true => Caller { role: Role::Operator, name: operator.into() },
-            false => Caller { role: Role::Member, name: member.into() },
-        })
     }
 }

@@ -25,5 +25,6 @@ pub use cluster::Cluster;
 pub use controller::{Controller, Doubt};
 pub use directory::Listed;
 pub use error::{Error, Result};
+pub use folders::find;
 pub use history::Pages;
 pub use votes::Range;

@@ -1,7 +1,7 @@
 //! Transactions that are voted on together, as one attempt.
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Caller, Claim, ControllerId, Sent, Time, Verdict, Write};
+use hopwire_model::{Caller, Charge, Claim, ControllerId, SendId, Sent, Time, Verdict, Write};
 use hopwire_vm::Invocation;
 
 use crate::Limits;
@@ -16,6 +16,8 @@ pub struct Batch {
     pub transactions: Vec<Executed>,
     /// The time that its programs were told, if any of them asked. It must commit at that time.
     pub now: Option<Time>,
+    /// The earliest of its runs' [`not_after`](hopwire_vm::Finished::not_after).
+    pub not_after: Option<Time>,
     /// The latest time of its requests. It must be dated above.
     pub requested: Time,
     bytes: usize,
@@ -29,7 +31,10 @@ pub struct Executed {
     pub claims: Vec<Claim>,
     /// The owners of what it read at a cut, which no claim names.
     pub sources: Vec<ControllerId>,
+    pub charge: Option<Charge>,
+    /// When its client sent it.
     pub dates: Sent,
+    pub send: SendId,
     pub deployment: CatalogVersion,
     pub payer: Caller,
     pub holds_up_others: bool,

@@ -24,11 +24,10 @@ pub struct Intake {
 }
 
 impl Intake {
-    /// Takes the lower and upper bounds of the cluster's clock, if this node has them.
-    pub fn tell_time(&mut self, bounds: Option<(Time, Time)>, now: Moment) {
-        self.has_time = bounds.is_some();
-        if let Some((passed, upper)) = bounds {
-            self.started = Some(self.started.map_or(upper, |started| started.min(upper)));
+    /// `started` had not passed when this process did, and `passed` has now.
+    pub fn tell_time(&mut self, started: Option<Time>, passed: Option<Time>, now: Moment) {
+        (self.started, self.has_time) = (started, passed.is_some());
+        if let Some(passed) = passed {
             self.forget(passed);
         } else if let Some(last) = self.seen.last().filter(|_| now >= self.overdue) {
             // To forget too soon is safe, since whatever is forgotten is ignored.

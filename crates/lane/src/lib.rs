@@ -29,7 +29,7 @@ mod settings;
 
 pub use batch::{Batch, Executed};
 pub use intake::Intake;
-pub use lane::{Lane, Note, Output, Runner, Scout, Setback, Ticket, asked_of_others};
+pub use lane::{Lane, Note, Output, Runner, Scout, Setback, Ticket};
 pub use message::{
     Ask, Grant, Grants, HandOver, HandOverId, LaneId, ProgramId, Reply, Reserve, Return,
 };

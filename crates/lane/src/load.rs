@@ -17,7 +17,8 @@ const OBJECT_MULTIPLE: u64 = 1;
 const CALLER_MULTIPLE: u64 = 8;
 
 pub struct Load {
-    capacity: u64,
+    pub capacity: u64,
+    work_max: u64,
     total: u64,
     by_cause: HashMap<ObjectId, u64>,
     by_caller: HashMap<Caller, u64>,
@@ -25,7 +26,13 @@ pub struct Load {
 
 impl Load {
     pub fn new(capacity: u64) -> Self {
-        Self { capacity, total: 0, by_cause: HashMap::default(), by_caller: HashMap::default() }
+        Self {
+            capacity,
+            work_max: capacity.div_ceil(4),
+            total: 0,
+            by_cause: HashMap::default(),
+            by_caller: HashMap::default(),
+        }
     }
 
     /// Its own size is not held against a caller's first, so that any transaction can run in a quiet
@@ -40,24 +47,22 @@ impl Load {
             && of_caller + own <= CALLER_MULTIPLE * free.saturating_sub(own)
     }
 
-    pub fn add(&mut self, request: &HandOver) {
-        let work = self.work(request);
+    pub fn add(&mut self, request: &HandOver, work: u64) {
         self.total += work;
         *self.by_cause.entry(request.cause.clone()).or_default() += work;
         *self.by_caller.entry(request.payer.clone()).or_default() += work;
     }
 
-    pub fn remove(&mut self, request: &HandOver) {
-        let work = self.work(request);
+    pub fn remove(&mut self, request: &HandOver, work: u64) {
         self.total -= work;
         subtract(&mut self.by_cause, &request.cause, work);
         subtract(&mut self.by_caller, &request.payer, work);
     }
 
-    /// None counts for more than a quarter of the room, so that it takes a queue to fill a lane.
-    fn work(&self, request: &HandOver) -> u64 {
+    /// None counts for more than a quarter of the usual room, so that it takes a queue to fill a lane.
+    pub fn work(&self, request: &HandOver) -> u64 {
         let for_objects = FUEL_PER_OBJECT * (1 + request.needs.len() as u64);
-        request.fuel.saturating_add(for_objects).min(self.capacity.div_ceil(4))
+        request.fuel.saturating_add(for_objects).min(self.work_max)
     }
 }
 

@@ -2,8 +2,8 @@
 
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{
-    AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record, Sent,
-    Subject, Time, Topology, Version,
+    AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, Placement, ReceiptKey, Record,
+    SendId, Sent, Subject, Time, Version,
 };
 use hopwire_vm::{Invocation, Need};
 use serde::{Deserialize, Serialize};
@@ -20,25 +20,29 @@ impl ProgramId {
     }
 
     /// The controllers whose leaders may run its lane. Gateways use the first that they can reach.
-    pub fn hosts(self, topology: Topology) -> impl Iterator<Item = ControllerId> + Clone {
-        let count = u32::from(topology.controllers);
-        (0..count).map(move |step| ControllerId(((self.0 % count + step) % count) as u16))
+    /// The founders come first, so that no split moves a lane.
+    pub fn hosts(self, placement: &Placement) -> impl Iterator<Item = ControllerId> {
+        let count = u32::from(placement.founders());
+        let founder = move |step| ControllerId(((self.0 % count + step) % count) as u16);
+        let children = placement.controller_ids().skip(count as usize);
+        (0..count).map(founder).chain(children.filter(|&child| placement.has_keys(child)))
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LaneId {
     pub program: ProgramId,
+    /// The controller beside whose leader it runs.
+    pub host: ControllerId,
     pub node: NodeId,
 }
 
 impl LaneId {
     /// Whether its controller comes earlier among the program's hosts. Two lanes serve one program
     /// only around a fault, and leaders then grant to the earlier.
-    pub fn precedes(self, other: Self, topology: Topology) -> bool {
-        let place = |lane: Self| {
-            self.program.hosts(topology).position(|host| Some(host) == lane.node.controller())
-        };
+    pub fn precedes(self, other: Self, placement: &Placement) -> bool {
+        let hosts = || self.program.hosts(placement);
+        let place = |lane: Self| hosts().take_while(|&host| host != lane.host).count();
         place(self) < place(other)
     }
 }
@@ -49,6 +53,8 @@ pub struct HandOverId {
     /// No batch that has it is dated later. It also tells the lives of a gateway apart.
     pub deadline: Time,
     pub gateway: NodeId,
+    /// Which of that node's gateways it is.
+    pub gateway_index: u8,
     /// Names the transaction at its gateway.
     pub transaction: u64,
     /// Counts that transaction's launches.
@@ -74,9 +80,11 @@ pub struct HandOver {
     /// What it read, if the gateway has that.
     pub copies: Vec<(Need, Version)>,
     pub fuel: u64,
-    /// The lane only passes these on.
+    /// When its client sent it.
     pub dates: Sent,
+    pub send: SendId,
     pub deployment: CatalogVersion,
+    /// It delivers a letter behind which another payer's wait.
     pub holds_up_others: bool,
     pub attempts: u16,
     pub hops: u16,
@@ -97,7 +105,12 @@ pub enum Return {
     Shed(ObjectId),
     /// It could not have this object, or its key. That is rare, and worth another try.
     Blocked(ObjectId),
+    /// It would append to an object whose lease has been recalled, and ends at this time. A lane
+    /// is no place to wait that long.
+    Leased(ObjectId, Time),
     Unreachable(ControllerId),
+    /// It needs keys that this controller is giving to its child.
+    Splitting(ControllerId),
     /// This node has no lane, or not yet. With the leader of its controller, if it knows one.
     NoLane(Option<NodeId>),
     /// Its key's receipt may have expired while it was on its way.

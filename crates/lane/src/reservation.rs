@@ -40,6 +40,11 @@ impl Reservation {
         Self::Shared(claim.tallies.iter().filter(is_used).map(Allowance::of).collect())
     }
 
+    /// Whether it is for more than reading.
+    pub fn may_append(&self) -> bool {
+        *self == Self::Exclusive || self.allowances().iter().any(|it| it.debit > 0 || it.credit > 0)
+    }
+
     pub fn allowances(&self) -> &[Allowance] {
         match self {
             Self::Shared(allowances) => allowances,

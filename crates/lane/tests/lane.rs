@@ -8,8 +8,8 @@ use hopwire_lane::{
     Reservation, Return, Runner, Setback, Timing,
 };
 use hopwire_model::{
-    Call, Caller, Claim, ControllerId, Moment, NodeId, ObjectId, Placement, Revision, Role, Sent,
-    State, Subject, TallyClaim, Time, Topology, Verdict, Version, Write,
+    Call, Caller, Claim, ControllerId, Moment, NodeId, ObjectId, Placement, Revision, Role, SendId,
+    Sent, State, Subject, TallyClaim, Time, Verdict, Version, Write,
 };
 use hopwire_vm::{Finished, Invocation, Need, Step, World};
 
@@ -20,9 +20,9 @@ fn at(milliseconds: u64) -> Time {
 }
 
 fn lane() -> Lane {
-    let id = LaneId { program: ProgramId::named("test"), node: NodeId(3) };
-    let topology = Topology { controllers: 1, placement: Placement::Spread };
-    Lane::new(id, topology, Timing::default(), Limits::default(), at(0))
+    let id = LaneId { program: ProgramId::named("test"), host: ControllerId(0), node: NodeId(2) };
+    let placement = Placement::even(3, 3, 1, Default::default()).unwrap();
+    Lane::new(id, placement.into(), Timing::default(), Limits::default(), at(0))
 }
 
 /// It was sent at `time`, and adds to the object that it addresses.
@@ -39,7 +39,13 @@ fn request(number: u64, firm: &str, object: &str, time: Time) -> HandOver {
     let subjects = [Subject::Object(object.clone()), Subject::Receipt(call.receipt_key())];
     let deadline = time + Duration::from_secs(2);
     HandOver {
-        id: HandOverId { deadline, gateway: NodeId(0), transaction: number, launch: 1 },
+        id: HandOverId {
+            deadline,
+            gateway: NodeId(0),
+            gateway_index: 0,
+            transaction: number,
+            launch: 1,
+        },
         sent: time,
         wanted_until: Time::MAX,
         program: ProgramId::named("test"),
@@ -48,6 +54,7 @@ fn request(number: u64, firm: &str, object: &str, time: Time) -> HandOver {
             program: Default::default(),
             time,
             now: time,
+            dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
             eras: Default::default(),
         },
         payer: caller,
@@ -56,6 +63,7 @@ fn request(number: u64, firm: &str, object: &str, time: Time) -> HandOver {
         copies: Vec::new(),
         fuel: 50_000,
         dates: Sent::first(time),
+        send: SendId::default(),
         deployment: Default::default(),
         holds_up_others: false,
         attempts: 0,
@@ -83,10 +91,11 @@ impl Runner for Adder {
         let claim =
             Claim { object: object.clone(), revision: version.revision, tallies, write: None };
         Step::Finished(Finished {
+            not_after: None,
+            entry_bytes: 0,
             verdict: Verdict::Returned(Default::default()),
             claims: vec![claim],
             unmade: Vec::new(),
-            forgone: Vec::new(),
             reads: vec![(need, version)],
             called_now: !arguments.is_empty(),
             ignored_arguments: false,
@@ -205,12 +214,12 @@ fn a_lane_that_ends_returns_only_what_was_never_put_to_the_vote() {
 #[test]
 fn a_node_that_has_lost_the_time_still_forgets_hand_overs_and_takes_none_twice() {
     let mut intake = Intake::default();
-    intake.tell_time(Some((at(0), at(0))), NOW);
-    intake.tell_time(None, NOW);
+    intake.tell_time(Some(at(0)), Some(at(0)), NOW);
+    intake.tell_time(Some(at(0)), None, NOW);
     let hand_over = |second| request(second, "firm", "cell:hot", at(1_000 * second));
     assert!((1..100).all(|second| intake.admits(&hand_over(second), NOW)));
     assert!(intake.remembered() <= 3, "it remembers {}", intake.remembered());
-    intake.tell_time(None, NOW + Duration::from_secs(10));
+    intake.tell_time(Some(at(0)), None, NOW + Duration::from_secs(10));
     assert_eq!(intake.remembered(), 0);
     assert!((1..100).all(|second| !intake.admits(&hand_over(second), NOW)));
 }

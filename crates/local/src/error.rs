@@ -5,32 +5,48 @@ use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::time::Duration;
 
-use hopwire_model::Topology;
-use hopwire_node::NodeError;
-use hopwire_node::config::ConfigError;
+use hopwire_model::PlacementError;
+use hopwire_server::NodeError;
+use hopwire_server::config::{ArchiveUrl, ConfigError};
+
+use crate::Shape;
 
 #[derive(Debug, thiserror::Error)]
 pub enum LocalError {
     #[error("cannot use {path} ({cause})")]
     File { path: PathBuf, cause: io::Error },
     #[error(transparent)]
-    Keys(#[from] hopwire_node::tls::KeyError),
+    Keys(#[from] hopwire_server::tls::KeyError),
     #[error(transparent)]
     Config(#[from] ConfigError),
+    #[error(transparent)]
+    Placement(#[from] PlacementError),
     #[error(transparent)]
     Disk(#[from] NodeError),
     #[error("{0} already holds a cluster, or part of one; choose another folder")]
     AlreadyFounded(PathBuf),
     #[error("a cluster is already running in {0}; stop it, or choose another folder")]
     AlreadyRunning(PathBuf),
+    #[error("no cluster is running in {0}; start `hopwire dev` there, and wait until it is ready")]
+    NotRunning(PathBuf),
+    #[error("cannot add a node: {0}")]
+    NotAdded(String),
+    #[error("{name} is running at {url}; stop it before replacing it")]
+    StillRunning { name: String, url: String },
     #[error(
-        "this cluster was founded with {} controllers, placed {:?}, and that cannot change; \
-         ask for the same, or choose another folder", .0.controllers, .0.placement
+        "the directory is stopped, so it cannot admit a machine; mend it as `hopwire status` says, \
+         which may be to start one of its nodes with `--gone {0}`, and then run this again"
     )]
-    OtherShape(Topology),
+    DirectoryStopped(String),
+    #[error(transparent)]
+    Token(#[from] hopwire_server::joining::NotAToken),
+    #[error("this cluster was founded with {0}; ask for the same, or choose another folder")]
+    OtherShape(Shape),
+    #[error("this cluster archives to {0}; to move that, copy it and then edit cluster.toml")]
+    OtherArchive(ArchiveUrl),
     #[error("{0} was set up for other machines; start its nodes there with `hopwire node`")]
     NotLocal(PathBuf),
-    #[error("this machine has too few free ports; stop other clusters, or use fewer controllers")]
+    #[error("this machine has too few free ports; stop other clusters, or use fewer nodes")]
     NoPorts,
     #[error("this cluster has no node named {0:?}")]
     UnknownNode(String),

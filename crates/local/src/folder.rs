@@ -6,7 +6,9 @@
 //! tls/             the authority, and each node's certificate and key
 //! nodes/NAME/      each node's disk
 //! logs/NAME.log    each node's log, when the cluster runs on this machine
+//! catalog          what the nodes that were added later start from
 //! dev.json         where those nodes are
+//! dev.sock         where to ask for another
 //! ```
 
 use std::fs::{self, DirBuilder, File, TryLockError};
@@ -14,8 +16,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use hopwire_node::config::ClusterConfig;
-use hopwire_node::tls::{self, KeyFolder};
+use hopwire_server::config::ClusterConfig;
+use hopwire_server::tls::{self, KeyFolder};
 
 use crate::LocalError;
 
@@ -72,16 +74,16 @@ impl ClusterFolder {
     }
 
     /// Writes the keys and every node's founding disk. It never overwrites another cluster's.
-    pub fn found(&self, config: &ClusterConfig, token: &str) -> Result<(), LocalError> {
+    pub fn found(&self, config: &mut ClusterConfig, token: &str) -> Result<(), LocalError> {
         self.begin_founding(config)?;
-        for node in config.topology().nodes() {
-            hopwire_node::found(&self.data_dir(&node.to_string()), config, node)?;
+        for node in &config.nodes {
+            hopwire_server::found(&self.data_dir(&node.name), config, node.id)?;
         }
         self.finish_founding(config, token)
     }
 
     /// Writes the keys, and makes the folder for the disks.
-    pub fn begin_founding(&self, config: &ClusterConfig) -> Result<(), LocalError> {
+    pub fn begin_founding(&self, config: &mut ClusterConfig) -> Result<(), LocalError> {
         config.validate()?;
         self.check_is_free()?;
         self.certify_nodes(config)?;
@@ -101,15 +103,10 @@ impl ClusterFolder {
         Ok(config.save(&self.config_path())?)
     }
 
-    /// Gives every node new keys, if the cluster uses TLS.
-    pub(crate) fn certify_nodes(&self, config: &ClusterConfig) -> Result<(), LocalError> {
-        if !config.uses_tls() {
-            return Ok(());
-        }
-        self.keys().found(config.cluster_id)?;
-        for node in config.topology().nodes() {
-            let (host, _) = config.address(node).http_socket()?;
-            tls::certify(&self.keys(), config.cluster_id, node, &[host])?;
+    /// Gives every node a key and a fresh certificate, if the cluster uses TLS.
+    pub(crate) fn certify_nodes(&self, config: &mut ClusterConfig) -> Result<(), LocalError> {
+        if config.uses_tls() {
+            tls::certify_all(&self.keys(), config)?;
         }
         Ok(())
     }
@@ -138,7 +135,7 @@ pub(crate) fn write_privately(path: &Path, bytes: &[u8]) -> Result<(), LocalErro
         draft.write_all(bytes)?;
         draft.as_file().sync_all()?;
         draft.persist(path)?;
-        hopwire_node::sync_path(path)
+        path.parent().map_or(Ok(()), |folder| File::open(folder)?.sync_all())
     };
     write().map_err(LocalError::file(path))
 }

@@ -1,20 +1,28 @@
-//! Founds a cluster, and runs one on this machine with a process per replica. `hopwire dev`, the
+//! Founds a cluster, and runs one on this machine with a process per node. `hopwire dev`, the
 //! benchmark and the tests all get their clusters here.
 
+mod apart;
 mod cluster;
+mod control;
 mod error;
+mod files;
 mod folder;
+mod joining;
 mod manifest;
 mod ports;
 mod processes;
+mod shape;
 
-pub use cluster::{LocalCluster, Shape, is_local};
+pub use cluster::{LocalCluster, NEVER, is_local};
 pub use error::LocalError;
+pub use files::files_under;
 pub use folder::ClusterFolder;
-pub use hopwire_model::Placement;
-pub use hopwire_node::config::parse_span;
+pub use hopwire_model::Layout;
+pub use hopwire_server::config::{ArchiveConfig, ArchiveUrl};
+pub use joining::Machine;
 pub use manifest::{DevManifest, DevNode};
 pub use ports::PortPair;
+pub use shape::Shape;
 
 /// The bundled clearing program, built from `programs/tallyhall`.
 pub const TALLYHALL: &[u8] = include_bytes!("../../../programs/tallyhall/tallyhall.wasm");

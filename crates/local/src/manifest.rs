@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 
 use hopwire_client::{Client, Trust};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
-use crate::LocalError;
 use crate::folder::write_privately;
+use crate::{LocalError, Shape, apart};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DevManifest {
@@ -16,16 +17,14 @@ pub struct DevManifest {
     /// The certificate for clients to trust, if the cluster uses TLS.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<PathBuf>,
-    /// The directory's replicas, then each controller's.
+    /// In order of id.
     pub nodes: Vec<DevNode>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DevNode {
     pub name: String,
-    /// `None` for the directory.
-    pub controller: Option<u16>,
-    pub region: u8,
+    pub region: String,
     pub url: String,
     pub pid: u32,
     pub data_dir: PathBuf,
@@ -35,7 +34,11 @@ pub struct DevNode {
 
 impl DevManifest {
     pub fn load(path: &Path) -> Result<Self, LocalError> {
-        let read = || Ok(serde_json::from_slice(&fs::read(path)?)?);
+        let read = || {
+            let mut manifest: Value = serde_json::from_slice(&fs::read(path)?)?;
+            entries(&mut manifest).for_each(apart::name_region);
+            Ok(serde_json::from_value(manifest)?)
+        };
         read().map_err(LocalError::file(path))
     }
 
@@ -44,11 +47,10 @@ impl DevManifest {
         node.ok_or_else(|| LocalError::UnknownNode(name.into()))
     }
 
-    /// An operator's client that can use every node, and prefers those of controllers.
+    /// An operator's client that can use every node.
     pub fn client(&self) -> Result<Client, LocalError> {
-        let mut nodes: Vec<_> = self.nodes.iter().collect();
-        nodes.sort_by_key(|node| node.controller.is_none());
-        Ok(Client::new(nodes.iter().map(|node| &node.url), &self.token)?.with_trust(&self.trust()?))
+        Ok(Client::new(self.nodes.iter().map(|node| &node.url), &self.token)?
+            .with_trust(&self.trust()?))
     }
 
     /// An operator's client that talks to one node only.
@@ -60,9 +62,14 @@ impl DevManifest {
         Ok(Trust::load(self.ca.as_deref())?)
     }
 
-    pub(crate) fn save(&self, path: &Path) -> Result<(), LocalError> {
-        let text = serde_json::to_vec_pretty(self)
-            .map_err(|cause| LocalError::file(path)(cause.into()))?;
-        write_privately(path, &text)
+    pub(crate) fn save(&self, path: &Path, shape: Shape) -> Result<(), LocalError> {
+        let mut manifest =
+            serde_json::to_value(self).map_err(|cause| LocalError::file(path)(cause.into()))?;
+        entries(&mut manifest).filter(|_| shape.is_apart).for_each(apart::number);
+        write_privately(path, format!("{manifest:#}").as_bytes())
     }
+}
+
+fn entries(manifest: &mut Value) -> impl Iterator<Item = &mut Value> {
+    manifest.get_mut("nodes").and_then(Value::as_array_mut).into_iter().flatten()
 }

@@ -6,10 +6,11 @@
 //! for the node, and ends with its holder.
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::RangeInclusive;
 
-use hopwire_node::config::NodeAddress;
+use hopwire_server::config::NodeAddress;
+use tokio::net::TcpSocket;
 
 use crate::LocalError;
 
@@ -52,9 +53,18 @@ impl PortPair {
 
     fn reserve(http: u16) -> Option<Self> {
         let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, http)).ok()?;
-        let is_free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
         (is_free(http) && is_free(http.checked_add(1)?)).then_some(Self { http, _lock: lock })
     }
+}
+
+/// It binds and does not listen. A child that another thread is starting holds a copy of every
+/// socket for a moment, and a copy that listened would keep the node from its port.
+fn is_free(port: u16) -> bool {
+    let bind = |socket: TcpSocket| {
+        socket.set_reuseaddr(true)?;
+        socket.bind((Ipv4Addr::LOCALHOST, port).into())
+    };
+    TcpSocket::new_v4().and_then(bind).is_ok()
 }
 
 fn ephemeral_range() -> RangeInclusive<u16> {
@@ -68,6 +78,8 @@ fn ephemeral_range() -> RangeInclusive<u16> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+
     use super::*;
 
     #[test]

@@ -72,6 +72,11 @@ impl Processes {
         self.children.contains_key(name)
     }
 
+    /// Whether the next [`Self::reap`] will report it.
+    pub fn has_ended(&mut self, name: &str) -> bool {
+        self.children.get_mut(name).is_some_and(|child| matches!(child.try_wait(), Ok(Some(_))))
+    }
+
     /// The processes that have ended since the last call, other than through `kill`.
     pub fn reap(&mut self) -> Vec<(String, ExitStatus)> {
         let mut ended = Vec::new();

@@ -97,9 +97,11 @@ impl Claim {
     /// Whether the program would do just the same if it found the object as `version`.
     pub fn is_true_of(&self, version: &Version) -> bool {
         let is_in_range = |t: &TallyClaim| (t.min..=t.max).contains(&version.tally(t.index));
-        self.revision == version.revision
-            && self.fits(version)
-            && self.tallies.iter().all(is_in_range)
+        let is_as_read = match self.revision {
+            Revision::ABSENT => version.state.is_none() && !self.appends(),
+            revision => revision == version.revision,
+        };
+        is_as_read && self.fits(version) && self.tallies.iter().all(is_in_range)
     }
 
     /// Whether it can be applied to `version`, for any values of the tallies within its ranges.
@@ -112,8 +114,9 @@ impl Claim {
             Some(Write::Put(..)) => !version.is_destroyed(),
             _ => version.state.is_some() || !self.appends(),
         };
-        let is_old =
-            |write: &Write| [Revision::UNBORN, version.revision].contains(&write.revision());
+        let is_old = |write: &Write| {
+            [Revision::UNBORN, Revision::ABSENT, version.revision].contains(&write.revision())
+        };
         can_change
             && !self.write.as_ref().is_some_and(is_old)
             && self.tallies.is_sorted_by(|one, next| one.index < next.index)

@@ -11,11 +11,6 @@ impl Digest {
     pub fn of(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())
     }
-
-    /// The hash of a value's encoding.
-    pub fn of_encoded(value: &impl Serialize) -> Self {
-        Self::of(&crate::encoding::encode(value))
-    }
 }
 
 impl fmt::Display for Digest {

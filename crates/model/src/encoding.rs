@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 /// Of all that a replica keeps on its disk. Raise it whenever any of that is encoded differently:
 /// the encoding does not describe itself, so old bytes may well decode, and mean something else.
-pub const FORMAT: u32 = 16;
+pub const FORMAT: u32 = 17;
 
 /// Bytes that are not the encoding of the expected type.
 #[derive(Debug, thiserror::Error)]

@@ -18,6 +18,9 @@ pub struct Era {
     /// The cut of the restore that began it.
     pub after: HistoryId,
     pub tag: u64,
+    /// The transactions from `after` up to here ran before the restore. It kept them, but could not
+    /// vouch that none between them is missing, so they have this era's identifiers.
+    pub kept_through: HistoryId,
 }
 
 /// The restores that led to a cluster, oldest first. They never change while it lives.
@@ -49,8 +52,14 @@ pub enum AbandonedHistory {
 
 impl Era {
     /// From what [`Eras::spelled`] gives.
-    pub fn parse(after: &str, tag: &str) -> Result<Self, InvalidHistoryId> {
-        Ok(Self { after: after.parse::<PublicId>()?.id, tag: parse_tag(tag)? })
+    pub fn parse(after: &str, tag: &str, kept: Option<&str>) -> Result<Self, InvalidHistoryId> {
+        let kept_through = kept.unwrap_or(after).parse::<PublicId>()?.id;
+        Ok(Self { after: after.parse::<PublicId>()?.id, tag: parse_tag(tag)?, kept_through })
+    }
+
+    /// The end of what its restore kept above the cut, if that is anything.
+    pub fn kept_above_cut(&self) -> Option<HistoryId> {
+        Some(self.kept_through).filter(|&kept| kept > self.after)
     }
 }
 
@@ -59,9 +68,13 @@ fn parse_tag(text: &str) -> Result<u64, InvalidHistoryId> {
 }
 
 impl Eras {
-    /// Each one's cut and tag, as users see them.
-    pub fn spelled(&self) -> impl Iterator<Item = (String, String)> {
-        self.iter().map(|era| (self.publish(era.after).to_string(), format!("{:016x}", era.tag)))
+    /// Each one's cut, tag and [`Era::kept_above_cut`], as users see them.
+    pub fn spelled(&self) -> impl Iterator<Item = (String, String, Option<String>)> {
+        self.iter().map(|era| {
+            let kept =
+                era.kept_above_cut().map(|id| PublicId { id, tag: Some(era.tag) }.to_string());
+            (self.publish(era.after).to_string(), format!("{:016x}", era.tag), kept)
+        })
     }
 
     pub fn iter(&self) -> std::slice::Iter<'_, Era> {
@@ -74,20 +87,28 @@ impl Eras {
 
     /// Those that had begun by `id`.
     pub fn up_to(&self, id: HistoryId) -> Self {
-        match self.iter().all(|era| era.after < id) {
-            true => self.clone(),
-            false => Vec::from_iter(self.iter().filter(|era| era.after < id).copied()).into(),
-        }
+        self.only(|era| era.after < id)
     }
 
     /// Those that a transaction of this time ran under, however many restores have followed.
     pub fn as_of(&self, time: Time) -> Self {
-        self.up_to(HistoryId { time, serial: 0 })
+        self.only(|era| era.kept_through < HistoryId { time, serial: 0 })
     }
 
-    /// The eras of a cluster that is restored from this one at `cut`.
+    fn only(&self, is_wanted: impl Fn(&Era) -> bool) -> Self {
+        match self.iter().all(&is_wanted) {
+            true => self.clone(),
+            false => Vec::from_iter(self.iter().copied().filter(is_wanted)).into(),
+        }
+    }
+
+    /// The eras of a cluster that is restored from this one at `cut`, and keeps nothing above it.
     pub fn restored_at(&self, cut: HistoryId, tag: u64) -> Self {
-        Vec::from_iter(self.up_to(cut).iter().copied().chain([Era { after: cut, tag }])).into()
+        self.followed_by(Era { after: cut, tag, kept_through: cut })
+    }
+
+    pub fn followed_by(&self, era: Era) -> Self {
+        Vec::from_iter(self.up_to(era.after).iter().copied().chain([era])).into()
     }
 
     pub fn publish(&self, id: HistoryId) -> PublicId {
@@ -193,6 +214,16 @@ mod tests {
     }
 
     #[test]
+    fn what_is_kept_above_the_cut_has_new_identifiers_but_ran_before_the_era() {
+        let era = Era { after: cut(10), tag: 7, kept_through: cut(20) };
+        let (original, restored) = (Eras::default(), Eras::default().followed_by(era));
+        assert!(restored.resolve(original.publish(cut(15))).is_err());
+        assert_eq!((restored.as_of(Time(20)), &restored.as_of(Time(21))), (original, &restored));
+        let (after, tag, kept) = restored.spelled().next().unwrap();
+        assert_eq!(Era::parse(&after, &tag, kept.as_deref()).unwrap(), era);
+    }
+
+    #[test]
     fn public_identifiers_keep_their_order_as_strings() {
         let eras = Eras::default().restored_at(cut(10), u64::MAX).restored_at(cut(20), 0);
         let ids = [9, 10, 11, 20, 21].map(|time| eras.publish(cut(time)));
@@ -205,7 +236,7 @@ mod tests {
 
     #[test]
     fn eras_are_encoded_as_a_list() {
-        let list = vec![Era { after: cut(10), tag: 7 }];
+        let list = vec![Era { after: cut(10), tag: 7, kept_through: cut(20) }];
         for list in [Vec::new(), list] {
             assert_eq!(encode(&Eras::from(list.clone())), encode(&list));
             assert_eq!(decode::<Eras>(&encode(&list)).unwrap(), list.into());

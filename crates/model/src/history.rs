@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Claim, Digest, HistoryId, ObjectId, RequestKey, Version, Write};
+use crate::{Claim, Digest, HistoryId, ObjectId, RequestKey, Version, Write, hashed};
 
 /// An entry's place in its object's history, from 1. Zero is the place before the first entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,7 +68,6 @@ impl Entry {
 
     /// What this entry's hash must be, given the hash of the entry before it.
     pub fn chained_hash(&self, object: &ObjectId, previous: Option<Digest>) -> Digest {
-        let Self { seq, history_id, request, change, version, hash: _ } = self;
-        Digest::of_encoded(&(previous, object, seq, history_id, request, change, version))
+        hashed::entry(previous, object, self)
     }
 }

@@ -13,7 +13,22 @@ pub struct LogPosition {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEntry {
     pub position: LogPosition,
+    pub kind: EntryKind,
     pub data: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EntryKind {
+    /// For the state machine.
+    Command,
+    /// The group's members, in an encoding of consensus's own.
+    Configuration,
+}
+
+impl LogEntry {
+    pub fn command(position: LogPosition, data: Bytes) -> Self {
+        Self { position, kind: EntryKind::Command, data }
+    }
 }
 
 /// Counts one process's log writes, so that it can be told how many are durable.
@@ -31,7 +46,7 @@ pub struct LogWrite {
     pub trim_below: Option<u64>,
     /// Consecutive entries. They replace every saved entry at or above the first one's index.
     pub entries: Vec<LogEntry>,
-    /// Replaces the saved term, vote and commit index, in an encoding of consensus's own.
+    /// Replaces the saved term, vote, commit index and configuration, in an encoding of consensus's own.
     pub term_and_vote: Option<Bytes>,
 }
 
@@ -41,11 +56,19 @@ pub struct SavedLog {
     /// The entries as they stood at each place where writes were lost to damage, oldest first.
     /// Those writes may have replaced some, so they cannot simply be joined to what follows.
     pub before_damage: Vec<Vec<LogEntry>>,
+    /// Only for the directory, and only if its end is lost: its last entry, if that is known.
+    pub reach: Option<LogPosition>,
     pub entries: Vec<LogEntry>,
     pub term_and_vote: Option<Bytes>,
 }
 
 impl SavedLog {
+    /// Whether no write is known to be lost after its last entry's. If so, its end, term and vote are
+    /// as they were written, whatever is missing before.
+    pub fn has_its_end(&self) -> bool {
+        self.before_damage.is_empty() || !self.entries.is_empty()
+    }
+
     /// In place of one or more writes that cannot be read.
     pub fn note_lost_writes(&mut self) {
         self.before_damage.push(std::mem::take(&mut self.entries));
@@ -53,6 +76,9 @@ impl SavedLog {
 
     /// The meaning of a write, which every real log must match.
     pub fn apply(&mut self, write: &LogWrite) {
+        if write.clear || !write.entries.is_empty() {
+            self.reach = None;
+        }
         if write.clear {
             self.before_damage.clear();
             self.entries.clear();

@@ -8,20 +8,22 @@ use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Plain, SLOTS, Time};
+use crate::dated::split_date;
+use crate::{Key, Plain, Time};
 
 const KIND_BYTES_MAX: usize = 32;
 const NAME_BYTES_MAX: usize = 128;
 
 /// `kind:name`. An object is placed by the hash of what follows `@`, or else of its whole id.
-/// A letter's id names its slot.
+/// A letter's id names its key.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ObjectId(CompactString);
 
 #[derive(Debug, thiserror::Error)]
 #[error(
     "an object id is kind:name, with a kind of up to {KIND_BYTES_MAX} lower-case letters, digits \
-     or '_', and a name of up to {NAME_BYTES_MAX} letters, digits or any of '-_.@'"
+     or '_', and a name of up to {NAME_BYTES_MAX} letters, digits or any of '-_.@'; a dated name \
+     begins with ~MILLISECONDS-"
 )]
 pub struct InvalidObjectId;
 
@@ -34,13 +36,19 @@ impl ObjectId {
         split_at(&self.0, b':').map_or("", |(kind, _)| kind)
     }
 
+    pub fn name(&self) -> &str {
+        split_at(&self.0, b':').map_or("", |(_, name)| name)
+    }
+
     /// The kind of the object that `text` names, if it is a valid id.
     pub fn kind_of(text: &str) -> Option<&str> {
         let (kind, name) = split_at(text, b':')?;
+        let undated = split_date(name).map_or(name, |(_, rest)| rest);
         let is_valid = (1..=KIND_BYTES_MAX).contains(&kind.len())
-            && (1..=NAME_BYTES_MAX).contains(&name.len())
+            && name.len() <= NAME_BYTES_MAX
+            && !undated.is_empty()
             && consists_of(kind, |b| b.is_ascii_lowercase() | b.is_ascii_digit() | (b == b'_'))
-            && consists_of(name, |b| {
+            && consists_of(undated, |b| {
                 b.is_ascii_alphanumeric() | matches!(b, b'-' | b'_' | b'.' | b'@')
             });
         is_valid.then_some(kind)
@@ -51,12 +59,8 @@ impl ObjectId {
         split_at(&self.0, b'@').map(|(_, home)| home)
     }
 
-    pub fn slot(&self) -> u16 {
-        if let Some(address) = self.letter_address() {
-            return address.slot;
-        }
-        let placed_by = self.home().unwrap_or(self.as_str());
-        (xxhash_rust::xxh3::xxh3_64(placed_by.as_bytes()) % u64::from(SLOTS)) as u16
+    pub fn key(&self) -> Key {
+        self.letter_address().map_or_else(|| Key::of(&self.0, self.home()), |address| address.key)
     }
 }
 
@@ -130,11 +134,17 @@ pub struct Revision {
 impl Revision {
     /// The revision of an object that was never created.
     pub const UNBORN: Self = Self { time: Time(0), serial: 0 };
+    /// Only in a claim on a dated id: it was unborn or destroyed, and the program could not tell which.
+    pub const ABSENT: Self = Self { time: Time(0), serial: u64::MAX };
 
     /// `serial` must be fresh, and `time` recent: it tells apart the lives of a node, whose serials
     /// may overlap.
     pub const fn new(time: Time, serial: u64) -> Self {
         Self { time, serial }
+    }
+
+    pub const fn parts(self) -> (Time, u64) {
+        (self.time, self.serial)
     }
 }
 
@@ -161,10 +171,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn objects_with_the_same_home_share_a_slot() {
-        let slot = |id: &str| id.parse::<ObjectId>().unwrap().slot();
-        assert_eq!(slot("order:991@acme"), slot("account:main@acme"));
-        assert_ne!(slot("order:991"), slot("order:992"));
+    fn objects_with_the_same_home_lie_side_by_side() {
+        let home = |id: &str| id.parse::<ObjectId>().unwrap().key().0 >> 32;
+        assert_eq!(home("order:991@acme"), home("account:main@acme"));
+        assert_ne!(home("order:991"), home("order:992"));
     }
 
     #[test]

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
-use crate::{AttemptId, Digest, ObjectId, Time};
+use crate::{AttemptId, Digest, ObjectId, Seq, Time, hashed};
 
 /// No encoded value begins with this byte.
 const ABRIDGED: u8 = 0xff;
@@ -20,6 +20,8 @@ pub enum Role {
     Operator,
     Auditor,
     Member,
+    /// It reads only metrics and health, so no program or history ever meets it.
+    Monitor,
 }
 
 /// Whom a token stands for. Callers of different roles may have the same name.
@@ -46,9 +48,9 @@ impl Call {
         ReceiptKey::new(&self.object, &self.caller, &self.key)
     }
 
-    /// Where its receipt is if format 12 was sent the key in quotes. See [`crate::key`].
+    /// Where its receipt is if format 12 was sent the key in quotes. See [`crate::request_key`].
     pub fn quoted_receipt_key(&self) -> ReceiptKey {
-        ReceiptKey::new(&self.object, &self.caller, &crate::key::quoted(&self.key))
+        ReceiptKey::new(&self.object, &self.caller, &crate::request_key::quoted(&self.key))
     }
 
     /// Puts their hash in the place of long arguments, for a record that has no need of them.
@@ -69,7 +71,7 @@ impl Call {
     /// A [`ReceiptKey`] is only a hash of these, so whoever finds a receipt by one checks them.
     pub fn is_under_key(&self, object: &ObjectId, caller: &Caller, key: &str) -> bool {
         (&self.object, &self.caller) == (object, caller)
-            && (self.key == key || self.key == crate::key::quoted(key))
+            && (self.key == key || self.key == crate::request_key::quoted(key))
     }
 }
 
@@ -87,7 +89,7 @@ pub struct ReceiptKey(pub [u8; 16]);
 
 impl ReceiptKey {
     pub fn new(object: &ObjectId, caller: &Caller, key: &str) -> Self {
-        let Digest(hash) = Digest::of_encoded(&(object, caller, key));
+        let Digest(hash) = hashed::request(object, caller, key);
         Self(*hash.first_chunk().expect("a digest is longer than a key"))
     }
 }
@@ -101,17 +103,48 @@ pub enum Verdict {
     Refused { code: CompactString, message: String },
 }
 
+impl Verdict {
+    /// About the memory that it takes.
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Returned(result) => result.len(),
+            Self::Refused { message, .. } => message.len(),
+        }
+    }
+}
+
+/// Names a version by its entry in the object's history.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeasedRead {
+    pub object: ObjectId,
+    pub seq: Seq,
+}
+
+/// Which send of its key a transaction ran for. It serves the receipt, and is no part of history:
+/// no hash covers it, and no export has it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SendId {
+    /// The send bore no date, so a copy of it may turn up at any time. Its receipt never expires.
+    pub is_undated: bool,
+    /// Its gateway's number for it, by which it tells its own receipt from that of another send.
+    #[serde(with = "crate::encoding::word")]
+    pub serial: u64,
+}
+
 /// The one record that a transaction leaves, on the controller of the object it addressed. It is
 /// the request's receipt, and all that an auditor needs to run the transaction again.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub call: Call,
+    pub send: SendId,
     pub program: Digest,
     /// The request's own time, which is below its identifier's. `now()` is the identifier's.
     pub time: Time,
     pub verdict: Verdict,
     /// Every object it appended to, on any controller.
     pub appended: Vec<ObjectId>,
+    /// What it read under a lease, so that the owner did not vote on it. In order of object.
+    pub leased: Vec<LeasedRead>,
     pub attempt: AttemptId,
     pub attempts: u16,
     pub hops: u16,

@@ -1,17 +1,24 @@
 //! What a program declares: its kinds of object, their fields, and the messages they take.
 //! It is how JSON from a client becomes a program's arguments, and an object becomes JSON.
 
-use std::cell::Cell;
+mod index;
+mod scalars;
+mod shown;
+mod types;
 
 use bytes::Bytes;
 use compact_str::CompactString;
 use serde::ser::SerializeMap;
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value as Json;
 
+pub use self::index::{Condition, Index};
+pub use self::scalars::{parse_time, spell_time};
+pub use self::shown::Shown;
+pub use self::types::{EVERY_READER, READERS_MAX, Type};
 use crate::record::is_abridged;
-use crate::value::{DEPTH_MAX, Reader, Token};
-use crate::{ObjectId, State, letter};
+use crate::value::{Reader, Token};
+use crate::{Call, State, letter};
 
 pub const ARGUMENT_BYTES_MAX: usize = 512 * 1024;
 
@@ -29,6 +36,26 @@ pub struct Kind {
     pub messages: Vec<Message>,
     /// The string field that names the member to whom an object belongs.
     pub owner: Option<CompactString>,
+    /// The tallies whose room any member may ask about. The others are private to the owner. `None` in
+    /// a module that was built before tallies could be private, which keeps none so.
+    pub shared: Option<Vec<CompactString>>,
+    /// Handlers that run at a cut, change nothing and leave no record.
+    #[serde(default)]
+    pub queries: Vec<Message>,
+    #[serde(default)]
+    pub indexes: Vec<Index>,
+    /// Whether members can follow its changes.
+    #[serde(default)]
+    pub watched: bool,
+    #[serde(default)]
+    pub renamed: Vec<Renamed>,
+}
+
+/// A name that a field had in an earlier version.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Renamed {
+    pub field: CompactString,
+    pub was: CompactString,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +70,14 @@ pub struct Message {
     /// Whether the program may send it in a letter.
     #[serde(default)]
     pub posted: bool,
+    pub retry: Option<Retry>,
+}
+
+/// A letter that is refused is delivered again after `every_ms`, up to `times` more times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retry {
+    pub every_ms: u64,
+    pub times: u32,
 }
 
 /// Who may send a message. Operators always may, and auditors never.
@@ -55,43 +90,17 @@ pub enum Senders {
     Owner,
     /// Any member, to any object.
     Members,
+    /// Any member that may read the object.
+    Readers,
 }
 
-/// A field of an object, or a parameter of a message.
+/// A field of an object, a parameter of a message, or a member of a record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Field {
     pub name: CompactString,
     pub r#type: Type,
     /// JSON text for an argument that is left out, or a field added after the object was written.
     pub default: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Type {
-    Bool,
-    I32,
-    I64,
-    String,
-    /// The id of an object of this kind, or null.
-    Ref(CompactString),
-    Array(#[serde(deserialize_with = "element")] Box<Type>),
-    /// Only for a field of an object.
-    Tally,
-}
-
-/// Decoding recurses once for each byte that says "array", and the binary encoding has no limit
-/// of its own. This one is lax, so that deployment is left to explain the real one.
-fn element<'de, D: Deserializer<'de>>(input: D) -> Result<Box<Type>, D::Error> {
-    thread_local!(static DEPTH: Cell<usize> = const { Cell::new(0) });
-    let depth = DEPTH.get();
-    if depth > 4 * DEPTH_MAX {
-        return Err(de::Error::custom("arrays nest too deep"));
-    }
-    DEPTH.set(depth + 1);
-    let element = Box::deserialize(input);
-    DEPTH.set(depth);
-    element
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -108,17 +117,60 @@ pub enum ArgumentError {
     TooLarge,
 }
 
+impl ArgumentError {
+    /// Puts a step before the way to what is wrong, which grows from the inside out.
+    fn within(mut self, step: &str) -> Self {
+        if let Self::Missing(name) | Self::WrongType { name, .. } = &mut self {
+            name.insert_str(0, step);
+        }
+        self
+    }
+}
+
 impl Schema {
+    /// What `call` returned, by the type that this version gives it. `None` if it returned nothing.
+    pub fn show_result<'a>(&'a self, call: &Call, result: &'a [u8]) -> Option<Shown<'a>> {
+        let value = Reader::new(result).value()?;
+        let message = self.kind(call.object.kind()).and_then(|kind| kind.handler(&call.message));
+        Some(Shown::new(message.and_then(|message| message.result.as_ref()), value))
+    }
+
+    /// The same as JSON, in which no result is null.
+    pub fn render_result(&self, call: &Call, result: &[u8]) -> Json {
+        serde_json::json!(self.show_result(call, result))
+    }
+
     /// One that the program declares, or the built-in kind of letters.
     pub fn kind(&self, name: &str) -> Option<&Kind> {
         let declared = self.kinds.iter().find(|kind| kind.name == name);
         declared.or_else(|| (name == letter::KIND).then(letter::kind))
+    }
+
+    /// Whether it has tallies that would be private, if it were built again.
+    pub fn predates_private_tallies(&self) -> bool {
+        self.kinds
+            .iter()
+            .any(|it| it.owner.is_some() && it.tally_count() > 0 && it.shared.is_none())
     }
 }
 
 impl Kind {
     pub fn message(&self, name: &str) -> Option<&Message> {
         self.messages.iter().find(|message| message.name == name)
+    }
+
+    pub fn query(&self, name: &str) -> Option<&Message> {
+        self.queries.iter().find(|query| query.name == name)
+    }
+
+    /// A message or a query. No two of them have one name.
+    pub fn handler(&self, name: &str) -> Option<&Message> {
+        self.handlers().find(|handler| handler.name == name)
+    }
+
+    /// The messages, and then the queries.
+    pub fn handlers(&self) -> impl Iterator<Item = &Message> {
+        self.messages.iter().chain(&self.queries)
     }
 
     pub fn plain_fields(&self) -> impl Iterator<Item = &Field> {
@@ -132,14 +184,50 @@ impl Kind {
     /// Whether an object with these plain fields belongs to `member`. One that was written before
     /// its kind had an owner belongs to nobody.
     pub fn is_owned_by(&self, plain: &[u8], member: &str) -> bool {
+        self.owner_in(plain) == Some(member)
+    }
+
+    /// Whether `member` owns an object with these plain fields, or is among its readers.
+    pub fn is_readable_by(&self, plain: &[u8], member: &str) -> bool {
+        self.is_owned_by(plain, member)
+            || self.readers_in(plain).any(|reader| reader == member || reader == EVERY_READER)
+    }
+
+    /// Whether the room in this tally, of an object with these plain fields, is kept from `member`.
+    /// An object that names no owner and no reader belongs to no firm, and keeps nothing.
+    pub fn keeps_tally_from(&self, index: usize, plain: &[u8], member: &str) -> bool {
+        let tally = self.fields.iter().filter(|field| field.r#type == Type::Tally).nth(index);
+        let is_private = |(tally, shared): (&Field, &Vec<_>)| !shared.contains(&tally.name);
+        tally.zip(self.shared.as_ref()).is_some_and(is_private)
+            && !self.is_readable_by(plain, member)
+            && self
+                .owner_in(plain)
+                .into_iter()
+                .chain(self.readers_in(plain))
+                .any(|firm| !firm.is_empty())
+    }
+
+    pub fn owner_in<'a>(&self, plain: &'a [u8]) -> Option<&'a str> {
+        let name = self.owner.as_ref()?;
+        let Token::String(owner) = self.seek(plain, |field| field.name == *name)?.token()? else {
+            return None;
+        };
+        Some(owner)
+    }
+
+    pub fn readers_in<'a>(&self, plain: &'a [u8]) -> impl Iterator<Item = &'a str> {
+        self.seek(plain, |field| field.r#type == Type::Readers)
+            .into_iter()
+            .flat_map(Reader::strings)
+    }
+
+    /// A reader that has come to the first such field.
+    fn seek<'a>(&self, plain: &'a [u8], is_it: impl Fn(&Field) -> bool) -> Option<Reader<'a>> {
         let mut values = Reader::new(plain);
-        for field in self.plain_fields() {
-            if Some(&field.name) == self.owner.as_ref() {
-                return values.token() == Some(Token::String(member));
-            }
-            field.r#type.admits(&mut values);
+        for _ in 0..self.plain_fields().position(is_it)? {
+            values.value()?;
         }
-        false
+        Some(values)
     }
 
     /// False if a newer version, with more fields, wrote `state`.
@@ -180,7 +268,9 @@ impl Serialize for Named<'_> {
                 }
                 (_, tallies) => match values.value() {
                     None if tallies.is_some() => map.serialize_value(&field.default_json())?,
-                    value => map.serialize_value(&value)?,
+                    value => map.serialize_value(
+                        &value.map(|value| Shown::new(Some(&field.r#type), value)),
+                    )?,
                 },
             }
         }
@@ -215,8 +305,14 @@ impl Message {
     /// As JSON text, in the order declared, so that it is the same text in every build.
     pub fn spell_arguments(&self, arguments: &[u8]) -> String {
         let mut reader = Reader::new(arguments);
-        let spell =
-            |field: &Field| format!("\"{}\":{}", field.name, reader.json().unwrap_or_default());
+        let spell = |field: &Field| {
+            let value = reader.value().map(|value| Shown::new(Some(&field.r#type), value));
+            format!(
+                "\"{}\":{}",
+                field.name,
+                serde_json::to_string(&value).expect("it is well formed")
+            )
+        };
         format!("{{{}}}", self.parameters.iter().map(spell).collect::<Vec<_>>().join(","))
     }
 
@@ -233,7 +329,7 @@ impl Message {
 }
 
 impl Field {
-    pub(crate) fn default_json(&self) -> Option<Json> {
+    pub fn default_json(&self) -> Option<Json> {
         serde_json::from_str(self.default.as_ref()?).ok()
     }
 
@@ -243,61 +339,7 @@ impl Field {
             let missing = || ArgumentError::Missing(self.name.clone());
             return self.encode(Some(&self.default_json().ok_or_else(missing)?), bytes);
         };
-        self.r#type.encode(value, bytes).ok_or_else(|| ArgumentError::WrongType {
-            name: self.name.clone(),
-            expected: self.r#type.description(),
-        })
-    }
-}
-
-impl Type {
-    /// Takes one value from `reader`, and says whether it is of this type.
-    pub fn admits(&self, reader: &mut Reader) -> bool {
-        match (self, reader.token()) {
-            (Self::Array(element), Some(Token::Array { length })) => {
-                (0..length).all(|_| element.admits(reader))
-            }
-            (_, token) => token.is_some_and(|token| self.admits_scalar(token)),
-        }
-    }
-
-    fn admits_scalar(&self, token: Token) -> bool {
-        match (self, token) {
-            (Self::Bool, Token::Bool(_))
-            | (Self::I64, Token::Integer(_))
-            | (Self::String, Token::String(_))
-            | (Self::Ref(_), Token::Null) => true,
-            (Self::I32, Token::Integer(number)) => i32::try_from(number).is_ok(),
-            (Self::Ref(kind), Token::String(id)) => ObjectId::kind_of(id) == Some(kind),
-            _ => false,
-        }
-    }
-
-    fn encode(&self, value: &Json, bytes: &mut Vec<u8>) -> Option<()> {
-        let token = match (self, value) {
-            (Self::Array(element), Json::Array(values)) => {
-                Token::Array { length: values.len() }.write(bytes);
-                return values.iter().try_for_each(|value| element.encode(value, bytes));
-            }
-            (Self::I32 | Self::I64, Json::String(digits)) => Token::Integer(digits.parse().ok()?),
-            (_, Json::Number(number)) => Token::Integer(number.as_i64()?),
-            (_, Json::String(text)) => Token::String(text),
-            (_, Json::Bool(truth)) => Token::Bool(*truth),
-            (_, Json::Null) => Token::Null,
-            (_, Json::Array(_) | Json::Object(_)) => return None,
-        };
-        self.admits_scalar(token).then(|| token.write(bytes))
-    }
-
-    fn description(&self) -> String {
-        match self {
-            Self::Bool => "true or false".into(),
-            Self::I32 => "a whole number that fits in 32 bits".into(),
-            Self::I64 | Self::Tally => "a whole number that fits in 64 bits".into(),
-            Self::String => "a string".into(),
-            Self::Ref(kind) => format!("an id such as \"{kind}:name\""),
-            Self::Array(element) => format!("an array, each element {}", element.description()),
-        }
+        self.r#type.encode(value, bytes).map_err(|error| error.within(&self.name))
     }
 }
 

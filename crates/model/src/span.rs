@@ -23,3 +23,21 @@ pub fn parse_span(text: &str) -> Result<Duration, String> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_span_that_no_clock_could_add_is_refused() {
+        for text in ["18446744073709551615s 1000ms", "18446744073709551615s", "999999years 2years"]
+        {
+            assert!(parse_span(text).is_err(), "{text}");
+        }
+        for text in
+            ["0", "0s", "1h30m", " 1day 2 h 1.5s ", "15µs", "9000years", "", "5", "s", "1h 5"]
+        {
+            assert_eq!(parse_span(text).ok(), humantime::parse_duration(text).ok(), "{text}");
+        }
+    }
+}

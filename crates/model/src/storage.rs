@@ -1,35 +1,52 @@
-//! What a replica needs of its disk, besides the log. The node supplies files; the simulator
-//! supplies memory that it can crash.
+//! What a replica needs of its disk, besides the log.
+//!
+//! No call waits for cold history: it answers [`StoreError::Pending`], and the store wakes its
+//! replica when the answer is there. Votes and applying use only calls that never do.
 //!
 //! Nothing here is durable until a checkpoint covers it. After a crash a store is exactly as it
 //! was at its last durable checkpoint, and the log brings it forward again.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::decode_prefix;
+use crate::encoding::{decode_prefix, encode};
 use crate::{
-    Damage, Entry, Gathering, HistoryId, LogPosition, ObjectId, ReceiptKey, Record, Repairs, Seq,
-    Stretch, Time, Version,
+    Archiving, Claim, Damage, Entry, Gathering, HistoryId, KeyRange, LogEntry, LogPosition, Moment,
+    ObjectId, ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, Splitting, Stretch, Time,
+    Upkeep, Version,
 };
 
-/// A store that has returned an error is not used again, unless a mere read met damage.
-#[derive(Debug, thiserror::Error)]
+/// A store that has returned an error is not used again, unless a mere read was deferred, or met
+/// damage or a failing archive.
+#[derive(Clone, Debug, thiserror::Error)]
 pub enum StoreError {
     #[error("the disk failed ({0}); free space or replace it, then start the node again")]
     Failed(String),
-    /// A write was refused. A sync that fails, for whatever reason, is `Failed`.
-    #[error("the disk is full ({0}); free space")]
+    /// A write was refused, and nobody would wait for room. A sync that fails is `Failed`.
+    #[error("the disk is full ({0}); free some space")]
     Full(String),
+    #[error(
+        "{0} belongs to another node, group or cluster; it has been left as it is, so put the \
+         right files back, or start on an empty directory"
+    )]
+    OtherOwner(String),
     #[error("stored data is damaged ({0})")]
     Damaged(Damage),
     /// Unlike damage, this befalls every replica at once, so none may try to repair it.
     #[error(
         "this data was written by another version of Hopwire ({0}); it has been left as it is, \
-         so start the node with the version that wrote it, or stop every node and make a new cluster from their folders with `hopwire restore --disks`"
+         so start the node with the version that wrote it"
     )]
     OtherVersion(String),
+    /// The answer lies in cold history. The store wakes its replica when it is worth asking again.
+    #[error("the answer is being read from disk; ask again")]
+    Pending,
+    /// Only this read fails. Nothing that votes or applies needs the archive.
+    #[error("this history is in the archive, which cannot be read now ({0}); try again later")]
+    Unavailable(String),
 }
 
 /// Decodes `what` from bytes whose checksum was good.
@@ -43,54 +60,115 @@ pub fn decode_stored<T: DeserializeOwned>(bytes: &[u8], what: &str) -> StoreResu
 
 pub type StoreResult<T> = Result<T, StoreError>;
 
+/// A [`Record`] on its way from the log to a segment, which both encode it alike.
+#[derive(Clone, Copy)]
+pub struct EncodedRecord<'a> {
+    pub bytes: &'a [u8],
+    /// As its send says.
+    pub is_undated: bool,
+}
+
+impl EncodedRecord<'_> {
+    pub fn decode(self) -> StoreResult<Record> {
+        decode_stored(self.bytes, "a record")
+    }
+}
+
+/// A store's heads, for threads other than its replica's.
+pub trait SharedHeads: Send + Sync {
+    /// What [`Archive::version`] would say, if that needs no disk and no waiting.
+    fn version(&self, object: &ObjectId) -> Option<Version>;
+}
+
 /// The histories and records of one controller.
 pub trait Archive {
-    /// The last entry of an object's history.
+    /// The last entry of an object's history. Only that of an absent object may be pending.
     fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>>;
 
-    /// The object as its last entry left it. Every read and every vote asks this.
+    /// The object as its last entry left it. Every read and every vote asks this. A dated id
+    /// that was destroyed may be given as unborn, once something has committed after its window.
     fn version(&mut self, object: &ObjectId) -> StoreResult<Version> {
         Ok(self.head(object)?.map(|head| head.version).unwrap_or_default())
+    }
+
+    /// The same one at each call, until the store reads its files afresh. The old one then has no answers.
+    fn shared_heads(&self) -> Option<Arc<dyn SharedHeads>> {
+        None
     }
 
     /// Says which heads are about to be asked for. It changes no answer, but a store can then wait
     /// for memory once, and not once for each.
     fn anticipate(&self, _objects: &[&ObjectId]) {}
 
-    /// How much it has ever read of entries and records, also of those that only showed the way to
-    /// others. It changes no answer, but says what one has cost.
-    fn bytes_loaded(&self) -> u64 {
-        0
-    }
+    /// The same, for receipts that are about to be asked for.
+    fn anticipate_receipts(&self, _keys: &[ReceiptKey]) {}
 
-    /// The last entry at or below `cut`.
+    /// The same, for records that are about to be added.
+    fn anticipate_records(&self, _keys: &[ReceiptKey]) {}
+
+    /// The last entry at or below `cut`. May be pending.
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>>;
 
-    /// Up to `limit` entries that follow `after`, oldest first.
+    /// Up to `limit` entries that follow `after`, oldest first. May be pending.
     fn entries(&mut self, object: &ObjectId, after: Seq, limit: usize) -> StoreResult<Vec<Entry>>;
 
     /// Adds the entry that follows the object's head.
     fn append(&mut self, object: &ObjectId, entry: Entry) -> StoreResult<()>;
 
-    /// The newest record with this key, unless it has expired.
+    /// Adds the entry that `claim` makes. Returns the size of its plain fields.
+    fn append_claim(
+        &mut self,
+        claim: &Claim,
+        id: HistoryId,
+        request: RequestKey,
+    ) -> StoreResult<u64>;
+
+    /// Whether [`Self::receipt`] would find one. This is never pending.
+    fn has_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool>;
+
+    /// A command for the leader to log, if one is due. It is not offered again for a while.
+    fn upkeep_due(&mut self, now: Moment) -> Option<Upkeep>;
+
+    /// Applies a logged command. One that is repeated or out of date does nothing.
+    fn upkeep(&mut self, command: &Upkeep) -> StoreResult<()>;
+
+    /// The newest record with this key, unless it has expired. May be pending.
     fn receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>>;
 
     /// Adds a transaction's record under its call's key. They come only roughly in identifier order.
-    fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()>;
+    fn record(&mut self, key: ReceiptKey, id: HistoryId, record: &Record) -> StoreResult<()> {
+        let is_undated = record.send.is_undated;
+        self.record_encoded(key, id, EncodedRecord { bytes: &encode(record), is_undated })
+    }
 
-    /// Expires the receipts whose identifiers are from before `time`, which only rises. Their
-    /// records stay. No checkpoint keeps this, so say it again after a start and after an import.
+    /// The same, for a record as it lies in the log.
+    fn record_encoded(
+        &mut self,
+        key: ReceiptKey,
+        id: HistoryId,
+        record: EncodedRecord,
+    ) -> StoreResult<()>;
+
+    /// Expires the receipts whose identifiers are from before `time`, which only rises, but for those of
+    /// undated sends. Their records stay. No checkpoint keeps this, so say it again after a start and after an import.
     fn expire_receipts(&mut self, time: Time);
 
     /// Starts offering `gathering` the entries and records that are here now. That takes
-    /// milliseconds, so it goes on in the background.
-    fn begin_stretch(&mut self, gathering: Gathering) -> StoreResult<()>;
+    /// milliseconds, so it goes on in the background. Returns a ticket for the result.
+    fn begin_stretch(&mut self, gathering: Gathering) -> u64;
 
-    /// The next stretch, in the order begun, if it is ready.
-    fn poll_stretch(&mut self) -> StoreResult<Option<Stretch>>;
+    /// Pending until it is ready. Any other answer uses the ticket up.
+    fn take_stretch(&mut self, ticket: u64) -> StoreResult<Stretch>;
 
-    /// The first `limit` ids above `after` that have a history, in order.
-    fn objects(&mut self, after: &str, limit: usize) -> StoreResult<Vec<ObjectId>>;
+    /// The first `limit` ids above `after` that have a history and one of these keys, in order. A dated
+    /// one may be left out unless it lived at `cut`. May be pending.
+    fn objects(
+        &mut self,
+        keys: KeyRange,
+        after: &str,
+        limit: usize,
+        cut: HistoryId,
+    ) -> StoreResult<Vec<ObjectId>>;
 }
 
 /// A replica's state after applying its log up to `position`: the archive as it then was, and
@@ -98,9 +176,9 @@ pub trait Archive {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
     pub position: LogPosition,
+    /// The group's members at that position and where its terms ended, as consensus encodes them.
+    pub configuration: Bytes,
     pub memory: Bytes,
-    /// Where each term of the log began, in an encoding of consensus's own.
-    pub lineage: Bytes,
 }
 
 /// A piece of a checkpoint on its way to a peer. Only the store knows what is in it.
@@ -119,45 +197,37 @@ pub trait Checkpoints {
     /// The position of the newest durable checkpoint; the default if there is none.
     fn checkpointed(&mut self) -> StoreResult<LogPosition>;
 
-    /// How long the archive of the newest durable checkpoint is. Replicas add the same things in
-    /// the same order, so this tells a peer which part of its own archive is not needed here.
-    fn archived(&self) -> u64;
-
-    /// The same, or further if imports that were cut short have brought more. That is not durable,
-    /// but need not be sent again in this life.
-    fn received(&self) -> u64 {
-        self.archived()
-    }
-
-    /// What every export of the newest durable checkpoint holds, besides history.
-    fn checkpoint_bytes(&self) -> u64 {
-        0
-    }
-
     /// Keeps the newest durable checkpoint readable for `peer`, in place of any kept for it
-    /// before, and says which it is. The peer has `archived`, or received, that much.
-    fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition>;
+    /// before, and says which it is.
+    fn begin_export(&mut self, peer: ReplicaId) -> StoreResult<LogPosition>;
 
     /// Chunk `number`, from zero, of the checkpoint kept for `peer`. Any may be asked for again.
-    /// `None` if no checkpoint is kept, or it has no such chunk, or the chunk awaits a repair.
-    fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>>;
+    /// `None` if no checkpoint is kept, or it has no such chunk, or the chunk is not ready. The
+    /// store wakes its replica when it is.
+    fn export(&mut self, peer: ReplicaId, number: u64) -> StoreResult<Option<Chunk>>;
 
-    fn end_export(&mut self, peer: u8);
+    /// Whether the checkpoint kept for `peer` has a damaged file that was replaced and not mended.
+    /// Only a later checkpoint can then be sent.
+    fn is_export_spoiled(&self, peer: ReplicaId) -> bool;
 
-    /// False if the next chunk must wait, or its transfer be given up. A chunk may lack history that
-    /// its sender has lost, which will not do if this replica `has_unapplied_log` that may make it again.
-    fn may_import(&mut self, _number: u64, _chunk: &Chunk, _has_unapplied_log: bool) -> bool {
-        true
-    }
+    fn end_export(&mut self, peer: ReplicaId);
 
-    /// Takes a peer's chunks, each once and in order; chunk zero begins a transfer. The store is
-    /// unchanged until [`Self::finish_import`].
-    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()>;
+    /// Whether the chunk that is due lacks history that its sender has lost, and that this store has not
+    /// reached. Entries that its replica has yet to apply may then be the last copy.
+    fn has_hole_ahead(&self, number: u64, chunk: &Chunk) -> bool;
+
+    /// Saves for the operator, durably, log entries that such a checkpoint is about to replace.
+    fn keep_entries(&mut self, entries: &[&LogEntry]) -> StoreResult<()>;
+
+    /// Takes a peer's chunk, and returns the number of the one that it needs next. That skips
+    /// whatever is here already, so a transfer that was interrupted resumes. Chunk zero starts
+    /// afresh, and the last is never skipped. The store is unchanged until [`Self::finish_import`].
+    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<u64>;
 
     /// After the last chunk: becomes the peer's checkpoint, atomically and durably.
     fn finish_import(&mut self) -> StoreResult<Checkpoint>;
 }
 
-pub trait Store: Archive + Checkpoints + Repairs {}
+pub trait Store: Archive + Archiving + Checkpoints + Repairs + Splitting {}
 
-impl<T: Archive + Checkpoints + Repairs> Store for T {}
+impl<T: Archive + Archiving + Checkpoints + Repairs + Splitting> Store for T {}

@@ -1,12 +1,14 @@
 //! The record in identifier order, as audits, exports and the change feed read it.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
+use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Malformed, decode_prefix, encode_into};
-use crate::{Entry, HistoryId, ObjectId, Record};
+use crate::{Entry, HistoryId, KeyRange, ObjectId, Record, Time};
 
 /// One thing that a transaction left on one controller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +65,28 @@ impl Transaction {
     }
 }
 
-/// Everything on one controller after some identifier, up to and including `through`. Items stay
+/// Which of a range's receipts have expired. A backup keeps it, since history does not show it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expired {
+    pub before: Time,
+    /// The retention that was set when they expired.
+    pub under: Duration,
+    /// The controller's closed timestamp when this was read.
+    pub as_of: Time,
+}
+
+impl Expired {
+    /// What is true of both ranges. To keep a receipt for longer never repeats a payment.
+    pub fn join(self, other: Self) -> Self {
+        Self {
+            before: self.before.min(other.before),
+            under: self.under.min(other.under),
+            as_of: self.as_of.max(other.as_of),
+        }
+    }
+}
+
+/// Everything in a range of keys after some identifier, up to and including `through`. Items stay
 /// encoded, so that a replica does little more than copy them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stretch {
@@ -83,6 +106,15 @@ impl Stretch {
         Ok(rows)
     }
 
+    /// Of two ranges, as far as both reach.
+    pub fn join(&self, other: &Self, bytes_max: usize) -> Result<Self, Malformed> {
+        let through = self.through.min(other.through);
+        let mut gathering = Gathering::new(HistoryId::default(), through, bytes_max);
+        let rows = self.rows()?.into_iter().chain(other.rows()?);
+        rows.for_each(|(id, item)| gathering.offer(id, item));
+        Ok(gathering.finish())
+    }
+
     /// The same stretch with only its entries, which are about half of it.
     pub fn without_records(&self) -> Result<Self, Malformed> {
         let (mut kept, mut rest) = (Vec::with_capacity(self.rows.len()), &self.rows[..]);
@@ -97,19 +129,56 @@ impl Stretch {
     }
 }
 
+/// An item of other keys fills a stretch so many times less than one that belongs in it.
+const PASSED_OVER_DISCOUNT: usize = 8;
+
 /// Makes a [`Stretch`] from items in any order. When they are too many it ends the stretch
 /// earlier, but never inside a transaction, and never before the first.
+#[derive(Clone)]
 pub struct Gathering {
     after: HistoryId,
     through: HistoryId,
+    keys: KeyRange,
+    /// If given, it wants only the entries of these kinds, and no records.
+    kinds: Option<Vec<CompactString>>,
     bytes_max: usize,
     data: Vec<u8>,
-    rows: Vec<(HistoryId, Range<usize>)>,
+    /// Each item's place in `data`, and how many bytes it counts as.
+    rows: Vec<(HistoryId, Range<usize>, usize)>,
 }
 
 impl Gathering {
     pub fn new(after: HistoryId, through: HistoryId, bytes_max: usize) -> Self {
-        Self { after, through, bytes_max, data: Vec::new(), rows: Vec::new() }
+        Self {
+            after,
+            through,
+            keys: KeyRange::ALL,
+            kinds: None,
+            bytes_max,
+            data: Vec::new(),
+            rows: Vec::new(),
+        }
+    }
+
+    /// After a split both halves hold the same past, and each must give only its own.
+    pub fn within(self, keys: KeyRange) -> Self {
+        Self { keys, ..self }
+    }
+
+    pub fn of_kinds(self, kinds: Vec<CompactString>) -> Self {
+        Self { kinds: Some(kinds), ..self }
+    }
+
+    /// Asked before an item is decoded. `object` is an entry's id, or empty for a record.
+    pub fn wants_kind_of(&self, object: &[u8]) -> bool {
+        let is_of = |kind: &CompactString| {
+            object.strip_prefix(kind.as_bytes()).is_some_and(|rest| rest.starts_with(b":"))
+        };
+        self.kinds.as_ref().is_none_or(|kinds| kinds.iter().any(is_of))
+    }
+
+    pub fn wants_item(&self, item: &Item) -> bool {
+        self.keys.contains(item.object().key())
     }
 
     /// Whether any identifier from `lowest` to `highest` still belongs in the stretch.
@@ -117,34 +186,41 @@ impl Gathering {
         highest > self.after && lowest <= self.through
     }
 
-    /// Offers an item, whose encoding is `parts` end to end.
-    pub fn offer(&mut self, id: HistoryId, parts: &[&[u8]]) {
+    /// Offers an item, by its encoding.
+    pub fn offer(&mut self, id: HistoryId, item: &[u8]) {
         if self.wants(id, id) {
             let start = self.data.len();
-            let length: usize = parts.iter().map(|part| part.len()).sum();
-            encode_into(&(id, length), &mut self.data);
-            parts.iter().for_each(|part| self.data.extend_from_slice(part));
-            self.rows.push((id, start..self.data.len()));
+            encode_into(&(id, item.len()), &mut self.data);
+            self.data.extend_from_slice(item);
+            self.rows.push((id, start..self.data.len(), self.data.len() - start));
+        }
+    }
+
+    /// For an item of other keys or kinds. It counts too, or one page of a half with little past of its own
+    /// would read all of the other's.
+    pub fn pass_over(&mut self, id: HistoryId, bytes: usize) {
+        if self.wants(id, id) {
+            self.rows.push((id, 0..0, bytes.div_ceil(PASSED_OVER_DISCOUNT)));
         }
     }
 
     /// Lowers the stretch's end until it fits, so that less is wanted from now on.
     pub fn trim(&mut self) {
-        self.rows.sort_by_key(|(id, _)| *id);
+        self.rows.sort_by_key(|(id, ..)| *id);
         let mut bytes = 0;
-        let last = self.rows.iter().find(|(_, row)| {
-            bytes += row.len();
+        let last = self.rows.iter().find(|(.., counts_as)| {
+            bytes += counts_as;
             bytes >= self.bytes_max
         });
-        if let Some(&(last, _)) = last {
+        if let Some(&(last, ..)) = last {
             self.through = last;
-            self.rows.truncate(self.rows.partition_point(|(id, _)| *id <= last));
+            self.rows.truncate(self.rows.partition_point(|(id, ..)| *id <= last));
         }
     }
 
     pub fn finish(mut self) -> Stretch {
         self.trim();
-        let rows: Vec<_> = self.rows.into_iter().map(|(_, row)| &self.data[row]).collect();
+        let rows: Vec<_> = self.rows.into_iter().map(|(_, row, _)| &self.data[row]).collect();
         Stretch { through: self.through, rows: rows.concat().into() }
     }
 }
@@ -157,7 +233,7 @@ mod tests {
     fn gather(times: &[u64], bytes_max: usize) -> (u64, Vec<u64>) {
         let id = |time| HistoryId::cut_at(Time(time));
         let mut gathering = Gathering::new(id(1), id(9), bytes_max);
-        times.iter().for_each(|&time| gathering.offer(id(time), &[&[7; 40], &[8; 43]]));
+        times.iter().for_each(|&time| gathering.offer(id(time), &[7; 83]));
         let stretch = gathering.finish();
         (stretch.through.time.0, stretch.rows().unwrap().iter().map(|row| row.0.time.0).collect())
     }

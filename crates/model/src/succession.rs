@@ -7,7 +7,7 @@
 use compact_str::CompactString;
 
 use crate::Schema;
-use crate::schema::{Field, Kind, Message};
+use crate::schema::{Field, Kind, Message, Type};
 
 /// A new version of a program that would misread what an earlier one left.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -36,6 +36,33 @@ pub enum IncompatibleSchema {
          and give any new parameter a default"
     )]
     LettersStranded { kind: CompactString, message: CompactString },
+    #[error(
+        "objects written before {kind}.{field} was added lack it; give it a default, or make it optional"
+    )]
+    NoDefault { kind: CompactString, field: CompactString },
+    #[error(
+        "{kind}.{field} names readers by default, but objects written before that field was added \
+         have none; leave it empty, and set it in a message"
+    )]
+    ReadersByDefault { kind: CompactString, field: CompactString },
+    #[error("later versions have other fields in the places of that one's")]
+    Diverged,
+    #[error(
+        "it lacks the tally {kind}.{field}, and would destroy what that holds along with its object; \
+         if it destroys no {kind}, or the tally is unused, roll back with --past-tallies"
+    )]
+    TallyUnknown { kind: CompactString, field: CompactString },
+    #[error("{kind}.{field} has been renamed; keep `.was(\"{field}\")` in every later version")]
+    NameForgotten { kind: CompactString, field: CompactString },
+    #[error(
+        "{kind}.{field} has been widened, so no version with the narrower type could be rolled back \
+         to; to accept that, deploy with --one-way"
+    )]
+    Widened { kind: CompactString, field: CompactString },
+    #[error(
+        "a later version has widened {kind}.{field}, and may have stored what that one cannot hold"
+    )]
+    TooNarrow { kind: CompactString, field: CompactString },
 }
 
 type Checked = Result<(), IncompatibleSchema>;
@@ -52,18 +79,124 @@ impl Schema {
             let always_stored = fewest_fields.unwrap_or(old.fields.len());
             check_fields(new, old, always_stored)?;
             check_owner(new, always_stored)?;
+            check_readers(new, always_stored)?;
             check_owner_is_kept(new, old)?;
+            past()
+                .filter(|earlier| old.extends(earlier))
+                .try_for_each(|it| check_names(new, it))?;
             past().try_for_each(|earlier| check_letters(new, earlier))?;
         }
         Ok(())
     }
+
+    /// Whether it has every kind, field and owner of `other`, each in its place.
+    pub fn extends(&self, other: &Schema) -> bool {
+        other.kinds.iter().all(|old| {
+            self.kind(&old.name)
+                .is_some_and(|new| new.extends(old) && check_owner_is_kept(new, old).is_ok())
+        })
+    }
+
+    /// Whether `current` could read all that this version can store in the fields that they share.
+    pub fn check_widens_nothing(&self, current: &Schema) -> Checked {
+        let widened = self.first_widened(current);
+        widened.map_or(Ok(()), |(kind, field)| Err(IncompatibleSchema::Widened { kind, field }))
+    }
+
+    /// A kind and its field.
+    fn first_widened(&self, earlier: &Schema) -> Option<(CompactString, CompactString)> {
+        earlier.kinds.iter().find_map(|old| {
+            let mut pairs = self.kind(&old.name)?.fields.iter().zip(&old.fields);
+            let (field, _) = pairs.find(|(now, was)| {
+                holds(&now.r#type, &was.r#type) && !holds(&was.r#type, &now.r#type)
+            })?;
+            Some((old.name.clone(), field.name.clone()))
+        })
+    }
+
+    /// Whether `earlier` can be put in force again, when this version names all that is stored.
+    pub fn check_rolls_back_to(&self, earlier: &Schema, past_tallies: bool) -> Checked {
+        if !self.extends(earlier) {
+            return Err(IncompatibleSchema::Diverged);
+        }
+        if let Some((kind, field)) = self.first_widened(earlier) {
+            return Err(IncompatibleSchema::TooNarrow { kind, field });
+        }
+        let unknown_tally = earlier.kinds.iter().find_map(|old| {
+            let added = &self.kind(&old.name)?.fields[old.fields.len()..];
+            let field = added.iter().find(|field| field.r#type == Type::Tally)?.name.clone();
+            Some(IncompatibleSchema::TallyUnknown { kind: old.name.clone(), field })
+        });
+        unknown_tally.filter(|_| !past_tallies).map_or(Ok(()), Err)
+    }
+
+    /// For a version whose SDK has no value for a missing field but the default that it declares.
+    pub fn check_defaults(&self, past: &[&Schema]) -> Checked {
+        for new in &self.kinds {
+            let past = past.iter().filter_map(|schema| schema.kind(&new.name));
+            let always_stored = past.map(|kind| kind.plain_fields().count()).min();
+            let mut added = new.plain_fields().skip(always_stored.unwrap_or(usize::MAX));
+            if let Some(field) = added.find(|field| field.default.is_none()) {
+                let (kind, field) = (new.name.clone(), field.name.clone());
+                return Err(IncompatibleSchema::NoDefault { kind, field });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Kind {
+    /// Whether it has every field of `other` in its place, perhaps renamed or widened.
+    pub fn extends(&self, other: &Kind) -> bool {
+        check_fields(self, other, usize::MAX).is_ok()
+    }
+
+    /// That of one of its fields, and then those that the field has had.
+    pub fn names_of<'a>(&'a self, field: &'a str) -> impl Iterator<Item = &'a str> {
+        let earlier = self.renamed.iter().filter(move |renamed| renamed.field == field);
+        [field].into_iter().chain(earlier.map(|renamed| renamed.was.as_str()))
+    }
+
+    fn keeps(&self, index: usize, was: &Field) -> Option<&Field> {
+        self.fields.get(index).filter(|kept| {
+            self.names_of(&kept.name).any(|name| name == was.name)
+                && holds(&kept.r#type, &was.r#type)
+        })
+    }
+}
+
+/// Whether every value of `narrow` is a value of `wide`, with the same encoding and meaning.
+fn holds(wide: &Type, narrow: &Type) -> bool {
+    match (wide, narrow) {
+        (Type::I64, Type::I32) => true,
+        (Type::Enum(more), Type::Enum(words)) => words.iter().all(|word| more.contains(word)),
+        (Type::Optional(wide), Type::Optional(narrow))
+        | (Type::Array(wide), Type::Array(narrow))
+        | (Type::Map(wide), Type::Map(narrow)) => holds(wide, narrow),
+        (Type::Record(wide), Type::Record(narrow)) => {
+            wide.len() == narrow.len()
+                && wide
+                    .iter()
+                    .zip(narrow)
+                    .all(|(now, was)| takes(now, was) && now.default == was.default)
+        }
+        _ => wide == narrow,
+    }
+}
+
+/// So that extending is transitive, and the widest version can be found from any earlier one.
+fn check_names(new: &Kind, earlier: &Kind) -> Checked {
+    let lost = (0..).zip(&earlier.fields).find(|(index, was)| new.keeps(*index, was).is_none());
+    lost.map_or(Ok(()), |(_, was)| {
+        Err(IncompatibleSchema::NameForgotten { kind: new.name.clone(), field: was.name.clone() })
+    })
 }
 
 /// Every object has the first `always_stored` fields. For the rest it may rely on the default.
 fn check_fields(new: &Kind, old: &Kind, always_stored: usize) -> Checked {
     for (index, was) in old.fields.iter().enumerate() {
         let (kind, field) = (old.name.clone(), was.name.clone());
-        let Some(kept) = new.fields.get(index).filter(|kept| is_same(kept, was)) else {
+        let Some(kept) = new.keeps(index, was) else {
             return Err(IncompatibleSchema::FieldChanged { kind, field });
         };
         if index >= always_stored && kept.default_json() != was.default_json() {
@@ -86,25 +219,43 @@ fn check_owner(new: &Kind, always_stored: usize) -> Checked {
     }
 }
 
+/// As with an owner, only what is stored lets a member in.
+fn check_readers(new: &Kind, always_stored: usize) -> Checked {
+    let readers = new.fields.iter().skip(always_stored).find(|field| field.r#type == Type::Readers);
+    let named =
+        readers.filter(|field| field.default_json().is_some_and(|names| names.get(0).is_some()));
+    named.map_or(Ok(()), |field| {
+        Err(IncompatibleSchema::ReadersByDefault {
+            kind: new.name.clone(),
+            field: field.name.clone(),
+        })
+    })
+}
+
 /// The version in force says whose each past state is.
 fn check_owner_is_kept(new: &Kind, old: &Kind) -> Checked {
-    let moved = old.owner.clone().filter(|_| new.owner != old.owner);
+    let place =
+        |kind: &Kind| kind.fields.iter().position(|it| Some(&it.name) == kind.owner.as_ref());
+    let moved = old.owner.clone().filter(|_| place(new) != place(old));
     moved.map_or(Ok(()), |field| {
         Err(IncompatibleSchema::OwnerMoved { kind: old.name.clone(), field })
     })
 }
 
-fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
-    let is_deliverable = |was: &Message| {
-        new.message(&was.name).is_some_and(|now| {
-            let split = now.parameters.split_at_checked(was.parameters.len());
-            split.is_some_and(|(kept, added)| {
-                now.creates == was.creates
-                    && kept.iter().zip(&was.parameters).all(|(kept, was)| is_same(kept, was))
-                    && added.iter().all(|parameter| parameter.default.is_some())
-            })
+impl Message {
+    /// Whether it can be given a letter that a version with `posted` sent.
+    pub fn takes_letters_for(&self, posted: &Message) -> bool {
+        self.parameters.split_at_checked(posted.parameters.len()).is_some_and(|(kept, added)| {
+            self.creates == posted.creates
+                && kept.iter().zip(&posted.parameters).all(|(kept, was)| takes(kept, was))
+                && added.iter().all(|parameter| parameter.default.is_some())
         })
-    };
+    }
+}
+
+fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
+    let is_deliverable =
+        |was: &Message| new.message(&was.name).is_some_and(|now| now.takes_letters_for(was));
     let stranded = earlier.messages.iter().find(|was| was.posted && !is_deliverable(was));
     stranded.map_or(Ok(()), |was| {
         let (kind, message) = (earlier.name.clone(), was.name.clone());
@@ -112,15 +263,15 @@ fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
     })
 }
 
-fn is_same(one: &Field, other: &Field) -> bool {
-    one.name == other.name && one.r#type == other.r#type
+fn takes(now: &Field, was: &Field) -> bool {
+    now.name == was.name && holds(&now.r#type, &was.r#type)
 }
 
 #[cfg(test)]
 mod tests {
     use super::IncompatibleSchema::*;
     use super::*;
-    use crate::schema::Type;
+    use crate::schema::Renamed;
 
     /// Fields and parameters are spelled `a b=7`. A message is posted if they begin with `!`.
     fn version(fields: &str, parameters: Option<&str>) -> Schema {
@@ -139,7 +290,7 @@ mod tests {
         let (fields, messages) = (list(fields), Vec::from_iter(message));
         Schema {
             name: "p".into(),
-            kinds: vec![Kind { name: "k".into(), fields, messages, owner: None }],
+            kinds: vec![Kind { name: "k".into(), fields, messages, ..Kind::default() }],
         }
     }
 
@@ -154,6 +305,44 @@ mod tests {
         assert_eq!(after("a b c"), Ok(()));
         for misreading in ["a", "b a", "a c b"] {
             assert!(matches!(after(misreading), Err(FieldChanged { .. })), "{misreading}");
+        }
+    }
+
+    #[test]
+    fn a_renamed_field_keeps_all_its_earlier_names() {
+        let renamed = |field: &str, names: &str| {
+            let mut schema = version(field, None);
+            let renamed = |was: &str| Renamed { field: field.into(), was: was.into() };
+            schema.kinds[0].renamed = names.split_whitespace().map(renamed).collect();
+            schema.kinds[0].owner = Some(field.into());
+            schema
+        };
+        let after = |field, names| {
+            last_after_the_rest(&[renamed("a", ""), renamed("b", "a"), renamed(field, names)])
+        };
+        assert_eq!((after("c", "a b"), after("a", "b")), (Ok(()), Ok(())));
+        assert!(matches!(after("c", "a"), Err(FieldChanged { .. })));
+        for (field, names) in [("b", ""), ("c", "b")] {
+            assert!(matches!(after(field, names), Err(NameForgotten { .. })), "{field}");
+        }
+        assert_eq!(renamed("c", "a b").check_rolls_back_to(&renamed("a", ""), false), Ok(()));
+    }
+
+    #[test]
+    fn a_type_can_be_widened_at_any_depth_but_not_narrowed_again() {
+        let typed = |inner: &str| {
+            let mut schema = version("a", None);
+            let text = format!(r#"{{"map": {{"record": [{{"name": "m", "type": {inner}}}]}}}}"#);
+            schema.kinds[0].fields[0].r#type = serde_json::from_str(&text).unwrap();
+            schema
+        };
+        for pair in [[r#""i32""#, r#""i64""#], [r#"{"enum": ["b"]}"#, r#"{"enum": ["a", "b"]}"#]] {
+            let [narrow, wide] = pair.map(typed);
+            assert_eq!(wide.check_replaces(&narrow, &[&narrow]), Ok(()));
+            assert!(matches!(wide.check_widens_nothing(&narrow), Err(Widened { .. })));
+            assert_eq!(wide.check_widens_nothing(&wide), Ok(()));
+            assert!(matches!(wide.check_rolls_back_to(&narrow, true), Err(TooNarrow { .. })));
+            assert!(matches!(narrow.check_replaces(&wide, &[&wide]), Err(FieldChanged { .. })));
         }
     }
 
@@ -177,6 +366,17 @@ mod tests {
         for earlier in [&["a"][..], &["a", r#"a o="acme""#]] {
             assert!(matches!(after(earlier, r#"a o="acme""#), Err(OwnerByDefault { .. })));
         }
+    }
+
+    #[test]
+    fn readers_that_stored_objects_lack_have_no_default() {
+        let after = |fields| {
+            let mut new = version(fields, None);
+            new.kinds[0].fields[1].r#type = Type::Readers;
+            last_after_the_rest(&[version("a", None), new])
+        };
+        assert_eq!(after("a r=[]"), Ok(()));
+        assert!(matches!(after(r#"a r=["*"]"#), Err(ReadersByDefault { .. })));
     }
 
     #[test]

@@ -92,7 +92,7 @@ pub struct AttemptId {
 }
 
 impl AttemptId {
-    /// The identifier of this attempt if `time` is its highest proposal.
+    /// The identifier of this attempt if it commits at `time`.
     pub fn committed_at(self, time: Time) -> HistoryId {
         HistoryId { time, serial: self.serial }
     }

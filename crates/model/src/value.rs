@@ -10,6 +10,8 @@ use serde::ser::{Error, SerializeSeq};
 use serde::{Serialize, Serializer};
 use serde_json::Value as Json;
 
+use crate::schema::{EVERY_READER, READERS_MAX};
+
 const NULL: u8 = 0;
 const FALSE: u8 = 1;
 const TRUE: u8 = 2;
@@ -86,6 +88,15 @@ impl<'a> Reader<'a> {
         })
     }
 
+    /// The strings that the next value begins with, if it is an array.
+    pub fn strings(mut self) -> impl Iterator<Item = &'a str> {
+        let length = if let Some(Token::Array { length }) = self.token() { length } else { 0 };
+        (0..length).map_while(move |_| match self.token()? {
+            Token::String(text) => Some(text),
+            _ => None,
+        })
+    }
+
     /// The next whole value.
     pub fn json(&mut self) -> Option<Json> {
         self.json_within(DEPTH_MAX)
@@ -141,6 +152,12 @@ impl<'a> Reader<'a> {
 #[derive(Clone, Copy)]
 pub struct Encoded<'a>(&'a [u8]);
 
+impl<'a> Encoded<'a> {
+    pub fn reader(self) -> Reader<'a> {
+        Reader(self.0)
+    }
+}
+
 /// Writes the value that comes next.
 struct Next<'a>(RefCell<Reader<'a>>);
 
@@ -167,10 +184,17 @@ impl Serialize for Next<'_> {
     }
 }
 
-/// As many values, each null unless it is the string `kept`.
+/// As many values, each null unless it is the string `kept`, or could be a list of readers that lets
+/// `kept` in. Of such a list only that name is left.
 pub fn blank_all_but(values: &[u8], kept: &str) -> Vec<u8> {
     let (mut reader, mut blanked) = (Reader::new(values), Vec::new());
     while let Some(Encoded(value)) = reader.value() {
+        let mut readers = Reader::new(value).strings().take(READERS_MAX);
+        if readers.any(|reader| reader == kept || reader == EVERY_READER) {
+            Token::Array { length: 1 }.write(&mut blanked);
+            Token::String(kept).write(&mut blanked);
+            continue;
+        }
         let token = Reader::new(value).token().filter(|token| *token == Token::String(kept));
         token.unwrap_or(Token::Null).write(&mut blanked);
     }

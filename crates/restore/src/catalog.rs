@@ -4,13 +4,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use hopwire_backup::{Backup, Hash, Program, Role, Token};
-use hopwire_format12::{Cluster, Listed};
+use hopwire_format12::Listed;
 
 use crate::Result;
+use crate::disks::Disks;
 
 /// The newest catalog, with every revocation and module that any source has. It also says whether
 /// the token of the old configuration is known.
-pub fn merge(backup: Option<&Backup>, disks: Option<&Cluster>) -> Result<(Listed, bool)> {
+pub fn merge(backup: Option<&Backup>, disks: Option<&Disks>) -> Result<(Listed, bool)> {
     let copied = backup.map(listed).transpose()?;
     let mut all = Vec::from_iter(disks.iter().flat_map(|disks| &disks.catalogs).chain(&copied));
     all.sort_by_key(|catalog| Reverse(catalog.version));
@@ -30,7 +31,7 @@ pub fn merge(backup: Option<&Backup>, disks: Option<&Cluster>) -> Result<(Listed
             }
         }
     }
-    let named = disks.and_then(Cluster::founding_token);
+    let named = disks.and_then(|disks| disks.founding_token);
     let founding = named.or(backup.map(|backup| backup.catalog().settings.founding_token));
     let founding = founding.or_else(|| only_founding_token(&tokens));
     if let Some(hash) = founding {

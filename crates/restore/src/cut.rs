@@ -1,33 +1,40 @@
 //! Finds the latest cut at which every transaction is whole.
 //!
-//! A controller is complete through whatever its backup or its disks reach, and the cut is the lowest
+//! A share of the keys is complete through whatever its backup or its disks reach, and the cut is the lowest
 //! of those. Disks that seem whole set no limit. But old disks can seem so, above all without the
 //! directory. So the end of history is checked, and a controller that lacks its part of a
 //! transaction counts as short from then on.
+//!
+//! Old disks that lack only their own controller's transactions pass even that. Unless the sources rule
+//! them out, the cut that users are given is therefore lower: [`Cut::sure_through`]. What is found between
+//! the two is kept, in the new era.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
-use hopwire_backup::{Expiry, Id};
-use hopwire_format12::{Cluster, Controller, Doubt, Range};
-use hopwire_model::{Eras, PublicId};
+use hopwire_backup::{Expiry, Id, KeyRange, KeySpace};
+use hopwire_model::{Eras, Item, PublicId, Record};
 
-use crate::transactions::{Feed, Transactions};
-use crate::writer::{eras_of, history_id, id_of};
+use crate::disks::{Holding, Settled};
+use crate::sources::key_in;
+use crate::terms::{eras_of, history_id, id_of};
+use crate::transactions::{Feed, Transactions, decode};
 use crate::{Error, Result, Sources};
 
 pub struct Cut<'a> {
     pub(crate) sources: &'a Sources,
+    /// Nothing above this is kept.
     pub(crate) at: Id,
     /// Whether the sources are proven to hold all that was ever acknowledged.
     pub(crate) has_whole_sources: bool,
-    /// The disks' histories, by controller.
-    ranges: Vec<Option<Range>>,
-    short: BTreeSet<u16>,
+    /// The disks' histories, by share.
+    ranges: Vec<Option<Settled>>,
+    short: BTreeSet<usize>,
 }
 
 /// How far the sources hold one controller's history.
 pub struct Reach {
+    pub controller: u16,
     /// The one that reaches furthest.
     pub source: PathBuf,
     pub through: PublicId,
@@ -37,15 +44,15 @@ pub struct Reach {
 
 impl<'a> Cut<'a> {
     pub fn latest(sources: &'a Sources) -> Result<Self> {
-        let seems_whole = |number: &u16| {
-            controller(sources, *number).is_some_and(|it| {
-                it.seems_whole && sources.copied_through(*number) <= it.at_most_complete_through()
+        let seems_whole = |share: &usize| {
+            disk(sources, *share).is_some_and(|it| {
+                it.seems_whole && sources.copied_up_to(*share) <= it.at_most_complete_through
             })
         };
         let mut short =
-            BTreeSet::from_iter((0..sources.controllers()).filter(|it| !seems_whole(it)));
+            BTreeSet::from_iter((0..sources.shares.len()).filter(|it| !seems_whole(it)));
         loop {
-            let mut lacking = sources.disks.as_ref().map(|it| it.lacking_votes(&short));
+            let mut lacking = sources.disks.as_ref().map(|it| it.votes.lacking(&short));
             if lacking.as_ref().is_none_or(BTreeSet::is_empty) {
                 let cut = Self::given(sources, short.clone())?;
                 lacking = Some(cut.lacking_parts()?);
@@ -67,28 +74,28 @@ impl<'a> Cut<'a> {
         self.lower_to_id(Id::new(time, u64::MAX))
     }
 
-    /// By controller.
+    /// In order of keys.
     pub fn reaches(&self) -> Vec<Reach> {
-        let reach = |number: u16| {
-            let (through, sources) = (self.complete_through(number), self.sources);
+        let reach = |share: usize| {
+            let (through, sources) = (self.complete_through(share), self.sources);
             let backup =
-                sources.backup.as_ref().filter(|_| sources.copied_through(number) == through);
-            let disk = controller(sources, number).map(|it| &it.path);
-            let last_logged = Id::new(self.range(number).map_or(0, |it| it.newest_time), u64::MAX);
+                sources.backup.as_ref().filter(|_| sources.copied_through(share) == through);
+            let disk = disk(sources, share).map(|it| &it.path);
+            let last_logged = Id::new(self.range(share).map_or(0, |it| it.newest_time), u64::MAX);
             let seems_whole = through == Id::MAX;
             Reach {
+                controller: sources.shares[share].controller,
                 source: backup.map(|(path, _)| path).or(disk).cloned().unwrap_or_default(),
                 through: self.publish(if seems_whole { last_logged } else { through }),
                 seems_whole,
             }
         };
-        (0..self.sources.controllers()).map(reach).collect()
+        (0..self.sources.shares.len()).map(reach).collect()
     }
 
-    /// Nothing at or below this is missing. Without the directory, old disks can pass for whole, and
-    /// what they lack may lie below the cut.
+    /// Nothing at or below this is missing, even if the disks that pass for whole are old.
     pub(crate) fn sure_through(&self) -> Id {
-        let unproven = self.passing_for_whole().filter(|_| !self.sources.has_current_directory());
+        let unproven = self.passing_for_whole().filter(|_| !self.sources.show_old_disks());
         unproven.map(|(_, sure)| sure).fold(self.at, Id::min)
     }
 
@@ -102,36 +109,48 @@ impl<'a> Cut<'a> {
         let mut feeds = Vec::new();
         if let Some((path, backup)) = &self.sources.backup {
             for range in backup.ranges() {
-                let pages = backup.pages(range, after).map(|page| Ok(page?.rows().collect()));
-                feeds.push(Feed::start(path.clone(), pages));
+                let (path, encoding) = (path.clone(), backup.identity().item_encoding);
+                let pages = backup.pages(range, after);
+                feeds.push(Feed::start(
+                    pages.map(move |page| decode(page?.rows(), encoding, &path)),
+                ));
             }
         }
-        for (number, range) in self.ranges() {
-            let path = controller(self.sources, number).expect("it has a range").path.clone();
-            let pages = range.pages(after.max(self.sources.copied_through(number)));
-            feeds.push(Feed::start(path, pages.map(|page| Ok(page?))));
+        for (share, range) in self.ranges() {
+            let (space, least) = (self.sources.key_space, self.sources.copied_through(share));
+            let further =
+                Vec::from_iter(self.sources.copied_parts(share).filter(|it| it.1 > least));
+            let is_copied = move |item: &Item| {
+                further.iter().any(|&(keys, through)| {
+                    id_of(item.history_id()) <= through
+                        && keys.contains(key_in(space, item.object()))
+                })
+            };
+            feeds.push(Feed::start(
+                range.history.pages(after.max(least)).map(move |page| {
+                    Ok(page?.into_iter().filter(|item| !is_copied(item)).collect())
+                }),
+            ));
         }
         Transactions::merging(feeds)
     }
 
     /// About how much all the transactions take.
     pub(crate) fn bytes(&self) -> u64 {
-        let copied =
-            self.sources.backup().into_iter().flat_map(|it| it.ranges()).map(|it| it.bytes);
+        let copied = self.sources.copied(KeyRange::ALL).map(|range| range.bytes);
         let on_disks =
-            self.ranges().map(|(number, it)| it.bytes(self.sources.copied_through(number)));
+            self.ranges().map(|(share, it)| it.history.bytes(self.sources.copied_through(share)));
         copied.chain(on_disks).sum()
     }
 
     /// The backup may settle some of them.
-    pub(crate) fn doubts(&self) -> impl Iterator<Item = &Doubt> {
+    pub(crate) fn doubts(&self) -> impl Iterator<Item = &(Id, Record)> {
         self.ranges().flat_map(|(_, range)| &range.doubts)
     }
 
     /// The latest time that any source shows to have been used, in nanoseconds.
     pub(crate) fn newest_time(&self) -> u64 {
-        let copied =
-            (0..self.sources.controllers()).map(|it| self.sources.copied_through(it).time());
+        let copied = self.sources.copied(KeyRange::ALL).map(|range| range.complete_through.time());
         copied.chain(self.ranges().map(|(_, range)| range.newest_time)).max().unwrap_or(0)
     }
 
@@ -139,30 +158,45 @@ impl<'a> Cut<'a> {
         self.sources.disks.as_ref().map_or(0, |disks| disks.time_ceiling)
     }
 
-    /// Which of a controller's receipts had expired at the cut, or fewer.
-    pub(crate) fn expiry(&self, number: u16) -> Expiry {
-        let on_disk = controller(self.sources, number).map(Controller::expiry).map(|it| {
-            // They were kept for that long at least, so no more than this can have gone by the cut.
-            let latest = self.at.time().saturating_sub(it.expired_under.as_nanos() as u64);
-            Expiry { expired_before: it.expired_before.min(latest), ..it }
-        });
-        let copied = self.sources.copied(number).map(|range| range.expiry_at(self.at));
-        copied.chain(on_disk).max_by_key(|expiry| expiry.expired_before).unwrap_or_default()
+    /// Which receipts of the objects with these keys had expired at the cut, or fewer.
+    pub(crate) fn expiry(&self, keys: KeyRange) -> Expiry {
+        // Slots say nothing of today's keys, so each new controller has objects of every old one.
+        let keys = if self.sources.key_space == KeySpace::Hashed { keys } else { KeyRange::ALL };
+        let expiry_of = |share: usize, part: KeyRange| {
+            let on_disk = disk(self.sources, share).map(|Holding { expiry, .. }| {
+                // They were kept for that long at least, so no more than this can have gone by the cut.
+                let latest = self.at.time().saturating_sub(expiry.expired_under.as_nanos() as u64);
+                Expiry { expired_before: expiry.expired_before.min(latest), ..*expiry }
+            });
+            let copied = self.sources.copied(part).map(|range| range.expiry_at(self.at));
+            copied.chain(on_disk).max_by_key(|expiry| expiry.expired_before).unwrap_or_default()
+        };
+        let parts = (0..self.sources.shares.len())
+            .filter(|&it| self.sources.shares[it].keys.overlaps(keys));
+        let parts =
+            parts.flat_map(|share| self.sources.copied_parts(share).map(move |it| (share, it.0)));
+        let expiries = parts.map(|(share, part)| expiry_of(share, part));
+        expiries.min_by_key(|expiry| expiry.expired_before).unwrap_or_default()
     }
 
-    fn given(sources: &'a Sources, short: BTreeSet<u16>) -> Result<Self> {
-        let disks = sources.disks.as_ref();
+    fn given(sources: &'a Sources, short: BTreeSet<usize>) -> Result<Self> {
+        let ranges = sources.disks.as_ref().map(|disks| disks.votes.settle(&short));
         let mut cut = Self {
             sources,
             at: Id::MAX,
-            has_whole_sources: short.is_empty() && sources.has_current_directory(),
-            ranges: disks.map(|disks| Cluster::settle(disks, &short)).unwrap_or_default(),
+            has_whole_sources: short.is_empty() && sources.show_old_disks(),
+            ranges: ranges.transpose()?.unwrap_or_default(),
             short,
         };
-        for controller in 0..sources.controllers() {
-            match cut.complete_through(controller) {
+        for (share, held) in sources.shares.iter().enumerate() {
+            match cut.complete_through(share) {
                 through if through.time() > 0 => cut.at = cut.at.min(through),
-                _ => return Err(Error::NoCut { controller, sources: sources.names() }),
+                _ => {
+                    return Err(Error::NoCut {
+                        controller: held.controller,
+                        sources: sources.names(),
+                    });
+                }
             }
         }
         cut.at = cut.at.min(Id::new(cut.newest_time(), u64::MAX));
@@ -176,9 +210,9 @@ impl<'a> Cut<'a> {
         }
     }
 
-    /// The controllers that pass for whole, and may be why a transaction below the cut is not.
-    fn lacking_parts(&self) -> Result<BTreeSet<u16>> {
-        let count = self.sources.controllers();
+    /// The shares that pass for whole, and may be why a transaction below the cut is not.
+    fn lacking_parts(&self) -> Result<BTreeSet<usize>> {
+        let share_of = |object: &_| self.sources.share_of(object);
         let whole = Vec::from_iter(self.passing_for_whole());
         let (mut lacking, mut suspects) = (BTreeSet::new(), BTreeSet::new());
         let Some(after) = whole.iter().map(|(_, sure)| *sure).min() else { return Ok(lacking) };
@@ -191,24 +225,24 @@ impl<'a> Cut<'a> {
                 continue;
             }
             let unsure = whole.iter().filter(|(_, sure)| transaction.id > *sure).map(|it| it.0);
-            let owners = BTreeSet::from_iter(transaction.missing().map(|it| it.slot() % count));
-            lacking.extend(unsure.clone().filter(|number| owners.contains(number)));
+            let owners = BTreeSet::from_iter(transaction.missing().map(share_of));
+            lacking.extend(unsure.clone().filter(|share| owners.contains(share)));
             // Nothing says where a record was, but a controller has all of its part or none.
             if transaction.record().is_none() && transaction.id > inherited_through {
                 let has_part =
-                    |number| transaction.parts.iter().any(|it| it.slot % count == number);
-                suspects.extend(unsure.filter(|&number| !has_part(number)));
+                    |share| transaction.parts.iter().any(|it| share_of(it.object()) == share);
+                suspects.extend(unsure.filter(|&share| !has_part(share)));
             }
         }
         Ok(if lacking.is_empty() { suspects } else { lacking })
     }
 
-    /// The controllers that are not short, each with the point through which it is complete even if old.
-    fn passing_for_whole(&self) -> impl Iterator<Item = (u16, Id)> {
-        let whole = (0..self.sources.controllers()).filter(|number| !self.short.contains(number));
-        whole.filter_map(|number| {
-            let on_disks = controller(self.sources, number)?.surely_complete_through();
-            Some((number, on_disks.max(self.sources.copied_through(number))))
+    /// The shares that are not short, each with the point through which it is complete even if old.
+    fn passing_for_whole(&self) -> impl Iterator<Item = (usize, Id)> {
+        let whole = (0..self.sources.shares.len()).filter(|share| !self.short.contains(share));
+        whole.filter_map(|share| {
+            let on_disks = disk(self.sources, share)?.surely_complete_through;
+            Some((share, on_disks.max(self.sources.copied_through(share))))
         })
     }
 
@@ -220,24 +254,24 @@ impl<'a> Cut<'a> {
         Ok(())
     }
 
-    fn complete_through(&self, number: u16) -> Id {
-        let on_disks = self.range(number).map(|range| range.complete_through).unwrap_or_default();
-        on_disks.max(self.sources.copied_through(number))
+    fn complete_through(&self, share: usize) -> Id {
+        let on_disks = self.range(share).map(|range| range.complete_through).unwrap_or_default();
+        on_disks.max(self.sources.copied_through(share))
     }
 
-    fn range(&self, number: u16) -> Option<&Range> {
-        self.ranges.get(usize::from(number))?.as_ref()
+    fn range(&self, share: usize) -> Option<&Settled> {
+        self.ranges.get(share)?.as_ref()
     }
 
-    fn ranges(&self) -> impl Iterator<Item = (u16, &Range)> {
-        (0..).zip(&self.ranges).filter_map(|(number, range)| Some((number, range.as_ref()?)))
+    fn ranges(&self) -> impl Iterator<Item = (usize, &Settled)> {
+        self.ranges.iter().enumerate().filter_map(|(share, range)| Some((share, range.as_ref()?)))
     }
 
-    fn eras(&self) -> Eras {
+    pub(crate) fn eras(&self) -> Eras {
         eras_of(&self.sources.catalog.eras)
     }
 }
 
-fn controller(sources: &Sources, number: u16) -> Option<&Controller> {
-    sources.disks.as_ref()?.controllers.get(usize::from(number))?.as_ref()
+fn disk(sources: &Sources, share: usize) -> Option<&Holding> {
+    sources.shares[share].disk.as_ref()
 }

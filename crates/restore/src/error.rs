@@ -3,7 +3,7 @@ use std::path::{Path, PathBuf};
 
 use hopwire_backup::{ClusterId, Hash, Id};
 use hopwire_model::{PublicId, StoreError};
-use hopwire_node::NodeError;
+use hopwire_server::NodeError;
 
 pub type Result<T> = std::result::Result<T, Error>;
 
@@ -11,6 +11,8 @@ pub type Result<T> = std::result::Result<T, Error>;
 pub enum Error {
     #[error(transparent)]
     Backup(#[from] hopwire_backup::Error),
+    #[error("cannot run a transaction above the cut again ({0}); give an earlier cut with --at")]
+    Replay(#[from] hopwire_audit::Error),
     #[error(transparent)]
     Disks(#[from] hopwire_format12::Error),
     #[error(
@@ -21,7 +23,7 @@ pub enum Error {
     OtherEncoding(PathBuf),
     #[error(
         "the sources ({sources}) are incomplete: nothing of controller {controller} is in them, so \
-         no cut is complete; add one of the folders c{controller}-a, -b and -c with --disks, or a \
+         no cut is complete; add the folder of a node that had a replica of it with --disks, or a \
          backup with --from"
     )]
     NoCut { controller: u16, sources: String },
@@ -34,6 +36,15 @@ pub enum Error {
         "the sources are complete only up to {latest}; give that or an earlier cut, or no --at"
     )]
     AboveLatest { latest: PublicId },
+    #[error("{0} cannot be read without the old cluster.toml; put that beside the node's folder")]
+    NoConfig(PathBuf),
+    #[error(
+        "{path} needs history from the archive ({cause}); put the old cluster.toml beside the \
+         node's folder, and see that the archive that it names can be read from here"
+    )]
+    NoArchive { path: PathBuf, cause: String },
+    #[error("cannot read {path}: {cause}")]
+    Unreadable { path: PathBuf, cause: String },
     #[error("--at: {0}")]
     OtherPast(#[from] hopwire_model::AbandonedHistory),
     #[error(
@@ -54,12 +65,31 @@ pub enum Error {
     OverlapsSource { dir: PathBuf, given: PathBuf },
     #[error("another restore is writing to {0}; stop it, or choose another folder")]
     AlreadyRestoring(PathBuf),
+    #[error(
+        "{0} has nothing that was prepared from this cluster's backup, at or below the cut; give \
+         the archive that `hopwire prepare` was given, or restore without --prepared"
+    )]
+    NotPrepared(String),
+    #[error(
+        "what was prepared in {archive} cannot be used: {why}; restore without --prepared, or run \
+         `hopwire prepare --afresh`"
+    )]
+    UnusableBase { archive: String, why: String },
+    #[error(
+        "the archive failed ({0}); try again, or if it has lost a file, restore without --prepared \
+         or run `hopwire prepare --afresh`"
+    )]
+    Archive(String),
+    #[error("cannot write a temporary file ({0}); free space, or set TMPDIR to a larger disk")]
+    Scratch(String),
     #[error("interrupted; nothing was made")]
     Interrupted,
     #[error("cannot write {path} ({cause})")]
     Write { path: PathBuf, cause: io::Error },
     #[error(transparent)]
     Folder(#[from] hopwire_local::LocalError),
+    #[error(transparent)]
+    Placement(#[from] hopwire_model::PlacementError),
     #[error("cannot write the new cluster ({0}); free space, or choose another folder")]
     NewDisk(String),
 }
@@ -69,6 +99,7 @@ impl From<StoreError> for Error {
     fn from(error: StoreError) -> Self {
         Self::NewDisk(match error {
             StoreError::Failed(what) | StoreError::Full(what) => what,
+            StoreError::Unavailable(cause) => return Self::Archive(cause),
             other => other.to_string(),
         })
     }
@@ -84,6 +115,24 @@ impl From<NodeError> for Error {
 }
 
 impl Error {
+    /// For an error of the server's that a source has caused.
+    pub(crate) fn reading<E: Into<NodeError>>(path: &Path) -> impl FnOnce(E) -> Self {
+        move |error| match (path.to_owned(), error.into()) {
+            (path, NodeError::DirectoryInUse(_)) => hopwire_format12::Error::InUse(path).into(),
+            (path, NodeError::Store(StoreError::Damaged(damage))) => {
+                hopwire_format12::Error::Damaged { path, reason: damage.what }.into()
+            }
+            (path, NodeError::Store(StoreError::Unavailable(cause))) => {
+                Self::NoArchive { path, cause }
+            }
+            (
+                path,
+                NodeError::Store(StoreError::Failed(cause) | StoreError::OtherVersion(cause)),
+            ) => Self::Unreadable { path, cause },
+            (path, other) => Self::Unreadable { path, cause: other.to_string() },
+        }
+    }
+
     pub(crate) fn writing(path: &Path) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::Write { path: path.into(), cause }
     }

@@ -12,8 +12,7 @@ use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use hopwire_format12::item::{Caller, Record, Role, Verdict};
-use hopwire_model::PublicId;
+use hopwire_model::{Caller, ObjectId, PublicId, Record, Role, Verdict};
 use serde::Serialize;
 
 use crate::transactions::Transaction;
@@ -64,9 +63,11 @@ pub struct Lists {
 }
 
 impl Lists {
-    pub fn new(folder: PathBuf) -> Self {
-        let (tallies, unwritten) = Default::default();
-        Self { folder, tallies, unwritten, unwritten_bytes: 0, halves: 0 }
+    /// `halves` are the lines that an earlier pass has made.
+    pub fn new(folder: PathBuf, halves: &str) -> Self {
+        let earlier = (!halves.is_empty()).then(|| (folder.join(HALVES), halves.into()));
+        let (unwritten, halves) = (BTreeMap::from_iter(earlier), halves.lines().count() as u64);
+        Self { folder, tallies: BTreeMap::new(), unwritten, unwritten_bytes: 0, halves }
     }
 
     pub fn add_half(&mut self, id: PublicId, transaction: &Transaction) -> Result<()> {
@@ -94,10 +95,10 @@ impl Lists {
             history_id: None,
             outcome: "unknown",
             key: &call.key,
-            object: Some(&call.object.0),
+            object: Some(call.object.as_str()),
             message: Some(&call.message),
             changed: Vec::new(),
-            missing: record.appended.iter().map(|object| object.0.as_str()).collect(),
+            missing: record.appended.iter().map(ObjectId::as_str).collect(),
         };
         self.add(file, &line)
     }
@@ -153,10 +154,10 @@ impl<'a> Line<'a> {
             history_id: Some(id.to_string()),
             outcome: if is_refused { "refused" } else { "committed" },
             key: record.map(|record| &record.call.key).or(request).map_or("", |key| key),
-            object: record.map(|record| record.call.object.0.as_str()),
+            object: record.map(|record| record.call.object.as_str()),
             message: record.map(|record| record.call.message.as_str()),
-            changed: transaction.entries().map(|(object, _)| object.0.as_str()).collect(),
-            missing: transaction.missing().map(|object| object.0.as_str()).collect(),
+            changed: transaction.entries().map(|(object, _)| object.as_str()).collect(),
+            missing: transaction.missing().map(ObjectId::as_str).collect(),
         }
     }
 }

@@ -1,28 +1,32 @@
-//! The one pass over history: up to the cut it goes to the new disks, and above it to the lists.
+//! The one pass over history: it goes to the new disks as far as it can be kept, and then to the lists.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, hash_map};
 use std::ops::ControlFlow;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
-use hopwire_backup::{Hash, Id};
+use foldhash::HashMap;
+use hopwire_backup::Hash;
 use hopwire_format12::Listed;
-use hopwire_format12::item::{Caller, ObjectId, Record, Stamp};
-use hopwire_model::PublicId;
+use hopwire_model::letter::Letter;
+use hopwire_model::{AttemptId, Caller, Entry, Era, Item, ObjectId, PublicId, Record};
+use serde::{Deserialize, Serialize};
 
+use crate::base::{Base, Prepared};
 use crate::lists::{Halves, Lists, Tally};
+use crate::replaying::Replayer;
+use crate::terms::{history_id, id_of};
 use crate::transactions::Transaction;
-use crate::writer::{self, Destination, Writer};
+use crate::writer::{self, Destination, Outdated, Writer, Written};
 use crate::{Cut, Error, Result};
 
 /// No controller can have shown a time this far beyond the last that it logged.
 const TIME_MARGIN: Duration = Duration::from_secs(15);
 const PROGRESS_EVERY: u64 = 1024;
-/// About what a source adds to each entry or record.
-const ROW_OVERHEAD_BYTES: u64 = 20;
+/// About what an entry or a record takes, besides its values.
+const ROW_OVERHEAD_BYTES: u64 = 140;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Progress {
     pub transactions: u64,
     /// Both are estimates.
@@ -31,18 +35,26 @@ pub struct Progress {
 }
 
 pub struct Restored {
+    /// Nothing at or below this is missing, and identifiers up to here mean what they did.
     pub cut: PublicId,
     /// Proven to have lost nothing that was acknowledged.
     pub is_whole: bool,
-    /// Nothing at or below this is missing. It is the cut, unless the directory is lost or old.
-    pub sure_through: PublicId,
+    /// All that was found up to here is kept. It is as the new cluster shows it, and never below the cut.
+    pub kept_through: PublicId,
     pub transactions: u64,
+    /// How many of those are above the cut, and so have new identifiers.
+    pub kept_above_cut: u64,
     pub letters_waiting: u64,
+    pub outdated: Vec<Outdated>,
     /// Those that had anything above the cut.
     pub callers: Vec<Tally>,
     pub halves: Option<Halves>,
-    /// A half-done transaction that no lost disk explains. The cut was lowered to just below it.
+    /// A half-done transaction that no lost disk explains. Nothing from there on is kept.
     pub unexplained_half: Option<PublicId>,
+    /// One that read what no source has. Nothing from there on is kept.
+    pub unfounded: Option<PublicId>,
+    /// History up to here stays in the archive, and was not read.
+    pub prepared_through: Option<PublicId>,
     /// The new cluster's first time.
     pub resumes_at: SystemTime,
 }
@@ -51,24 +63,28 @@ pub struct Restored {
 /// often, and may stop the restore. After any error, nothing is left of the new cluster.
 pub fn restore(
     mut cut: Cut,
+    prepared: Option<Prepared>,
     modules: Vec<Bytes>,
-    destination: &Destination,
+    destination: &mut Destination,
     mut watch: impl FnMut(Progress) -> ControlFlow<()>,
 ) -> Result<Restored> {
-    let expiries = Vec::from_iter((0..cut.sources.controllers()).map(|it| cut.expiry(it)));
-    let mut writer = Writer::begin(destination, &expiries)?;
-    let mut lists = Lists::new(writer.report_path());
+    prepared.iter().try_for_each(|it| it.check_window(destination.config.dated_id_window))?;
+    let (bucket, base) = prepared.map(|it| (it.bases.bucket, it.base)).unzip();
+    let prepared_through = base.as_ref().map(|base| cut.publish(id_of(base.through)));
+    let base = base.unwrap_or_default();
+    let mut replayer = Replayer::new(cut.sources, destination.config.dated_id_window);
+    let mut writer = Writer::begin(destination, &cut, &base, bucket)?;
+    let mut lists = Lists::new(writer.report_path(), &base.halves);
     let mut programs = Programs::new(cut.sources.catalog.clone(), modules);
-    let mut progress = Progress { bytes_in_all: cut.bytes(), ..Progress::default() };
-    let (mut posters, mut kept, mut unexplained_half) = (Posters::default(), 0, None);
-    let mut doubts = BTreeSet::from_iter(cut.doubts().map(|it| request_of(&it.record)));
+    let mut progress = Progress { bytes_in_all: cut.bytes(), ..base.progress };
+    let (mut posters, mut kept, mut unexplained_half) =
+        (Posters::at(&base), progress.transactions, None);
+    let mut doubts = BTreeSet::from_iter(cut.doubts().map(|(_, record)| request_of(record)));
     let inherited_through = cut.sources.inherits_halves_through();
-    for transaction in cut.transactions(Id::default()) {
+    let (sure_through, mut kept_above_cut, mut unfounded) = (cut.sure_through(), 0, None);
+    for transaction in cut.transactions(id_of(base.through)) {
         let transaction = transaction?;
-        if progress.transactions.is_multiple_of(PROGRESS_EVERY) && watch(progress).is_break() {
-            return Err(Error::Interrupted);
-        }
-        progress.add(&transaction);
+        progress.add(&transaction, &mut watch)?;
         let (id, payer) = (transaction.id, posters.payer_of(&transaction));
         if let Some(record) = transaction.record().filter(|_| !doubts.is_empty()) {
             doubts.remove(&request_of(record));
@@ -80,38 +96,52 @@ pub fn restore(
                 (cut.at, unexplained_half) = (id.previous(), Some(cut.publish(id)));
             }
         }
+        if id <= cut.at
+            && let Some(module) = programs.module_of(&transaction)?
+            && id > sure_through.max(inherited_through)
+            && !replayer.follows(&transaction, module, &mut writer.filling)?
+        {
+            (cut.at, unfounded) = (id.previous(), Some(cut.publish(id)));
+        }
         if id <= cut.at {
-            programs.note(&transaction)?;
-            writer.put(transaction, payer)?;
+            writer.filling.put(transaction, payer)?;
             kept += 1;
+            kept_above_cut += u64::from(id > sure_through);
         } else {
             lists.add_dropped(cut.publish(id), &transaction, payer.as_ref())?;
         }
     }
-    for doubt in cut.doubts().filter(|it| it.id > cut.at) {
-        if doubts.remove(&request_of(&doubt.record)) {
-            let call = &doubt.record.call;
-            lists.add_doubt(&doubt.record, posters.0.get(&call.object).unwrap_or(&call.caller))?;
+    for (_, record) in cut.doubts().filter(|(id, _)| *id > cut.at) {
+        if doubts.remove(&request_of(record)) {
+            let call = &record.call;
+            lists.add_doubt(record, posters.0.get(&call.object).unwrap_or(&call.caller))?;
         }
     }
     let (callers, halves) = lists.finish()?;
     let resumes_at = time_above_all_used(&cut);
-    let letters_waiting = writer.finish(programs.finish()?, cut.at, resumes_at)?;
+    let [after, kept_through] = [cut.sure_through(), cut.at].map(history_id);
+    let eras = cut.eras().followed_by(Era { after, tag: rand::random(), kept_through });
+    let Written { letters_waiting, outdated } =
+        writer.finish(programs.finish()?, eras.clone(), resumes_at)?;
     Ok(Restored {
-        cut: cut.publish(cut.at),
-        is_whole: cut.has_whole_sources && callers.is_empty(),
-        sure_through: cut.publish(cut.sure_through()),
+        cut: eras.publish(after),
+        is_whole: cut.has_whole_sources && callers.is_empty() && prepared_through.is_none(),
+        kept_through: eras.publish(kept_through),
         transactions: kept,
+        kept_above_cut,
         letters_waiting,
+        outdated,
         callers,
         halves,
         unexplained_half,
+        unfounded,
+        prepared_through,
         resumes_at,
     })
 }
 
 /// Tells the record of one attempt at one request from every other.
-fn request_of(record: &Record) -> (Stamp, ObjectId, String) {
+fn request_of(record: &Record) -> (AttemptId, ObjectId, String) {
     (record.attempt, record.call.object.clone(), record.call.key.to_string())
 }
 
@@ -122,24 +152,40 @@ fn time_above_all_used(cut: &Cut) -> SystemTime {
 }
 
 impl Progress {
-    fn add(&mut self, transaction: &Transaction) {
-        let sizes = transaction.parts.iter().map(|it| it.encoded.len() as u64 + ROW_OVERHEAD_BYTES);
+    pub(crate) fn add(
+        &mut self,
+        transaction: &Transaction,
+        watch: &mut impl FnMut(Self) -> ControlFlow<()>,
+    ) -> Result<()> {
+        if self.transactions.is_multiple_of(PROGRESS_EVERY) && watch(*self).is_break() {
+            return Err(Error::Interrupted);
+        }
+        let values = transaction.parts.iter().map(|part| match part {
+            Item::Entry(_, entry) => entry.version.state.as_ref().map_or(0, |it| it.plain.len()),
+            Item::Record(_, record) => record.call.arguments.len(),
+        });
+        let sizes = values.map(|bytes| bytes as u64 + ROW_OVERHEAD_BYTES);
         (self.transactions, self.bytes) = (self.transactions + 1, self.bytes + sizes.sum::<u64>());
+        Ok(())
     }
 }
 
 /// Whose request caused each letter that is waiting.
-#[derive(Default)]
-struct Posters(HashMap<ObjectId, Caller>);
+pub(crate) struct Posters(HashMap<ObjectId, Caller>);
 
 impl Posters {
+    pub fn at(base: &Base) -> Self {
+        let waiting = base.letters().filter(|(_, (letter, _))| letter.refusal.is_none());
+        Self(waiting.map(|(id, (letter, _))| (id, letter.caller)).collect())
+    }
+
     /// Its caller, or for a delivery its letter's poster. It must be shown every transaction.
-    fn payer_of(&mut self, transaction: &Transaction) -> Option<Caller> {
+    pub fn payer_of(&mut self, transaction: &Transaction) -> Option<Caller> {
         let call = transaction.record().map(|record| &record.call);
         let payer = call.map(|call| self.0.get(&call.object).unwrap_or(&call.caller).clone());
         for (letter, entry) in transaction.entries().filter(|(object, _)| object.is_letter()) {
-            match entry.poster().filter(|_| entry.seq == 1) {
-                Some(poster) => self.0.insert(letter.clone(), poster),
+            match letter_in(entry).filter(|letter| letter.refusal.is_none()) {
+                Some(sent) => self.0.insert(letter.clone(), sent.caller),
                 None => self.0.remove(letter),
             };
         }
@@ -147,33 +193,39 @@ impl Posters {
     }
 }
 
+/// For an entry of a letter, unless it is the end of it.
+pub(crate) fn letter_in(entry: &Entry) -> Option<Letter> {
+    Letter::decode(&entry.version.state.as_ref()?.plain)
+}
+
 /// Sees that the catalog has every module that a record names.
-struct Programs {
+pub(crate) struct Programs {
     catalog: Listed,
-    known: HashSet<[u8; 32]>,
+    known: HashMap<[u8; 32], Bytes>,
     given: BTreeMap<Hash, Bytes>,
     /// Those of the given that have run, in the order in which they began to.
     needed: Vec<Bytes>,
 }
 
 impl Programs {
-    fn new(catalog: Listed, given: Vec<Bytes>) -> Self {
+    pub fn new(catalog: Listed, given: Vec<Bytes>) -> Self {
         Self {
-            known: catalog.modules.keys().map(|hash| hash.0).collect(),
+            known: catalog.modules.iter().map(|(hash, module)| (hash.0, module.clone())).collect(),
             given: given.into_iter().map(|module| (Hash::of(&module), module)).collect(),
             needed: Vec::new(),
             catalog,
         }
     }
 
-    fn note(&mut self, transaction: &Transaction) -> Result<()> {
-        if let Some(hash) = transaction.record().map(|record| Hash::from(record.program))
-            && self.known.insert(hash.0)
-        {
+    /// `None` if it has no record.
+    pub fn module_of(&mut self, transaction: &Transaction) -> Result<Option<&Bytes>> {
+        let Some(record) = transaction.record() else { return Ok(None) };
+        let hash = Hash(record.program.0);
+        if let hash_map::Entry::Vacant(unknown) = self.known.entry(hash.0) {
             let missing = Error::ModuleMissing { id: transaction.id, hash };
-            self.needed.push(self.given.remove(&hash).ok_or(missing)?);
+            self.needed.push(unknown.insert(self.given.remove(&hash).ok_or(missing)?).clone());
         }
-        Ok(())
+        Ok(self.known.get(&hash.0))
     }
 
     /// A version that the catalog lacks was deployed after it, so objects may have its fields.

@@ -4,15 +4,22 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use hopwire_backup::{Backup, Id, KeySpace};
-use hopwire_format12::{Cluster, Listed, item};
+use hopwire_backup::{Backup, Id, KeyRange, KeySpace, Place};
+use hopwire_format12::{Listed, item};
+use hopwire_model::{Layout, ObjectId};
 
+use crate::disks::{Disks, Share};
+use crate::terms::pieces;
+use crate::transactions::ENCODING;
 use crate::{Error, Result, catalog};
 
 /// All of one cluster. No node can start on the disks for as long as this exists.
 pub struct Sources {
     pub(crate) backup: Option<(PathBuf, Backup)>,
-    pub(crate) disks: Option<Cluster>,
+    pub(crate) disks: Option<Disks>,
+    pub(crate) key_space: KeySpace,
+    /// The disks', or else the backup's latest ranges.
+    pub(crate) shares: Vec<Share>,
     /// The newest, with what every other knows of revocations.
     pub(crate) catalog: Listed,
     /// Whether the token of the old `cluster.toml` is known, and so works again.
@@ -24,48 +31,57 @@ pub struct Sources {
 /// The old cluster's, as defaults for the new one.
 pub struct Settings {
     pub controllers: u16,
-    /// `spread` or `homed`.
-    pub placement: String,
+    pub layout: Layout,
     pub receipt_retention: Option<Duration>,
+    pub dated_id_window: Option<Duration>,
+    pub tls: bool,
     pub rehearsal: bool,
 }
 
 impl Sources {
     /// There must be at least one. With `salvage`, a damaged disk is used as far as it is sound.
-    pub fn open(backup: Option<&Path>, disks: &[PathBuf], salvage: bool) -> Result<Self> {
-        let paths = backup.map(PathBuf::from).into_iter().chain(disks.iter().cloned()).collect();
-        let backup = backup.map(|path| Result::Ok((path.to_owned(), Backup::open(path)?)));
+    pub fn open(backup: Option<&Place>, disks: &[PathBuf], salvage: bool) -> Result<Self> {
+        let path = backup.map(|place| place.path().to_owned());
+        let paths = path.into_iter().chain(disks.iter().cloned()).collect();
+        let backup = backup.map(|it| Result::Ok((it.path().to_owned(), Backup::open_at(it)?)));
         let backup = backup.transpose()?;
-        let disks = (!disks.is_empty()).then(|| Cluster::open(disks, salvage)).transpose()?;
+        let disks = (!disks.is_empty()).then(|| Disks::open(disks, salvage)).transpose()?;
         if let Some((path, backup)) = &backup {
             let identity = backup.identity();
-            if identity.item_encoding != item::ENCODING {
+            if ![item::ENCODING, ENCODING].contains(&identity.item_encoding) {
                 return Err(Error::OtherEncoding(path.clone()));
             }
-            if let Some(disks) = disks.as_ref().filter(|disks| disks.identity() != identity) {
+            if let Some(disks) = disks.as_ref().filter(|disks| disks.identity != identity) {
                 return Err(Error::OtherCluster {
-                    disk: disks.paths().next().expect("there is a disk").into(),
-                    found: disks.identity().cluster,
+                    disk: disks.path.clone(),
+                    found: disks.identity.cluster,
                     backup: path.clone(),
                     expected: identity.cluster,
                 });
             }
         }
-        let (catalog, has_founding_token) =
-            catalog::merge(backup.as_ref().map(|(_, it)| it), disks.as_ref())?;
-        Ok(Self { backup, disks, catalog, has_founding_token, paths })
+        let copied = backup.as_ref().map(|(_, backup)| backup);
+        let (catalog, has_founding_token) = catalog::merge(copied, disks.as_ref())?;
+        let (key_space, shares) =
+            (disks.as_ref().map(|it| (it.identity.key_space, it.shares.clone())))
+                .or_else(|| copied.map(|it| (it.identity().key_space, shares_of(it))))
+                .expect("there is a source");
+        Ok(Self { backup, disks, key_space, shares, catalog, has_founding_token, paths })
     }
 
     pub fn settings(&self) -> Settings {
         let (kept, disks) = (self.backup().map(|it| &it.catalog().settings), self.disks.as_ref());
-        let placement =
-            disks.map(|it| it.placement().into()).or(kept.map(|it| it.placement.clone()));
-        let receipt_retention = disks.and_then(Cluster::receipt_retention);
+        let was_homed = kept.is_some_and(|it| it.placement == "homed");
+        let layout = if was_homed { Layout::Homed } else { Layout::Spread };
         Settings {
-            controllers: self.controllers(),
-            placement: placement.expect("there is a source"),
-            receipt_retention: receipt_retention.max(kept.map(|it| it.receipt_retention)),
-            rehearsal: disks.is_some_and(Cluster::is_for_rehearsal),
+            controllers: self.shares.len().try_into().unwrap_or(u16::MAX),
+            layout: disks.map_or(layout, |it| it.layout),
+            receipt_retention: (disks.and_then(|it| it.receipt_retention))
+                .max(kept.map(|it| it.receipt_retention)),
+            dated_id_window: (disks.and_then(|it| it.dated_id_window))
+                .or(kept.and_then(|it| it.dated_id_window)),
+            tls: disks.is_some_and(|it| it.used_tls),
+            rehearsal: disks.is_some_and(|it| it.is_for_rehearsal),
         }
     }
 
@@ -80,52 +96,109 @@ impl Sources {
         self.disks.iter().flat_map(|disks| &disks.damage).map(describe).collect()
     }
 
+    /// The operator's word that every node had stopped before any disk was copied, and none ran again.
+    pub fn take_disks_as_last(&mut self) {
+        self.disks.iter_mut().for_each(|disks| disks.possible_copy = None);
+    }
+
+    /// A data directory that may have been copied before its cluster stopped for good.
+    pub fn possible_copy(&self) -> Option<&Path> {
+        self.disks.as_ref()?.possible_copy.as_deref()
+    }
+
+    /// Whether a controller's disks that seem whole are so. Only the directory, as it was at the very
+    /// end, tells old disks from those of an idle controller.
+    pub(crate) fn show_old_disks(&self) -> bool {
+        self.has_newest_catalog() && self.possible_copy().is_none()
+    }
+
     /// Whether the catalog is sure to have every revocation and deployment that was acknowledged.
     pub fn has_newest_catalog(&self) -> bool {
-        self.has_current_directory() && self.disks.as_ref().is_some_and(Cluster::has_newest_catalog)
+        self.has_current_directory() && self.disks.as_ref().is_some_and(|it| it.has_whole_directory)
     }
 
     /// Whether the directory survives, and nothing shows it to be old.
-    pub(crate) fn has_current_directory(&self) -> bool {
+    fn has_current_directory(&self) -> bool {
         let disks = self.disks.as_ref().filter(|disks| disks.has_current_directory);
         disks.is_some_and(|disks| disks.catalogs[0].version == self.catalog.version)
     }
 
     /// Whether a controller has heard of a deployment that the catalog lacks.
     pub fn lacks_a_deployment(&self) -> bool {
-        self.disks.as_ref().is_some_and(|disks| disks.last_deployment() > self.catalog.version)
+        self.disks.as_ref().is_some_and(|disks| disks.last_deployment > self.catalog.version)
     }
 
     /// Up to here, a transaction that is half done was so in the old cluster too.
     pub(crate) fn inherits_halves_through(&self) -> Id {
-        let accepted = self.disks.as_ref().map(Cluster::accepted_losses_through);
-        let restored = self.catalog.eras.last().map(|era| era.after);
+        let accepted = self.disks.as_ref().map(|disks| disks.accepted_losses_through);
+        let restored = self.catalog.eras.last().map(|era| era.kept_through);
         let copied = self.backup().and_then(Backup::cut);
         accepted.max(restored).max(copied).unwrap_or_default()
+    }
+
+    /// The transactions up to here ran under the rules of `FORMAT` 12.
+    pub(crate) fn format12_through(&self) -> Id {
+        let copied = self.backup().map(|backup| match backup.identity().item_encoding {
+            item::ENCODING => Id::MAX,
+            _ => backup.catalog().format12_through,
+        });
+        copied.max(self.disks.as_ref().map(|disks| disks.format12_through)).unwrap_or_default()
     }
 
     pub(crate) fn backup(&self) -> Option<&Backup> {
         self.backup.as_ref().map(|(_, backup)| backup)
     }
 
-    /// The backup's ranges that hold the keys of `controller`.
-    pub(crate) fn copied(&self, controller: u16) -> impl Iterator<Item = &hopwire_backup::Range> {
+    /// The backup's ranges that hold any of `keys`.
+    pub(crate) fn copied(&self, keys: KeyRange) -> impl Iterator<Item = &hopwire_backup::Range> {
         let ranges = self.backup().into_iter().flat_map(Backup::ranges);
-        ranges.filter(move |range| range.keys.contains(controller.into()))
+        ranges.filter(move |range| range.keys.overlaps(keys))
     }
 
-    pub(crate) fn copied_through(&self, controller: u16) -> Id {
-        self.copied(controller).map(|range| range.complete_through).max().unwrap_or_default()
+    /// How far the backup is complete for each part of a share. A split can lie between the two.
+    pub(crate) fn copied_parts(&self, share: usize) -> impl Iterator<Item = (KeyRange, Id)> {
+        let keys = self.shares[share].keys;
+        let parts = pieces(self.copied(keys).map(|range| range.keys).chain([keys]));
+        parts.into_iter().filter(move |part| part.overlaps(keys)).map(|part| {
+            (part, self.copied(part).map(|range| range.complete_through).max().unwrap_or_default())
+        })
     }
 
-    pub(crate) fn controllers(&self) -> u16 {
-        let identity = self.backup().map(Backup::identity);
-        let identity = identity.or(self.disks.as_ref().map(Cluster::identity));
-        let KeySpace::SlotsModulo(controllers) = identity.expect("there is a source").key_space;
-        controllers
+    /// For all of the share.
+    pub(crate) fn copied_through(&self, share: usize) -> Id {
+        self.copied_parts(share).map(|(_, through)| through).min().unwrap_or_default()
+    }
+
+    /// For any of it.
+    pub(crate) fn copied_up_to(&self, share: usize) -> Id {
+        self.copied_parts(share).map(|(_, through)| through).max().unwrap_or_default()
+    }
+
+    pub(crate) fn share_of(&self, object: &ObjectId) -> usize {
+        let key = key_in(self.key_space, object);
+        self.shares.partition_point(|share| share.keys.last < key)
     }
 
     pub(crate) fn names(&self) -> String {
         Vec::from_iter(self.paths.iter().map(|path| path.display().to_string())).join(", ")
     }
+}
+
+pub fn key_in(space: KeySpace, object: &ObjectId) -> u64 {
+    match space {
+        KeySpace::SlotsModulo(count) => {
+            (item::ObjectId(object.as_str().into()).slot() % count).into()
+        }
+        KeySpace::Hashed => object.key().0,
+    }
+}
+
+fn shares_of(backup: &Backup) -> Vec<Share> {
+    let keys = match backup.identity().key_space {
+        KeySpace::SlotsModulo(count) => {
+            (0..count.into()).map(|it| KeyRange { first: it, last: it }).collect()
+        }
+        KeySpace::Hashed => pieces(backup.ranges().iter().map(|range| range.keys)),
+    };
+    (0..).zip(keys).map(|(controller, keys)| Share { controller, keys, disk: None }).collect()
 }

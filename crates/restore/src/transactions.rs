@@ -3,42 +3,52 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
-use std::path::PathBuf;
+use std::path::Path;
 use std::sync::mpsc::{self, Receiver};
 use std::{thread, vec};
 
-use bytes::Bytes;
 use hopwire_backup::{Id, Row};
-use hopwire_format12::item::{Entry, Item, ObjectId, Record};
+use hopwire_model::{Entry, Item, ObjectId, Record, encoding};
 
+use crate::terms::id_of;
 use crate::{Error, Result};
 
+/// A backup's name for today's encoding of an [`Item`].
+pub const ENCODING: u32 = 17;
 const PAGES_AHEAD: usize = 2;
 
 /// All that the sources have of one transaction.
 pub struct Transaction {
     pub id: Id,
-    pub parts: Vec<Part>,
+    pub parts: Vec<Item>,
 }
 
-pub struct Part {
-    id: Id,
-    pub item: Item,
-    pub encoded: Bytes,
-    /// Of the object whose controller keeps it.
-    pub slot: u16,
+/// `source` is for errors.
+pub fn decode(
+    rows: impl IntoIterator<Item = Row>,
+    encoding: u32,
+    source: &Path,
+) -> Result<Vec<Item>> {
+    let decode = |Row { id, item }| {
+        let item = match encoding {
+            ENCODING => encoding::decode(&item).ok(),
+            _ => hopwire_rules12::item::decode(&item),
+        };
+        item.ok_or_else(|| Error::Malformed { path: source.into(), id })
+    };
+    rows.into_iter().map(decode).collect()
 }
 
 impl Transaction {
     pub fn record(&self) -> Option<&Record> {
-        self.parts.iter().find_map(|part| match &part.item {
+        self.parts.iter().find_map(|part| match part {
             Item::Record(_, record) => Some(record),
             Item::Entry(..) => None,
         })
     }
 
     pub fn entries(&self) -> impl Iterator<Item = (&ObjectId, &Entry)> {
-        self.parts.iter().filter_map(|part| match &part.item {
+        self.parts.iter().filter_map(|part| match part {
             Item::Entry(object, entry) => Some((object, entry)),
             Item::Record(..) => None,
         })
@@ -59,24 +69,15 @@ impl Transaction {
 /// One range's rows.
 pub struct Feed {
     /// `None` follows the last page, so that a thread's death cannot pass for the end.
-    pages: Receiver<Result<Option<Vec<Part>>>>,
-    page: vec::IntoIter<Part>,
+    pages: Receiver<Result<Option<Vec<Item>>>>,
+    page: vec::IntoIter<Item>,
 }
 
 impl Feed {
     /// Its thread ends when this is dropped.
-    pub fn start(
-        source: PathBuf,
-        pages: impl Iterator<Item = Result<Vec<Row>>> + Send + 'static,
-    ) -> Self {
+    pub fn start(pages: impl Iterator<Item = Result<Vec<Item>>> + Send + 'static) -> Self {
         let (sender, receiver) = mpsc::sync_channel(PAGES_AHEAD);
-        let decode = move |Row { id, item: encoded }| {
-            let item = Item::decode(&encoded);
-            let item = item.ok_or_else(|| Error::Malformed { path: source.clone(), id })?;
-            Ok(Part { id, slot: item.object().slot(), item, encoded })
-        };
         thread::spawn(move || {
-            let pages = pages.map(|rows| rows?.into_iter().map(&decode).collect::<Result<_>>());
             pages
                 .map(|page| page.map(Some))
                 .chain([Ok(None)])
@@ -93,7 +94,7 @@ impl Feed {
             };
             self.page = page.into_iter();
         }
-        Ok(Some(self.page.as_slice()[0].id))
+        Ok(Some(id_of(self.page.as_slice()[0].history_id())))
     }
 }
 
@@ -110,11 +111,12 @@ impl Transactions {
     }
 
     fn gather(&mut self) -> Result<Option<Transaction>> {
-        let mut parts = Vec::<Part>::with_capacity(8);
+        let (mut id, mut parts) = (None, Vec::with_capacity(8));
         while let Some(&Reverse((front, number))) = self.fronts.peek()
-            && parts.first().is_none_or(|first| front == Some(first.id))
+            && (id.is_none() || front == id)
         {
             self.fronts.pop();
+            id = front;
             let feed = &mut self.feeds[number];
             let mut next = feed.next_id()?;
             while front.is_some() && next == front {
@@ -123,7 +125,7 @@ impl Transactions {
             }
             self.fronts.extend(next.map(|next| Reverse((Some(next), number))));
         }
-        Ok(parts.first().map(|first| first.id).map(|id| Transaction { id, parts }))
+        Ok(id.map(|id| Transaction { id, parts }))
     }
 }
 

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use hopwire_indexer::SearchError;
 use hopwire_model::json::{self, Misshapen};
-use hopwire_model::schema::{ArgumentError, Kind};
-use hopwire_model::{Call, Caller, HistoryId, ObjectId, Role, Schema, Verdict, value};
-use hopwire_vm::{InvalidModule, inspect};
+use hopwire_model::schema::{ArgumentError, Kind, Type};
+use hopwire_model::{Call, Caller, HistoryId, ObjectId, Role, Schema, Verdict};
+use hopwire_vm::{EngineFailure, InvalidModule, inspect};
 use serde_json::Value as Json;
 
+use crate::listing::Listing;
 use crate::script::{Action, Expected, Line, Pairs, Script, Test, operator};
 use crate::stage::{DELIVERIES_MAX, Stage, Travel};
 
@@ -44,6 +46,10 @@ pub enum Mismatch {
     Body(#[from] Misshapen),
     #[error(transparent)]
     Arguments(#[from] ArgumentError),
+    #[error(transparent)]
+    Search(#[from] SearchError),
+    #[error(transparent)]
+    Engine(#[from] EngineFailure),
 }
 
 impl Tester {
@@ -69,14 +75,26 @@ impl Tester {
         Ok(self.stage.travel)
     }
 
+    /// What the program has given to `console` in the last test.
+    pub fn logged(&self) -> &[String] {
+        &self.stage.logged
+    }
+
     fn play(&mut self, action: &Action) -> Result<(), Mismatch> {
         match action {
-            Action::Send { object, message, arguments, expected } => {
-                let call = self.call(object, message, arguments)?;
-                check_verdict(expected, &self.stage.transact(call))?;
+            Action::Call { is_query, object, message, arguments, expected } => {
+                let call = self.call(*is_query, object, message, arguments)?;
+                let run = if *is_query { Stage::query } else { Stage::transact };
+                let verdict = run(&mut self.stage, call.clone())?;
+                self.check_verdict(&call, expected, verdict)?;
                 self.wait(Duration::ZERO)?;
             }
             Action::Get { object, fields } => self.check_object(object, fields.as_ref())?,
+            Action::List { kind, index, listing, ids } => {
+                let got = self.list(kind, index, listing)?;
+                let mismatch = || differs(spell_ids(ids.as_deref()), spell_ids(got.as_deref()));
+                (got == *ids).then_some(()).ok_or_else(mismatch)?;
+            }
             Action::As(caller) => self.caller = caller.clone(),
             Action::Wait(duration) => self.wait(*duration)?,
             Action::Mark(name) => drop(self.marks.insert(name.clone(), self.stage.cut())),
@@ -90,10 +108,10 @@ impl Tester {
     }
 
     fn wait(&mut self, duration: Duration) -> Result<(), Mismatch> {
-        self.stage.wait(duration).then_some(()).ok_or(Mismatch::EndlessLetters)
+        self.stage.wait(duration)?.then_some(()).ok_or(Mismatch::EndlessLetters)
     }
 
-    /// Nobody is told of a refused letter, so a test that did not fail on one would hide it.
+    /// Its sender is not told of a refused letter, so a test that did not fail on one would hide it.
     fn check_nothing_bounced(&mut self) -> Result<(), Mismatch> {
         let Some(letter) = self.stage.bounced.pop_front() else { return Ok(()) };
         let (code, reason) = letter.refusal.unwrap_or_default();
@@ -101,10 +119,18 @@ impl Tester {
         Err(Mismatch::Bounced { target, message, code: code.into(), reason })
     }
 
-    fn call(&self, object: &ObjectId, name: &str, arguments: &Pairs) -> Result<Call, Mismatch> {
-        let kind = self.kind(object)?;
-        let known = kind.messages.iter().map(|message| message.name.as_str());
-        let message = kind.message(name).ok_or_else(|| undeclared("message", name, known))?;
+    fn call(
+        &self,
+        is_query: bool,
+        object: &ObjectId,
+        name: &str,
+        arguments: &Pairs,
+    ) -> Result<Call, Mismatch> {
+        let kind = self.kind(object.kind())?;
+        let (what, declared) =
+            if is_query { ("query", &kind.queries) } else { ("message", &kind.messages) };
+        let unknown = || undeclared(what, name, declared.iter().map(|it| it.name.as_str()));
+        let message = declared.iter().find(|it| it.name == name).ok_or_else(unknown)?;
         let mut arguments = arguments.clone();
         for argument in arguments.values_mut() {
             if let Some(cut) = argument.as_str().and_then(|name| self.marks.get(name)) {
@@ -122,10 +148,37 @@ impl Tester {
         })
     }
 
+    fn check_verdict(
+        &self,
+        call: &Call,
+        expected: &Expected,
+        verdict: Verdict,
+    ) -> Result<(), Mismatch> {
+        let got = match verdict {
+            Verdict::Returned(result) if result.is_empty() => Expected::Commit,
+            Verdict::Returned(result) => Expected::Result(self.schema.render_result(call, &result)),
+            Verdict::Refused { code, message } => {
+                Expected::Refusal { code: code.into(), text: message }
+            }
+        };
+        let message = self.kind(call.object.kind())?.handler(&call.message);
+        let r#type = message.and_then(|message| message.result.as_ref());
+        let holds = match (expected, &got) {
+            (Expected::Commit, Expected::Commit | Expected::Result(_)) => true,
+            (Expected::Result(expected), Expected::Commit) => expected.is_null(),
+            (Expected::Result(expected), Expected::Result(got)) => is_same(got, expected, r#type),
+            (Expected::Refusal { code, text }, Expected::Refusal { code: got, text: message }) => {
+                got == code && message.contains(text)
+            }
+            _ => false,
+        };
+        holds.then_some(()).ok_or_else(|| differs(expected, got))
+    }
+
     fn check_object(&self, object: &ObjectId, expected: Option<&Pairs>) -> Result<(), Mismatch> {
-        let kind = self.kind(object)?;
+        let kind = self.kind(object.kind())?;
         let (state, Caller { role, name }) = (self.stage.state(object), &self.caller);
-        if *role == Role::Member && state.is_some_and(|it| !kind.is_owned_by(&it.plain, name)) {
+        if *role == Role::Member && state.is_some_and(|it| !kind.is_readable_by(&it.plain, name)) {
             let hidden = Mismatch::Hidden(object.clone(), name.to_string());
             return expected.map_or(Ok(()), |_| Err(hidden));
         }
@@ -137,37 +190,38 @@ impl Tester {
                 let known = kind.fields.iter().map(|field| field.name.as_str());
                 let got = fields.get(name).ok_or_else(|| undeclared("field", name, known))?;
                 let mismatch = || differs(format!("{name}={expected}"), format!("{name}={got}"));
-                (got == expected).then_some(()).ok_or_else(mismatch)
+                let field = kind.fields.iter().find(|field| field.name == name);
+                is_same(got, expected, field.map(|field| &field.r#type))
+                    .then_some(())
+                    .ok_or_else(mismatch)
             }),
         }
     }
 
-    fn kind(&self, object: &ObjectId) -> Result<&Kind, Mismatch> {
+    /// `None` if the caller may not search so.
+    fn list(
+        &self,
+        kind: &str,
+        name: &str,
+        listing: &Listing,
+    ) -> Result<Option<Vec<ObjectId>>, Mismatch> {
+        let kind = self.kind(kind)?;
+        let unknown = || undeclared("index", name, kind.indexes.iter().map(|it| it.name.as_str()));
+        let index = kind.indexes.iter().find(|it| it.name == name).ok_or_else(unknown)?;
+        let is_allowed = self.caller.role != Role::Member
+            || listing.terms.are_confined_to(&self.caller.name, kind, index);
+        Ok(is_allowed.then(|| listing.find(kind, index, &self.stage)).transpose()?)
+    }
+
+    fn kind(&self, name: &str) -> Result<&Kind, Mismatch> {
         let known = self.schema.kinds.iter().map(|kind| kind.name.as_str());
-        self.schema.kind(object.kind()).ok_or_else(|| undeclared("kind", object.kind(), known))
+        self.schema.kind(name).ok_or_else(|| undeclared("kind", name, known))
     }
 }
 
-fn check_verdict(expected: &Expected, verdict: &Verdict) -> Result<(), Mismatch> {
-    let holds = match (expected, verdict) {
-        (Expected::Commit, Verdict::Returned(_)) => true,
-        (Expected::Result(expected), Verdict::Returned(got)) => *expected == value::render(got),
-        (Expected::Refusal { code, text }, Verdict::Refused { code: got, message }) => {
-            got == code && message.contains(text)
-        }
-        _ => false,
-    };
-    holds.then_some(()).ok_or_else(|| differs(expected, outcome_of(verdict)))
-}
-
-fn outcome_of(verdict: &Verdict) -> Expected {
-    match verdict {
-        Verdict::Returned(result) if result.is_empty() => Expected::Commit,
-        Verdict::Returned(result) => Expected::Result(value::render(result)),
-        Verdict::Refused { code, message } => {
-            Expected::Refusal { code: code.to_string(), text: message.clone() }
-        }
-    }
+/// A test may write a value in any way that a client may, as `1.50` for `"1.5"`.
+fn is_same(got: &Json, expected: &Json, r#type: Option<&Type>) -> bool {
+    got == expected || r#type.and_then(|r#type| r#type.respell(expected)).as_ref() == Some(got)
 }
 
 /// As it would be written after `=>`, so that it can be pasted there.
@@ -179,6 +233,15 @@ impl fmt::Display for Expected {
             Self::Refusal { code, text } if text.is_empty() => write!(f, "refused {code}"),
             Self::Refusal { code, text } => write!(f, "refused {code} {}", Json::from(&**text)),
         }
+    }
+}
+
+/// As they would be written after `=>`.
+fn spell_ids(ids: Option<&[ObjectId]>) -> String {
+    match ids {
+        None => "forbidden".into(),
+        Some([]) => "nothing".into(),
+        Some(ids) => Vec::from_iter(ids.iter().map(ObjectId::as_str)).join(" "),
     }
 }
 

@@ -5,6 +5,7 @@
 //! are in a map, and one transaction runs at a time. `docs/testing-programs.md` gives the language.
 
 mod judge;
+mod listing;
 mod script;
 mod stage;
 mod words;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hopwire_model::{Caller, ObjectId, Role, parse_span};
 use serde_json::{Map, Value as Json};
 
+use crate::listing::Listing;
 use crate::words::{self, parse_value};
 
 const ARROW: &str = "=>";
@@ -38,7 +39,8 @@ pub(crate) type Pairs = Map<String, Json>;
 
 #[derive(Debug)]
 pub(crate) enum Action {
-    Send {
+    Call {
+        is_query: bool,
         object: ObjectId,
         message: String,
         arguments: Pairs,
@@ -48,6 +50,13 @@ pub(crate) enum Action {
     Get {
         object: ObjectId,
         fields: Option<Pairs>,
+    },
+    /// With `None` for `ids`, the search must be forbidden.
+    List {
+        kind: String,
+        index: String,
+        listing: Listing,
+        ids: Option<Vec<ObjectId>>,
     },
     As(Caller),
     Wait(Duration),
@@ -106,7 +115,8 @@ fn action(text: &str) -> Result<Action, String> {
     let words = words::split(text).ok_or("a quote or a bracket is not matched")?;
     let arrow = words.iter().position(|word| *word == ARROW).unwrap_or(words.len());
     Ok(match words.split_at(arrow) {
-        (["send", object, message, arguments @ ..], outcome) => Action::Send {
+        ([verb @ ("send" | "query"), object, message, arguments @ ..], outcome) => Action::Call {
+            is_query: *verb == "query",
             object: id(object)?,
             message: (*message).into(),
             arguments: pairs(arguments)?,
@@ -116,7 +126,22 @@ fn action(text: &str) -> Result<Action, String> {
         (["get", object], [_, fields @ ..]) => {
             Action::Get { object: id(object)?, fields: Some(pairs(fields)?) }
         }
+        (["list", kind, index, search @ ..], [_, outcome @ ..]) if !outcome.is_empty() => {
+            Action::List {
+                kind: (*kind).into(),
+                index: (*index).into(),
+                listing: Listing::parse(search)?,
+                ids: match outcome {
+                    ["forbidden"] => None,
+                    ["nothing"] => Some(Vec::new()),
+                    ids => Some(ids.iter().copied().map(id).collect::<Result<_, _>>()?),
+                },
+            }
+        }
         (["as", "operator"], []) => Action::As(operator()),
+        (["as", "auditor", name], []) => {
+            Action::As(Caller { role: Role::Auditor, name: (*name).into() })
+        }
         (["as", member], []) => Action::As(Caller { role: Role::Member, name: (*member).into() }),
         (["wait", duration], []) => {
             Action::Wait(parse_span(duration).map_err(|_| "write a duration, such as 90s")?)
@@ -134,13 +159,15 @@ pub(crate) fn operator() -> Caller {
 fn usage(verb: Option<&str>) -> &'static str {
     match verb {
         Some("send") => "write `send OBJECT MESSAGE NAME=VALUE ...`",
+        Some("query") => "write `query OBJECT QUERY NAME=VALUE ... => VALUE`",
         Some("get") => "write `get OBJECT => NAME=VALUE ...`, or `get OBJECT => absent`",
-        Some("as") => "write `as MEMBER`, or `as operator`",
+        Some("list") => "write `list KIND INDEX VALUE ... => ID ...`, or `... => nothing`",
+        Some("as") => "write `as MEMBER`, `as auditor NAME`, or `as operator`",
         Some("wait") => "write `wait DURATION`, such as `wait 90s`",
         Some("mark") => "write `mark NAME`",
         Some("bounced") => "write `bounced CODE`",
         Some("test") => "say what the test shows: `test a jar starts empty`",
-        _ => "a line starts with test, send, get, as, wait, mark or bounced",
+        _ => "a line starts with test, send, query, get, list, as, wait, mark or bounced",
     }
 }
 

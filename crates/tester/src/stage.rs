@@ -6,13 +6,16 @@ use std::time::Duration;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::letter::{self, Letter};
 use hopwire_model::{
-    Call, Claim, Digest, HistoryId, ObjectId, Revision, State, Time, Verdict, Version,
+    Call, Claim, Digest, HistoryId, ObjectId, Revision, State, Time, Verdict, Version, value,
 };
-use hopwire_vm::{Finished, InvalidModule, Invocation, Machine, Need, Step, World};
+use hopwire_vm::{EngineFailure, Finished, InvalidModule, Invocation, Machine, Need, Step, World};
 
 /// The first moment of 2030. Every test starts then, so that it ends the same way every time.
 const START: Time = Time(1_893_456_000_000_000_000);
+/// Time stops in 2286, at the last date that a letter's id can bear.
+const END: Time = Time(9_999_999_999_999_000_000);
 pub(crate) const DELIVERIES_MAX: usize = 100_000;
+const LOGGED_MAX: usize = 1_000;
 
 /// How a test's transactions moved.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -32,16 +35,26 @@ pub(crate) struct Stage {
     /// Letters that their targets have refused, oldest first.
     pub bounced: VecDeque<Letter>,
     pub travel: Travel,
+    /// Lines from the program's `console`.
+    pub logged: Vec<String>,
 }
 
 /// One stop on a program's way, where it finds only the object that it came for.
-struct Visit<'a>(Option<&'a BTreeMap<ObjectId, Vec<(HistoryId, Version)>>>);
+struct Visit<'a>(Option<&'a BTreeMap<ObjectId, Vec<(HistoryId, Version)>>>, &'a mut Vec<String>);
 
 impl World for Visit<'_> {
     fn read(&mut self, need: &Need) -> Option<Version> {
         let history = self.0.take()?.get(&need.object).into_iter().flatten();
         let entry = history.rev().find(|(id, _)| need.at.is_none_or(|at| *id <= at));
         Some(entry.map(|(_, version)| version.clone()).unwrap_or_default())
+    }
+
+    fn log(&mut self, line: &[u8]) {
+        match self.1.len() {
+            ..LOGGED_MAX => self.1.push(String::from_utf8_lossy(line).into()),
+            LOGGED_MAX => self.1.push(format!("(only {LOGGED_MAX} lines of a test are shown)")),
+            _ => {}
+        }
     }
 }
 
@@ -51,14 +64,15 @@ impl Stage {
         let mut machines = [Machine::new(), Machine::new()];
         machines.iter_mut().try_for_each(|machine| machine.load(program, module))?;
         let latest = HistoryId { time: START, serial: 0 };
-        let (histories, mailbag, bounced, travel) = Default::default();
-        Ok(Self { program, machines, histories, latest, mailbag, bounced, travel })
+        let (histories, mailbag, bounced, travel, logged) = Default::default();
+        Ok(Self { program, machines, histories, latest, mailbag, bounced, travel, logged })
     }
 
     pub fn clear(&mut self) {
         self.histories.clear();
         self.mailbag.clear();
         self.bounced.clear();
+        self.logged.clear();
         self.latest = HistoryId { time: START, serial: 0 };
         self.travel = Travel::default();
     }
@@ -69,59 +83,85 @@ impl Stage {
     }
 
     /// Lets time pass, delivering each letter when it is due. False if there is no end to them.
-    #[must_use]
-    pub fn wait(&mut self, duration: Duration) -> bool {
+    pub fn wait(&mut self, duration: Duration) -> Result<bool, EngineFailure> {
         let nanoseconds = u64::try_from(duration.as_nanos()).unwrap_or(u64::MAX);
-        let end = Time(self.latest.time.0.saturating_add(nanoseconds));
+        let end = Time(self.latest.time.0.saturating_add(nanoseconds)).min(END);
         for _ in 0..DELIVERIES_MAX {
             let Some(next) = self.mailbag.first_entry().filter(|next| next.key().0 <= end) else {
                 self.latest.time = end;
-                return true;
+                return Ok(true);
             };
             let ((due, ..), letter) = next.remove_entry();
             self.latest.time = due;
             // One that was cancelled is not found, and changes nothing.
-            self.transact(letter::delivery(&letter));
+            let retries = self.letter(&letter).map_or(0, |waiting| waiting.retries);
+            let verdict = self.transact(letter::delivery(&letter, retries))?;
+            if let (Some(Letter { target, message, refusal: None, .. }), Verdict::Returned(code)) =
+                (self.letter(&letter), verdict)
+            {
+                let line = format!(
+                    "({target} refused {message} as {}; it will be tried again)",
+                    value::render(&code)
+                );
+                Visit(None, &mut self.logged).log(line.as_bytes());
+            }
         }
-        false
+        Ok(false)
     }
 
     pub fn state(&self, object: &ObjectId) -> Option<&State> {
         self.histories.get(object)?.last()?.1.state.as_ref()
     }
 
+    pub fn living(&self, kind: &str) -> impl Iterator<Item = (&ObjectId, &State)> {
+        let ids = self.histories.keys().filter(move |id| id.kind() == kind);
+        ids.filter_map(|id| Some((id, self.state(id)?)))
+    }
+
     fn letter(&self, object: &ObjectId) -> Option<Letter> {
         Letter::decode(&self.state(object).filter(|_| object.is_letter())?.plain)
     }
 
-    pub fn transact(&mut self, call: Call) -> Verdict {
+    pub fn transact(&mut self, call: Call) -> Result<Verdict, EngineFailure> {
+        let finished = self.run(call)?;
+        self.commit(&finished.claims);
+        Ok(finished.verdict)
+    }
+
+    pub fn query(&mut self, call: Call) -> Result<Verdict, EngineFailure> {
+        Ok(self.run(call)?.verdict)
+    }
+
+    fn run(&mut self, call: Call) -> Result<Finished, EngineFailure> {
         let time = self.latest.time;
-        let finished = self.run(&Invocation {
+        let invocation = &Invocation {
             call,
             program: self.program,
             time,
             now: time,
+            dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
             eras: Default::default(),
-        });
-        self.commit(&finished.claims);
-        finished.verdict
-    }
-
-    fn run(&mut self, invocation: &Invocation) -> Finished {
+        };
         let revision = Revision::new(self.latest.time, self.latest.serial + 1);
         let [mut here, mut there] = self.machines.each_mut();
-        let mut step = here.start(invocation, revision, &mut Visit(Some(&self.histories)));
+        let mut step =
+            here.start(invocation, revision, &mut Visit(Some(&self.histories), &mut self.logged));
         loop {
             let bytes = match step {
-                Step::Finished(finished) => return finished,
+                Step::Finished(finished) => return Ok(finished),
                 Step::Suspended { continuation, .. } => encode(&continuation),
+                Step::Failed(failure) => return Err(failure),
             };
             self.travel.hops += 1;
             self.travel.largest_hop_bytes = self.travel.largest_hop_bytes.max(bytes.len());
             (here, there) = (there, here);
             let continuation = decode(&bytes).expect("it was encoded just now");
-            let resumed =
-                here.resume(invocation, continuation, revision, &mut Visit(Some(&self.histories)));
+            let resumed = here.resume(
+                invocation,
+                continuation,
+                revision,
+                &mut Visit(Some(&self.histories), &mut self.logged),
+            );
             step = resumed.expect("a module from an SDK rewinds as it unwound");
         }
     }

@@ -2,9 +2,11 @@
 
 use serde_json::Value as Json;
 
-/// JSON, or else the text itself, so that `to=jar:yours` needs no quotes.
+/// JSON, or else the text itself, so that `to=jar:yours` needs no quotes. So is a number that
+/// only a float could hold: `price=0.1` is the decimal that was typed.
 pub fn parse_value(text: &str) -> Json {
-    hopwire_model::json::parse(text.as_bytes()).unwrap_or_else(|_| text.into())
+    let json = hopwire_model::json::parse(text.as_bytes()).ok();
+    json.filter(|json| !json.is_f64()).unwrap_or_else(|| text.into())
 }
 
 /// Splits at spaces that are outside quotes and brackets, and stops at a comment. `None` if a
@@ -28,8 +30,8 @@ fn word_length(text: &str) -> Option<usize> {
             '"' => is_quoted = !is_quoted,
             '\\' if is_quoted => drop(characters.next()),
             _ if is_quoted => {}
-            '[' => depth += 1,
-            ']' => depth = depth.checked_sub(1)?,
+            '[' | '{' => depth += 1,
+            ']' | '}' => depth = depth.checked_sub(1)?,
             _ if character.is_whitespace() && depth == 0 => return Some(index),
             _ => {}
         }

@@ -59,6 +59,7 @@ fn each_wrong_expectation_fails_on_its_line_and_says_what_happened() {
         ("get acount:a => absent", "no kind \"acount\""),
         ("get account:c => balance=0", "got none"),
         ("send mailer:a tell to=mailer:a number=-1", "`bounced negative`"),
+        ("list account open => nothing", "no index \"open\""),
         ("bounced negative", "no refused letter"),
     ] {
         let Failure { line, mismatch } = play(step).expect_err(step);
@@ -70,7 +71,8 @@ fn each_wrong_expectation_fails_on_its_line_and_says_what_happened() {
 #[test]
 fn a_line_that_cannot_be_read_is_an_error_and_is_never_skipped() {
     let lines = "test|sned a:b m|send a:b|send a m|send a:b m x|send a:b m x=1 x=2|send a:b m =>|\
-                 send a:b m => refused|get a:b|get a:b => x=[|wait soon|=> 1";
+                 send a:b m => refused|get a:b|get a:b => x=[|wait soon|=> 1|list a i|\
+                 list a i =>|list a i => b|list a i --from => nothing|list a i --limit 1 => nothing";
     for line in lines.split('|') {
         assert_eq!(Script::parse(&format!("\n{line}")).expect_err(line).line.number, 2);
     }

@@ -17,20 +17,17 @@ pub struct Continuation {
     pub(crate) footprint: Footprint,
     pub(crate) result: Bytes,
     /// `None` while the need is the addressed object itself, before any code has run.
-    pub(crate) frozen: Option<Box<Frozen>>,
+    pub(crate) frozen: Option<Frozen>,
 }
 
 /// An instance at the moment it called `open`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Frozen {
-    pub fuel: u64,
+    pub fuel: u32,
     pub pages: u32,
-    /// See [`crate::patch`].
-    pub memory: Bytes,
-    /// The bits of each mutable global.
-    pub globals: Vec<u64>,
-    /// What asyncify wrote as it unwound.
-    pub stack: Bytes,
+    pub patch_bytes: u32,
+    /// A [patch](crate::patch) to its globals and memory, and then what asyncify wrote as it unwound.
+    pub state: Bytes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -74,6 +71,14 @@ impl Continuation {
         self.footprint.relied_on()
     }
 
+    /// Starts bringing it into the processor's cache, from that of the core which made it.
+    pub fn draw_into_cache(&self) {
+        self.footprint.draw_into_cache();
+        if let Some(frozen) = &self.frozen {
+            frozen.state.chunks(512).take(4).for_each(hopwire_slots::prefetch);
+        }
+    }
+
     pub fn called_now(&self) -> bool {
         self.footprint.called_now
     }
@@ -85,7 +90,7 @@ impl Continuation {
 
     /// About how many it takes to send, besides its objects.
     pub fn program_bytes(&self) -> usize {
-        self.result.len() + self.frozen.as_ref().map_or(0, |own| own.memory.len() + own.stack.len())
+        self.result.len() + self.frozen.as_ref().map_or(0, |own| own.state.len())
     }
 
     pub(crate) fn could_come_from(&mut self, invocation: &Invocation) -> bool {

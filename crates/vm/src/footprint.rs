@@ -4,9 +4,9 @@ use foldhash::HashSet;
 use hopwire_model::schema::Kind;
 use hopwire_model::value::Reader;
 use hopwire_model::{
-    Claim, ObjectId, Plain, Revision, Schema, TallyClaim, Verdict, Version, Write,
+    Charge, Claim, ObjectId, Plain, Revision, Schema, TallyClaim, Time, Verdict, Version, Write,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use smallvec::SmallVec;
 
 use crate::index::Index;
@@ -14,15 +14,19 @@ use crate::limits::{FOOTPRINT_BYTES_MAX, OBJECT_BYTES_MAX, OBJECTS_MAX};
 use crate::read_ahead::rest_of_list;
 use crate::refusal::Refusal;
 use crate::tally::{self, Tally};
-use crate::{Finished, Need};
+use crate::{Finished, Invocation, Need};
 
 /// A program's name for an object that it has read: its place in the footprint.
 pub(crate) type Handle = u32;
 
 pub(crate) const ADDRESSED: Handle = 0;
 
+/// A footprint grows by at least this much, since each move copies a few hundred bytes an object.
+const OBJECTS_USUALLY: usize = 16;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Footprint {
+    #[serde(deserialize_with = "with_room")]
     objects: Vec<Touched>,
     #[serde(skip)]
     index: Index,
@@ -34,6 +38,8 @@ pub(crate) struct Footprint {
     bytes: usize,
     /// The time is read like anything else, and must be validated.
     pub called_now: bool,
+    /// When the first window closes, of the dated ids that were [`Touched::checked_unused`].
+    not_after: Option<Time>,
 }
 
 /// One object as it was read, and what the program has done to it since.
@@ -45,11 +51,17 @@ pub(crate) struct Touched {
     /// New plain fields. Always present if this transaction created the object.
     written: Option<Plain>,
     destroyed: bool,
+    /// The program asked whether its id was ever used, which only creating it does.
+    checked_unused: bool,
 }
 
 impl Footprint {
     pub fn len(&self) -> usize {
         self.objects.len()
+    }
+
+    pub fn draw_into_cache(&self) {
+        self.objects.iter().take(OBJECTS_USUALLY).for_each(hopwire_slots::prefetch);
     }
 
     pub fn sizes(&self) -> impl ExactSizeIterator<Item = usize> {
@@ -100,14 +112,61 @@ impl Footprint {
         let bytes = version.state.as_ref().map_or(0, |state| state.plain.len());
         let tallies = SmallVec::new();
         self.letters = self.letters.saturating_add(need.object.is_letter().into());
-        self.objects.push(Touched { need, version, tallies, written: None, destroyed: false });
+        if self.objects.len() == self.objects.capacity() {
+            self.objects.reserve(OBJECTS_USUALLY);
+        }
+        self.objects.push(Touched {
+            need,
+            version,
+            tallies,
+            written: None,
+            destroyed: false,
+            checked_unused: false,
+        });
         self.count(bytes)?;
         Ok((self.objects.len() - 1) as Handle)
     }
 
+    pub fn create(&mut self, handle: Handle, invocation: &Invocation) -> Result<(), Refusal> {
+        self.get(handle)?.check_is_the_programs()?;
+        self.create_as(handle, Plain::default(), invocation)
+    }
+
+    /// Outside its window a dated id gets the same answer whatever was found, since what was found
+    /// may not tell whether it was ever used.
+    fn create_as(
+        &mut self,
+        handle: Handle,
+        plain: Plain,
+        invocation: &Invocation,
+    ) -> Result<(), Refusal> {
+        let id = self.get(handle)?.id();
+        if let Some(creatable) = id.creatable(invocation.dated_id_window) {
+            if !creatable.contains(&invocation.time) {
+                return Err(Refusal::outside_window(id, invocation));
+            }
+            self.not_after = self.not_after.into_iter().chain([*creatable.end()]).min();
+        }
+        let touched = self.get(handle)?;
+        touched.checked_unused = true;
+        if touched.destroyed || touched.version.is_destroyed() {
+            return Err(Refusal::Destroyed(touched.id().clone()));
+        }
+        if touched.plain().is_some() {
+            return Err(Refusal::AlreadyExists(touched.id().clone()));
+        }
+        touched.written = Some(plain);
+        Ok(())
+    }
+
     /// Creates an object whose id is new by construction, without the hop that reading it might
     /// take. The vote still makes sure that it did not exist.
-    pub fn insert_new(&mut self, object: ObjectId, plain: Plain) -> Result<Handle, Refusal> {
+    pub fn insert_new(
+        &mut self,
+        object: ObjectId,
+        plain: Plain,
+        invocation: &Invocation,
+    ) -> Result<Handle, Refusal> {
         let need = Need { object, at: None };
         if self.find(&need).is_some() {
             return Err(Refusal::AlreadyExists(need.object));
@@ -121,8 +180,7 @@ impl Footprint {
         }
         self.count(plain.len())?;
         let handle = self.insert(need, Version::default())?;
-        self.get(handle)?.written = Some(plain);
-        Ok(handle)
+        self.create_as(handle, plain, invocation).map(|()| handle)
     }
 
     pub fn letters(&self) -> usize {
@@ -180,29 +238,44 @@ impl Footprint {
         unpinned.map(|touched| touched.claim(false, Revision::UNBORN))
     }
 
+    /// One that a commit would append to.
+    pub fn first_changed(&self) -> Option<ObjectId> {
+        let mut claims = self.objects.iter().map(|touched| touched.claim(true, Revision::UNBORN));
+        claims.find(Claim::appends).map(|claim| claim.object)
+    }
+
     pub fn finish(self, verdict: Verdict, revision: Revision) -> Finished {
         let commits = matches!(verdict, Verdict::Returned(_));
         let mut claims = Vec::with_capacity(self.len());
         let unpinned = self.objects.iter().filter(|touched| touched.need.at.is_none());
-        claims.extend(unpinned.map(|touched| touched.claim(commits, revision)));
-        let undone = self.objects.iter().filter(|touched| !commits && touched.need.at.is_none());
-        let forgone = undone.map(|touched| touched.claim(true, revision)).collect();
+        claims.extend(unpinned.clone().map(|touched| touched.claim(commits, revision)));
+        let appended = unpinned.zip(&claims).filter(|(_, claim)| claim.appends());
+        let entry_bytes = appended.map(|(touched, _)| touched.entry_bytes()).sum();
         let is_unmade = |touched: &&Touched| {
             !commits && touched.written.is_some() && touched.version.state.is_none()
         };
         let unmade =
             self.objects.iter().filter(is_unmade).map(|touched| touched.id().clone()).collect();
-        let reads = self.objects.into_iter().map(|touched| (touched.need, touched.version));
+        // Collecting would use the same allocation again, and shrinking that costs more than a new one.
+        let mut reads = Vec::with_capacity(self.len());
+        reads.extend(self.objects.into_iter().map(|touched| (touched.need, touched.version)));
         Finished {
             unmade,
-            forgone,
             verdict,
             claims,
-            reads: reads.collect(),
+            reads,
             called_now: self.called_now,
+            not_after: self.not_after,
+            entry_bytes,
             ignored_arguments: false,
         }
     }
+}
+
+/// A program travels in order to read more.
+fn with_room<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Touched>, D::Error> {
+    let mut objects = Vec::with_capacity(OBJECTS_USUALLY);
+    Vec::deserialize_in_place(deserializer, &mut objects).map(|()| objects)
 }
 
 /// Fields may stop early, or run on past those declared, since other versions of the program
@@ -238,16 +311,10 @@ impl Touched {
         self.version.state.as_ref().map(|state| &state.plain[..])
     }
 
-    pub fn create(&mut self) -> Result<(), Refusal> {
-        self.check_is_the_programs()?;
-        if self.destroyed || self.version.is_destroyed() {
-            return Err(Refusal::Destroyed(self.id().clone()));
-        }
-        if self.plain().is_some() {
-            return Err(Refusal::AlreadyExists(self.id().clone()));
-        }
-        self.written = Some(Plain::default());
-        Ok(())
+    fn entry_bytes(&self) -> u64 {
+        let stored = self.version.state.as_ref().map_or(0, |state| state.tallies.len());
+        let tally_bytes = size_of::<i64>() * stored.max(self.tallies.len());
+        Charge::for_entry(self.id(), self.plain().map_or(0, |plain| plain.len() + tally_bytes))
     }
 
     pub fn destroy(&mut self) -> Result<(), Refusal> {
@@ -257,6 +324,11 @@ impl Touched {
         }
         self.destroyed = true;
         Ok(())
+    }
+
+    /// For a living letter.
+    pub fn rewrite(&mut self, plain: Plain) {
+        self.written = Some(plain);
     }
 
     /// Destroys a living letter, or unsends one that this transaction sent.
@@ -276,6 +348,28 @@ impl Touched {
             self.tallies.insert(place, tally::unused(index));
         }
         Ok(Tally { claim: &mut self.tallies[place], start: self.version.tally(index) })
+    }
+
+    /// Whether an amount fits is a free question about a tally's value. Invariant: this looks at
+    /// neither, and comes before the tally is claimed. So nothing that follows from the refusal, such
+    /// as its holds or its time, depends on them.
+    pub fn check_may_ask(&self, index: u32, member: &str, schema: &Schema) -> Result<(), Refusal> {
+        let Some(plain) = self.plain_as_read() else { return Ok(()) };
+        match self.kind(schema)?.keeps_tally_from(index as usize, plain, member) {
+            true => Err(Refusal::PrivateTally(self.id().clone())),
+            false => Ok(()),
+        }
+    }
+
+    /// No vote covers a pinned read. So a version that is just being replaced can find there what its
+    /// successor has stored in a widened field, and would cut that short.
+    pub fn check_is_understood(&self, schema: &Schema) -> Result<(), Refusal> {
+        match self.need.at.and(self.plain_as_read()).filter(|_| !self.id().is_letter()) {
+            Some(plain) if !are_fields_of(self.kind(schema)?, plain) => Err(Refusal::Trapped(
+                format!("a later version has stored in {} what this one cannot hold", self.id()),
+            )),
+            _ => Ok(()),
+        }
     }
 
     pub fn check_exists(&self) -> Result<(), Refusal> {
@@ -326,6 +420,10 @@ impl Touched {
             }
             _ => None,
         };
-        Claim { object: self.id().clone(), revision: self.version.revision, tallies, write }
+        // Replicas forget a dated id at different times, and must not disagree about a mere absence.
+        let is_merely_absent =
+            self.version.state.is_none() && !self.checked_unused && self.id().date().is_some();
+        let revision = if is_merely_absent { Revision::ABSENT } else { self.version.revision };
+        Claim { object: self.id().clone(), revision, tallies, write }
     }
 }

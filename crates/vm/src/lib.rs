@@ -6,41 +6,66 @@
 //! on. Both are the same wherever, and however often, it was suspended, so an auditor can run it
 //! again in one place.
 //!
+//! A module is checked (`module`), rewritten to count its own fuel and mark its own writes (`meter`)
+//! and compiled (`engine`), once for all threads. Each machine keeps one instance of it (`guest`),
+//! in which a `run` begins or resumes a transaction, and calls the `host` for all that it needs.
+//!
+//! A TypeScript program is a `script`. Its code is that of a JavaScript engine, which this crate
+//! carries, and its image is what that engine's memory holds once the script has loaded.
+//!
 //! `docs/guest-abi.md` describes the other side, as a program sees it.
 
+mod compiler;
 mod continuation;
 mod declaration;
+mod engine;
 mod footprint;
+mod function;
 mod guest;
 mod host;
 mod index;
 pub mod limits;
 mod machine;
+mod memory;
+mod meter;
+mod module;
 mod patch;
 mod place;
 mod post;
 mod program;
 mod read_ahead;
 mod refusal;
+mod run;
+mod script;
 mod tally;
+mod transaction;
+
+use std::time::Duration;
 
 use hopwire_model::{Call, Claim, Digest, Eras, HistoryId, ObjectId, Time, Verdict, Version};
 use serde::{Deserialize, Serialize};
 
+pub use compiler::Compiler;
 pub use continuation::{Continuation, InvalidContinuation};
+pub use declaration::parse as parse_schema;
+pub use engine::{keep_compiled_code_in, obstacle_to_native_code};
 pub use machine::Machine;
-pub use program::{InvalidModule, inspect};
+pub use module::InvalidModule;
+pub use program::{Program, inspect};
+pub use script::{is_script, module_of_script};
 
 /// All that a program's run depends on, besides the objects it reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invocation {
     pub call: Call,
     pub program: Digest,
-    /// The request's own time, the same in all its runs. It names the letters that it sends, and
+    /// The request's own time, the same in all its runs. It dates its letters and its ids, and
     /// is the latest at which it may read.
     pub time: Time,
     /// What `now()` answers, to the millisecond. It may be changed until the program has asked.
     pub now: Time,
+    /// How far from `time` the date of an id that it creates may be.
+    pub dated_id_window: Duration,
     /// They say which identifiers name this cluster's past.
     pub eras: Eras,
 }
@@ -57,13 +82,29 @@ pub struct Need {
 pub trait World {
     /// `None` if the object is not here, or not yet, which suspends the program. A need that has
     /// been met is never asked for again. The first is always the addressed object.
+    ///
+    /// It is called from within the program, on the same stack.
     fn read(&mut self, need: &Need) -> Option<Version>;
+
+    /// A line of UTF-8 from a script's `console`. A node drops it.
+    fn log(&mut self, _line: &[u8]) {}
 }
+
+/// The engine could not carry on, for a reason that another machine need not share, such as a lack
+/// of memory.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the WebAssembly engine failed ({0}); run the transaction again")]
+pub struct EngineFailure(pub String);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
-    Suspended { need: Need, continuation: Continuation },
+    Suspended {
+        need: Need,
+        continuation: Continuation,
+    },
     Finished(Finished),
+    /// This is no verdict. Treat the run as lost, as if its machine had crashed.
+    Failed(EngineFailure),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,22 +116,19 @@ pub struct Finished {
     /// For a refusal: the objects that it would have created. It never leaves the machine that ran it.
     #[serde(skip)]
     pub unmade: Vec<ObjectId>,
-    /// For a refusal: its claims, had it returned where it refused. Nor does this leave the machine.
-    #[serde(skip)]
-    pub forgone: Vec<Claim>,
     /// All that the world gave, in order: enough to run the program again.
     pub reads: Vec<(Need, Version)>,
     /// If so, all this holds only in the millisecond that it was told.
     pub called_now: bool,
+    /// It tried to create dated ids. After this time, a replica may have forgotten that one was used.
+    pub not_after: Option<Time>,
+    /// What its appends add to the histories, as a storage quota counts it.
+    pub entry_bytes: u64,
     /// It was refused before the program began, and would have been with any arguments.
     pub ignored_arguments: bool,
 }
 
 impl Finished {
-    pub fn is_refusal(&self) -> bool {
-        matches!(self.verdict, Verdict::Refused { .. })
-    }
-
     /// The call for its record. A caller must not be able to store what it likes by sending to
     /// objects that it may not use.
     pub fn call_to_keep(&self, invocation: &Invocation) -> Call {

@@ -1,18 +1,17 @@
-//! Sending a letter, and delivering one.
+//! Sending a letter, delivering one, and dealing with one that was refused.
 //!
-//! The host does both, so that no program can forge a letter or deliver one twice, and an SDK has
+//! The host does all three, so that no program can forge a letter or deliver one twice, and an SDK has
 //! little to do. To the program, a delivery is a message like any other.
 
 use bytes::Bytes;
 use hopwire_model::letter::{self, Letter};
 use hopwire_model::schema::ARGUMENT_BYTES_MAX;
 use hopwire_model::value::Token;
-use hopwire_model::{Call, ObjectId, Revision, Schema, Verdict, Version, Write};
+use hopwire_model::{Call, ObjectId, Role, Schema, Verdict, Version, Write};
 
 use crate::footprint::{ADDRESSED, Footprint, Handle};
-use crate::host::Transaction;
-use crate::machine::are_values_of;
 use crate::refusal::Refusal;
+use crate::transaction::{Transaction, are_values_of};
 use crate::{Finished, Invocation, Need};
 
 /// A delivery reads the letter first. The target then takes its place as the addressed object.
@@ -36,7 +35,7 @@ pub(crate) fn send(
         return Err(Refusal::misuse("the arguments do not match the schema"));
     }
     let (Invocation { call, program, time, .. }, sending) =
-        (&transaction.invocation, transaction.call());
+        (transaction.invocation, transaction.call());
     let letter = Letter {
         caller: sending.caller.clone(),
         sender: sending.object.clone(),
@@ -46,9 +45,10 @@ pub(crate) fn send(
         due_ms,
         program: *program,
         refusal: None,
+        retries: 0,
     };
     let id = letter.id(call.receipt_key(), *time, transaction.footprint.letters());
-    transaction.footprint.insert_new(id, letter.encode())
+    transaction.footprint.insert_new(id, letter.encode(), transaction.invocation)
 }
 
 /// Returns whether the letter was still waiting. One that was refused stays, to be seen.
@@ -69,14 +69,36 @@ fn waiting(plain: Option<&[u8]>) -> Option<Letter> {
     Letter::decode(plain?).filter(|letter| letter.refusal.is_none())
 }
 
+/// Whether an operator says what is to become of a letter.
+pub(crate) fn is_decision(Call { caller, message, .. }: &Call) -> bool {
+    caller.role == Role::Operator && [letter::RETRY, letter::DISCARD].contains(&message.as_str())
+}
+
+/// Makes a refused letter due at once, or destroys it.
+pub(crate) fn decide(transaction: &mut Transaction) -> Result<(), Refusal> {
+    let Invocation { call, time, .. } = transaction.invocation;
+    let touched = transaction.footprint.get(ADDRESSED)?;
+    touched.check_exists()?;
+    let refused = touched.plain().and_then(Letter::decode).filter(|it| it.refusal.is_some());
+    let letter = refused.ok_or(Refusal::StillWaiting)?;
+    match call.message.as_str() {
+        letter::RETRY => touched.rewrite(letter.again_at(time.millisecond()).encode()),
+        _ => touched.discard(),
+    }
+    Ok(())
+}
+
 /// Takes up the letter that a transaction is addressed to, and says whom it is for.
 pub(crate) fn unseal(transaction: &mut Transaction) -> Result<Need, Refusal> {
-    let Invocation { call, time, .. } = &transaction.invocation;
-    if *call != letter::delivery(&call.object) {
+    let Invocation { call, time, .. } = transaction.invocation;
+    if !call.is_delivery() {
         return Err(Refusal::NotCourier);
     }
     let touched = transaction.footprint.get(ADDRESSED)?;
-    let letter = waiting(touched.plain()).ok_or_else(|| Refusal::NotFound(call.object.clone()))?;
+    let is_its_turn = |letter: &Letter| *call == letter::delivery(&call.object, letter.retries);
+    let letter = waiting(touched.plain())
+        .filter(is_its_turn)
+        .ok_or_else(|| Refusal::NotFound(call.object.clone()))?;
     if letter.due() > Some(*time) {
         return Err(Refusal::NotDue);
     }
@@ -93,7 +115,7 @@ pub(crate) fn hand_over(
 ) -> Result<(), Refusal> {
     let inserted = transaction.footprint.insert(target, version);
     transaction.footprint.swap(ADDRESSED, DELIVERED);
-    transaction.enclosed = Some(enclosed_call(transaction, schema)?);
+    transaction.enclosed = Some(enclosed_call(transaction, schema)?.into());
     inserted.map(drop)
 }
 
@@ -108,14 +130,16 @@ pub(crate) fn enclosed_call(
     let Some(declared) = schema.kind(object.kind()).and_then(|kind| kind.message(&message)) else {
         return Err(Refusal::UnknownMessage { object, message });
     };
+    transaction.retry = declared.retry;
     let named = serde_json::from_str(&arguments).map_err(|_| Refusal::BadArguments)?;
     let arguments = declared.encode_arguments(&named).map_err(|_| Refusal::BadArguments)?;
     Ok(Call { object, message, arguments, caller, key: transaction.invocation.call.key.clone() })
 }
 
 /// Ends a delivery. If the target refused, nothing that it did is kept, but the transaction
-/// commits all the same: it writes the refusal in the letter, and returns its code.
-pub(crate) fn finish(mut footprint: Footprint, verdict: Verdict, revision: Revision) -> Finished {
+/// commits all the same: it rewrites the letter, and returns the refusal's code.
+pub(crate) fn finish(transaction: Transaction, verdict: Verdict) -> Finished {
+    let Transaction { invocation, revision, mut footprint, retry, .. } = transaction;
     footprint.swap(ADDRESSED, DELIVERED);
     let letter = footprint.get(ADDRESSED).ok().and_then(|letter| waiting(letter.plain_as_read()));
     let mut finished = footprint.finish(verdict, revision);
@@ -123,9 +147,11 @@ pub(crate) fn finish(mut footprint: Footprint, verdict: Verdict, revision: Revis
         let mut result = Vec::new();
         Token::String(&code).write(&mut result);
         finished.verdict = Verdict::Returned(Bytes::from(result));
-        finished.forgone.clear();
-        let refused = Letter { refusal: Some((code, message)), ..letter };
-        finished.claims[0].write = Some(Write::Put(revision, refused.encode()));
+        let rewritten = match retry.filter(|policy| letter.retries < policy.times) {
+            Some(policy) => letter.again_at(invocation.time.millisecond() + policy.every_ms),
+            None => Letter { refusal: Some((code, message)), ..letter },
+        };
+        finished.claims[0].write = Some(Write::Put(revision, rewritten.encode()));
     }
     finished
 }

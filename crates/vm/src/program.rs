@@ -1,182 +1,149 @@
-//! Turns untrusted bytes into a program that is safe to run, to move and to reuse.
-//!
-//! All three need the whole of an instance's state to be its memory and its exported globals.
-//! So a module may not keep state anywhere else: in a table, a dropped segment or a hidden global.
+//! A program: compiled code, and the image that its transactions begin from.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use hopwire_model::Schema;
-use wasmi::{CompilationMode, Config, Engine, Linker, Module};
-use wasmparser::{ExternalKind, FunctionBody, Operator, Parser, Payload, ValType};
+use hopwire_model::schema::{Kind, Message};
+use hopwire_model::{Call, Digest, Schema};
 
-use crate::guest::Guest;
-use crate::host::{self, Host};
-use crate::limits::{CALL_DEPTH_MAX, GLOBALS_MAX, LOCALS_MAX, MODULE_BYTES_MAX, STACK_BYTES_MAX};
-use crate::place::{FILES_SECTION, Files};
+use crate::engine::{Code, Engine, Instance, Interpreter};
+use crate::limits::STACK_BYTES_MAX;
+use crate::memory::{Cell, Image};
+use crate::module::{InvalidModule, Module};
+use crate::place::Places;
+use crate::script::Script;
+use crate::{EngineFailure, declaration, limits, meter};
 
-const SCHEMA_SECTION: &str = "hopwire.schema";
+pub(crate) const SCHEMA_SECTION: &str = "hopwire.schema";
+pub(crate) const ASYNCIFY_STATE: &str = "__asyncify_state";
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum InvalidModule {
-    #[error("the module is larger than {MODULE_BYTES_MAX} bytes; split the program")]
-    TooLarge,
-    #[error("not a valid WebAssembly module ({0}); make one with `hopwire build`")]
-    Malformed(String),
-    #[error("the module needs one `{SCHEMA_SECTION}` section; make it with `hopwire build`")]
-    NoSchema,
-    #[error("the module's schema is not valid: {0}")]
-    Schema(String),
-    #[error("the module cannot be instantiated ({0}); see docs/guest-abi.md for what it may use")]
-    Unlinkable(String),
-    #[error("the module must export `{0}`, with the type given in docs/guest-abi.md")]
-    MissingExport(String),
-    #[error("the module has {0}, which a program may not; see docs/guest-abi.md")]
-    Forbidden(&'static str),
-}
-
-impl From<wasmparser::BinaryReaderError> for InvalidModule {
-    fn from(error: wasmparser::BinaryReaderError) -> Self {
-        Self::Malformed(error.message().lines().next().unwrap_or_default().into())
-    }
-}
-
-/// Checks everything that [`crate::Machine::load`] does, and returns what the module declares.
-/// It runs none of the module's code.
+/// Checks that a module can be compiled and run, and returns what it declares. It neither compiles
+/// nor runs it, and takes time in proportion to its size.
 pub fn inspect(module: &[u8]) -> Result<Schema, InvalidModule> {
-    let program = Program::compile(module)?;
-    Guest::instantiate(&program)?;
-    Ok(Arc::unwrap_or_clone(program.schema))
+    if let Some(script) = Script::parse(module)? {
+        return Ok(script.schema);
+    }
+    Ok(Interface::of(&Module::parse(module)?)?.schema)
 }
 
-pub(crate) struct Program {
-    pub schema: Arc<Schema>,
-    pub module: Module,
-    pub linker: Linker<Host>,
-    /// The names under which its mutable globals are exported.
-    pub globals: Vec<String>,
-    pub files: Files,
+/// A compiled module. Machines on any thread may share it.
+pub struct Program {
+    pub(crate) digest: Digest,
+    pub(crate) schema: Arc<Schema>,
+    /// It has no data of its own, so programs that differ only in their images can share it.
+    pub(crate) code: Arc<dyn Code>,
+    /// Replaces `code` once a run has shown that its native frames can outgrow their counted size.
+    pub(crate) interpreted: OnceLock<Arc<dyn Code>>,
+    pub(crate) metered: Vec<u8>,
+    pub(crate) image: Image,
+    pub(crate) pages_max: u32,
+    pub(crate) asyncify_state: Cell,
+    pub(crate) places: Option<Places>,
+    pub(crate) is_script: bool,
+}
+
+/// One of a program's messages or queries.
+#[derive(Clone, Copy)]
+pub(crate) struct Entry<'a> {
+    pub kind: &'a Kind,
+    pub message: &'a Message,
+    /// Its place among all the handlers of the schema.
+    pub number: usize,
+    pub is_query: bool,
 }
 
 impl Program {
-    pub fn compile(bytes: &[u8]) -> Result<Self, InvalidModule> {
-        if bytes.len() > MODULE_BYTES_MAX {
-            return Err(InvalidModule::TooLarge);
+    pub fn schema(&self) -> &Arc<Schema> {
+        &self.schema
+    }
+
+    pub(crate) fn compile(
+        engine: &impl Engine,
+        digest: Digest,
+        module: &[u8],
+    ) -> Result<Self, InvalidModule> {
+        if let Some(script) = Script::parse(module)? {
+            return script.compile(engine, digest);
         }
-        let survey = Survey::of(bytes)?;
-        // An engine never frees code, so each program has its own.
-        let engine = engine();
-        // Left to itself, the translator looks at each instruction before the validator does.
-        let module = Module::validate(&engine, bytes)
-            .and_then(|()| Module::new(&engine, bytes))
-            .map_err(|error| InvalidModule::Malformed(error.to_string()))?;
-        let [section] = survey.schemas[..] else { return Err(InvalidModule::NoSchema) };
-        let globals = survey.mutable_globals.into_values().collect::<Option<_>>();
+        let module = Module::parse(module)?;
+        let Interface { schema, entries, asyncify_state } = Interface::of(&module)?;
+        let metered = meter::instrument(&module, &entries)?;
         Ok(Self {
-            schema: Arc::new(crate::declaration::parse(section)?),
-            module,
-            linker: host::linker(&engine).expect("the host's functions have distinct names"),
-            globals: globals.ok_or(InvalidModule::Forbidden("a mutable global not exported"))?,
-            files: survey.files,
+            digest,
+            schema: Arc::new(schema),
+            code: engine.compile(&metered)?,
+            interpreted: OnceLock::new(),
+            metered,
+            image: module.image(),
+            pages_max: module.pages_max,
+            asyncify_state,
+            places: Places::of(&module),
+            is_script: false,
         })
     }
-}
 
-fn engine() -> Engine {
-    let mut config = Config::default();
-    config
-        .consume_fuel(true)
-        // Lazy compilation is charged as fuel, to whichever transaction happens to come first.
-        .compilation_mode(CompilationMode::Eager)
-        .set_max_recursion_depth(CALL_DEPTH_MAX)
-        .set_max_stack_height(STACK_BYTES_MAX)
-        .ignore_custom_sections(true)
-        .wasm_multi_memory(false)
-        .wasm_memory64(false)
-        .wasm_tail_call(false);
-    Engine::new(&config)
-}
-
-/// What one pass over a module finds.
-#[derive(Default)]
-struct Survey<'a> {
-    schemas: Vec<&'a [u8]>,
-    files: Files,
-    /// By index, each with the name it is exported under. None is imported: it would not link.
-    mutable_globals: BTreeMap<u32, Option<String>>,
-}
-
-impl<'a> Survey<'a> {
-    fn of(bytes: &'a [u8]) -> Result<Self, InvalidModule> {
-        let mut survey = Self::default();
-        Parser::new(0).parse_all(bytes).try_for_each(|payload| survey.visit(payload?))?;
-        Ok(survey)
+    pub(crate) fn interpret_from_now_on(&self) {
+        if let Ok(code) = Interpreter.compile(&self.metered) {
+            self.interpreted.get_or_init(|| code);
+        }
     }
 
-    fn visit(&mut self, payload: Payload<'a>) -> Result<(), InvalidModule> {
-        match payload {
-            Payload::StartSection { .. } => {
-                return Err(InvalidModule::Forbidden("a start section"));
-            }
-            Payload::CodeSectionEntry(body) => check_code(&body)?,
-            Payload::CustomSection(section) if section.name() == SCHEMA_SECTION => {
-                self.schemas.push(section.data());
-            }
-            Payload::CustomSection(section) if section.name() == FILES_SECTION => {
-                self.files = Files::new(section.data());
-            }
-            Payload::GlobalSection(globals) => {
-                for (index, global) in (0..).zip(globals) {
-                    self.visit_global(index, global?.ty)?;
-                }
-            }
-            Payload::ExportSection(exports) => {
-                for export in exports {
-                    let export = export?;
-                    if export.kind == ExternalKind::Global
-                        && let Some(name) = self.mutable_globals.get_mut(&export.index)
-                    {
-                        *name = Some(export.name.into());
-                    }
-                }
-            }
-            _ => {}
+    /// A new instance, which holds the image. A script's is larger than its engine's code declares.
+    pub(crate) fn instantiate(&self) -> Result<Box<dyn Instance>, EngineFailure> {
+        let mut instance = self.interpreted.get().unwrap_or(&self.code).instantiate()?;
+        if let growth @ 1.. = self.image.pages - instance.memory().pages() {
+            instance.grow(growth)?;
         }
-        Ok(())
+        instance.memory().load(&self.image);
+        Ok(instance)
     }
 
-    fn visit_global(
-        &mut self,
-        index: u32,
-        ty: wasmparser::GlobalType,
-    ) -> Result<(), InvalidModule> {
-        if index as usize >= GLOBALS_MAX {
-            return Err(InvalidModule::Forbidden("too many globals"));
-        }
-        if matches!(ty.content_type, ValType::Ref(_) | ValType::V128) {
-            return Err(InvalidModule::Forbidden("a global that is not a number"));
-        }
-        if ty.mutable {
-            self.mutable_globals.insert(index, None);
-        }
-        Ok(())
+    pub(crate) fn entry(&self, call: &Call) -> Option<Entry<'_>> {
+        let (kinds, name) = (&self.schema.kinds, call.object.kind());
+        let place = kinds.iter().position(|kind| kind.name == name)?;
+        let (kind, before) = (&kinds[place], &kinds[..place]);
+        let (index, message) =
+            kind.handlers().enumerate().find(|(_, it)| it.name == call.message)?;
+        let number = before.iter().map(|kind| kind.handlers().count()).sum::<usize>() + index;
+        Some(Entry { kind, message, number, is_query: index >= kind.messages.len() })
+    }
+
+    pub(crate) fn fuel_max(&self) -> i32 {
+        (if self.is_script { limits::SCRIPT_FUEL_MAX } else { limits::FUEL_MAX }) as i32
+    }
+
+    pub(crate) fn memory_bytes_max(&self) -> usize {
+        if self.is_script { limits::SCRIPT_MEMORY_BYTES_MAX } else { limits::MEMORY_BYTES_MAX }
+    }
+
+    pub(crate) fn stack_bytes(&self) -> usize {
+        STACK_BYTES_MAX.min(self.image.pages as usize * limits::PAGE_BYTES)
     }
 }
 
-fn check_code(body: &FunctionBody) -> Result<(), InvalidModule> {
-    let locals = body.get_locals_reader()?.into_iter().map(|run| run.map(|(n, _)| u64::from(n)));
-    if locals.sum::<Result<u64, _>>()? > LOCALS_MAX {
-        return Err(InvalidModule::Forbidden("a function with too many locals"));
-    }
-    body.get_operators_reader()?.into_iter().try_for_each(|operator| match operator? {
-        Operator::TableSet { .. }
-        | Operator::TableGrow { .. }
-        | Operator::TableFill { .. }
-        | Operator::TableCopy { .. }
-        | Operator::TableInit { .. } => Err(InvalidModule::Forbidden("code that changes a table")),
-        Operator::DataDrop { .. } | Operator::ElemDrop { .. } => {
-            Err(InvalidModule::Forbidden("code that drops a segment"))
+/// What a module must declare and export.
+struct Interface {
+    schema: Schema,
+    /// The function of each message, by [`Entry::number`].
+    entries: Vec<u32>,
+    asyncify_state: Cell,
+}
+
+impl Interface {
+    fn of(module: &Module) -> Result<Self, InvalidModule> {
+        let [section] = Vec::from_iter(module.custom_sections(SCHEMA_SECTION))[..] else {
+            return Err(InvalidModule::NoSchema);
+        };
+        let schema = declaration::parse(section)?;
+        let Some(asyncify_state) = module.variable(ASYNCIFY_STATE) else {
+            return Err(InvalidModule::MissingExport(ASYNCIFY_STATE.into()));
+        };
+        let mut entries = Vec::new();
+        for kind in &schema.kinds {
+            for message in kind.handlers() {
+                let name = format!("{}.{}", kind.name, message.name);
+                entries.push(module.entry(&name).ok_or(InvalidModule::MissingExport(name))?);
+            }
         }
-        _ => Ok(()),
-    })
+        Ok(Self { schema, entries, asyncify_state })
+    }
 }

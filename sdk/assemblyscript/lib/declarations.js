@@ -7,7 +7,7 @@ const SCALARS = { bool: "bool", boolean: "bool", i32: "i32", i64: "i64", string:
 const ZEROS = { bool: "false", i32: "0", i64: "0", string: '""' };
 const BITS = { i32: 32, i64: 64 };
 const SENDERS = ["owner", "members"];
-const DECORATORS = ["message", "create", "owner", "inline", "lazy", "unsafe", "operator"];
+const DECORATORS = ["message", "create", "owner", "shared", "inline", "lazy", "unsafe", "operator"];
 const RESERVED_MESSAGES = ["history", "owner", "requests"];
 
 /** A mistake in the program, with the place where it is. */
@@ -59,7 +59,7 @@ export function checkTypeNames(kinds, program) {
 /** Anywhere else the compiler would pass over them in silence. */
 function refuseStrayDecorators(node) {
   if (hasDecorator(node, "object")) throw new SourceError(node, "@object marks a class at the top of a file, outside any namespace");
-  const stray = ["message", "create", "owner"].find((name) => hasDecorator(node, name));
+  const stray = ["message", "create", "owner", "shared"].find((name) => hasDecorator(node, name));
   if (stray) throw new SourceError(node, `@${stray} means nothing outside an @object class`);
   childrenOf(node).forEach(refuseStrayDecorators);
 }
@@ -90,14 +90,14 @@ function readKind(node, scope) {
   const fields = node.members.filter(isField).map((member) => readField(member, scope));
   const messages = node.members.filter(isMessage).map((member) => readMessage(member, scope));
   const owner = readOwner(node, fields, messages);
-  return { node, name: scope.kinds.get(node.name.text), fields, messages, owner };
+  return { node, name: scope.kinds.get(node.name.text), fields, messages, owner, shared: readShared(node, fields, owner) };
 }
 
 /** They say who may see and send, so none is passed over in silence. */
 function checkDecorators(member) {
   const names = (member.decorators ?? []).map(({ name }) => name.text ?? name.expression.text);
   const unknown = names.find((name) => !DECORATORS.includes(name));
-  if (unknown) throw new SourceError(member, `@${unknown} means nothing here; use @message, @create or @owner`);
+  if (unknown) throw new SourceError(member, `@${unknown} means nothing here; use @message, @create, @owner or @shared`);
   if (names.filter((name) => ["message", "create"].includes(name)).length > 1) {
     throw new SourceError(member, "a method has only one @message or @create");
   }
@@ -115,6 +115,17 @@ function readOwner(node, fields, messages) {
     throw new SourceError(forOwner.node, "mark the field that names the owner with @owner");
   }
   return owner?.name;
+}
+
+/** The tallies that are not private. Only a kind with an owner and a tally has such a list. */
+function readShared(node, fields, owner) {
+  const tallies = fields.filter((field) => field.type === "tally");
+  const shared = node.members.filter((member) => hasDecorator(member, "shared")).map((member) => {
+    const tally = tallies.find((field) => field.node === member);
+    if (!tally) throw new SourceError(member, "@shared marks a tally, whose room any member may then ask about");
+    return tally.name;
+  });
+  return owner && tallies.length > 0 ? shared : undefined;
 }
 
 /** What `@message("owner")` or `@create("members")` says. Nothing means operators only. */

@@ -61,6 +61,7 @@ test("a mistake in who owns or may send is an error, never an open or shut door"
     ['@owner a: string; @message("members") @message("owner") m(): void {}', /only one @message/],
     ["@onwer firm: string;", /@onwer means nothing/],
     ["@owner firm: i64;", /a string field/],
+    ["@owner firm: string; @shared cap: i64;", /@shared marks a tally/],
     ["@owner m(): void {}", /a string field/],
     ["@owner a: string; @owner b: string;", /only one @owner/],
   ]) {

@@ -9,7 +9,7 @@ import { build } from "../lib/build.js";
 
 const ROOT = fileURLToPath(new URL("../../..", import.meta.url));
 const programs = readdirSync(path.join(ROOT, "programs"), { withFileTypes: true })
-  .filter((entry) => entry.isDirectory())
+  .filter((entry) => entry.isDirectory() && !entry.name.endsWith("-typescript"))
   .map((entry) => `programs/${entry.name}`);
 
 for (const folder of ["crates/vm/tests/fixture", ...programs]) {

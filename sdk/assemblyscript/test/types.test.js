@@ -8,7 +8,7 @@ import ts from "typescript";
 
 const SDK = fileURLToPath(new URL("..", import.meta.url));
 const ROOT = path.join(SDK, "../..");
-const TEMPLATE = "crates/hopwire/src/template/assemblyscript";
+const TEMPLATE = "crates/cli/src/template/assemblyscript";
 const TYPES = ["types/hopwire.d.ts", "node_modules/assemblyscript/std/assembly/index.d.ts"];
 
 for (const folder of [TEMPLATE, "programs/tallyhall"]) {

@@ -6,6 +6,9 @@ declare function object(constructor: Function): void;
 /** Marks the string field that names the member to whom the object belongs. */
 declare function owner(target: Object, field: string): void;
 
+/** Marks a tally to which any member may make a bounded add, and so learn its room. */
+declare function shared(target: Object, field: string): void;
+
 /** Who may send a message besides operators: the member that owns the object, or any member. */
 declare type Senders = "owner" | "members";
 
@@ -38,6 +41,12 @@ declare class Ref<T> {
   constructor();
   /** `Ref.named<Account>("acme")` is `account:acme`. */
   static named<T>(name: string): Ref<T>;
+  /**
+   * `Ref.dated<Order>("7@acme")` is `order:~MILLISECONDS-7@acme`, dated by this request. Use it for
+   * what will be destroyed: the cluster need not remember such an id for ever. It is not `now()`,
+   * and costs nothing. Other requests may share the millisecond, so the name must tell them apart.
+   */
+  static dated<T>(name: string): Ref<T>;
   /** The reference to an object in hand, such as `this`. */
   static to<T>(object: T): Ref<T>;
   /** As `get` on each, but their controllers are asked all at once, and the program stays put. */
@@ -53,7 +62,7 @@ declare class Ref<T> {
   get(): T;
   find(): T | null;
   exists(): bool;
-  /** Makes the object, with default fields. Refuses with `already_exists` or `destroyed`. */
+  /** Makes the object, with default fields. Refuses if its id was ever used, or is out of date. */
   create(): T;
   /** Ends the object. Its history stays, and its id is never used again. */
   destroy(): void;

@@ -1,7 +1,18 @@
 """The Python client for Hopwire. `Client` blocks; `AsyncClient` is the same for asyncio."""
 
-from ._answers import Append, Committed, Entry, Object, Transaction
-from ._async_client import AsyncClient
+from ._answers import (
+    Append,
+    Change,
+    Committed,
+    Cut,
+    Entry,
+    Event,
+    Object,
+    Page,
+    Queried,
+    Transaction,
+)
+from ._async_client import AsyncClient, Search
 from ._client import Client
 from ._errors import Aborted, HopwireError, Refused, Rejected, Unknown
 
@@ -9,13 +20,19 @@ __all__ = [
     "Aborted",
     "Append",
     "AsyncClient",
+    "Change",
     "Client",
     "Committed",
+    "Cut",
     "Entry",
+    "Event",
     "HopwireError",
     "Object",
+    "Page",
+    "Queried",
     "Refused",
     "Rejected",
+    "Search",
     "Transaction",
     "Unknown",
 ]

@@ -2,38 +2,63 @@
 
 import dataclasses
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, TypeVar
+from datetime import date, datetime
+from typing import TYPE_CHECKING, Any, Generic
 
 if TYPE_CHECKING:
     from _typeshed import DataclassInstance
+    from typing_extensions import TypeVar
 
+    # Python itself takes no default before 3.13.
+    Result = TypeVar("Result", covariant=True, default=Any)
+    State = TypeVar("State", covariant=True, default=dict[str, Any])
+else:
+    from typing import TypeVar
+
+    Result = TypeVar("Result", covariant=True)
+    State = TypeVar("State", covariant=True)
+
+#: A history identifier, or a time, which means the cut just before it. A date is midnight in UTC.
+Cut = str | date
 Answer = TypeVar("Answer", bound="DataclassInstance")
 
 
 @dataclass(frozen=True, slots=True)
-class Committed:
+class Committed(Generic[Result]):
     """A transaction that is saved. A resend with `key` gets the same `history_id` and `result`."""
 
     key: str
     history_id: str
-    result: Any
+    result: Result
     hops: int
     attempts: int
+    #: The time of `history_id`. Only an older node leaves it out.
+    committed_at: datetime | None = None
 
 
 @dataclass(frozen=True, slots=True)
-class Object:
+class Queried(Generic[Result]):
+    """What a query returned at the cut `at`, whose time is `time`."""
+
+    result: Result
+    at: str
+    time: datetime
+
+
+@dataclass(frozen=True, slots=True)
+class Object(Generic[State]):
     """A living object as of the cut `at`. `history_id` is the transaction that last changed it."""
 
     id: str
     seq: int
     history_id: str
-    fields: dict[str, Any]
+    time: datetime = dataclasses.field(kw_only=True)
+    fields: State
     at: str
 
 
 @dataclass(frozen=True, slots=True)
-class Entry:
+class Entry(Generic[State]):
     """One step of a history, made by the send whose key is `request`.
 
     `fields` is the state after it, and None after a destroy.
@@ -41,10 +66,39 @@ class Entry:
 
     seq: int
     history_id: str
+    time: datetime = dataclasses.field(kw_only=True)
     request: str
     change: str
-    fields: dict[str, Any] | None
+    fields: State | None
     hash: str
+
+
+@dataclass(frozen=True, slots=True)
+class Page(Generic[State]):
+    """A part of an index. It may be short: the list ends when `next` is None."""
+
+    objects: tuple[Object[State], ...]
+    next: str | None
+    at: str
+
+
+@dataclass(frozen=True, slots=True)
+class Change(Generic[State]):
+    """What a transaction did to a watched object. `fields` is None after a destroy."""
+
+    object: str
+    seq: int
+    change: str
+    fields: State | None
+
+
+@dataclass(frozen=True, slots=True)
+class Event(Generic[State]):
+    """What one transaction changed of a member's objects. With none, it is only a newer place."""
+
+    history_id: str
+    time: datetime
+    entries: tuple[Change[State], ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -63,6 +117,7 @@ class Transaction:
     """A whole transaction. Its `outcome` is "committed", or "refused" with a `code`."""
 
     history_id: str
+    time: datetime = dataclasses.field(kw_only=True)
     object: str
     message: str
     arguments: Any
@@ -73,9 +128,14 @@ class Transaction:
     result: Any
     entries: tuple[Append, ...]
     code: str | None = None
+    #: Only for a letter that was refused: its `target`, `message`, `refused`, `tries` and `again`.
+    delivery: dict[str, Any] | None = None
 
 
 def build(answer: type[Answer], body: dict[str, Any], **known: Any) -> Answer:
     """Passes over the members that a newer node may have added."""
     names = (field.name for field in dataclasses.fields(answer))
-    return answer(**{name: body[name] for name in names if name in body} | known)
+    members = {name: body[name] for name in names if name in body}
+    for name in members.keys() & {"time", "committed_at"}:
+        members[name] = datetime.fromisoformat(members[name])
+    return answer(**members | known)

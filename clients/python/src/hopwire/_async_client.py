@@ -1,18 +1,48 @@
 """The client for asyncio."""
 
-import json
 import secrets
 from collections.abc import AsyncIterator, Iterable, Mapping
-from typing import Any, Self, Unpack
+from typing import Any, Self, TypedDict, Unpack
 
-from ._answers import Append, Committed, Entry, Object, Transaction, build
+from ._answers import (
+    Append,
+    Committed,
+    Cut,
+    Entry,
+    Event,
+    Object,
+    Page,
+    Queried,
+    Transaction,
+    build,
+)
 from ._cluster import Cluster, Options
 from ._errors import HopwireError, Rejected
 from ._http import Request, header_text, path
+from ._values import encode
+from ._watch import watch
 
 _PAGE = 1000
 _COMMITTED = ("outcome", "history_id", "result", "hops", "attempts")
+_QUERIED = ("result", "at", "time")
 _OBJECT = ("id", "seq", "history_id", "fields", "at")
+
+
+class Search(TypedDict, total=False):
+    """Which part of an index to read."""
+
+    #: The field after those that were given is at least this.
+    start: object
+    #: That field is below this.
+    stop: object
+    descending: bool
+    #: Only ids that end in `@home`. Then only that home's controllers need be up.
+    home: str | None
+    limit: int | None
+    #: The last page's `next`. It never expires.
+    after: str | None
+    #: The last page's `at`, to stay at one cut. It lasts a minute.
+    at: Cut | None
 
 
 class AsyncClient:
@@ -45,16 +75,33 @@ class AsyncClient:
         """
         key = secrets.token_hex(16) if key is None else header_text("key", key)
         headers = {"Idempotency-Key": key, "Content-Type": "application/json"}
-        text = json.dumps(dict(arguments or {}), allow_nan=False, ensure_ascii=False)
-        # Half of a surrogate pair has no UTF-8. It is escaped, for the node to reject.
-        body = text.encode(errors="backslashreplace")
-        target = path("objects", object, message)
-        request = Request("POST", target, headers, body, _COMMITTED, object, key)
+        target, body = path("objects", object, message), encode(dict(arguments or {}))
+        request = Request("POST", target, headers, body, _COMMITTED, object, key, message)
         try:
             return build(Committed, await self._cluster.ask(request), key=key)
         except HopwireError as failure:
             failure.key = key
             raise
+
+    async def query(
+        self,
+        object: str,
+        query: str,
+        arguments: Mapping[str, Any] | None = None,
+        *,
+        at: Cut | None = None,
+    ) -> Queried:
+        """Runs one of the program's queries at the cut `at`, or else now. It leaves no record.
+
+        Raises `Refused` if the program says no.
+        """
+        target, body = (
+            path("objects", object, "queries", query, at=at),
+            encode(dict(arguments or {})),
+        )
+        headers = {"Content-Type": "application/json"}
+        answer = await self._cluster.ask(Request("POST", target, headers, body, _QUERIED, object))
+        return build(Queried, answer)
 
     async def receipt(self, object: str, key: str) -> Committed | None:
         """The stored answer to a send; a refusal is raised. None if it has not settled so far."""
@@ -62,7 +109,7 @@ class AsyncClient:
         body = await self._fetch_unless_absent(wanted, *_COMMITTED, object=object, key=key)
         return None if body is None else build(Committed, body, key=key)
 
-    async def get(self, object: str, *, at: str | None = None) -> Object | None:
+    async def get(self, object: str, *, at: Cut | None = None) -> Object | None:
         """An object at the cut `at`, or else now. None if it does not exist there."""
         wanted = path("objects", object, at=at)
         body = await self._fetch_unless_absent(wanted, *_OBJECT, object=object)
@@ -72,12 +119,30 @@ class AsyncClient:
         """A history identifier that covers everything acknowledged before the call."""
         return str((await self._fetch(path("now"), "history_id"))["history_id"])
 
+    async def dated_id(self, kind: str, name: str) -> str:
+        """`kind:~MILLISECONDS-name`, dated by the cluster's clock. `name` may end in `@home`.
+
+        It can be created only within an hour, so the cluster need not remember it for ever once
+        it is destroyed. Keep it with the key: a resend must name the same id.
+        """
+        return f"{kind}:~{(await self._fetch(path('now')))['milliseconds']}-{name}"
+
     async def history(
-        self, object: str, *, after: int = 0, at: str | None = None
+        self,
+        object: str,
+        *,
+        after: int = 0,
+        at: Cut | None = None,
+        start: Cut | None = None,
+        stop: Cut | None = None,
     ) -> AsyncIterator[Entry]:
-        """An object's entries beyond the number `after`, up to the cut `at` or else to now."""
+        """An object's entries beyond the number `after`, up to the cut `at` or else to now.
+
+        With `start` and `stop`, only those between the two cuts.
+        """
+        span = {"from": start, "to": stop}
         while True:
-            wanted = path("objects", object, "history", after=after, at=at, limit=_PAGE)
+            wanted = path("objects", object, "history", after=after, at=at, limit=_PAGE, **span)
             page = await self._fetch(wanted, "entries", "at", object=object)
             if not page["entries"]:
                 return
@@ -86,7 +151,7 @@ class AsyncClient:
             after, at = page["entries"][-1]["seq"], page["at"]
 
     async def feed(
-        self, *, after: str | None = None, at: str | None = None
+        self, *, after: Cut | None = None, at: Cut | None = None
     ) -> AsyncIterator[Transaction]:
         """Every transaction beyond `after`, once and in order, up to `at` or else to now.
 
@@ -104,7 +169,7 @@ class AsyncClient:
                 return
             after = page["next"]
 
-    async def list(self, kind: str, *, at: str | None = None) -> AsyncIterator[Object]:
+    async def list(self, kind: str, *, at: Cut | None = None) -> AsyncIterator[Object]:
         """The objects of a kind at one cut, in order of id. For auditors and operators."""
         after = None
         while True:
@@ -115,6 +180,30 @@ class AsyncClient:
                 yield build(Object, listed, at=at)
             if after is None:
                 return
+
+    async def page(self, kind: str, index: str, *values: object, **search: Unpack[Search]) -> Page:
+        """One page of an index, among the objects whose first fields have these `values`.
+
+        A member gives its own name first.
+        """
+        query: dict[str, Any] = {**search, "index": index, "is": encode(values).decode()}
+        for bound, name in (("start", "from"), ("stop", "to")):
+            if (value := query.pop(bound, None)) is not None:
+                query[name] = encode(value).decode()
+        query["order"] = "desc" if query.pop("descending", False) else query.get("order")
+        page = await self._fetch(path("kinds", kind, "objects", **query), "objects", "next", "at")
+        objects = tuple(build(Object, listed, at=page["at"]) for listed in page["objects"])
+        return build(Page, page, objects=objects)
+
+    def watch(
+        self, *kinds: str, after: Cut | None = None, member: str | None = None
+    ) -> AsyncIterator[Event]:
+        """What each transaction changes of a member's objects of these kinds, once and in order.
+
+        `after` is the last `history_id` that you dealt with, or a page's `at`. It reconnects by
+        itself, and raises if it has made no progress when patience runs out.
+        """
+        return watch(self._cluster, ",".join(kinds), after, member)
 
     async def close(self) -> None:
         """Closes the connections. Sends that are still open end as `Unknown`."""

@@ -8,8 +8,8 @@ from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator, Mappin
 from concurrent.futures import Future
 from typing import Any, Self, TypeVar, Unpack
 
-from ._answers import Committed, Entry, Object, Transaction
-from ._async_client import AsyncClient
+from ._answers import Committed, Cut, Entry, Event, Object, Page, Queried, Transaction
+from ._async_client import AsyncClient, Search
 from ._cluster import Options
 
 T = TypeVar("T")
@@ -51,11 +51,25 @@ class Client:
         """
         return self._run(self._client.send(object, message, arguments, key=key))
 
+    def query(
+        self,
+        object: str,
+        query: str,
+        arguments: Mapping[str, Any] | None = None,
+        *,
+        at: Cut | None = None,
+    ) -> Queried:
+        """Runs one of the program's queries at the cut `at`, or else now. It leaves no record.
+
+        Raises `Refused` if the program says no.
+        """
+        return self._run(self._client.query(object, query, arguments, at=at))
+
     def receipt(self, object: str, key: str) -> Committed | None:
         """The stored answer to a send; a refusal is raised. None if it has not settled so far."""
         return self._run(self._client.receipt(object, key))
 
-    def get(self, object: str, *, at: str | None = None) -> Object | None:
+    def get(self, object: str, *, at: Cut | None = None) -> Object | None:
         """An object at the cut `at`, or else now. None if it does not exist there."""
         return self._run(self._client.get(object, at=at))
 
@@ -63,20 +77,58 @@ class Client:
         """A history identifier that covers everything acknowledged before the call."""
         return self._run(self._client.now())
 
-    def history(self, object: str, *, after: int = 0, at: str | None = None) -> Iterator[Entry]:
-        """An object's entries beyond the number `after`, up to the cut `at` or else to now."""
-        return self._iterate(self._client.history(object, after=after, at=at))
+    def dated_id(self, kind: str, name: str) -> str:
+        """`kind:~MILLISECONDS-name`, dated by the cluster's clock. `name` may end in `@home`.
 
-    def feed(self, *, after: str | None = None, at: str | None = None) -> Iterator[Transaction]:
+        It can be created only within an hour, so the cluster need not remember it for ever once
+        it is destroyed. Keep it with the key: a resend must name the same id.
+        """
+        return self._run(self._client.dated_id(kind, name))
+
+    def history(
+        self,
+        object: str,
+        *,
+        after: int = 0,
+        at: Cut | None = None,
+        start: Cut | None = None,
+        stop: Cut | None = None,
+    ) -> Iterator[Entry]:
+        """An object's entries beyond the number `after`, up to the cut `at` or else to now.
+
+        With `start` and `stop`, only those between the two cuts.
+        """
+        return self._iterate(
+            self._client.history(object, after=after, at=at, start=start, stop=stop)
+        )
+
+    def feed(self, *, after: Cut | None = None, at: Cut | None = None) -> Iterator[Transaction]:
         """Every transaction beyond `after`, once and in order, up to `at` or else to now.
 
         To go on later, give the last `history_id` that you dealt with. For auditors and operators.
         """
         return self._iterate(self._client.feed(after=after, at=at))
 
-    def list(self, kind: str, *, at: str | None = None) -> Iterator[Object]:
+    def list(self, kind: str, *, at: Cut | None = None) -> Iterator[Object]:
         """The objects of a kind at one cut, in order of id. For auditors and operators."""
         return self._iterate(self._client.list(kind, at=at))
+
+    def page(self, kind: str, index: str, *values: object, **search: Unpack[Search]) -> Page:
+        """One page of an index, among the objects whose first fields have these `values`.
+
+        A member gives its own name first.
+        """
+        return self._run(self._client.page(kind, index, *values, **search))
+
+    def watch(
+        self, *kinds: str, after: Cut | None = None, member: str | None = None
+    ) -> Iterator[Event]:
+        """What each transaction changes of a member's objects of these kinds, once and in order.
+
+        `after` is the last `history_id` that you dealt with, or a page's `at`. It reconnects by
+        itself, and raises if it has made no progress when patience runs out.
+        """
+        return self._iterate(self._client.watch(*kinds, after=after, member=member))
 
     def close(self) -> None:
         """Closes the connections. Sends that are still open end as `Unknown`."""

@@ -5,19 +5,23 @@ import math
 import os
 import random
 import ssl
-from collections.abc import AsyncIterator, Iterable
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Coroutine, Iterable
+from contextlib import asynccontextmanager, suppress
 from dataclasses import replace
 from time import monotonic
 from typing import Any, TypedDict
 
 import aiohttp
+from yarl import URL
 
 from ._budget import ResendBudget
 from ._dates import Dates, Tries
+from ._discovery import choose_urls
 from ._errors import Aborted, HopwireError, Refused, Unknown
-from ._http import Request, header_text
+from ._gather import Batch, Gatherer
+from ._http import Request, Response, header_text
 from ._node import Node
+from ._window import Window
 
 #: Round trips that differ by less than this are equal, so that noise does not reorder a region.
 _NEAR_SECONDS = 0.005
@@ -25,6 +29,7 @@ _NEAR_SECONDS = 0.005
 _GRACE_SECONDS = 1.0
 #: With no other node to turn to, hanging up on a busy one gains nothing.
 _SILENCE_ALONE_SECONDS = 12.0
+_DISCOVER_EVERY_SECONDS = 5.0
 _PAUSE_FIRST_SECONDS = 0.01
 _PAUSE_MAX_SECONDS = 0.5
 #: Each open request takes a socket. Further ones wait their turn.
@@ -42,6 +47,9 @@ class Options(TypedDict, total=False):
     patience: float
     #: How long a node may answer nothing, not even a ping, before it is left. 1 by default.
     silence: float
+    #: Ask the cluster for its nodes every 5 s, use a near one of this client's own choosing, and
+    #: fall back on the URLs. Off by default, since it must reach the nodes' own addresses.
+    follow_nodes: bool
 
 
 class Cluster:
@@ -53,8 +61,17 @@ class Cluster:
         urls = [url for url in map(_trimmed, listed) if url]
         if not urls:
             raise ValueError("give the URL of at least one node")
-        silence = options.get("silence", 1.0 if len(urls) > 1 else _SILENCE_ALONE_SECONDS)
-        self._nodes = [Node(url, silence) for url in urls]
+        follows = options.get("follow_nodes", False)
+        self._is_alone = len(urls) == 1 and not follows
+        self._silence = options.get("silence", _SILENCE_ALONE_SECONDS if self._is_alone else 1.0)
+        self._given = [Node(url, self._silence) for url in urls]
+        #: Those that it has discovered, and then the rest of those that it was given.
+        self._nodes = self._given
+        #: All that it has ever used, by URL. Requests may still be open on any.
+        self._known = {node.url: node for node in self._given}
+        self._seed = os.urandom(16)
+        self._discover_at = -math.inf if follows else math.inf
+        self._background: set[asyncio.Task[None]] = set()
         self._timeout = options.get("timeout", 5.0)
         self._patience = options.get("patience", 30.0)
         token = _variable("HOPWIRE_TOKEN") if token is None else token
@@ -70,6 +87,8 @@ class Cluster:
         #: The process that opened the session. Its children share its sockets.
         self._process: int | None = None
         self._dates = Dates()
+        self._window = Window()
+        self._gatherer = Gatherer(self._post_batch)
         self._is_closed = False
 
     async def ask(self, request: Request) -> dict[str, Any]:
@@ -82,11 +101,13 @@ class Cluster:
             # A client that was idle is told the time this way. After a doubt, patience comes first.
             if isinstance(answer, Aborted) and answer.code == "too_old" and not doubt:
                 answer, wait = await self._ask_once(request, tries, deadline)
+            if request.stream and request.stream.has_advanced:
+                return {}
             if isinstance(answer, dict):
                 return answer
-            if isinstance(answer, Refused):
+            if isinstance(answer, Refused) or answer.code == "index_too_large":
                 raise answer
-            if isinstance(answer, Unknown) and request.method == "POST":
+            if isinstance(answer, Unknown) and request.message is not None:
                 doubt, tries.doubt = answer, tries.doubt or tries.latest
             may_pass = isinstance(answer, Aborted | Unknown) and not self._is_closed
             if may_pass and answer.code == "overloaded":
@@ -100,11 +121,21 @@ class Cluster:
             await asyncio.sleep(wait + random.uniform(0, max(longest, wait / 2)))
             longest = min(longest * 2, _PAUSE_MAX_SECONDS)
 
+    def until_closed(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Runs `work` in the background."""
+        task = asyncio.create_task(work)
+        self._background.add(task)
+        task.add_done_callback(self._background.discard)
+        return task
+
     async def close(self) -> None:
         self._is_closed = True
         if self._is_inherited():
             return
-        for node in self._nodes:
+        for task in self._background:
+            task.cancel()
+        await asyncio.gather(*self._background, return_exceptions=True)
+        for node in {*self._given, *self._known.values()}:
             await node.stop()
         if self._session:
             await self._session.close()
@@ -117,15 +148,8 @@ class Cluster:
             raise RuntimeError("this client was used before a fork; make another in this process")
         wait = 0.0
         try:
-            async with self._place(deadline):
-                session = self._open_session()
-                for node in self._nodes if len(self._nodes) > 1 else ():
-                    node.probe_if_due(session)
-                node = self._best_node()
-                if request.method == "POST":
-                    dates = self._dates.headers(tries)
-                    request = replace(request, headers={**request.headers, **dates})
-                response = await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
+            ask = self._ask_alone if request.message is None else self._send
+            node, response = await ask(request, tries, deadline)
             self._dates.hear(response.time)
             if response.status < 500 and response.status != 429:
                 self._budget.earn()
@@ -140,12 +164,60 @@ class Cluster:
         except HopwireError as failure:
             return failure, wait
 
+    async def _send(self, request: Request, tries: Tries, deadline: float) -> tuple[Node, Response]:
+        await self._window.enter(self._wait_for_place(deadline))
+        began, status = monotonic(), None
+        try:
+            shared = await self._gatherer.send(request, tries, deadline)
+            node, response = shared or await self._ask_alone(request, tries, deadline)
+            status = response.status
+            return node, response
+        finally:
+            self._window.leave(status, monotonic() - began)
+
+    async def _ask_alone(
+        self, request: Request, tries: Tries, deadline: float
+    ) -> tuple[Node, Response]:
+        async with self._place(deadline):
+            session = self._open_session()
+            node = self._choose_node(session)
+            if request.message is not None:
+                dates = self._dates.headers(tries)
+                request = replace(request, headers={**request.headers, **dates})
+            return node, await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
+
+    async def _post_batch(self, batch: Batch) -> None:
+        async with self._place(batch.deadline):
+            session, tries = self._open_session(), Tries()
+            node, dates = self._choose_node(session), self._dates.headers(tries)
+            request = batch.request(node, dates, tries.latest)
+            response = await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
+        batch.end(node, request, response)
+
+    def _choose_node(self, session: aiohttp.ClientSession) -> Node:
+        """It also starts the probes and the discovery that are due."""
+        for node in () if self._is_alone else self._nodes:
+            node.probe_if_due(session)
+        if monotonic() >= self._discover_at:
+            self._discover_at = monotonic() + _DISCOVER_EVERY_SECONDS
+            self.until_closed(self._discover(session))
+        return self._best_node()
+
+    async def _discover(self, session: aiohttp.ClientSession) -> None:
+        """If it fails, the nodes that it has will do until the next time."""
+        with suppress(HopwireError):
+            request = Request("GET", "/v1/nodes", members=("nodes",))
+            response = await self._best_node().exchange(session, request, _DISCOVER_EVERY_SECONDS)
+            listed = response.success(request)["nodes"]
+            urls = choose_urls(listed, URL(self._given[0].url).scheme, self._seed)
+            chosen = [self._known.setdefault(url, Node(url, self._silence)) for url in urls]
+            self._nodes = chosen + [node for node in self._given if node not in chosen]
+
     @asynccontextmanager
     async def _place(self, deadline: float) -> AsyncIterator[None]:
         """Only the wait has this deadline, or a request that had left would be called aborted."""
-        wait = deadline - monotonic() if self._patience else self._timeout + _GRACE_SECONDS
         try:
-            async with asyncio.timeout(wait):
+            async with asyncio.timeout(self._wait_for_place(deadline)):
                 await self._places.acquire()
         except TimeoutError:
             raise Aborted("overloaded", "this client has too many requests open") from None
@@ -153,6 +225,9 @@ class Cluster:
             yield
         finally:
             self._places.release()
+
+    def _wait_for_place(self, deadline: float) -> float:
+        return deadline - monotonic() if self._patience else self._timeout + _GRACE_SECONDS
 
     def _best_node(self) -> Node:
         """The first near node in good standing, or else the one that failed longest ago."""

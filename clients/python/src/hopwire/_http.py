@@ -1,12 +1,14 @@
 """Requests and responses as HTTP carries them, and what a response proves."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
-from typing import Any
+from datetime import date
+from typing import Any, Protocol
 from urllib.parse import quote, urlencode
 
 from ._errors import Aborted, HopwireError, Refused, Rejected, Unknown
+from ._values import spell_time
 
 _FAILURES: dict[str, type[HopwireError]] = {
     "refused": Refused,
@@ -26,6 +28,20 @@ class Request:
     #: The object and the key that every answer to it names.
     object: str | None = None
     key: str | None = None
+    #: Only a send has one.
+    message: str | None = None
+    #: Takes each line of a 200 as it comes, with the response's time. They are no part of its body.
+    on_line: Callable[[bytes, str | None], None] | None = None
+    #: Only for an answer that has no end.
+    stream: "Stream | None" = None
+
+
+class Stream(Protocol):
+    #: If so, it must not be asked for again from the same place.
+    has_advanced: bool
+
+    def take(self, line: bytes) -> Awaitable[None]:
+        """No more is read until this has ended."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,7 +77,7 @@ class Response:
             failure.object, failure.controller = body.get("object"), body.get("controller")
             failure.limit = body.get("limit")
             if isinstance(failure, Refused):
-                failure.history_id = body["history_id"]
+                failure.history_id = body.get("history_id") or body["at"]
         else:
             failure = Unknown("no_answer", f"HTTP {self.status}, and not from a Hopwire node")
         failure.status = self.status
@@ -76,12 +92,16 @@ def _answers(body: dict[str, Any], request: Request) -> bool:
 def _is_problem(body: Any) -> bool:
     if not (isinstance(body, dict) and "outcome" in body and "code" in body):
         return False
-    return body["outcome"] != "refused" or "history_id" in body
+    return body["outcome"] != "refused" or "history_id" in body or "at" in body
 
 
-def path(*segments: str, **query: str | int | None) -> str:
+def path(*segments: str, **query: str | int | date | None) -> str:
     escaped = "/".join(quote(segment, safe=":@") for segment in segments)
-    given = {name: value for name, value in query.items() if value is not None}
+    given = {
+        name: spell_time(value) if isinstance(value, date) else value
+        for name, value in query.items()
+        if value is not None
+    }
     return f"/v1/{escaped}?{urlencode(given)}" if given else f"/v1/{escaped}"
 
 

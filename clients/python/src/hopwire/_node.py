@@ -16,6 +16,8 @@ _PROBE_DOWN_SECONDS = 0.5
 _PROBE_UP_SECONDS = 30.0
 #: The first pays for the connection, and any may meet a busy moment, so the quickest counts.
 _ROUND_TRIPS_PER_PROBE = 3
+#: A node that works says something on a stream well within this.
+_STREAM_SILENCE_SECONDS = 20.0
 
 
 class Node:
@@ -43,7 +45,8 @@ class Node:
     ) -> Response:
         """Raises `Aborted` if the request never left, and `Unknown` if no answer came."""
         answer = asyncio.create_task(self._transmit(session, request, wait))
-        silence = asyncio.create_task(self._until_silent(session))
+        # Pings for as long as a stream is quiet would cost more than the stream.
+        silence = answer if request.stream else asyncio.create_task(self._until_silent(session))
         try:
             await asyncio.wait([answer, silence], return_when=asyncio.FIRST_COMPLETED)
             if not answer.done():
@@ -78,7 +81,7 @@ class Node:
         url = URL(self.url + request.path, encoded=True)
         try:
             async with (
-                asyncio.timeout(wait),
+                asyncio.timeout(wait) as limit,
                 session.request(
                     request.method,
                     url,
@@ -87,7 +90,15 @@ class Node:
                     allow_redirects=False,
                 ) as response,
             ):
-                body = await response.read()
+                told = response.headers.get("Hopwire-Time", "")
+                time, body = told if told.isdecimal() else None, bytearray()
+                async for piece in response.content.iter_any():
+                    self._heard_at = monotonic()
+                    body += piece
+                    has_lines = (request.on_line or request.stream) and response.status == 200
+                    if has_lines and b"\n" in piece:
+                        *lines, body = body.split(b"\n")
+                        await _hand_over(lines, request, time, limit)
         except aiohttp.ClientConnectorError as error:
             raise Aborted("unreachable", f"cannot connect to {self.url}: {error}") from error
         except (aiohttp.ClientError, OSError) as error:
@@ -95,8 +106,7 @@ class Node:
         self._heard_at = monotonic()
         retry_after = response.headers.get("Retry-After", "")
         wait = float(retry_after) if retry_after.isdecimal() else 0
-        time = response.headers.get("Hopwire-Time", "")
-        return Response(response.status, wait, body, time if time.isdecimal() else None)
+        return Response(response.status, wait, bytes(body), time)
 
     async def _until_silent(self, session: aiohttp.ClientSession) -> None:
         """A paused process closes nothing, and a slow transaction looks the same. A ping tells."""
@@ -133,3 +143,16 @@ class Node:
     def _handle_silence(self) -> None:
         self.is_down, self._failed_at = True, monotonic()
         self._probe_at = self._failed_at + _PROBE_DOWN_SECONDS
+
+
+async def _hand_over(
+    lines: list[bytearray], request: Request, time: str | None, limit: asyncio.Timeout
+) -> None:
+    if request.on_line:
+        for line in lines:
+            request.on_line(bytes(line), time)
+    elif request.stream:
+        limit.reschedule(None)
+        for line in lines:
+            await request.stream.take(bytes(line))
+        limit.reschedule(asyncio.get_running_loop().time() + _STREAM_SILENCE_SECONDS)

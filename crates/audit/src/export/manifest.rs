@@ -8,15 +8,22 @@ use hopwire_model::{Digest, Era, Eras, HistoryId, PublicId, Transaction};
 use serde::{Deserialize, Serialize};
 
 use super::{MANIFEST, TABLES, module_path, part_path};
+use crate::Migration;
 
 /// Raise it with any change to the bytes that a given record makes.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 4;
+/// Of an export that is all from before a migration. It is byte for byte what that release wrote.
+const FORMAT_BEFORE_MIGRATION: u32 = 2;
 
 #[derive(Default)]
 pub struct Manifest {
+    /// It has only what comes after this.
+    pub after: HistoryId,
     pub versions: FirstRuns,
     /// Those that had begun by the export's cut.
     pub eras: Eras,
+    /// No later than the export's cut.
+    pub migration: Migration,
     /// In order. The last ends at the export's cut.
     pub parts: Vec<Part>,
 }
@@ -27,7 +34,7 @@ pub struct Part {
     pub hashes: [Digest; 2],
 }
 
-/// Program versions in the order in which they first ran, each with that transaction.
+/// Program versions in the order in which they first ran within the export, each with that transaction.
 ///
 /// A version that has not run is not in the record, so nothing that is shown may depend on it.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -36,18 +43,24 @@ pub struct FirstRuns(Vec<(HistoryId, Digest)>);
 #[derive(Serialize, Deserialize)]
 struct ManifestJson {
     format: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    after: Option<String>,
     programs: Vec<String>,
     #[serde(default)]
     first_runs: Vec<String>,
     parts: Vec<PartJson>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     eras: Vec<EraJson>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    format12_through: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct EraJson {
     after: String,
     tag: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    kept_through: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,15 +73,16 @@ struct PartJson {
 impl Manifest {
     /// It passes over what no export could say, so only [`Self::encode`] shows whether it was there.
     pub fn decode(bytes: &[u8]) -> Result<Self, Box<dyn Error>> {
-        let ManifestJson { format, programs, first_runs, parts, eras } =
+        let ManifestJson { format, after, programs, first_runs, parts, eras, format12_through } =
             serde_json::from_slice(bytes)?;
-        if format != FORMAT {
+        if ![FORMAT, FORMAT_BEFORE_MIGRATION].contains(&format) {
             return Err(format!("it is in format {format}, and this reads {FORMAT}").into());
         }
-        let mut manifest = Self::default();
+        let after = after.map(|cut| cut.parse().map(PublicId::unchecked)).transpose()?;
+        let mut manifest = Self { after: after.unwrap_or_default(), ..Self::default() };
         for PartJson { through, transactions, entries } in parts {
             let through = through.parse::<PublicId>()?.unchecked();
-            if !manifest.parts.is_empty() && through <= manifest.cut() {
+            if (after.is_some() || !manifest.parts.is_empty()) && through <= manifest.cut() {
                 return Err("its parts are not in order".into());
             }
             let hashes = [transactions, entries].map(|hash| hash.parse().unwrap_or_default());
@@ -76,13 +90,19 @@ impl Manifest {
         }
         for (first_run, program) in first_runs.iter().zip(programs) {
             let first_run = first_run.parse::<PublicId>()?.unchecked();
-            let latest = manifest.versions.0.last().map_or(HistoryId::default(), |(id, _)| *id);
+            let latest = manifest.versions.0.last().map_or(manifest.after, |(id, _)| *id);
             if latest < first_run && first_run <= manifest.cut() {
                 manifest.versions.0.push((first_run, program.parse()?));
             }
         }
-        let eras = eras.iter().map(|era| Era::parse(&era.after, &era.tag));
+        let eras =
+            eras.iter().map(|era| Era::parse(&era.after, &era.tag, era.kept_through.as_deref()));
         manifest.eras = Eras::from(eras.collect::<Result<Vec<_>, _>>()?).up_to(manifest.cut());
+        let migrated = format12_through.map(|cut| cut.parse::<PublicId>()).transpose()?;
+        manifest.migration.cut = match format {
+            FORMAT_BEFORE_MIGRATION => manifest.cut(),
+            _ => migrated.map(PublicId::unchecked).unwrap_or_default().min(manifest.cut()),
+        };
         Ok(manifest)
     }
 
@@ -92,12 +112,20 @@ impl Manifest {
             let [transactions, entries] = hashes.map(|hash| hash.to_string());
             PartJson { through: show(through), transactions, entries }
         };
+        let is_all_before = self.migration.covers(self.cut());
+        let is_partly_before = !is_all_before && self.migration != Migration::default();
         let json = ManifestJson {
-            format: FORMAT,
+            format: if is_all_before { FORMAT_BEFORE_MIGRATION } else { FORMAT },
+            after: (self.after != HistoryId::default()).then(|| show(&self.after)),
+            format12_through: is_partly_before.then(|| show(&self.migration.cut)),
             programs: self.versions.0.iter().map(|(_, hash)| hash.to_string()).collect(),
             first_runs: self.versions.0.iter().map(|(id, _)| show(id)).collect(),
             parts: self.parts.iter().map(spell).collect(),
-            eras: self.eras.spelled().map(|(after, tag)| EraJson { after, tag }).collect(),
+            eras: self
+                .eras
+                .spelled()
+                .map(|(after, tag, kept_through)| EraJson { after, tag, kept_through })
+                .collect(),
         };
         serde_json::to_vec_pretty(&json).expect("it is only strings and lists")
     }
@@ -108,7 +136,7 @@ impl Manifest {
 
     /// A part holds what comes after this.
     pub fn start_of(&self, number: usize) -> HistoryId {
-        self.parts[..number].last().map_or(HistoryId::default(), |part| part.through)
+        self.parts[..number].last().map_or(self.after, |part| part.through)
     }
 
     pub fn modules(&self) -> impl Iterator<Item = Digest> {

@@ -9,6 +9,8 @@
 //!
 //! Part N of both tables covers the same span of identifiers, and is small enough to read whole.
 //!
+//! An export may begin after a cut, and is then audited behind those that lead up to that.
+//!
 //! **Every byte of an export follows from its transactions and its cut**, which are what a digest
 //! covers. So the reader need not know what SQL believes of a file. It takes the transactions out,
 //! writes them again, and demands the same bytes.
@@ -18,6 +20,7 @@ mod pages;
 mod part;
 mod read;
 mod rows;
+mod series;
 mod table;
 mod write;
 
@@ -27,6 +30,7 @@ use hopwire_model::Digest;
 
 pub use self::read::{Export, file_being_decoded};
 use self::rows::{ENTRIES, TRANSACTIONS};
+pub use self::series::Series;
 use self::table::Table;
 pub use self::write::{Exported, Exporter};
 

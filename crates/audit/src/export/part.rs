@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use super::manifest::FirstRuns;
 use super::pages::too_large;
-use super::rows::{ENTRIES, TRANSACTIONS, row};
+use super::rows::{ENTRIES, TRANSACTIONS, bounce_in, row};
 use super::table::{Cell, Row};
 use crate::Programs;
 
@@ -56,9 +56,9 @@ impl Rows {
         let budget = Budget::new(bytes_max);
         let rows_of = |transaction: &Transaction| {
             let Transaction { id, records, entries } = transaction.clone();
-            let mut bytes = 0;
+            let (mut bytes, bounced) = (0, bounce_in(transaction, programs));
             let mut row = |item| {
-                let row = row(&item, programs, versions);
+                let row = row(&item, bounced, programs, versions);
                 let length = row.iter().filter_map(Cell::bytes).map(|bytes| bytes.len()).sum();
                 bytes += length;
                 budget.spend(length).then_some(row).ok_or_else(too_large)

@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use hopwire_model::{Digest, HistoryId, Item, PublicId, Transaction, Verdict};
+use hopwire_model::{Digest, GivenCut, HistoryId, Item, Transaction, Verdict};
 use hopwire_vm::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX, TALLIES_MAX};
 use rayon::prelude::*;
 use rustix::fs::{Mode, OFlags};
@@ -17,8 +17,8 @@ use super::part::{Budget, Rows};
 use super::table::{Cell, Row, Table};
 use super::{FOLDERS, MANIFEST, TABLES, module_path, part_path};
 use crate::error::At;
-use crate::source::{Reading, decode_item};
-use crate::{Check, Error, Finding, Programs, Result, Source, Window};
+use crate::source::{Reading, decode_item_by};
+use crate::{Check, Error, Finding, Migration, Programs, Result, Source, Window};
 
 /// Enough for a quarter of a million parts.
 const MANIFEST_BYTES_MAX: usize = 64 << 20;
@@ -42,17 +42,12 @@ pub struct Export {
 
 impl Export {
     /// Reads up to `end`, or else all of it.
-    pub fn open(dir: &Path, end: Option<PublicId>) -> Result<Self> {
+    pub fn open(dir: &Path, end: Option<GivenCut>) -> Result<Self> {
         let path = dir.join(MANIFEST);
         let unfinished = |error| format!("{error}; this is not an export, or not a finished one");
         let text = read_plain(&path, MANIFEST_BYTES_MAX).map_err(unfinished).at(&path)?;
         let manifest = Manifest::decode(&text).at(&path)?;
-        let (cut, eras) = (manifest.cut(), manifest.eras.clone());
-        let end = end.map(|end| eras.resolve(end)).transpose()?;
-        if end.is_some_and(|end| end > cut) {
-            return Err(Error::BeyondTheCut { what: "that identifier", end: eras.publish(cut) });
-        }
-        let mut programs = Programs::new(eras);
+        let mut programs = Programs::new(manifest.eras.clone(), manifest.migration);
         for hash in manifest.modules() {
             let path = dir.join(module_path(hash));
             programs.add(hash, read_plain(&path, MODULE_BYTES_MAX).at(&path)?.into())?;
@@ -64,7 +59,26 @@ impl Export {
         if has_void || manifest.encode() != text {
             findings.push(altered(MANIFEST.as_ref(), "is not as an export writes it"));
         }
-        Ok(Self { dir: dir.into(), manifest, programs, end: end.unwrap_or(cut), findings })
+        let whole = Self { dir: dir.into(), end: manifest.cut(), manifest, programs, findings };
+        Ok(Self { end: whole.resolve_end(end)?, ..whole })
+    }
+
+    pub(super) fn resolve_end(&self, end: Option<GivenCut>) -> Result<HistoryId> {
+        let (cut, eras) = (self.manifest.cut(), &self.manifest.eras);
+        match end.map(|end| end.resolve(eras)).transpose()? {
+            Some(end) if end > cut => {
+                Err(Error::BeyondTheCut { what: "that identifier", end: eras.publish(cut) })
+            }
+            end => Ok(end.unwrap_or(cut)),
+        }
+    }
+
+    pub(super) fn stop_at(&mut self, end: HistoryId) {
+        self.end = self.end.min(end);
+    }
+
+    pub(super) fn modules(&self) -> impl Iterator<Item = (Digest, &Bytes)> {
+        self.manifest.modules().filter_map(|hash| Some((hash, self.programs.module(hash)?)))
     }
 
     fn read_part(&self, number: usize) -> Result<Window> {
@@ -95,7 +109,7 @@ impl Export {
         let listed = Budget::new(ROWS_MAX);
         let read = |(index, cell): (usize, Cell)| {
             let failed = |what| altered(&path, &format!("has in row {} {what}", index + 1));
-            Some(match item_in(&cell) {
+            Some(match item_in(&cell, self.programs.migration) {
                 Some(item) if !is_within_limits(&item, &listed) => return None,
                 None => (None, Some(failed("something that cannot be decoded"))),
                 Some(item) if item.history_id() <= after || item.history_id() > through => {
@@ -128,7 +142,13 @@ impl Export {
         let written = rows.encode().at(&self.dir)?;
         for (index, rows) in [&rows.records, &rows.entries].into_iter().enumerate() {
             if files[index] != written[index] {
-                findings.extend(differences(&TABLES[index], number, &files[index], rows));
+                findings.extend(differences(
+                    &TABLES[index],
+                    number,
+                    &files[index],
+                    rows,
+                    manifest.migration,
+                ));
             }
         }
         let misstated = |what| altered(MANIFEST.as_ref(), &format!("misstates {what} {number}"));
@@ -149,6 +169,10 @@ impl Export {
 }
 
 impl Source for Export {
+    fn start(&self) -> HistoryId {
+        self.manifest.after
+    }
+
     fn end(&self) -> HistoryId {
         self.end
     }
@@ -158,6 +182,9 @@ impl Source for Export {
     }
 
     fn read(&mut self, after: HistoryId, through: HistoryId) -> Result<Window> {
+        if after < self.start() {
+            return Err(Error::LacksBeginning(self.programs.eras.publish(self.start())));
+        }
         if after >= self.manifest.cut() {
             let end = self.programs.eras.publish(self.end);
             return Err(Error::BeyondTheCut { what: "that identifier", end });
@@ -230,8 +257,8 @@ fn decode_column(table: &Table, path: &Path, file: &Bytes, column: usize) -> Res
     cells.map_err(|error| format!("it is malformed ({error})")).at(path)
 }
 
-fn item_in(cell: &Cell) -> Option<Item> {
-    decode_item(cell.bytes()?)
+fn item_in(cell: &Cell, migration: Migration) -> Option<Item> {
+    decode_item_by(cell.bytes()?, |bytes| migration.decode_exported(bytes))
 }
 
 fn is_within_limits(item: &Item, listed: &Budget) -> bool {
@@ -252,13 +279,19 @@ fn altered(path: &Path, how: &str) -> Finding {
 }
 
 /// For a file that is not the one that `rows` make. It names the first wrong cell of each column.
-fn differences(table: &Table, number: usize, file: &Bytes, rows: &[Row]) -> Vec<Finding> {
+fn differences(
+    table: &Table,
+    number: usize,
+    file: &Bytes,
+    rows: &[Row],
+    migration: Migration,
+) -> Vec<Finding> {
     let path = part_path(table, number);
     let first_altered = |(column, (name, _))| {
         let found = decode_column(table, &path, file, column).ok()?;
         let index = found.iter().zip(rows).position(|(found, row)| *found != row[column])?;
         let how = format!("shows in `{name}` of row {} what was not recorded", index + 1);
-        Some(altered(&path, &how).at_item(&rows[index].last().and_then(item_in)?))
+        Some(altered(&path, &how).at_item(&item_in(rows[index].last()?, migration)?))
     };
     let cells = table.columns.iter().copied().enumerate().filter_map(first_altered);
     cells.chain([altered(&path, "is not as an export writes it")]).collect()
@@ -324,9 +357,11 @@ mod tests {
             program: Digest::default(),
             time: Time(1),
             verdict: Verdict::Returned(result.into()),
+            leased: Vec::new(),
             attempt: AttemptId { time: Time(1), serial: 1 },
             attempts: 1,
             hops: 0,
+            send: Default::default(),
         };
         let mut row = vec![Cell::Null; TABLES[0].columns.len() - 1];
         row.push(Cell::Bytes(encode(&Item::Record(through, record)).into()));

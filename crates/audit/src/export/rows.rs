@@ -3,7 +3,8 @@
 //! The last column holds the item exactly as it was stored, and every other is derived from it
 //! for people, with the help of no version of the program that had not run by then.
 
-use hopwire_model::{Entry, HistoryId, Item, ObjectId, Record, Verdict, encoding, value};
+use hopwire_model::letter::Bounce;
+use hopwire_model::{Entry, HistoryId, Item, ObjectId, Record, Transaction, Verdict};
 use serde::Serialize;
 use serde_json::Value;
 
@@ -51,19 +52,30 @@ pub const ENTRIES: Table = Table {
     ],
 };
 
-pub fn row(item: &Item, programs: &Programs, versions: &FirstRuns) -> Row {
+/// The code with which a letter was refused. Exports from before a migration left it out.
+pub fn bounce_in<'a>(transaction: &'a Transaction, programs: &Programs) -> Option<&'a str> {
+    let record =
+        transaction.records.first().filter(|_| !programs.migration.covers(transaction.id))?;
+    Bounce::of(record, &transaction.entries).map(|bounce| bounce.code)
+}
+
+pub fn row(item: &Item, bounced: Option<&str>, programs: &Programs, versions: &FirstRuns) -> Row {
     let mut row = match item {
         Item::Entry(object, entry) => entry_cells(object, entry, programs, versions),
-        Item::Record(id, record) => record_cells(*id, record, programs),
+        Item::Record(id, record) => record_cells(*id, record, bounced, programs),
     };
-    row.push(Cell::Bytes(encoding::encode(item).into()));
+    row.push(Cell::Bytes(programs.migration.encode_exported(item).into()));
     row
 }
 
-fn record_cells(id: HistoryId, record: &Record, programs: &Programs) -> Row {
+fn record_cells(id: HistoryId, record: &Record, bounced: Option<&str>, programs: &Programs) -> Row {
     let call = &record.call;
     let (outcome, result, code) = match &record.verdict {
-        Verdict::Returned(result) => ("committed", json(value::render(result)), Cell::Null),
+        Verdict::Returned(result) => (
+            "committed",
+            json(programs.result(record, result)),
+            bounced.map_or(Cell::Null, Cell::text),
+        ),
         Verdict::Refused { code, .. } => ("refused", Cell::Null, Cell::text(code)),
     };
     vec![

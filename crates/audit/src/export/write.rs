@@ -14,7 +14,7 @@ use super::part::Rows;
 use super::{FOLDERS, MANIFEST, TABLES, module_path, part_path};
 use crate::error::At;
 use crate::source::Pass;
-use crate::{Error, Programs, Result, Source, Watcher};
+use crate::{Error, Migration, Programs, Result, Source, Watcher};
 
 pub struct Exporter {
     dir: PathBuf,
@@ -33,11 +33,20 @@ pub struct Exported {
 }
 
 impl Exporter {
-    /// Copies `source` to `dir` as it is, sound or not. What it cannot copy faithfully it refuses.
-    pub fn copy(source: &mut dyn Source, dir: &Path, watcher: Watcher) -> Result<Exported> {
+    /// Copies what follows `after` to `dir`, sound or not. What it cannot copy faithfully it refuses.
+    pub fn copy(
+        source: &mut dyn Source,
+        after: HistoryId,
+        dir: &Path,
+        watcher: Watcher,
+    ) -> Result<Exported> {
+        if after != HistoryId::default() && after >= source.end() {
+            return Err(Error::EmptySpan);
+        }
         let (mut exporter, end) = (Self::create(dir, source.programs().clone())?, source.end());
+        exporter.manifest.after = after;
         Pass::new(end, watcher)
-            .read_well_formed(source, end, |window| exporter.add(&window.transactions))?;
+            .read_well_formed(source, (after, end), |window| exporter.add(&window.transactions))?;
         exporter.finish(end)
     }
 
@@ -81,6 +90,7 @@ impl Exporter {
             sync_folder(&self.dir.join(folder))?;
         }
         self.manifest.eras = self.programs.eras.up_to(cut);
+        self.manifest.migration = Migration { cut: self.programs.migration.cut.min(cut) };
         write(&self.dir.join(MANIFEST), &self.manifest.encode())?;
         sync_folder(&self.dir)?;
         Ok(Exported { at: self.programs.eras.publish(cut).to_string(), ..self.exported })

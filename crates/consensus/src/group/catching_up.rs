@@ -1,61 +1,80 @@
-//! Brings a follower up to date by snapshot, when the log no longer reaches back to it.
+//! Brings a follower up to date by snapshot, when the log no longer reaches back to it, or when it is
+//! stranded: it has the log, but damage that no peer can repair keeps it from applying that.
 
-use hopwire_model::{Checkpoints, LogPosition, Moment, Part, StoreError, StoreResult};
+use std::collections::BTreeMap;
+
+use hopwire_model::{Checkpoints, LogPosition, Moment, Part, ReplicaId, StoreError, StoreResult};
 use raft::ProgressState;
 
 use super::Group;
-use crate::lineage::Lineage;
 use crate::log::Log;
 use crate::message::{Piece, Rpc};
 use crate::snapshot::{Export, Import};
-use crate::{Event, SEATS, SnapshotProgress};
+use crate::summary::{Summary, contradicts};
+use crate::{Event, SnapshotProgress};
+
+/// Of the patience with a transfer that makes no progress.
+const DOUBLINGS_MAX: u32 = 5;
+/// A group that is short of a copy sends its checkpoint at so many times the node's usual pace.
+const HASTE_IN_REPAIR: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Snapshots {
-    /// How much of the archive this replica has, durably or from transfers that were cut short.
-    pub archived: u64,
     transfers_begun: u64,
-    /// Of the last that it has begun to send, without the history.
-    checkpoint_bytes: u64,
-    recipients: [Recipient; SEATS],
+    recipients: BTreeMap<ReplicaId, Recipient>,
     import: Option<Import>,
+    /// The first entry of this log beyond its commits, if the leader's log is known to lack that.
+    pub superseded: Option<LogPosition>,
 }
 
 #[derive(Default)]
 struct Recipient {
-    /// How much of the archive it has said that it has, in this life of its own and this term.
-    archived: Option<u64>,
+    /// It has answered a heartbeat, in its present incarnation and this term.
+    is_heard: bool,
+    /// As its last answer said.
+    stranded_at: Option<u64>,
     export: Option<Export>,
-    /// How much of the archive the export leaves out.
-    left_out: u64,
-    /// The export was for another life or term, or is of no use, and ends as soon as the store is at hand.
+    /// The export was for another incarnation or term, and ends as soon as the store is at hand.
     is_cancelled: bool,
     /// The log that piled up during its transfer, less what it has made up since.
     backlog: u64,
+    /// How many transfers it has taken in a row, and when it last gained on the log after one.
+    transfers: u32,
+    gained_at: Moment,
+    /// How many were given up in a row. Each doubles the patience: the next starts with the same
+    /// read, and would be given up too if the disk or the link is merely slow.
+    abandoned: u32,
+}
+
+impl Recipient {
+    fn cancel(&mut self) {
+        (self.is_cancelled, self.is_heard, self.backlog) = (self.export.is_some(), false, 0);
+        self.stranded_at = None;
+    }
 }
 
 impl Snapshots {
-    pub fn note_archived(&mut self, peer: u8, archived: u64) {
-        let recipient = &mut self.recipients[usize::from(peer)];
-        recipient.archived = Some(archived);
-        // It has given up what this export goes on from.
-        recipient.is_cancelled |= recipient.export.is_some() && archived < recipient.left_out;
+    pub fn note_heard(&mut self, peer: ReplicaId, stranded_at: Option<u64>) {
+        let recipient = self.recipient(peer);
+        (recipient.is_heard, recipient.stranded_at) = (true, stranded_at);
     }
 
-    pub fn handle_taken(&mut self, peer: u8, transfer: u64, count: u64, now: Moment) {
-        if let Some(export) = &mut self.recipients[usize::from(peer)].export {
+    pub fn handle_taken(&mut self, peer: ReplicaId, transfer: u64, count: u64, now: Moment) {
+        if let Some(export) = &mut self.recipient(peer).export {
             export.handle_taken(transfer, count, now);
         }
     }
 
-    pub fn cancel_export(&mut self, peer: u8) {
-        let recipient = &mut self.recipients[usize::from(peer)];
-        recipient.is_cancelled = recipient.export.is_some();
-        (recipient.archived, recipient.backlog) = (None, 0);
+    pub fn cancel_export(&mut self, peer: ReplicaId) {
+        self.recipient(peer).cancel();
     }
 
     pub fn cancel_exports(&mut self) {
-        (0..SEATS as u8).for_each(|peer| self.cancel_export(peer));
+        self.recipients.values_mut().for_each(Recipient::cancel);
+    }
+
+    fn recipient(&mut self, peer: ReplicaId) -> &mut Recipient {
+        self.recipients.entry(peer).or_default()
     }
 
     pub fn drop_import(&mut self) {
@@ -64,18 +83,22 @@ impl Snapshots {
 
     /// How much log `peer` may need beyond the usual limit. Were the log trimmed under a
     /// transfer, the follower would need another as soon as it was done.
-    ///
-    /// That other has less history, but the whole checkpoint again. With room for twice that, the
-    /// transfers come to an end on any link that is half as fast again as the log and the history grow.
-    pub fn allowance(&self, peer: u8, log: &Log, retain_more_bytes: u64) -> u64 {
-        let recipient = &self.recipients[usize::from(peer)];
+    pub fn allowance(&self, peer: ReplicaId, log: &Log) -> u64 {
+        let Some(recipient) = self.recipients.get(&peer) else { return 0 };
         let piled_up = |export: &Export| log.bytes_after(export.progress().position.index);
-        let most = retain_more_bytes.saturating_add(2 * self.checkpoint_bytes);
-        recipient.export.as_ref().map_or(recipient.backlog, piled_up).min(most)
+        recipient.export.as_ref().map_or(recipient.backlog, piled_up)
+    }
+
+    pub fn transfers_in_a_row(&self, peer: ReplicaId) -> u32 {
+        self.recipients.get(&peer).map_or(0, |recipient| recipient.transfers)
+    }
+
+    pub fn is_sending(&self) -> bool {
+        self.recipients.values().any(|to| to.export.is_some())
     }
 
     pub fn sending(&self) -> Vec<SnapshotProgress> {
-        self.recipients.iter().filter_map(|to| to.export.as_ref().map(Export::progress)).collect()
+        self.recipients.values().filter_map(|to| to.export.as_ref().map(Export::progress)).collect()
     }
 
     pub fn receiving(&self) -> Option<SnapshotProgress> {
@@ -85,34 +108,87 @@ impl Snapshots {
 
 impl Group {
     pub(super) fn advance_snapshots(&mut self, store: &mut impl Checkpoints) -> StoreResult<()> {
+        self.snapshots.recipients.retain(|peer, recipient| {
+            let is_peer = self.peers.contains(peer);
+            if !is_peer && recipient.export.is_some() {
+                store.end_export(*peer);
+            }
+            is_peer
+        });
         for peer in self.peers() {
+            // A late refusal can make the library ask for a snapshot that the follower is known to
+            // have. It would then wait for the follower to acknowledge more, and send it nothing.
+            if self.needs_snapshot(peer) && self.progress(peer).is_snapshot_caught_up() {
+                self.progress_mut(peer).become_probe();
+            }
             self.end_export_if_over(peer, store);
-            if self.needs_snapshot(peer) && !self.is_spared(peer) {
+            if self.stranded_at(peer) >= Some(self.checkpoints.durable().index) {
+                self.checkpoints.hasten(self.now);
+            }
+            if self.wants_checkpoint(peer) && !self.is_asleep() && !self.is_spared(peer) {
                 self.send_pieces(peer, store)?;
             }
         }
         Ok(())
     }
 
-    fn needs_snapshot(&self, peer: u8) -> bool {
+    pub(super) fn introduce_snapshot(&mut self, peer: ReplicaId) {
+        if self.needs_snapshot(peer)
+            && let Some(introduction) = self.introduction(peer)
+        {
+            self.send_rpc(peer, Rpc::Introduction(introduction));
+        }
+    }
+
+    fn needs_snapshot(&self, peer: ReplicaId) -> bool {
         self.leadership.is_some() && self.progress(peer).state == ProgressState::Snapshot
     }
 
-    fn end_export_if_over(&mut self, peer: u8, store: &mut impl Checkpoints) {
+    fn stranded_at(&self, peer: ReplicaId) -> Option<u64> {
+        self.leadership.as_ref().and(self.snapshots.recipients.get(&peer)?.stranded_at)
+    }
+
+    fn wants_checkpoint(&self, peer: ReplicaId) -> bool {
+        self.needs_snapshot(peer)
+            || self.stranded_at(peer).is_some_and(|it| it < self.checkpoints.durable().index)
+    }
+
+    fn end_export_if_over(&mut self, peer: ReplicaId, store: &mut impl Checkpoints) {
+        let Recipient { export, backlog, transfers, .. } = self.snapshots.recipient(peer);
+        if export.is_none() && *backlog == 0 && *transfers == 0 {
+            return;
+        }
         let matched = self.progress(peer).matched;
         let behind = self.log().bytes_after(matched);
-        let is_needed = self.needs_snapshot(peer);
-        let recipient = &mut self.snapshots.recipients[usize::from(peer)];
+        let is_needed = self.wants_checkpoint(peer);
+        let reached = self.stranded_at(peer).map_or(matched, |applied| applied.min(matched));
+        let recipient = self.snapshots.recipient(peer);
         let Some(export) = &recipient.export else {
-            recipient.backlog = recipient.backlog.min(behind);
+            if behind < recipient.backlog {
+                (recipient.backlog, recipient.gained_at) = (behind, self.now);
+            } else if self.now.since(recipient.gained_at) >= self.settings.tuning.snapshot_patience
+            {
+                recipient.transfers = 0;
+            }
             return;
         };
+        // No patience helps one that is spoiled. It needs a later checkpoint.
+        let is_spoiled = store.is_export_spoiled(peer);
+        if is_spoiled {
+            recipient.abandoned = 0;
+            self.checkpoints.hasten(self.now);
+        }
+        let has_successor = is_spoiled && self.checkpoints.durable() > export.progress().position;
+        let patience = self.settings.tuning.snapshot_patience * (1 << recipient.abandoned);
         if recipient.is_cancelled {
             *recipient = Recipient::default();
-        } else if !is_needed || matched >= export.progress().position.index {
-            *recipient = Recipient { backlog: behind, ..Recipient::default() };
-        } else if export.idle_for(self.now) >= self.settings.tuning.snapshot_patience {
-            *recipient = Recipient::default();
+        } else if !is_needed || reached >= export.progress().position.index {
+            let (transfers, gained_at) = (recipient.transfers + 1, self.now);
+            *recipient =
+                Recipient { backlog: behind, transfers, gained_at, ..Recipient::default() };
+        } else if has_successor || export.idle_for(self.now) >= patience {
+            let abandoned = DOUBLINGS_MAX.min(recipient.abandoned + 1);
+            *recipient = Recipient { abandoned, ..Recipient::default() };
             self.counters.snapshots_abandoned += 1;
             let progress = self.progress_mut(peer);
             progress.snapshot_failure();
@@ -125,33 +201,15 @@ impl Group {
         store.end_export(peer);
     }
 
-    /// It saves none until it has committed in this term, which may take the very follower that waits.
-    fn expects_checkpoint_of_own_term(&self) -> bool {
-        let can_commit = self.committed().term == self.raft.term
-            || self.commit_wait(self.now) < 2 * self.settings.tuning.election_timeout;
-        self.checkpoints.durable().term < self.raft.term && can_commit && !self.is_suspended
-    }
-
-    fn send_pieces(&mut self, peer: u8, store: &mut impl Checkpoints) -> StoreResult<()> {
-        let expects_checkpoint = self.expects_checkpoint_of_own_term();
-        let recipient = &mut self.snapshots.recipients[usize::from(peer)];
-        let mut export = match (recipient.export.take(), recipient.archived) {
+    fn send_pieces(&mut self, peer: ReplicaId, store: &mut impl Checkpoints) -> StoreResult<()> {
+        let recipient = self.snapshots.recipient(peer);
+        let mut export = match (recipient.export.take(), recipient.is_heard) {
             (Some(export), _) => export,
-            (None, None) => return Ok(()),
-            // It has had part of an earlier leader's checkpoint, which one of this term will cover.
-            (None, Some(archived)) if archived > store.archived() && expects_checkpoint => {
-                if self.applied.term == self.raft.term {
-                    self.checkpoints.hasten(self.now);
-                }
-                return Ok(());
-            }
-            (None, Some(archived)) => {
-                recipient.left_out = archived;
+            (None, false) => return Ok(()),
+            (None, true) => {
                 self.counters.snapshots_begun += 1;
-                self.counters.snapshots_shortened += u64::from(archived > 0);
                 self.snapshots.transfers_begun += 1;
-                self.snapshots.checkpoint_bytes = store.checkpoint_bytes();
-                Export::begin(peer, archived, self.snapshots.transfers_begun, self.now, store)?
+                Export::begin(peer, self.snapshots.transfers_begun, self.now, store)?
             }
         };
         let timeout = self.settings.tuning.election_timeout;
@@ -159,48 +217,72 @@ impl Group {
             self.counters.chunks_resent += 1;
             self.send_rpc(peer, Rpc::Piece(piece));
         }
-        while let Some(piece) = export.fresh_piece(store)? {
+        // A busy leader has turns enough to keep the pace. One that waits for this very peer must not.
+        let is_paced = self.last().index > self.raft.raft_log.committed
+            && self.peers.iter().any(|&it| it != peer && self.is_keeping_up(it));
+        while (self.checkpoints.share.as_ref())
+            .is_none_or(|it| !is_paced || it.may_send_piece(self.now))
+            && let Some(piece) = export.fresh_piece(store)?
+        {
+            if let Some(share) = self.checkpoints.share.as_ref().filter(|_| is_paced) {
+                let is_repair = self.peers.iter().any(|&it| it != peer && self.is_doubted(it));
+                let haste = if is_repair { HASTE_IN_REPAIR } else { 1 };
+                share.note_piece(piece.chunk.data.len() / haste, self.now);
+            }
             self.send_rpc(peer, Rpc::Piece(piece));
         }
-        self.snapshots.recipients[usize::from(peer)].export = Some(export);
+        self.snapshots.recipient(peer).export = Some(export);
         Ok(())
     }
 
     pub(super) fn handle_piece(
         &mut self,
-        leader: u8,
+        leader: ReplicaId,
         piece: Piece,
         store: &mut impl Checkpoints,
     ) -> StoreResult<()> {
         let position = piece.position;
         // A log that holds the position must stay: it may hold acknowledged entries beyond it.
         self.learn_commit(position);
-        if self.raft.raft_log.committed < position.index {
+        let replaces_log = self.raft.raft_log.committed < position.index;
+        if replaces_log || self.may_skip_to(position) {
             let current = self.snapshots.import.take().filter(|i| i.transfer() >= piece.transfer);
             let mut import = current.unwrap_or_else(|| Import::begin(leader, &piece));
-            if !import.take(piece, self.has_unapplied_log(), store)? {
+            let next = self.position_of(self.applied.index + 1);
+            if !import.take(piece, next.is_some() && next != self.snapshots.superseded, store)? {
                 let (transfer, count) = (import.transfer(), import.progress().chunks_done);
                 self.send_rpc(leader, Rpc::PiecesTaken { transfer, count });
                 self.snapshots.import = Some(import);
                 return Ok(());
             }
-            self.is_rewrite_put_off = false;
-            self.install(position, store)?;
+            self.counters.snapshots_shortened += u64::from(import.has_skipped());
+            match replaces_log {
+                true => self.install(position, store)?,
+                false => self.skip_to(position, store)?,
+            }
         }
         self.send_rpc(leader, Rpc::Accepted { index: position.index });
         Ok(())
     }
 
-    /// Whether an import would clear entries from which this replica could make more of the history.
-    pub(super) fn has_unapplied_log(&self) -> bool {
-        match &self.gap {
-            Some(gap) => gap.may_continue(self.applied),
-            // An entry that the leader lacks is no part of the history, nor is any that follows it.
-            None => {
-                let next = self.log().position(self.applied.index + 1);
-                next.is_some() && next != self.unshared
-            }
-        }
+    /// For a leader whose latest terms have these `ends`, and whose commits this replica has learned.
+    pub(super) fn note_superseded(&mut self, ends: &[LogPosition]) {
+        let next = self.position_of(self.raft.raft_log.committed + 1);
+        self.snapshots.superseded =
+            next.filter(|&next| next.term < self.raft.term && contradicts(ends, next));
+    }
+
+    /// Whether or not that entry has been written.
+    fn position_of(&self, index: u64) -> Option<LogPosition> {
+        let term = self.raft.raft_log.term(index).ok().filter(|_| index <= self.last().index)?;
+        Some(LogPosition { term, index })
+    }
+
+    /// Only where it could have got by applying, were it not stranded.
+    fn may_skip_to(&self, committed: LogPosition) -> bool {
+        self.is_stranded
+            && (self.applied.index + 1..=self.raft.raft_log.persisted).contains(&committed.index)
+            && self.position_of(committed.index) == Some(committed)
     }
 
     /// A crash before the log is cleared leaves one that `Log::reconcile` drops.
@@ -209,6 +291,14 @@ impl Group {
         position: LogPosition,
         store: &mut impl Checkpoints,
     ) -> StoreResult<()> {
+        self.skip_to(position, store)?;
+        self.note_installed();
+        self.continue_with(Log::after(position));
+        Ok(())
+    }
+
+    /// Takes the imported checkpoint in place of applying the entries up to it. The log stays.
+    fn skip_to(&mut self, position: LogPosition, store: &mut impl Checkpoints) -> StoreResult<()> {
         let checkpoint = store.finish_import()?;
         if checkpoint.position != position {
             return Err(StoreError::damaged(
@@ -216,9 +306,11 @@ impl Group {
                 "a peer's checkpoint is not the one it named",
             ));
         }
-        (self.applied, self.lineage) = (position, Lineage::decode(&checkpoint.lineage));
-        self.continue_with(Log::after(position));
-        self.snapshots.archived = store.archived();
+        self.note_applied(position);
+        self.raft.raft_log.applied = position.index;
+        self.summary = Summary::of(&checkpoint)?;
+        self.is_stranded = false;
+        self.arrears.note_checkpoint_taken();
         self.checkpoints.note_imported(position);
         self.counters.snapshots_installed += 1;
         self.events.push_back(Event::Restore(checkpoint));

@@ -3,13 +3,13 @@
 use hopwire_consensus::{Tuning, founding_log};
 use hopwire_model::{LogWrite, SavedLog};
 
-use crate::world::{Disk, SEATS, World};
+use crate::world::{Disk, FOUNDERS, World, founding_aim};
 
-/// The log of `seat`, were the writes that are `lost` unreadable.
-fn log_without(world: &mut World, seat: u8, is_lost: impl Fn(&LogWrite) -> bool) -> SavedLog {
+/// The log of `node`, were the writes that are `lost` unreadable.
+fn log_without(world: &mut World, node: u8, is_lost: impl Fn(&LogWrite) -> bool) -> SavedLog {
     let mut log = SavedLog::default();
-    log.apply(&founding_log());
-    for write in &world.machine(seat).synced {
+    log.apply(&founding_log(founding_aim()));
+    for write in &world.machine(node).synced {
         if is_lost(write) { log.note_lost_writes() } else { log.apply(write) }
     }
     assert!(!log.before_damage.is_empty());
@@ -27,17 +27,69 @@ fn a_gap_that_ends_where_a_term_begins_is_closed_by_a_peer_that_never_saw_that_t
         world.run_until(3000, |world| world.leader() == Some(1)).unwrap();
         world.propose(1);
         world.run_until(500, |world| world.applied(1) == 2).unwrap();
-        SEATS.into_iter().for_each(|seat| world.crash(seat));
+        FOUNDERS.into_iter().for_each(|node| world.crash(node));
 
         let ends_the_old_term =
             |write: &LogWrite| write.entries.last().is_some_and(|it| it.position == last);
         world.machine(1).disk.log = log_without(&mut world, 1, ends_the_old_term);
         world.machine(2).disk = if is_emptied { Disk::default() } else { old };
         world.open_links();
-        SEATS.into_iter().for_each(|seat| world.start(seat));
+        FOUNDERS.into_iter().for_each(|node| world.start(node));
         world.run(5000);
-        assert_eq!(SEATS.map(|seat| world.applied(seat)), [2; 3], "emptied: {is_emptied}");
+        assert_eq!(FOUNDERS.map(|node| world.applied(node)), [2; 3], "emptied: {is_emptied}");
     }
+}
+
+#[test]
+fn a_log_whose_end_cannot_be_read_is_replaced_only_once_a_leader_has_what_it_lacks() {
+    for mut world in [World::settled(1, Tuning::default()), World::controller(1)] {
+        world.commit(1);
+        let last = world.status(1).last.index;
+        FOUNDERS.into_iter().for_each(|node| world.crash(node));
+        world.restart_with(1, world.disk(1).with_hole(last..last + 1));
+        world.machine(1).process.as_mut().unwrap().group.rewrite_log();
+        world.run(5000);
+        assert!(!world.disk(1).log.before_damage.is_empty(), "it was replaced");
+        [0, 2].into_iter().for_each(|node| world.start(node));
+        world.run(5000);
+        assert!(world.disk(1).log.before_damage.is_empty());
+        assert_eq!(FOUNDERS.map(|node| world.applied(node)), [1; 3]);
+    }
+}
+
+#[test]
+fn a_log_whose_end_cannot_be_read_is_not_replaced_because_a_gap_in_it_has_been_filled() {
+    for mut world in [World::settled(1, Tuning::default()), World::controller(1)] {
+        world.commit(4);
+        let last = world.status(1).last.index;
+        FOUNDERS.into_iter().for_each(|node| world.crash(node));
+        world
+            .restart_with(1, world.disk(1).with_hole(last - 2..last - 1).with_hole(last..last + 1));
+        assert!(world.status(1).gap.is_some());
+        world.start(0);
+        world.run(5000);
+        assert!(world.status(1).gap.is_none());
+        assert!(!world.disk(1).log.before_damage.is_empty(), "it was replaced");
+        world.start(2);
+        world.run(5000);
+        assert!(world.disk(1).log.before_damage.is_empty());
+        assert_eq!(FOUNDERS.map(|node| world.applied(node)), [4; 3]);
+    }
+}
+
+/// Offers, unlike appends, go one at a time.
+#[test]
+fn a_long_gap_is_filled_by_more_than_one_entry_at_a_time_however_small_appends_are() {
+    let mut world = World::settled(1, Tuning { append_bytes: 1, ..Tuning::default() });
+    let first = world.status(1).last.index + 1;
+    world.commit(101);
+    world.crash(1);
+    world.propose(0);
+    world.restart_with(1, world.disk(1).with_hole(first..first + 100));
+    assert!(world.status(1).gap.is_some());
+    world.run_until(20_000, |world| world.applied(1) == 102).unwrap();
+    let offers = world.status(1).counters.gaps_narrowed;
+    assert!((1..=25).contains(&offers), "it took {offers} offers");
 }
 
 /// A checkpoint might not do: the history in it may be damaged where only the laggard can mend it.
@@ -50,14 +102,14 @@ fn the_log_that_is_kept_for_a_laggard_still_serves_it_after_a_restart() {
         world.isolate(2);
         (0..3).for_each(|_| world.propose(0));
         world.run(30_000);
-        for seat in [0, 1] {
-            assert_eq!(world.status(seat).checkpoint, world.status(seat).last.index);
+        for node in [0, 1] {
+            assert_eq!(world.status(node).checkpoint, world.status(node).last.index);
             if is_rewritten {
-                world.machine(seat).process.as_mut().unwrap().group.rewrite_log();
+                world.machine(node).process.as_mut().unwrap().group.rewrite_log();
             }
             world.run(10);
-            world.crash(seat);
-            world.start(seat);
+            world.crash(node);
+            world.start(node);
         }
         world.open_links();
         world.run_until(5000, |world| world.applied(2) == 4).unwrap();
@@ -74,72 +126,89 @@ fn entries_that_are_known_to_be_committed_are_not_given_up_on_the_word_of_an_old
         world.propose(0);
         world.run(200);
     }
-    SEATS.into_iter().for_each(|seat| world.crash(seat));
+    FOUNDERS.into_iter().for_each(|node| world.crash(node));
 
     let is_the_second = |write: &LogWrite| write.entries.iter().any(|it| it.position.index == 4);
     world.machine(0).disk.log = log_without(&mut world, 0, is_the_second);
     world.machine(1).disk = old;
     world.open_links();
-    SEATS.into_iter().for_each(|seat| world.start(seat));
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
     world.run(5000);
     assert_eq!(world.leader(), None);
     assert!(world.status(0).gap.unwrap().is_stuck);
 }
 
+/// What it makes of them may be the only sound copy of a file that the snapshot needs.
 #[test]
-fn a_log_whose_end_cannot_be_read_is_replaced_only_once_a_leader_has_what_it_lacks() {
-    let mut world = World::settled(1, Tuning::default());
-    world.propose(0);
-    world.run(500);
-    let last = world.status(1).last;
-    SEATS.into_iter().for_each(|seat| world.crash(seat));
-    let is_the_end = |write: &LogWrite| write.entries.last().is_some_and(|it| it.position == last);
-    // The note of the end keeps the term and vote.
-    let term_and_vote = world.machine(1).disk.log.term_and_vote.clone();
-    world.machine(1).disk.log =
-        SavedLog { term_and_vote, ..log_without(&mut world, 1, is_the_end) };
-
-    world.start(1);
-    world.machine(1).process.as_mut().unwrap().group.rewrite_log();
-    world.run(5000);
-    assert!(!world.machine(1).disk.log.before_damage.is_empty(), "it was replaced");
-    [0, 2].into_iter().for_each(|seat| world.start(seat));
-    world.run(5000);
-    assert!(world.machine(1).disk.log.before_damage.is_empty());
-    assert_eq!(SEATS.map(|seat| world.applied(seat)), [1; 3]);
+fn a_laggard_applies_the_entries_that_it_has_while_it_waits_for_a_snapshot() {
+    let mut world = with_a_laggard();
+    world.start(2);
+    world.run(1000);
+    assert!(world.status(2).receiving.is_some());
+    assert_eq!(world.applied(2), 1);
 }
 
 #[test]
-fn a_log_whose_end_cannot_be_read_is_not_replaced_because_a_gap_in_it_has_been_filled() {
-    let mut world = World::settled(1, Tuning::default());
-    let ends = [(); 4].map(|()| {
-        world.propose(0);
-        world.run(500);
-        world.status(1).last
-    });
-    SEATS.into_iter().for_each(|seat| world.crash(seat));
-    let is_lost = |write: &LogWrite| {
-        write.entries.last().is_some_and(|it| [ends[1], ends[3]].contains(&it.position))
-    };
-    let term_and_vote = world.machine(1).disk.log.term_and_vote.clone();
-    world.machine(1).disk.log = SavedLog { term_and_vote, ..log_without(&mut world, 1, is_lost) };
-
-    world.start(1);
-    assert!(world.status(1).gap.is_some());
-    world.start(0);
+fn a_laggard_applies_them_too_when_the_others_have_restarted_and_trimmed_its_whole_term() {
+    let mut world = with_a_laggard();
     world.run(5000);
-    assert!(world.status(1).gap.is_none());
-    assert!(!world.machine(1).disk.log.before_damage.is_empty(), "it was replaced");
+    for _ in 0..3 {
+        [0, 1].into_iter().for_each(|node| world.crash(node));
+        [0, 1].into_iter().for_each(|node| world.start(node));
+        world.run(3000);
+    }
     world.start(2);
+    world.run(1000);
+    assert!(world.status(2).receiving.is_some());
+    assert_eq!(world.applied(2), 1);
+}
+
+#[test]
+fn a_laggard_that_led_applies_only_those_of_its_entries_that_were_committed() {
+    let mut world = with_small_logs();
+    world.isolate(0);
+    world.propose(0);
+    world.run(10);
+    world.crash(0);
+    world.weather.load = 0.2;
     world.run(5000);
-    assert!(world.machine(1).disk.log.before_damage.is_empty());
-    assert_eq!(SEATS.map(|seat| world.applied(seat)), [4; 3]);
+    world.open_links();
+    world.start(0);
+    world.run(1000);
+    assert!(world.status(0).receiving.is_some());
+    assert_eq!((world.applied(0), world.status(0).last.index - world.status(0).applied), (1, 1));
+}
+
+/// Node 2 is down, and has one command in its log. It will need a snapshot.
+fn with_a_laggard() -> World {
+    let mut world = with_small_logs();
+    world.crash(2);
+    world.weather.load = 0.2;
+    world.run(3000);
+    world
+}
+
+/// One command has been committed.
+fn with_small_logs() -> World {
+    let mut world = World::new(1);
+    world.tuning = Tuning { checkpoint_every_bytes: 1000, retain_bytes: 0, ..Tuning::default() };
+    world.snapshot_chunks = 2000;
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
+    world.run(1000);
+    world.propose(0);
+    world.run(200);
+    world
 }
 
 /// Whether a replica that the log no longer reaches takes a checkpoint that lacks some history. Its
 /// log has three entries that were committed, and then one that was not.
 fn takes_a_hole(spoil: impl FnOnce(&mut World), applies: bool) -> bool {
-    let mut world = World::settled(1, Tuning { retain_bytes: 0, ..Tuning::default() });
+    takes_a_hole_in(World::new(1), spoil, applies)
+}
+
+fn takes_a_hole_in(mut world: World, spoil: impl FnOnce(&mut World), applies: bool) -> bool {
+    world.tuning = Tuning { retain_bytes: 0, ..Tuning::default() };
+    let mut world = world.settle();
     for _ in 0..3 {
         world.propose(0);
         world.run(500);
@@ -197,12 +266,26 @@ fn a_laggard_with_a_gap_in_its_log_catches_up_past_a_lost_entry() {
     }
 }
 
+#[test]
+fn a_controller_too_takes_a_hole_only_once_it_has_applied_its_log() {
+    for applies in [true, false] {
+        let controller = || World::new(1).granted();
+        assert_eq!(takes_a_hole_in(controller(), |_| {}, applies), applies);
+        for entries_back in 1..=3 {
+            assert_eq!(
+                takes_a_hole_in(controller(), gap_before_end(entries_back), applies),
+                applies
+            );
+        }
+    }
+}
+
 /// The ledger fails this too, if an entry that was never committed is applied.
 #[test]
 fn of_the_entries_before_a_gap_just_those_that_were_committed_are_applied() {
     let mut world = World::new(1);
     (world.tuning.retain_bytes, world.snapshot_chunks) = (0, 2000);
-    SEATS.into_iter().for_each(|seat| world.start(seat));
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
     world.run(1000);
     for number in 0..7 {
         if number == 3 {
@@ -230,6 +313,33 @@ fn of_the_entries_before_a_gap_just_those_that_were_committed_are_applied() {
     world.run_until(60_000, |world| world.applied(0) == 11).expect("it waits");
 }
 
+#[test]
+fn entries_after_a_gap_are_kept_when_a_checkpoint_with_a_hole_replaces_them() {
+    for has_hole in [true, false] {
+        let mut world = World::new(1);
+        world.tuning.retain_bytes = 0;
+        let mut world = world.settle();
+        for _ in 0..5 {
+            world.propose(0);
+            world.run(100);
+        }
+        world.crash(0);
+        world.run_until(3000, |world| world.leader().is_some()).unwrap();
+        for _ in 0..5 {
+            world.propose(world.leader().unwrap());
+            world.run(30_000);
+        }
+        gap_before_end(2)(&mut world);
+        let after_gap = world.machine(0).disk.log.entries.iter().map(|entry| entry.position);
+        let due = Vec::from_iter(after_gap.filter(|_| has_hole));
+        assert_eq!(due.len(), if has_hole { 2 } else { 0 });
+        world.start(0);
+        world.machine(0).process.as_mut().unwrap().store.is_sent_holes = has_hole;
+        world.run_until(60_000, |world| world.applied(0) == 10).expect("it waits");
+        assert_eq!(world.machine(0).process.as_ref().unwrap().store.kept, due);
+    }
+}
+
 /// Open: see journal/bug-lost-entry-keeps-disks-empty.md.
 #[test]
 #[should_panic(expected = "it waits")]
@@ -243,26 +353,4 @@ fn a_laggard_that_has_missed_a_thousand_elections_catches_up_past_a_lost_entry()
         }
     };
     assert!(takes_a_hole(elect_again_and_again, true), "it waits");
-}
-
-/// Seed 1205 drew the like, and was not done in 25 s. Offers, unlike appends, go one at a time.
-#[test]
-fn a_long_gap_is_filled_by_more_than_one_entry_at_a_time_however_small_appends_are() {
-    let mut world = World::settled(1, Tuning { append_bytes: 1, ..Tuning::default() });
-    let first = world.status(1).last.index + 1;
-    for _ in 0..101 {
-        world.propose(0);
-        world.run(20);
-    }
-    world.run(500);
-    world.crash(1);
-    let lost = first..first + 100;
-    let is_lost = |it: &LogWrite| it.entries.iter().any(|it| lost.contains(&it.position.index));
-    world.propose(0);
-    world.machine(1).disk.log = log_without(&mut world, 1, is_lost);
-    world.start(1);
-    assert!(world.status(1).gap.is_some());
-    world.run_until(20_000, |world| world.applied(1) == 102).unwrap();
-    let offers = world.status(1).counters.gaps_narrowed;
-    assert!((1..=25).contains(&offers), "it took {offers} offers");
 }

@@ -1,51 +1,23 @@
 //! An empty follower is filled while the load goes on.
 
+use std::time::Duration;
+
 use hopwire_consensus::Tuning;
 
-use crate::world::{Disk, SEATS, World};
+use crate::world::{Disk, FOUNDERS, World};
 
-fn loaded(tuning: Tuning, fixed_chunks: usize) -> World {
-    let mut world = World::new(1);
-    (world.tuning, world.snapshot_chunks) = (tuning, fixed_chunks);
-    SEATS.into_iter().for_each(|seat| world.start(seat));
-    world.weather.load = 0.2;
-    world
-}
-
-/// The link carries twice what the log grows by, and all the log that is kept piles up in 7 s.
-#[test]
-fn snapshots_under_load_come_to_an_end_however_large_the_checkpoint_is() {
-    let (checkpoint_every_bytes, retain_bytes, retain_more_bytes) = (10_000, 40_000, 60_000);
-    let tuning =
-        Tuning { checkpoint_every_bytes, retain_bytes, retain_more_bytes, ..Tuning::default() };
-    for checkpoint_chunks in [0, 300, 600, 1000, 3000] {
-        let mut world = loaded(tuning.clone(), checkpoint_chunks);
-        world.run(60_000);
-        world.restart_with(2, Disk::default());
-        for seat in SEATS {
-            world.machine(seat).process.as_mut().unwrap().store.entries_per_chunk = 3;
-        }
-        let most = 120_000 + 2 * 3 * 72 * checkpoint_chunks as u64;
-        let has_caught_up = |world: &World| {
-            assert!(world.status(0).log_bytes < most, "the log is pinned");
-            let installed = world.status(2).counters.snapshots_installed;
-            assert!(installed <= 5, "one snapshot after another, of {checkpoint_chunks} chunks");
-            world.applied(2) + 50 > world.applied(0)
-        };
-        world.run_until(200_000, has_caught_up).expect("it does not catch up");
-    }
-}
-
-/// Every commit needs the slow one, so that sets the pace. Beyond 1.5 s it counts as stalled, and drops
-/// what it is sent meanwhile.
+/// Every commit needs the slow one, so that sets the pace. Beyond 1.5 s it counts as stalled, and
+/// drops what it is sent meanwhile.
 #[test]
 fn commits_go_on_at_the_pace_of_a_slow_follower_while_the_other_is_filled() {
     for (sync_ms, syncs) in [(100, 1), (400, 1), (700, 1), (1400, 2), (1600, 3), (2500, 3)] {
-        let (checkpoint_every_bytes, retain_bytes) = (1000, 4000);
-        let tuning = Tuning { checkpoint_every_bytes, retain_bytes, ..Tuning::default() };
-        let mut world = loaded(tuning, 2000);
+        let mut world = World::new(1).granted();
+        world.tuning = Tuning { checkpoint_every_bytes: 1000, retain_bytes: 4000, ..world.tuning };
+        (world.snapshot_chunks, world.weather.load) = (2000, 0.2);
+        FOUNDERS.into_iter().for_each(|node| world.start(node));
         world.run(3000);
         world.restart_with(2, Disk::default());
+        world.run(300);
         world.machine(1).group_sync_ms = sync_ms;
         let (term, began) = (world.status(0).term, world.now_ms);
         while world.status(2).counters.snapshots_installed == 0 {
@@ -55,5 +27,84 @@ fn commits_go_on_at_the_pace_of_a_slow_follower_while_the_other_is_filled() {
             assert!(world.now_ms < began + 16_000, "the filling takes 15 s beside a quick one");
         }
         assert_eq!((world.status(0).term, world.status(0).counters.snapshots_begun), (term, 1));
+    }
+}
+
+#[test]
+fn a_follower_is_filled_though_each_transfers_first_read_outlasts_the_patience() {
+    let mut world = World::new(1).granted();
+    let snapshot_patience = Duration::from_millis(150);
+    world.tuning =
+        Tuning { checkpoint_every_bytes: 1000, retain_bytes: 0, snapshot_patience, ..world.tuning };
+    world.weather.load = 0.2;
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
+    world.run(3000);
+    world.restart_with(2, Disk::default());
+    let (mut transfer, mut read_at) = (0, u64::MAX);
+    while world.status(2).counters.snapshots_installed == 0 {
+        let leader = world.status(0);
+        if leader.counters.snapshots_begun > transfer {
+            (transfer, read_at) = (leader.counters.snapshots_begun, world.now_ms + 1000);
+        }
+        let is_reading = leader.sending.is_empty() || world.now_ms < read_at;
+        world.machine(0).process.as_mut().unwrap().store.is_reading = is_reading;
+        world.run(1);
+        assert!(transfer < 10 && world.now_ms < 60_000, "it begins again for ever");
+    }
+    assert!(transfer > 1, "none was given up");
+}
+
+#[test]
+fn a_checkpoint_that_cannot_be_sent_is_replaced_without_waiting_for_any_timer() {
+    let mut world = World::controller(1);
+    world.commit(1);
+    world.run(30_000);
+    world.commit(1);
+    let store = &mut world.machine(0).process.as_mut().unwrap().store;
+    store.spoiled = Some(store.durable.position);
+    world.restart_with(2, Disk::default());
+    world.run_until(5000, |world| world.applied(2) == 2).expect("it waits");
+    assert_eq!(world.status(0).counters.snapshots_abandoned, 1);
+}
+
+/// Node 2 starts again, cannot apply, and learns much later that it never will.
+fn strand(world: &mut World) {
+    world.restart(2);
+    world.machine(2).process.as_mut().unwrap().group.set_suspended(true);
+    world.run(3000);
+    assert_eq!(world.status(0).counters.snapshots_begun, 0);
+    world.machine(2).process.as_mut().unwrap().group.note_stranded();
+    let has_taken = |world: &World| world.process(2).unwrap().group.has_taken_checkpoint();
+    world.run_until(5000, has_taken).expect("it is sent no checkpoint");
+    world.machine(2).process.as_mut().unwrap().group.set_suspended(false);
+}
+
+#[test]
+fn a_stranded_follower_is_sent_a_checkpoint_even_by_an_idle_leader_that_has_none() {
+    for mut world in [World::new(1), World::new(1).granted()] {
+        world.may_sleep = true;
+        let mut world = world.settle();
+        world.commit(3);
+        strand(&mut world);
+        world.run_until(5000, World::is_asleep).expect("it never rests");
+        assert!(world.status(2).ready);
+        assert_eq!((world.applied(2), world.status(0).counters.snapshots_begun), (3, 1));
+    }
+}
+
+#[test]
+fn a_stranded_follower_keeps_the_entries_beyond_the_checkpoint_that_it_takes() {
+    for mut world in [World::settled(1, Tuning::default()), World::controller(1)] {
+        world.weather.load = 0.2;
+        strand(&mut world);
+        let taken = world.status(2);
+        assert!(taken.committed > taken.checkpoint, "it has dropped what it acknowledged");
+        world.weather.load = 0.0;
+        world.run(1000);
+        assert_eq!(world.applied(2), world.applied(0));
+        world.restart(2);
+        world.run(3000);
+        assert_eq!(world.applied(2), world.applied(0));
+        assert_eq!(world.status(0).counters.snapshots_begun, 1);
     }
 }

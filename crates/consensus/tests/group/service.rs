@@ -1,9 +1,10 @@
 //! What the group costs and how soon it serves, in simulated time over 30 ms links.
 
 use hopwire_consensus::{Role, Tuning};
+use hopwire_model::NodeId;
 use rand::Rng;
 
-use crate::world::{CALM, Disk, Link, SEATS, Weather, World};
+use crate::world::{CALM, Disk, FOUNDERS, Link, Weather, World};
 
 fn busy(seed: u64, tuning: Tuning) -> World {
     let mut world = World::settled(seed, tuning);
@@ -17,17 +18,17 @@ fn small_log() -> Tuning {
 }
 
 fn has_other_leader(world: &World) -> bool {
-    world.leader().is_some_and(|seat| seat != 0)
+    world.leader().is_some_and(|node| node != 0)
 }
 
 #[test]
-fn the_preferred_seat_leads_soon_after_all_three_start() {
+fn the_preferred_node_leads_soon_after_all_three_start() {
     for seed in 0..30 {
         let mut world = World::new(seed);
         world.preferred_leader = (seed % 3) as u8;
-        for seat in SEATS {
+        for node in FOUNDERS {
             world.run(seed * 7);
-            world.start(seat);
+            world.start(node);
         }
         world.run_until(500, |world| world.leader().is_some()).unwrap();
         assert_eq!(world.leader(), Some(world.preferred_leader));
@@ -51,6 +52,29 @@ fn a_killed_leader_is_replaced_within_a_second_and_sooner_if_its_links_close() {
         times.sort();
         println!("links close: {links_close}, median {} ms, worst {} ms", times[50], times[99]);
         assert!(times[99] <= limit_ms);
+    }
+}
+
+#[test]
+fn two_survivors_do_not_split_the_vote_again_and_again() {
+    for (delay_ms, restarted) in [30, 60, 100, 200].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+        let terms_and_ms = |seed| {
+            let mut world = World::settled(seed, Tuning::default());
+            world.weather.delay_ms = delay_ms;
+            world.run(1000 + seed);
+            let term = world.status(0).term;
+            // Nodes 0 and 1 are left, or 1 and 2.
+            world.crash(if restarted == 0 { 2 } else { 0 });
+            world.crash(restarted);
+            world.run(1000);
+            world.machine(restarted).trust_disk = true;
+            world.start(restarted);
+            let took = world.await_leader(120_000);
+            (world.status(1).term - term, took)
+        };
+        let worst = (0..100).map(terms_and_ms).max().unwrap();
+        println!("{delay_ms} ms links, node {restarted}: at worst {worst:?} terms and ms");
+        assert!(worst.0 <= if delay_ms > 100 { 10 } else { 5 });
     }
 }
 
@@ -91,7 +115,7 @@ fn a_follower_that_is_paused_or_cut_off_does_not_unseat_the_leader() {
     world.run(5000);
     world.open_links();
     world.run(1000);
-    assert_eq!(SEATS.map(|seat| world.status(seat).term), [term; 3]);
+    assert_eq!(FOUNDERS.map(|node| world.status(node).term), [term; 3]);
 }
 
 #[test]
@@ -122,12 +146,12 @@ fn a_batch_costs_one_write_each_and_three_messages_a_follower() {
     let idle = world.messages_sent - messages_before;
     assert_eq!(idle, 40);
 
-    let writes_before = SEATS.map(|seat| world.machine(seat).writes);
+    let writes_before = FOUNDERS.map(|node| world.machine(node).writes);
     (0..50).for_each(|_| world.propose(0));
     let applied_ms = world.run_until(1000, |world| world.applied(2) == 50).unwrap();
     assert!(applied_ms < 100, "followers heard of the commit after {applied_ms} ms");
     world.run(1000 - applied_ms);
-    assert_eq!(SEATS.map(|seat| world.machine(seat).writes - 1), writes_before);
+    assert_eq!(FOUNDERS.map(|node| world.machine(node).writes - 1), writes_before);
     assert!(world.messages_sent - messages_before - 2 * idle <= 6);
 }
 
@@ -137,9 +161,9 @@ fn the_log_stays_small_though_a_follower_is_dead() {
     world.crash(2);
     world.run(20_000);
     assert!(world.applied(0) > 3000);
-    for seat in [0, 1] {
-        assert!(world.status(seat).log_bytes < 12_000);
-        assert!(world.machine(seat).disk.log.entries.len() < 200);
+    for node in [0, 1] {
+        assert!(world.status(node).log_bytes < 12_000);
+        assert!(world.machine(node).disk.log.entries.len() < 200);
     }
 }
 
@@ -161,51 +185,25 @@ fn a_snapshot_leaves_out_all_that_the_follower_has_saved() {
     assert!(saved > 0);
     world.run(5000);
     world.start(2);
-    world.run_until(2000, |world| world.status(2).counters.snapshots_installed == 1).unwrap();
-    assert_eq!(world.process(2).unwrap().store.left_out, saved);
-}
-
-#[test]
-fn a_new_leader_leaves_out_what_the_last_one_sent_and_waits_for_a_checkpoint_that_covers_it() {
-    let checkpoint_every = std::time::Duration::from_secs(3600);
-    let mut world = busy(1, Tuning { checkpoint_every, ..small_log() });
-    world.crash(2);
-    world.run(5000);
-    world.weather.load = 0.0;
-    world.run(500);
-    let brought = world.status(0).last.index;
-    assert!([0, 1].iter().all(|&seat| world.status(seat).checkpoint < brought));
-    world.crash(0);
-    [0, 2].into_iter().for_each(|seat| world.start(seat));
-    world.machine(2).process.as_mut().unwrap().store.brought = brought;
-    world.run_until(10_000, |world| world.status(2).counters.snapshots_installed == 1).unwrap();
-    assert_eq!(world.process(2).unwrap().store.left_out, brought);
-}
-
-/// It can commit nothing, and so save no checkpoint of its own term, until that follower has one.
-#[test]
-fn a_new_leader_does_not_wait_for_a_checkpoint_if_its_only_follower_needs_the_snapshot() {
-    let checkpoint_every = std::time::Duration::from_secs(3600);
-    let mut world = busy(1, Tuning { checkpoint_every, ..small_log() });
-    world.isolate(2);
-    world.run(5000);
-    world.weather.load = 0.0;
-    world.run(500);
-    let brought = world.status(0).last.index;
-    assert!(world.status(1).checkpoint < brought);
-    world.crash(0);
-    world.machine(2).process.as_mut().unwrap().store.brought = brought;
-    world.open_links();
-    let has_committed = |world: &World| world.status(1).committed > brought;
-    world.run_until(10_000, has_committed).expect("the group has stopped, with two replicas up");
-    assert_eq!(world.status(2).counters.snapshots_installed, 1);
+    // It may apply and save the rest of its own log meanwhile.
+    let latest = std::cell::Cell::new(saved);
+    let is_installed = |world: &World| {
+        let is_installed = world.status(2).counters.snapshots_installed == 1;
+        if !is_installed {
+            latest.set(world.machines[2].disk.checkpoint.position.index);
+        }
+        is_installed
+    };
+    world.run_until(2000, is_installed).unwrap();
+    assert!(latest.get() >= saved);
+    assert_eq!(world.process(2).unwrap().store.left_out, latest.get());
 }
 
 #[test]
 fn one_snapshot_is_enough_however_long_it_takes_over_a_bad_link() {
     let mut world = World::new(1);
     (world.tuning, world.snapshot_chunks) = (small_log(), 500);
-    SEATS.into_iter().for_each(|seat| world.start(seat));
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
     world.weather.load = 0.2;
     world.run(3000);
     world.weather = Weather { loss: 0.02, duplication: 0.1, jitter_ms: 3, load: 0.2, ..CALM };
@@ -222,7 +220,7 @@ fn a_transfer_that_outlasts_the_log_does_not_pin_it_and_is_followed_by_a_shorter
     let mut world = World::new(1);
     world.tuning = Tuning { retain_more_bytes: 10_000, ..small_log() };
     world.snapshot_chunks = 2000;
-    SEATS.into_iter().for_each(|seat| world.start(seat));
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
     world.weather.load = 0.2;
     world.run(3000);
     world.restart_with(2, Disk::default());
@@ -238,6 +236,24 @@ fn a_transfer_that_outlasts_the_log_does_not_pin_it_and_is_followed_by_a_shorter
     world.run_until(60_000, |world| world.status(2).counters.snapshots_installed == 2).unwrap();
     assert_eq!(world.process(2).unwrap().store.left_out, first);
     world.run_until(60_000, |world| world.applied(2) == world.applied(0)).unwrap();
+}
+
+#[test]
+fn a_follower_does_not_go_from_snapshot_to_snapshot_when_even_a_short_one_outlasts_the_log() {
+    let mut world = World::new(1);
+    world.tuning = Tuning { retain_more_bytes: 10_000, ..small_log() };
+    world.snapshot_chunks = 4000;
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
+    world.weather.load = 0.2;
+    world.run(3000);
+    world.restart_with(2, Disk::default());
+    world.run_until(300_000, |world| world.applied(2) + 50 > world.applied(0)).unwrap();
+    assert!(world.status(2).counters.snapshots_installed > 2, "the second was short enough");
+
+    world.run(2000);
+    world.isolate(2);
+    world.run(35_000);
+    assert!(world.status(0).log_bytes < 12_000, "the larger allowance has outlived the need");
 }
 
 #[test]
@@ -261,12 +277,12 @@ fn a_damaged_message_never_panics() {
             world.machine(0).paused_until = world.now_ms + 600;
             world.run(500 + seed);
         }
-        world.links = [[Link::Holding; 3]; 3];
+        world.links = world.links.map(|links| links.map(|_| Link::Holding));
         world.run(150);
         let (now, packets) = (world.now(), std::mem::take(&mut world.held));
         for packet in packets.iter().cycle().take(1000) {
             let mut bytes = postcard::to_stdvec(&packet.message).unwrap();
-            // The first 17 bytes name the lives, and damage there is simply fenced off.
+            // The first 17 bytes name the incarnations, and damage there is simply fenced off.
             for _ in 0..world.random.random_range(0..3) {
                 let place = world.random.random_range(17.min(bytes.len() - 1)..bytes.len());
                 bytes[place] = world.random.random::<u8>() >> world.random.random_range(0..8);
@@ -274,7 +290,10 @@ fn a_damaged_message_never_panics() {
             bytes.extend([1; 16]);
             let Ok(message) = postcard::from_bytes(&bytes) else { continue };
             let process = world.machine(packet.to).process.as_mut().unwrap();
-            process.group.handle_message(packet.from, message, now, &mut process.store).unwrap();
+            process
+                .group
+                .handle_message(NodeId(packet.from.into()), message, now, &mut process.store)
+                .unwrap();
             process.group.advance(now, &mut process.store).unwrap();
         }
     }
@@ -288,70 +307,4 @@ fn a_follower_that_lost_a_long_run_of_appends_catches_up_at_once() {
     world.open_links();
     world.weather = CALM;
     world.run_until(3_000, |world| world.applied(2) == world.applied(0)).unwrap();
-}
-
-/// One that has started again does not know who led, so it and its peer may count the same turn as
-/// theirs. The longer links are those of a detour.
-#[test]
-fn two_survivors_do_not_split_the_vote_again_and_again() {
-    for (delay_ms, restarted) in [30, 60, 100, 200].into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
-        let terms_and_ms = |seed| {
-            let mut world = World::settled(seed, Tuning::default());
-            world.weather.delay_ms = delay_ms;
-            world.run(1000 + seed);
-            let term = world.status(0).term;
-            // Seats 0 and 1 are left, or 1 and 2.
-            world.crash(if restarted == 0 { 2 } else { 0 });
-            world.crash(restarted);
-            world.run(1000);
-            world.machine(restarted).trust_disk = true;
-            world.start(restarted);
-            let took = world.run_until(120_000, |world| world.leader().is_some()).unwrap();
-            (world.status(1).term - term, took)
-        };
-        let worst = (0..100).map(terms_and_ms).max().unwrap();
-        println!("{delay_ms} ms links, seat {restarted}: at worst {worst:?} terms and ms");
-        assert!(worst.0 <= if delay_ms > 100 { 10 } else { 5 });
-    }
-}
-
-/// How many of the entries that it had applied before it stopped.
-fn unapplied_while_waiting_for_a_snapshot(has_new_term: bool) -> u64 {
-    let tuning = Tuning { checkpoint_every_bytes: 20_000, ..small_log() };
-    let mut world = World::new(1);
-    (world.tuning, world.snapshot_chunks) = (tuning, 2000);
-    SEATS.into_iter().for_each(|seat| world.start(seat));
-    world.weather.load = 0.2;
-    world.run(1000);
-    let applied = world.applied(2);
-    world.crash(2);
-    assert!(applied > 50 && world.machine(2).disk.checkpoint.position.index == 0);
-    if has_new_term {
-        world.set_link(1, 0, Link::Cut);
-        world.run(2000);
-        world.open_links();
-    }
-    world.run(10_000);
-    let own_term = world.machine(2).disk.log.entries.last().unwrap().position.term;
-    assert_eq!(world.status(0).term > own_term, has_new_term);
-    world.start(2);
-    world.run_until(2000, |world| world.status(2).receiving.is_some()).unwrap();
-    world.run(500);
-    assert_eq!(world.status(2).counters.snapshots_installed, 0);
-    applied.saturating_sub(world.applied(2))
-}
-
-/// What it makes of its log may be the only sound copy of history that the snapshot needs.
-#[test]
-fn a_follower_that_waits_for_a_snapshot_applies_its_own_log_meanwhile() {
-    for has_new_term in [false, true] {
-        let lacking = unapplied_while_waiting_for_a_snapshot(has_new_term);
-        assert!(lacking <= if has_new_term { 2 } else { 0 }, "{lacking} entries");
-    }
-}
-
-#[test]
-fn a_follower_that_waits_for_a_snapshot_applies_all_its_log_after_a_change_of_term() {
-    let lacking = unapplied_while_waiting_for_a_snapshot(true);
-    assert_eq!(lacking, 0, "its last entries wait for the snapshot");
 }

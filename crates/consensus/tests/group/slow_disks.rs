@@ -3,7 +3,7 @@
 use hopwire_consensus::Tuning;
 use rand::Rng;
 
-use crate::world::{SEATS, World};
+use crate::world::{FOUNDERS, World};
 
 fn busy(seed: u64) -> World {
     let mut world = World::settled(seed, Tuning::default());
@@ -13,7 +13,7 @@ fn busy(seed: u64) -> World {
 }
 
 fn term(world: &World) -> u64 {
-    SEATS.map(|seat| world.status(seat).term).into_iter().fold(0, u64::max)
+    FOUNDERS.map(|node| world.status(node).term).into_iter().fold(0, u64::max)
 }
 
 /// The elections in a minute, if `change` is made to the world every `step_ms`.
@@ -65,7 +65,7 @@ fn the_lead_returns_to_a_disk_that_has_recovered_once_its_probation_is_over() {
 fn a_second_slow_leader_hands_over_while_the_first_is_still_on_probation() {
     let mut world = busy(1);
     world.machine(0).group_sync_ms = 300;
-    world.run_until(5000, |world| world.leader().is_some_and(|seat| seat != 0)).unwrap();
+    world.run_until(5000, |world| world.leader().is_some_and(|node| node != 0)).unwrap();
     let second = world.leader().unwrap();
     world.machine(0).group_sync_ms = 0;
     world.run(1000);
@@ -85,7 +85,7 @@ fn a_disk_that_keeps_slowing_and_recovering_seldom_has_the_lead_back() {
 fn the_lead_stays_if_every_disk_slows_at_once() {
     for sync_ms in [60, 200, 450, 700] {
         let slow =
-            |world: &mut World| SEATS.map(|seat| world.machine(seat).group_sync_ms = sync_ms);
+            |world: &mut World| FOUNDERS.map(|node| world.machine(node).group_sync_ms = sync_ms);
         assert_eq!(elections(1, 1000, |world| _ = slow(world)), 0, "at {sync_ms} ms");
     }
 }
@@ -93,8 +93,8 @@ fn the_lead_stays_if_every_disk_slows_at_once() {
 #[test]
 fn the_lead_stays_on_a_machine_where_every_sync_is_erratic() {
     let vary = |world: &mut World| {
-        for seat in SEATS {
-            world.machine(seat).group_sync_ms = 1 << world.random.random_range(0..9);
+        for node in FOUNDERS {
+            world.machine(node).group_sync_ms = 1 << world.random.random_range(0..9);
         }
     };
     for seed in 0..5 {

@@ -1,26 +1,30 @@
 //! Checkpoints in memory. It insists on every condition that the trait sets for its caller.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
-use hopwire_model::{Checkpoint, Checkpoints, Chunk, LogPosition, StoreResult};
+use hopwire_model::{
+    Checkpoint, Checkpoints, Chunk, LogEntry, LogPosition, ReplicaId, StoreResult,
+};
 
 #[derive(Default)]
 pub struct MemoryStore {
     pub durable: Checkpoint,
     pub saving: Option<Checkpoint>,
-    /// How much of the archive the last snapshot that it took left out.
+    /// Where its own checkpoint was, if the last snapshot that it took left that out.
     pub left_out: u64,
-    /// How much of it transfers have brought that were cut short.
-    pub brought: u64,
-    /// What they had brought, when a shorter checkpoint came.
-    given_up: Option<u64>,
     /// Whatever it is sent lacks an entry that its sender has lost.
     pub is_sent_holes: bool,
-    /// Unless it is zero, a snapshot has one more chunk for so many entries that it does not leave out.
-    pub entries_per_chunk: u64,
+    pub kept: Vec<LogPosition>,
+    /// No chunk of any export is ready meanwhile.
+    pub is_reading: bool,
+    /// The checkpoint that cannot be sent.
+    pub spoiled: Option<LogPosition>,
     /// Stands in for the bulk of an archive.
     padding_chunks: usize,
-    exports: [Vec<Chunk>; 3],
+    exports: BTreeMap<ReplicaId, Vec<Chunk>>,
     imported: Vec<Chunk>,
+    skipped: usize,
 }
 
 impl MemoryStore {
@@ -34,13 +38,8 @@ impl MemoryStore {
         }
     }
 
-    fn last_chunk(&self, left_out: u64, of: &Checkpoint) -> usize {
-        let entries = of.position.index.saturating_sub(left_out);
-        self.padding_chunks + entries.checked_div(self.entries_per_chunk).unwrap_or(0) as usize
-    }
-
     pub fn is_exporting(&self) -> bool {
-        self.exports.iter().any(|chunks| !chunks.is_empty())
+        !self.exports.is_empty()
     }
 }
 
@@ -55,62 +54,60 @@ impl Checkpoints for MemoryStore {
         Ok(self.durable.position)
     }
 
-    fn archived(&self) -> u64 {
-        self.durable.position.index
-    }
-
-    fn received(&self) -> u64 {
-        self.archived().max(self.brought)
-    }
-
-    /// An entry weighs 72 bytes.
-    fn checkpoint_bytes(&self) -> u64 {
-        self.padding_chunks as u64 * self.entries_per_chunk * 72
-    }
-
-    fn begin_export(&mut self, peer: u8, archived: u64) -> StoreResult<LogPosition> {
-        let data = Bytes::from(postcard::to_stdvec(&(archived, &self.durable)).unwrap());
-        let last = self.last_chunk(archived, &self.durable);
+    fn begin_export(&mut self, peer: ReplicaId) -> StoreResult<LogPosition> {
+        let data = Bytes::from(postcard::to_stdvec(&self.durable).unwrap());
+        let last = self.padding_chunks;
         let chunk = |number| Chunk { data: data.clone(), is_last: number == last };
-        self.exports[usize::from(peer)] = (0..=last).map(chunk).collect();
+        self.exports.insert(peer, (0..=last).map(chunk).collect());
         Ok(self.durable.position)
     }
 
-    fn export(&mut self, peer: u8, number: u64) -> StoreResult<Option<Chunk>> {
-        Ok(self.exports[usize::from(peer)].get(number as usize).cloned())
+    fn export(&mut self, peer: ReplicaId, number: u64) -> StoreResult<Option<Chunk>> {
+        let chunks =
+            self.exports.get(&peer).filter(|_| !self.is_reading && !self.is_export_spoiled(peer));
+        Ok(chunks.and_then(|chunks| chunks.get(number as usize)).cloned())
     }
 
-    fn end_export(&mut self, peer: u8) {
-        self.exports[usize::from(peer)].clear();
+    fn is_export_spoiled(&self, peer: ReplicaId) -> bool {
+        let position = |it: &Chunk| postcard::from_bytes::<Checkpoint>(&it.data).unwrap().position;
+        self.spoiled
+            .zip(self.exports.get(&peer))
+            .is_some_and(|(it, chunks)| position(&chunks[0]) == it)
     }
 
-    fn may_import(&mut self, _: u64, chunk: &Chunk, has_unapplied_log: bool) -> bool {
-        let (left_out, checkpoint): (u64, Checkpoint) = postcard::from_bytes(&chunk.data).unwrap();
-        if checkpoint.position.index < self.brought {
-            self.given_up = Some(std::mem::take(&mut self.brought));
-        }
-        let follows_nothing = self.given_up == Some(left_out) && left_out > self.received();
-        !(follows_nothing || (self.is_sent_holes && has_unapplied_log))
+    fn end_export(&mut self, peer: ReplicaId) {
+        self.exports.remove(&peer);
     }
 
-    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<()> {
+    fn has_hole_ahead(&self, _: u64, _: &Chunk) -> bool {
+        self.is_sent_holes
+    }
+
+    fn keep_entries(&mut self, entries: &[&LogEntry]) -> StoreResult<()> {
+        self.kept.extend(entries.iter().map(|entry| entry.position));
+        Ok(())
+    }
+
+    /// A store with a checkpoint of its own has half of the padding.
+    fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<u64> {
         if number == 0 {
             self.imported.clear();
+            self.skipped =
+                if self.durable.position.index > 0 { self.padding_chunks / 2 } else { 0 };
+        } else {
+            assert_eq!(number as usize, self.imported.len() + self.skipped, "chunks out of order");
         }
-        assert_eq!(number, self.imported.len() as u64, "chunks out of order");
         self.imported.push(chunk.clone());
-        Ok(())
+        Ok((self.imported.len() + self.skipped) as u64)
     }
 
     fn finish_import(&mut self) -> StoreResult<Checkpoint> {
         let chunks = std::mem::take(&mut self.imported);
+        assert_eq!(chunks.len() + self.skipped, self.padding_chunks + 1);
         assert!(chunks.iter().all(|chunk| chunk.data == chunks[0].data), "two transfers mixed");
         self.saving = None;
-        let (left_out, checkpoint): (u64, _) = postcard::from_bytes(&chunks[0].data).unwrap();
-        assert_eq!(chunks.len(), self.last_chunk(left_out, &checkpoint) + 1);
-        assert!(left_out <= self.received(), "a snapshot left out what this replica lacks");
-        (self.left_out, self.durable) = (left_out, checkpoint);
-        assert!(self.brought <= self.archived(), "its indexes are ahead of its checkpoint");
+        self.left_out = if self.skipped > 0 { self.durable.position.index } else { 0 };
+        self.durable = postcard::from_bytes(&chunks[0].data).unwrap();
         Ok(self.durable.clone())
     }
 }

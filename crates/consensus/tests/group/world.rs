@@ -1,4 +1,4 @@
-//! Three machines and the links between them, a millisecond at a time.
+//! A few machines and the links between them, a millisecond at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -6,16 +6,34 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hopwire_consensus::{
-    Event, Group, Landmark, Message, Occupant, Role, Settings, Status, Tuning, founding_log,
+    Aim, Event, Group, Message, Role, Scheme, Settings, Status, Tuning, founding_log,
 };
-use hopwire_model::{Checkpoint, Checkpoints, LogWrite, Moment, SavedLog};
+use hopwire_model::{
+    Checkpoint, Checkpoints, LogWrite, Moment, NodeId, ReplicaId, ReplicaSet, SavedLog,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::ledger::{Ledger, State};
+use crate::detector::{PING_EVERY_MS, Watch};
+use crate::granting::Grantor;
+use crate::history::{History, State};
 use crate::store::MemoryStore;
 
-pub const SEATS: [u8; 3] = [0, 1, 2];
+pub const FOUNDERS: [u8; 3] = [0, 1, 2];
+pub const NODES: [u8; 7] = [0, 1, 2, 3, 4, 5, 6];
+
+pub fn founder(node: u8) -> ReplicaId {
+    ReplicaId::founding(NodeId(node.into()))
+}
+
+pub fn founding_aim() -> Aim {
+    aim_of_founders(&FOUNDERS)
+}
+
+fn aim_of_founders(nodes: &[u8]) -> Aim {
+    let all = ReplicaSet::from_iter(nodes.iter().copied().map(founder));
+    Aim { epoch: 1, wanted: all, hosted: all, preferred_leader: NodeId(0) }
+}
 
 /// The default is an empty disk.
 #[derive(Clone, Default)]
@@ -25,11 +43,13 @@ pub struct Disk {
 }
 
 pub struct Process {
+    pub id: ReplicaId,
     pub group: Group,
     pub store: MemoryStore,
     pub state: State,
     pub is_leading: bool,
-    life: u64,
+    incarnation: u64,
+    preferred_leader: NodeId,
     unsynced: VecDeque<(Range<u64>, LogWrite)>,
     /// Proposed since `Lead`, and not yet applied.
     proposed: VecDeque<u64>,
@@ -39,9 +59,11 @@ pub struct Process {
 pub struct Machine {
     pub disk: Disk,
     pub process: Option<Process>,
+    /// Its copy of the map, if that has stopped following [`World::map`].
+    pub stale_map: Option<Aim>,
     pub trust_disk: bool,
-    /// What its configuration says.
-    pub occupants: [Occupant; 3],
+    /// The nodes that the operator has told it are gone.
+    pub gone: Vec<u8>,
     pub paused_until: u64,
     pub disk_stalled_until: u64,
     /// Added to every sync.
@@ -50,6 +72,7 @@ pub struct Machine {
     pub group_sync_ms: u64,
     /// When the last of those begins, and when it ends.
     group_sync: (u64, u64),
+    pub watches: [Watch; NODES.len()],
     pub writes: u64,
     /// Each write that was synced, for a test that then loses some.
     pub synced: Vec<LogWrite>,
@@ -83,6 +106,8 @@ pub enum Link {
     #[default]
     Open,
     Cut,
+    /// Loses the group's messages and passes pings, so that the detector knows of nothing.
+    Dropping,
     /// Keeps what is sent until [`World::release_held`].
     Holding,
 }
@@ -97,15 +122,20 @@ pub struct Packet {
 pub struct World {
     pub now_ms: u64,
     pub random: ChaCha8Rng,
-    pub machines: [Machine; 3],
-    pub links: [[Link; 3]; 3],
+    pub machines: [Machine; NODES.len()],
+    pub links: [[Link; NODES.len()]; NODES.len()],
     pub weather: Weather,
     pub tuning: Tuning,
+    /// What the directory says. A machine gets the preferred leader only when it starts.
+    pub map: Aim,
     pub preferred_leader: u8,
+    pub counts_down: bool,
+    /// The directory, if the group is a controller.
+    pub grantor: Option<Grantor>,
+    /// Whether the machines watch each other, and let the group sleep.
+    pub may_sleep: bool,
     pub snapshot_chunks: usize,
-    pub ledger: Ledger,
-    /// If set, they stand for the directory, which each seat polls now and then.
-    pub landmarks: Option<[Landmark; 3]>,
+    pub history: History,
     pub messages_sent: u64,
     pub held: Vec<Packet>,
     in_flight: BTreeMap<u64, Vec<Packet>>,
@@ -115,8 +145,12 @@ pub struct World {
 impl World {
     /// Founded disks, and nothing running.
     pub fn new(seed: u64) -> Self {
-        let mut machines: [Machine; 3] = Default::default();
-        machines.iter_mut().for_each(|machine| machine.disk.log.apply(&founding_log()));
+        Self::founded_on(&FOUNDERS, seed)
+    }
+
+    pub fn founded_on(nodes: &[u8], seed: u64) -> Self {
+        let (mut machines, map) = (<[Machine; NODES.len()]>::default(), aim_of_founders(nodes));
+        nodes.iter().for_each(|&it| machines[usize::from(it)].disk.log.apply(&founding_log(map)));
         Self {
             now_ms: 0,
             random: ChaCha8Rng::seed_from_u64(seed),
@@ -124,10 +158,13 @@ impl World {
             links: Default::default(),
             weather: CALM,
             tuning: Tuning::default(),
+            map,
             preferred_leader: 0,
+            counts_down: false,
+            grantor: None,
+            may_sleep: false,
             snapshot_chunks: 20,
-            ledger: Ledger::default(),
-            landmarks: None,
+            history: History::default(),
             messages_sent: 0,
             held: Vec::new(),
             in_flight: BTreeMap::new(),
@@ -135,73 +172,143 @@ impl World {
         }
     }
 
-    /// A quiet group that seat 0 leads.
+    /// Makes a world that has yet to start a controller's.
+    pub fn granted(self) -> Self {
+        Self { grantor: Some(Grantor::new(self.map)), ..self }
+    }
+
+    /// A quiet group that node 0 leads.
     pub fn settled(seed: u64, tuning: Tuning) -> Self {
-        let mut world = Self { tuning, ..Self::new(seed) };
-        SEATS.into_iter().for_each(|seat| world.start(seat));
-        world.run(1000);
-        assert_eq!(world.leader(), Some(0));
+        Self { tuning, ..Self::new(seed) }.settle()
+    }
+
+    /// The same of a controller, which is then full.
+    pub fn controller(seed: u64) -> Self {
+        let world = Self::new(seed).granted().settle();
+        assert!(world.status(0).full);
         world
+    }
+
+    pub fn settle(mut self) -> Self {
+        NODES.into_iter().for_each(|node| self.start(node));
+        self.run(1000);
+        assert_eq!(self.leader(), Some(0));
+        self
+    }
+
+    pub fn restart(&mut self, node: u8) {
+        self.crash(node);
+        self.start(node);
+    }
+
+    /// The leader proposes so many entries, each in a write of its own, and they are applied.
+    #[track_caller]
+    pub fn commit(&mut self, count: u64) {
+        for _ in 0..count {
+            let (leader, before) = (self.leader().expect("nobody leads"), self.history.count());
+            self.propose(leader);
+            self.run_until(2000, |world| world.history.count() > before)
+                .expect("it does not commit");
+        }
+        self.run(200);
+    }
+
+    #[track_caller]
+    pub fn await_leader(&mut self, limit_ms: u64) -> u64 {
+        self.run_until(limit_ms, |world| world.leader().is_some()).expect("nobody leads")
     }
 
     pub fn now(&self) -> Moment {
         Moment(self.now_ms * 1_000_000)
     }
 
-    pub fn machine(&mut self, seat: u8) -> &mut Machine {
-        &mut self.machines[usize::from(seat)]
+    pub fn machine(&mut self, node: u8) -> &mut Machine {
+        &mut self.machines[usize::from(node)]
     }
 
-    pub fn process(&self, seat: u8) -> Option<&Process> {
-        self.machines[usize::from(seat)].process.as_ref()
+    pub fn process(&self, node: u8) -> Option<&Process> {
+        self.machines[usize::from(node)].process.as_ref()
     }
 
-    pub fn status(&self, seat: u8) -> Status {
-        self.process(seat).expect("it is running").group.status(self.now())
+    pub fn status(&self, node: u8) -> Status {
+        self.process(node).expect("it is running").group.status(self.now())
     }
 
-    pub fn applied(&self, seat: u8) -> u64 {
-        self.process(seat).map_or(0, |process| process.state.count)
+    /// Whether it runs, and its group need no longer doubt its disk.
+    pub fn is_sound(&self, node: u8) -> bool {
+        let is_sound = |it: Status| match self.grantor {
+            Some(_) => it.ready,
+            None => it.has_forgotten_nothing(),
+        };
+        self.process(node).is_some() && is_sound(self.status(node))
     }
 
-    /// The seat that was told `Lead` in the highest term, and not yet `Follow`.
+    pub fn disk(&self, node: u8) -> Disk {
+        self.machines[usize::from(node)].disk.clone()
+    }
+
+    pub fn applied(&self, node: u8) -> u64 {
+        self.process(node).map_or(0, |process| process.state.count)
+    }
+
+    /// The node that was told `Lead` in the highest term, and not yet `Follow`.
     pub fn leader(&self) -> Option<u8> {
-        let is_leading = |seat: &u8| self.process(*seat).is_some_and(|process| process.is_leading);
-        SEATS.into_iter().filter(is_leading).max_by_key(|seat| self.status(*seat).term)
+        let is_leading = |node: &u8| self.process(*node).is_some_and(|process| process.is_leading);
+        NODES.into_iter().filter(is_leading).max_by_key(|node| self.status(*node).term)
     }
 
-    pub fn start(&mut self, seat: u8) {
-        let Machine { disk, trust_disk, process: None, .. } = &self.machines[usize::from(seat)]
+    pub fn prefer(&mut self, leader: u8) {
+        self.preferred_leader = leader;
+        let processes = self.machines.iter_mut().filter_map(|it| it.process.as_mut());
+        processes.for_each(|process| process.preferred_leader = NodeId(leader.into()));
+    }
+
+    pub fn map_at(&self, node: u8) -> Aim {
+        self.machines[usize::from(node)].stale_map.unwrap_or(self.map)
+    }
+
+    /// Does nothing unless the node's map has a replica there.
+    pub fn start(&mut self, node: u8) {
+        let preferred_leader = NodeId(self.preferred_leader.into());
+        let aim = Aim { preferred_leader, ..self.map_at(node) };
+        let Some(id) = aim.hosted.on(NodeId(node.into())) else { return };
+        let Machine { disk, trust_disk, gone, process: None, .. } =
+            &self.machines[usize::from(node)]
         else {
             return;
         };
         let settings = Settings {
-            replica: seat,
-            preferred_leader: self.preferred_leader,
+            scheme: if self.grantor.is_some() { Scheme::Granted } else { Scheme::Quorum },
+            me: id,
+            aim,
+            counts_down: self.counts_down,
             seed: self.random.random(),
             trust_disk: *trust_disk,
             tuning: self.tuning.clone(),
         };
         self.serial += 1;
         let mut process = Process {
-            group: Group::new(settings, disk.log.clone(), &disk.checkpoint, self.now()),
+            id,
+            preferred_leader,
+            group: Group::new(settings, disk.log.clone(), &disk.checkpoint, self.now()).unwrap(),
             store: MemoryStore::open(disk.checkpoint.clone(), self.snapshot_chunks),
             state: State::decode(&disk.checkpoint.memory),
             is_leading: false,
-            life: self.serial,
+            incarnation: self.serial,
             unsynced: VecDeque::new(),
             proposed: VecDeque::new(),
         };
-        if self.landmarks.is_some() {
-            process.group.await_landmark();
+        gone.iter().for_each(|&node| process.group.note_gone(NodeId(node.into())));
+        if self.may_sleep {
+            process.group.allow_sleep();
         }
-        process.group.handle_occupants(self.machine(seat).occupants);
-        self.machine(seat).process = Some(process);
+        self.machine(node).watches = NODES.map(|_| Watch::new(self.now_ms));
+        self.machine(node).process = Some(process);
     }
 
     /// A power cut: some of the unsynced writes survive, oldest first.
-    pub fn crash(&mut self, seat: u8) {
-        let machine = &mut self.machines[usize::from(seat)];
+    pub fn crash(&mut self, node: u8) {
+        let machine = &mut self.machines[usize::from(node)];
         let Some(process) = machine.process.take() else { return };
         let surviving = self.random.random_range(0..=process.unsynced.len());
         process
@@ -212,16 +319,16 @@ impl World {
         (machine.paused_until, machine.disk_stalled_until) = (0, 0);
     }
 
-    pub fn restart_with(&mut self, seat: u8, disk: Disk) {
-        self.crash(seat);
-        self.machine(seat).disk = disk;
-        self.start(seat);
+    pub fn restart_with(&mut self, node: u8, disk: Disk) {
+        self.crash(node);
+        self.machine(node).disk = disk;
+        self.start(node);
     }
 
     pub fn report_link_down(&mut self, at: u8, peer: u8) {
         let now = self.now();
         if let Some(process) = &mut self.machine(at).process {
-            process.group.handle_link_down(peer, now);
+            process.group.handle_link_down(NodeId(peer.into()), now);
         }
     }
 
@@ -234,8 +341,8 @@ impl World {
         self.set_link(other, one, Link::Cut);
     }
 
-    pub fn isolate(&mut self, seat: u8) {
-        SEATS.into_iter().for_each(|other| self.cut_between(seat, other));
+    pub fn isolate(&mut self, node: u8) {
+        NODES.into_iter().for_each(|other| self.cut_between(node, other));
     }
 
     pub fn open_links(&mut self) {
@@ -246,10 +353,10 @@ impl World {
         self.in_flight.entry(self.now_ms + 1).or_default().append(&mut self.held);
     }
 
-    pub fn propose(&mut self, seat: u8) {
+    pub fn propose(&mut self, node: u8) {
         self.serial += 1;
         let value = self.serial;
-        if let Some(process) = self.machine(seat).process.as_mut().filter(|p| p.is_leading) {
+        if let Some(process) = self.machine(node).process.as_mut().filter(|p| p.is_leading) {
             process.group.propose(value.to_le_bytes().to_vec().into());
             process.proposed.push_back(value);
         }
@@ -272,43 +379,34 @@ impl World {
         for packet in self.in_flight.remove(&self.now_ms).unwrap_or_default() {
             self.deliver(packet);
         }
-        for seat in SEATS {
-            if self.machine(seat).paused_until <= self.now_ms {
-                self.sync(seat);
-                if self.random.random_bool(self.weather.load) {
-                    self.propose(seat);
+        self.advance_grantor();
+        for node in NODES {
+            if self.process(node).is_some() && self.machine(node).paused_until <= self.now_ms {
+                self.sync(node);
+                if self.may_sleep {
+                    self.watch_peers(node);
                 }
-                self.exchange_landmarks(seat);
-                self.advance(seat);
+                if self.random.random_bool(self.weather.load) {
+                    self.propose(node);
+                }
+                self.advance(node);
             }
         }
     }
 
-    fn exchange_landmarks(&mut self, seat: u8) {
-        let process = &mut self.machines[usize::from(seat)].process;
-        if let (Some(known), Some(Process { group, .. })) = (&mut self.landmarks, process)
-            && self.random.random_ratio(1, 250)
-        {
-            let own = &mut known[usize::from(seat)];
-            *own = group.landmark().unwrap_or_default().max(*own);
-            group.handle_own_landmark(*own);
-            known.iter().for_each(|landmark| group.handle_landmark(*landmark));
-        }
-    }
-
     pub fn deliver(&mut self, packet: Packet) {
-        let (now, seat) = (self.now(), packet.to);
-        let machine = &mut self.machines[usize::from(seat)];
+        let (now, node) = (self.now(), packet.to);
+        let machine = &mut self.machines[usize::from(node)];
         if machine.paused_until > self.now_ms {
             self.in_flight.entry(machine.paused_until).or_default().push(packet);
         } else if let Some(Process { group, store, .. }) = &mut machine.process {
-            group.handle_message(packet.from, packet.message, now, store).unwrap();
-            self.obey(seat);
+            group.handle_message(NodeId(packet.from.into()), packet.message, now, store).unwrap();
+            self.obey(node);
         }
     }
 
-    fn sync(&mut self, seat: u8) {
-        let machine = &mut self.machines[usize::from(seat)];
+    fn sync(&mut self, node: u8) {
+        let machine = &mut self.machines[usize::from(node)];
         let is_working = machine.disk_stalled_until <= self.now_ms;
         let Some(process) = machine.process.as_mut().filter(|_| is_working) else { return };
         while let Some((sync, write)) = process.unsynced.pop_front_if(|(s, _)| s.end <= self.now_ms)
@@ -327,29 +425,62 @@ impl World {
         }
     }
 
-    /// Only when the group asks, so that a wakeup it forgets shows as a stall.
-    fn advance(&mut self, seat: u8) {
-        let now = self.now();
-        if let Some(Process { group, .. }) = &mut self.machine(seat).process
-            && let Some(latest) = group.move_to_claim_after()
-        {
-            group.claim_seat_after(latest);
-        }
-        if let Some(Process { group, store, .. }) = &mut self.machine(seat).process
-            && group.next_wakeup() <= now
-        {
-            group.advance(now, store).unwrap();
-            self.obey(seat);
+    fn watch_peers(&mut self, node: u8) {
+        let (now, now_ms) = (self.now(), self.now_ms);
+        let hosted = self.map_at(node).hosted;
+        for peer in NODES.into_iter().filter(|peer| *peer != node) {
+            let Machine { process: Some(process), watches, .. } = self.machine(node) else {
+                return;
+            };
+            let id = NodeId(peer.into());
+            if hosted.on(id).is_none() {
+                watches[usize::from(peer)] = Watch::new(now_ms);
+                continue;
+            }
+            watches[usize::from(peer)].advance(id, &mut process.group, now_ms);
+            let is_stalled = process.group.is_disk_stalled(now);
+            let link = self.links[usize::from(node)][usize::from(peer)];
+            if now_ms.is_multiple_of(PING_EVERY_MS)
+                && matches!(link, Link::Open | Link::Dropping)
+                && !self.random.random_bool(self.weather.loss)
+            {
+                let ping = (now_ms + self.weather.delay_ms, is_stalled);
+                self.machine(peer).watches[usize::from(node)].pings.push_back(ping);
+            }
         }
     }
 
-    fn obey(&mut self, seat: u8) {
+    pub fn is_asleep(&self) -> bool {
+        NODES.into_iter().filter_map(|node| self.process(node)).all(|it| it.group.is_asleep())
+    }
+
+    /// Whether all that are running are asleep, with no timer left.
+    pub fn is_dormant(&self) -> bool {
+        let mut groups = NODES.into_iter().filter_map(|node| Some(&self.process(node)?.group));
+        groups.all(|group| group.is_asleep() && group.next_wakeup() == Moment::MAX)
+    }
+
+    /// Only when the group asks, so that a wakeup it forgets shows as a stall.
+    fn advance(&mut self, node: u8) {
+        let (now, map) = (self.now(), self.map_at(node));
+        let Some(process) = &mut self.machine(node).process else { return };
+        let Process { group, store, preferred_leader, .. } = process;
+        group.aim_at(Aim { preferred_leader: *preferred_leader, ..map });
+        if group.next_wakeup() <= now {
+            group.advance(now, store).unwrap();
+            self.obey(node);
+        }
+    }
+
+    pub fn obey(&mut self, node: u8) {
         let (now, mut packets) = (self.now(), Vec::new());
-        let machine = &mut self.machines[usize::from(seat)];
+        let machine = &mut self.machines[usize::from(node)];
         let process = machine.process.as_mut().expect("it is running");
         while let Some(event) = process.group.poll_event() {
             match event {
-                Event::Send { to, message } => packets.push(Packet { from: seat, to, message }),
+                Event::Send { to, message } => {
+                    packets.push(Packet { from: node, to: to.0 as u8, message })
+                }
                 Event::Write(write) => {
                     let at = self.now_ms + self.random.random_range(1..=self.weather.sync_ms);
                     let (mut began, mut ends) = (self.now_ms, at + machine.disk_delay_ms);
@@ -374,16 +505,18 @@ impl World {
                     process.state = State::decode(&checkpoint.memory);
                     machine.disk.checkpoint = checkpoint;
                 }
-                Event::LossAccepted { .. } => {}
                 Event::Checkpoint(checkpoint) => {
                     let memory = process.state.encode();
                     process.store.begin_checkpoint(Checkpoint { memory, ..checkpoint }).unwrap();
                 }
             }
-            self.ledger.check_state(process.state);
+            self.history.check_state(process.state);
         }
         if let Status { role: Role::Leader, term, .. } = process.group.status(now) {
-            self.ledger.check_leader(term, seat, process.life);
+            self.history.check_leader(term, node, process.incarnation);
+        }
+        if let Some(request) = process.group.poll_request() {
+            self.ask_grantor(node, request);
         }
         packets.into_iter().for_each(|packet| self.send(packet));
     }
@@ -391,7 +524,7 @@ impl World {
     fn send(&mut self, packet: Packet) {
         self.messages_sent += 1;
         match self.links[usize::from(packet.from)][usize::from(packet.to)] {
-            Link::Cut => return,
+            Link::Cut | Link::Dropping => return,
             Link::Holding => return self.held.push(packet),
             Link::Open if self.random.random_bool(self.weather.loss) => return,
             Link::Open => {}
@@ -402,11 +535,29 @@ impl World {
         self.launch(packet);
     }
 
-    fn launch(&mut self, packet: Packet) {
+    /// When a message that is sent now will arrive.
+    pub fn arrival(&mut self) -> u64 {
         let is_straggler = self.random.random_bool(self.weather.straggling);
         let extra = if is_straggler { 3000 } else { self.weather.jitter_ms };
-        let at = self.now_ms + self.weather.delay_ms + self.random.random_range(0..=extra);
+        self.now_ms + self.weather.delay_ms + self.random.random_range(0..=extra)
+    }
+
+    fn launch(&mut self, packet: Packet) {
+        let at = self.arrival();
         self.in_flight.entry(at).or_default().push(packet);
+    }
+}
+
+impl Disk {
+    /// As if the writes of the entries with these indexes could not be read.
+    pub fn with_hole(mut self, lost: Range<u64>) -> Self {
+        let place = self.log.entries.partition_point(|it| it.position.index < lost.start);
+        let reach = self.log.entries.last().map(|it| it.position).or(self.log.reach);
+        let later = self.log.entries.split_off(place);
+        self.log.note_lost_writes();
+        self.log.entries.extend(later.into_iter().filter(|it| it.position.index >= lost.end));
+        self.log.reach = reach.filter(|_| !self.log.has_its_end());
+        self
     }
 }
 

@@ -33,6 +33,9 @@ impl Additions for Sixteen {
     }
 
     fn eras(&self) -> Vec<Era> {
-        self.eras.iter().map(|&(cut, tag)| Era { after: cut.into(), tag }).collect()
+        self.eras
+            .iter()
+            .map(|&(cut, tag)| Era { after: cut.into(), tag, kept_through: cut.into() })
+            .collect()
     }
 }

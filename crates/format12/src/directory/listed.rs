@@ -50,7 +50,7 @@ impl Listed {
         let quotas = listing.quotas.iter().map(|(member, setting)| {
             let [fuel_per_second, memory_bytes, connections] = setting.value;
             let member = (!member.is_empty()).then(|| member.clone());
-            Quota { member, fuel_per_second, memory_bytes, connections }
+            Quota { member, fuel_per_second, memory_bytes, connections, storage_bytes: None }
         });
         Self {
             version: listing.version,

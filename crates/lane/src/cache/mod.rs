@@ -5,13 +5,17 @@
 //! longer, as a copy that is good enough to speculate on.
 
 mod slot;
+mod users;
 mod versions;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
-use hopwire_model::{AttemptId, Claim, ControllerId, Moment, ObjectId, Subject, Topology, Version};
+use hopwire_model::{
+    AttemptId, Claim, ControllerId, Moment, ObjectId, Placement, Subject, Version,
+};
+use hopwire_slots::{Slot as SlotId, Table};
 
 use self::slot::{News, Slot};
 use self::versions::Versions;
@@ -26,29 +30,46 @@ const COMMITS_REMEMBERED: usize = 8;
 
 pub struct Cache {
     lane: LaneId,
-    topology: Topology,
+    placement: Arc<Placement>,
     timing: Timing,
-    slots: HashMap<Subject, Slot>,
+    slots: Table<Subject, Slot>,
     /// To be looked at before the next message.
-    changed: Vec<Subject>,
+    changed: Vec<SlotId>,
     hot: Vec<ObjectId>,
     /// Of the next message.
     number: u64,
-    /// Each entry counts only if it is still the slot's `due`.
-    renewals: VecDeque<(Moment, Subject)>,
-    evictions: VecDeque<(Moment, Subject, usize)>,
+    renewals: VecDeque<Alarm>,
+    /// Each with the bytes of its copy.
+    evictions: VecDeque<(Alarm, usize)>,
+    alarms_set: u64,
     copy_bytes: usize,
     commits: VecDeque<AttemptId>,
+}
+
+/// One transaction's need of one object or key. It keeps the slot, and so finds it with no search.
+pub struct Pin {
+    pub subject: Subject,
+    pub need: Reservation,
+    /// The transaction waits for it: its latest run touched it, and not only an earlier one.
+    pub is_awaited: bool,
+    slot: SlotId,
+}
+
+/// It counts only while it is the latest that was set for its slot.
+struct Alarm {
+    due: Moment,
+    slot: SlotId,
+    number: u64,
 }
 
 impl Cache {
     /// `number` should be above every message's that an earlier lane on this node sent. If it is
     /// not, leaders ignore this one for as long as a reservation lives.
-    pub fn new(lane: LaneId, topology: Topology, timing: Timing, number: u64) -> Self {
+    pub fn new(lane: LaneId, placement: Arc<Placement>, timing: Timing, number: u64) -> Self {
         let (slots, changed, hot, renewals, evictions, copy_bytes, commits) = Default::default();
         Self {
             lane,
-            topology,
+            placement,
             timing,
             slots,
             changed,
@@ -56,6 +77,7 @@ impl Cache {
             number,
             renewals,
             evictions,
+            alarms_set: 0,
             copy_bytes,
             commits,
         }
@@ -66,78 +88,90 @@ impl Cache {
         Some(&self.slots.get(&Subject::Object(object.clone()))?.versions.as_ref()?.latest)
     }
 
-    pub fn covers(&self, subject: &Subject, need: &Reservation) -> bool {
-        self.slots.get(subject).is_some_and(|slot| slot.covers(need))
-    }
-
-    /// Asks for `subject`, which is pinned, even if enough of it is held. Returns the message's number.
-    pub fn ask_afresh(&mut self, subject: &Subject) -> u64 {
-        let slot = self.slots.get_mut(subject).expect("it was pinned");
-        slot.wanted_after = self.number;
-        note_change(slot, subject, &mut self.changed);
-        self.number
-    }
-
-    pub fn is_granted_after(&self, subject: &Subject, number: u64) -> bool {
-        self.slots.get(subject).is_some_and(|slot| slot.granted_after >= number)
+    pub fn covers(&self, pin: &Pin) -> bool {
+        self.slots[pin.slot].covers(&pin.need)
     }
 
     /// Takes a replica's copy, unless the lane knows better.
     pub fn offer(&mut self, object: ObjectId, copy: Version, now: Moment) {
-        let (owner, subject) = (self.topology.owner(&object), Subject::Object(object));
-        let slot = self.slots.entry(subject.clone()).or_insert_with(|| Slot::new(owner));
+        let id = self.slot(&Subject::Object(object), self.lane.host);
+        let slot = &mut self.slots[id];
         let is_doubtful = slot.held.is_none() && now >= slot.trusted_until;
         if slot.versions.as_ref().is_none_or(|known| is_doubtful && known.is_settled()) {
             slot.versions = Some(Versions::new(copy));
         }
         if slot.is_unused() {
-            self.keep_copy(subject, now);
+            self.keep_copy(id, now);
         }
     }
 
-    /// Returns whether `ticket` had not pinned it before. `home` owns its key.
+    /// `home` owns it if it is a key.
+    fn slot(&mut self, subject: &Subject, home: ControllerId) -> SlotId {
+        let owner = || subject.object().map_or(home, |object| self.placement.owner(object));
+        self.slots.find_or_insert(subject, || Slot::new(owner()))
+    }
+
+    /// `home` owns the transaction's key.
     pub fn pin(
         &mut self,
         ticket: Ticket,
-        subject: &Subject,
-        need: &Reservation,
+        (subject, need): (Subject, Reservation),
         home: ControllerId,
         now: Moment,
-    ) -> bool {
-        let owner = || subject.object().map_or(home, |object| self.topology.owner(object));
-        let slot = self.slots.entry(subject.clone()).or_insert_with(|| Slot::new(owner()));
-        let is_new = slot.add_user(ticket, need.clone());
-        if let Subject::Object(object) = subject
+    ) -> Pin {
+        let slot = self.slot(&subject, home);
+        self.slots[slot].users.add(ticket, &need);
+        self.slots[slot].note_new_user();
+        let pin = Pin { subject, need, is_awaited: true, slot };
+        self.want(&pin, now);
+        pin
+    }
+
+    /// Another run has touched the same.
+    pub fn pin_again(&mut self, ticket: Ticket, pin: &mut Pin, need: Reservation, now: Moment) {
+        if pin.need != need {
+            let users = &mut self.slots[pin.slot].users;
+            users.remove(ticket, &pin.need);
+            users.add(ticket, &need);
+        }
+        (pin.need, pin.is_awaited) = (need, true);
+        self.want(pin, now);
+    }
+
+    fn want(&mut self, pin: &Pin, now: Moment) {
+        let slot = &mut self.slots[pin.slot];
+        if let Subject::Object(object) = &pin.subject
+            && pin.need != Reservation::READ
+            && slot.users.count() > 1
             && now >= slot.next_mark
-            && slot.is_possessive(need)
+            && slot.is_possessive(&pin.need)
             && slot.is_hot()
         {
             slot.next_mark = now + MARK_EVERY;
             self.hot.push(object.clone());
         }
-        if !slot.covers(need) {
+        if !slot.covers(&pin.need) {
             slot.is_short = true;
-            note_change(slot, subject, &mut self.changed);
+            self.note_change(pin.slot);
         }
-        is_new
     }
 
-    pub fn unpin(&mut self, ticket: Ticket, subject: &Subject) {
-        let slot = self.slots.get_mut(subject).expect("it was pinned");
-        slot.remove_user(ticket);
-        if let Subject::Receipt(..) = subject {
+    pub fn unpin(&mut self, ticket: Ticket, pin: &Pin) {
+        let slot = &mut self.slots[pin.slot];
+        slot.users.remove(ticket, &pin.need);
+        if let Subject::Receipt(..) = pin.subject {
             // The key may just have been used, so its next user must ask.
             slot.void();
         }
-        note_change(slot, subject, &mut self.changed);
+        self.note_change(pin.slot);
     }
 
-    /// `ticket`, which has pinned `subject`, is named by the next grant of it.
-    pub fn await_grant(&mut self, ticket: Ticket, subject: &Subject) {
-        let slot = self.slots.get_mut(subject).expect("it was pinned");
+    /// `ticket` is named by the next grant of what it has pinned.
+    pub fn await_grant(&mut self, ticket: Ticket, pin: &Pin) {
+        let slot = &mut self.slots[pin.slot];
         slot.waiters.push(ticket);
         slot.is_short = true;
-        note_change(slot, subject, &mut self.changed);
+        self.note_change(pin.slot);
     }
 
     /// Returns those that waited for it.
@@ -149,8 +183,13 @@ impl Cache {
         now: Moment,
     ) -> Vec<Ticket> {
         let Grant { subject, reservation, version, after } = grant;
+        // A split has overtaken it. Its slot would go on asking the parent for as long as it was in use.
+        if subject.object().is_some_and(|object| self.placement.owner(object) != from) {
+            return Vec::new();
+        }
         let committed = after.filter(|after| self.commits.contains(&after.0));
-        let slot = self.slots.entry(subject.clone()).or_insert_with(|| Slot::new(from));
+        let id = self.slots.find_or_insert(&subject, || Slot::new(from));
+        let slot = &mut self.slots[id];
         let was_unused = slot.is_unused();
         if !slot.take_grant(reservation, committed.map_or(version, |after| after.1), heard) {
             return Vec::new();
@@ -158,8 +197,7 @@ impl Cache {
         let waiters = std::mem::take(&mut slot.waiters);
         // A gateway asked for it. It is kept a while, since the hand-over may still be on its way.
         if was_unused {
-            slot.due = now + self.timing.renew_every;
-            self.renewals.push_back((slot.due, subject));
+            self.renew_later(id, now);
         }
         waiters
     }
@@ -178,53 +216,45 @@ impl Cache {
         }
     }
 
-    /// The open batch, which touched `subjects`, is put to the vote.
-    pub fn begin_vote<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
-        self.update(subjects, |versions| versions.voting = versions.latest.clone());
+    /// The open batch, which has `pins`, is put to the vote.
+    pub fn begin_vote<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
+        self.update(pins.filter(|pin| pin.need.may_append()), |it| it.voting = it.latest.clone());
     }
 
     /// No client waits for the batch in the vote. Its prepares have gone ahead, so what only it needs
-    /// is released. Each of `subjects` is there once for every user.
-    pub fn abandon_vote<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
-        for subject in subjects {
-            let slot = self.slots.get_mut(subject).expect("it was pinned");
-            slot.abandoned += 1;
-            note_change(slot, subject, &mut self.changed);
+    /// is released.
+    pub fn abandon_vote<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
+        for pin in pins {
+            self.slots[pin.slot].abandoned += 1;
+            self.note_change(pin.slot);
         }
     }
 
     /// That vote has ended.
-    pub fn end_abandoned_vote<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
-        for subject in subjects {
-            let slot = self.slots.get_mut(subject).expect("it was pinned");
-            slot.abandoned = 0;
-        }
+    pub fn end_abandoned_vote<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
+        pins.for_each(|pin| self.slots[pin.slot].abandoned = 0);
     }
 
-    pub fn commit<'a>(&mut self, attempt: AttemptId, subjects: impl Iterator<Item = &'a Subject>) {
+    pub fn commit<'a>(&mut self, attempt: AttemptId, pins: impl Iterator<Item = &'a Pin>) {
         self.commits.push_front(attempt);
         self.commits.truncate(COMMITS_REMEMBERED);
-        self.update(subjects, |versions| versions.committed = versions.voting.clone());
+        self.update(pins.filter(|pin| pin.need.may_append()), |it| {
+            it.committed = it.voting.clone()
+        });
     }
 
-    /// Drops every undecided change to `subjects`.
-    pub fn roll_back<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
-        self.update(subjects, |versions| *versions = Versions::new(versions.committed.clone()));
+    /// Drops every undecided change to what is pinned.
+    pub fn roll_back<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
+        self.update(pins, |versions| *versions = Versions::new(versions.committed.clone()));
     }
 
-    /// Drops the open batch's changes to `subjects`.
-    pub fn roll_back_open<'a>(&mut self, subjects: impl Iterator<Item = &'a Subject>) {
-        self.update(subjects, |versions| versions.latest = versions.voting.clone());
+    /// Drops the open batch's changes to what is pinned.
+    pub fn roll_back_open<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
+        self.update(pins, |versions| versions.latest = versions.voting.clone());
     }
 
-    fn update<'a>(
-        &mut self,
-        subjects: impl Iterator<Item = &'a Subject>,
-        update: impl Fn(&mut Versions),
-    ) {
-        for subject in subjects {
-            self.slots.get_mut(subject).and_then(|slot| slot.versions.as_mut()).map(&update);
-        }
+    fn update<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>, update: impl Fn(&mut Versions)) {
+        pins.for_each(|pin| self.slots[pin.slot].versions.iter_mut().for_each(&update));
     }
 
     /// A vote has shown that the grant of `subject` no longer holds.
@@ -236,26 +266,38 @@ impl Cache {
         self.slots.values_mut().filter(|slot| slot.owner == controller).for_each(Slot::void);
     }
 
+    /// What a split has moved is asked for again, of its new owner. A key stays where it was asked
+    /// for, since the lane does not know its object. That costs at most one No.
+    pub fn follow(&mut self, placement: Arc<Placement>) {
+        let new_owner = |(subject, slot): (&Subject, &Slot)| {
+            let owner = Some(placement.owner(subject.object()?)).filter(|&it| it != slot.owner)?;
+            Some((self.slots.find(subject)?, owner))
+        };
+        for (id, owner) in Vec::from_iter(self.slots.iter().filter_map(new_owner)) {
+            self.slots[id].move_to(owner);
+            self.note_change(id);
+        }
+        self.placement = placement;
+    }
+
     /// What each leader must be told now.
     pub fn take_news(&mut self, now: Moment) -> BTreeMap<ControllerId, Reserve> {
         self.evict(now);
-        let mut subjects = std::mem::take(&mut self.changed);
-        while let Some((due, subject)) = self.renewals.pop_front_if(|(due, _)| *due <= now) {
-            if let Some(slot) = self.slots.get_mut(&subject).filter(|slot| slot.due == due) {
-                note_change(slot, &subject, &mut subjects);
+        while let Some(alarm) = self.renewals.pop_front_if(|alarm| alarm.due <= now) {
+            if self.woken_by(&alarm).is_some() {
+                self.note_change(alarm.slot);
             }
         }
         let (lane, number) = (self.lane, Some(self.number));
         let empty = || Reserve { lane, number, asks: Vec::new(), hot: Vec::new() };
         let mut messages = BTreeMap::new();
-        for subject in subjects {
-            let owner = self.slots[&subject].owner;
-            if let Some(ask) = self.review(subject, now) {
-                messages.entry(owner).or_insert_with(empty).asks.push(ask);
+        for id in std::mem::take(&mut self.changed) {
+            if let Some(ask) = self.review(id, now) {
+                messages.entry(self.slots[id].owner).or_insert_with(empty).asks.push(ask);
             }
         }
         for object in self.hot.drain(..) {
-            messages.entry(self.topology.owner(&object)).or_insert_with(empty).hot.push(object);
+            messages.entry(self.placement.owner(&object)).or_insert_with(empty).hot.push(object);
         }
         self.number += 1;
         messages
@@ -265,50 +307,70 @@ impl Cache {
     pub fn release_all(self) -> BTreeMap<ControllerId, Reserve> {
         let (lane, number) = (self.lane, Some(self.number));
         let empty = || Reserve { lane, number, asks: Vec::new(), hot: Vec::new() };
-        let kept = self.slots.into_iter().filter(|(_, slot)| !slot.is_unused());
         let mut messages = BTreeMap::new();
-        // In order, so that a simulation replays exactly.
-        for (subject, slot) in BTreeMap::from_iter(kept) {
-            let release = Ask { subject, wanted: None, is_renewal: false };
+        for (subject, slot) in self.slots.iter().filter(|(_, slot)| !slot.is_unused()) {
+            let release = Ask { subject: subject.clone(), wanted: None, is_renewal: false };
             messages.entry(slot.owner).or_insert_with(empty).asks.push(release);
         }
         messages
     }
 
-    fn review(&mut self, subject: Subject, now: Moment) -> Option<Ask> {
-        let slot = self.slots.get_mut(&subject).expect("a changed slot is kept");
+    fn review(&mut self, id: SlotId, now: Moment) -> Option<Ask> {
+        let slot = &mut self.slots[id];
         slot.is_changed = false;
         let news = slot.review(self.number, self.timing.keep_copies, now);
         if let Some(News::Ask { wanted, is_renewal }) = news {
-            slot.due = now + self.timing.renew_every;
-            self.renewals.push_back((slot.due, subject.clone()));
-            return Some(Ask { subject, wanted: Some(wanted), is_renewal });
+            self.renew_later(id, now);
+            return Some(Ask {
+                subject: self.slots.key(id).clone(),
+                wanted: Some(wanted),
+                is_renewal,
+            });
         }
         if slot.is_unused() {
             slot.waiters.clear();
             slot.trusted_until = now + 2 * self.timing.renew_every;
-            self.keep_copy(subject.clone(), now);
+            self.keep_copy(id, now);
         }
-        news.map(|_| Ask { subject, wanted: None, is_renewal: false })
+        news.map(|_| Ask { subject: self.slots.key(id).clone(), wanted: None, is_renewal: false })
     }
 
-    fn keep_copy(&mut self, subject: Subject, now: Moment) {
-        let slot = self.slots.get_mut(&subject).expect("it was just seen");
-        let state = slot.versions.as_ref().and_then(|versions| versions.latest.state.as_ref());
+    fn note_change(&mut self, id: SlotId) {
+        if !std::mem::replace(&mut self.slots[id].is_changed, true) {
+            self.changed.push(id);
+        }
+    }
+
+    fn set_alarm(&mut self, slot: SlotId, due: Moment) -> Alarm {
+        self.alarms_set += 1;
+        (self.slots[slot].due, self.slots[slot].alarm) = (due, self.alarms_set);
+        Alarm { due, slot, number: self.alarms_set }
+    }
+
+    fn woken_by(&self, alarm: &Alarm) -> Option<&Slot> {
+        self.slots.peek(alarm.slot).filter(|slot| slot.alarm == alarm.number)
+    }
+
+    fn renew_later(&mut self, id: SlotId, now: Moment) {
+        let alarm = self.set_alarm(id, now + self.timing.renew_every);
+        self.renewals.push_back(alarm);
+    }
+
+    fn keep_copy(&mut self, id: SlotId, now: Moment) {
+        let state = self.slots[id].versions.as_ref().and_then(|it| it.latest.state.as_ref());
         let bytes = size_of::<Slot>() + state.map_or(0, |state| state.plain.len());
-        slot.due = now + self.timing.keep_copies;
+        let alarm = self.set_alarm(id, now + self.timing.keep_copies);
         self.copy_bytes += bytes;
-        self.evictions.push_back((slot.due, subject, bytes));
+        self.evictions.push_back((alarm, bytes));
     }
 
     fn evict(&mut self, now: Moment) {
-        while let Some((due, subject, bytes)) =
-            self.evictions.pop_front_if(|(due, ..)| *due <= now || self.copy_bytes > COPY_BYTES_MAX)
+        while let Some((alarm, bytes)) =
+            self.evictions.pop_front_if(|(it, _)| it.due <= now || self.copy_bytes > COPY_BYTES_MAX)
         {
             self.copy_bytes -= bytes;
-            let is_over = |slot: &Slot| slot.due == due && slot.is_unused() && !slot.is_changed;
-            if self.slots.get(&subject).is_some_and(is_over) {
-                self.slots.remove(&subject);
+            if self.woken_by(&alarm).is_some_and(|slot| slot.is_unused() && !slot.is_changed) {
+                self.slots.vacate(alarm.slot);
             }
         }
     }
@@ -318,8 +380,8 @@ impl Cache {
         if !self.changed.is_empty() || !self.hot.is_empty() {
             return Moment::default();
         }
-        let renewal = self.renewals.front().map_or(Moment::MAX, |(due, _)| *due);
-        renewal.min(self.evictions.front().map_or(Moment::MAX, |(due, ..)| *due))
+        let renewal = self.renewals.front().map_or(Moment::MAX, |alarm| alarm.due);
+        renewal.min(self.evictions.front().map_or(Moment::MAX, |(alarm, _)| alarm.due))
     }
 
     pub fn len(&self) -> usize {
@@ -327,8 +389,27 @@ impl Cache {
     }
 }
 
-fn note_change(slot: &mut Slot, subject: &Subject, changed: &mut Vec<Subject>) {
-    if !std::mem::replace(&mut slot.is_changed, true) {
-        changed.push(subject.clone());
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Layout, NodeId, Split};
+
+    use super::*;
+    use crate::ProgramId;
+
+    #[test]
+    fn a_parents_late_grant_does_not_make_it_the_owner_of_what_has_gone_to_its_child() {
+        let (object, now): (ObjectId, _) = ("cell:hot".parse().unwrap(), Moment(1));
+        let [parent, child] = [0, 1].map(ControllerId);
+        let mut map = Placement::even(3, 3, 1, Layout::Spread).unwrap();
+        map.take(map.split_step(parent, None)).unwrap();
+        assert!(map.learn(Split { parent, child, at: object.key() }));
+        let lane = LaneId { program: ProgramId::named("probe"), host: parent, node: NodeId(0) };
+        let mut cache = Cache::new(lane, map.into(), Timing::default(), 1);
+        let (subject, (version, after)) = (Subject::Object(object), Default::default());
+        let grant =
+            Grant { subject: subject.clone(), reservation: Reservation::READ, version, after };
+        cache.take_grant(parent, grant, 0, now);
+        cache.pin(0, (subject, Reservation::Exclusive), parent, now);
+        assert_eq!(Vec::from_iter(cache.take_news(now).into_keys()), [child]);
     }
 }

@@ -1,10 +1,10 @@
 //! What a lane knows of one object or key, what it holds of it, and who needs it.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use hopwire_model::{ControllerId, Moment, Version};
 
+use super::users::Users;
 use super::versions::Versions;
 use crate::Reservation;
 use crate::lane::Ticket;
@@ -17,12 +17,7 @@ pub struct Slot {
     /// The number of the last message that gave something up. A grant made before the leader heard
     /// that is void.
     lowered_in: u64,
-    /// The last message that the leader had heard when it made a grant that counted.
-    pub granted_after: u64,
-    /// Some user waits for a grant that was made after this message, whatever is held.
-    pub wanted_after: u64,
-    /// The transactions that need it and are not yet decided, in order.
-    users: VecDeque<(Ticket, Reservation)>,
+    pub users: Users,
     /// How many of them are in a vote for which no client waits any more.
     pub abandoned: usize,
     /// Those of them that wait for a grant of it.
@@ -32,6 +27,8 @@ pub struct Slot {
     pub is_changed: bool,
     /// When it is to be renewed or, if nobody needs it, forgotten.
     pub due: Moment,
+    /// The number of the alarm that was set for then.
+    pub alarm: u64,
     /// Until then a replica's copy is probably older than what is here.
     pub trusted_until: Moment,
     pub next_mark: Moment,
@@ -60,14 +57,13 @@ impl Slot {
             held: None,
             asked: None,
             lowered_in: 0,
-            granted_after: 0,
-            wanted_after: 0,
-            users: VecDeque::new(),
+            users: Users::default(),
             abandoned: 0,
             waiters: Vec::new(),
             is_short: false,
             is_changed: false,
             due: Moment::default(),
+            alarm: 0,
             trusted_until: Moment::default(),
             next_mark: Moment::default(),
             uses: 0,
@@ -80,27 +76,11 @@ impl Slot {
     }
 
     pub fn is_unused(&self) -> bool {
-        self.users.is_empty() && self.held.is_none() && self.asked.is_none()
+        self.users.count() == 0 && self.held.is_none() && self.asked.is_none()
     }
 
-    /// Returns whether `ticket` is new here.
-    pub fn add_user(&mut self, ticket: Ticket, need: Reservation) -> bool {
-        match self.users.binary_search_by_key(&ticket, |(user, _)| *user) {
-            Ok(place) => {
-                self.users[place].1 = need;
-                false
-            }
-            Err(place) => {
-                self.users.insert(place, (ticket, need));
-                (self.uses, self.idle_since) = (self.uses.saturating_add(1), None);
-                true
-            }
-        }
-    }
-
-    pub fn remove_user(&mut self, ticket: Ticket) {
-        let place = self.users.binary_search_by_key(&ticket, |(user, _)| *user);
-        self.users.remove(place.expect("only a user leaves"));
+    pub fn note_new_user(&mut self) {
+        (self.uses, self.idle_since) = (self.uses.saturating_add(1), None);
     }
 
     pub fn is_possessive(&self, need: &Reservation) -> bool {
@@ -110,20 +90,14 @@ impl Slot {
 
     /// Whether two users each need it for themselves.
     pub fn is_hot(&self) -> bool {
-        self.users.iter().filter(|(_, need)| self.is_possessive(need)).nth(1).is_some()
+        self.users.are_rivals(self.versions.as_ref().map(|versions| &versions.latest))
     }
 
     fn wanted(&self) -> Option<Reservation> {
-        if self.users.len() == self.abandoned {
+        if self.users.count() == self.abandoned {
             return None;
         }
-        let mut needs = self.users.iter().map(|(_, need)| need);
-        let mut wanted = needs.next()?.clone();
-        while wanted != Reservation::Exclusive
-            && let Some(need) = needs.next()
-        {
-            wanted.merge(need);
-        }
+        let wanted = self.users.sum();
         let is_tight = self.versions.as_ref().is_some_and(|v| !wanted.is_comfortable(&v.latest));
         Some(if is_tight { Reservation::Exclusive } else { wanted })
     }
@@ -137,7 +111,7 @@ impl Slot {
 
     /// What message `number` must say of it, if anything.
     pub fn review(&mut self, number: u64, linger: Duration, now: Moment) -> Option<News> {
-        let is_due = now >= self.due || number == self.wanted_after;
+        let is_due = now >= self.due;
         let is_short = std::mem::take(&mut self.is_short);
         let Some(wanted) = self.wanted().or_else(|| self.lingering(linger, now)) else {
             let was_reserved = self.held.take().is_some() | self.asked.take().is_some();
@@ -156,9 +130,7 @@ impl Slot {
         }
         self.lowered_in = if is_lowered { number } else { self.lowered_in };
         // An allowance gets used up, so it is granted afresh each time.
-        let is_renewal = wanted.allowances().is_empty()
-            && self.covers(&wanted)
-            && self.granted_after >= self.wanted_after;
+        let is_renewal = wanted.allowances().is_empty() && self.covers(&wanted);
         self.asked = Some(Asked { wanted: wanted.clone(), number, is_answered: is_renewal });
         Some(News::Ask { wanted, is_renewal })
     }
@@ -178,8 +150,13 @@ impl Slot {
             }
             None => self.versions = Some(Versions::new(version)),
         }
-        (self.held, self.granted_after) = (Some(granted), self.granted_after.max(heard));
+        self.held = Some(granted);
         true
+    }
+
+    pub fn move_to(&mut self, owner: ControllerId) {
+        (self.owner, self.held, self.asked, self.lowered_in) = (owner, None, None, 0);
+        self.is_short = true;
     }
 
     /// The leader does not have the reservation that the lane believed in.

@@ -1,6 +1,5 @@
 //! A lane's transactions, from their hand-over to their reply.
 
-mod discretion;
 mod postponed;
 mod queues;
 mod roomless;
@@ -11,17 +10,17 @@ mod speculating;
 mod voting;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use compact_str::CompactString;
 use foldhash::{HashMap, HashSet};
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{
-    Claim, ControllerId, Moment, ObjectId, RequestKey, Subject, Time, Topology, Version,
+    Claim, ControllerId, Moment, ObjectId, Placement, RequestKey, Subject, Time, Version,
 };
 use hopwire_vm::Need;
 
-pub use self::discretion::asked_of_others;
 use self::postponed::Postponed;
 use self::queues::Queues;
 use self::roomless::Roomless;
@@ -31,7 +30,7 @@ use self::silence::Silence;
 use self::speculating::Speculation;
 pub use self::voting::Setback;
 use self::voting::Votes;
-use crate::cache::Cache;
+use crate::cache::{Cache, Pin};
 use crate::load::Load;
 use crate::{
     Grants, HandOver, HandOverId, LaneId, Limits, Reply, Reservation, Reserve, Return, Timing,
@@ -65,8 +64,10 @@ pub enum Note {
 
 pub struct Lane {
     id: LaneId,
-    topology: Topology,
+    placement: Arc<Placement>,
     timing: Timing,
+    usual_limits: Limits,
+    /// A vote takes about as long however large its batch, so they grow while votes are quick.
     limits: Limits,
     cache: Cache,
     queues: Queues,
@@ -97,18 +98,14 @@ struct Member {
     request: HandOver,
     key: Subject,
     joined: Moment,
-    /// What it waits for: what its latest run touched.
-    needs: Vec<(Subject, Reservation)>,
-    /// The room in others' tallies that this run needs too, until it is asked for.
-    withheld: Vec<(Subject, Reservation)>,
-    /// For each object of others that it has asked about: the message whose grant it waits for.
-    asked_in: HashMap<Subject, u64>,
+    /// What it adds to the load.
+    work: u64,
     /// What any of its runs touched. All of it stays reserved until one counts.
-    pins: Vec<Subject>,
+    pins: Vec<Pin>,
     /// Its reads at a cut, which never change.
     past: BTreeMap<Need, Version>,
     speculation: Option<Speculation>,
-    /// Objects that changed under one of its runs, or by which its payer could spoil it. From then on it keeps its place on them.
+    /// Objects that changed under one of its runs. From then on it keeps its place on them.
     moving: HashSet<ObjectId>,
     /// What led its last run to the object that it lacked.
     relied_on: Vec<Claim>,
@@ -134,13 +131,20 @@ struct Member {
 
 impl Lane {
     /// `time` is the cluster's, or later.
-    pub fn new(id: LaneId, topology: Topology, timing: Timing, limits: Limits, time: Time) -> Self {
+    pub fn new(
+        id: LaneId,
+        placement: Arc<Placement>,
+        timing: Timing,
+        limits: Limits,
+        time: Time,
+    ) -> Self {
         Self {
             id,
-            topology,
+            placement: placement.clone(),
             timing,
+            usual_limits: limits,
             limits,
-            cache: Cache::new(id, topology, timing, time.0),
+            cache: Cache::new(id, placement, timing, time.0),
             queues: Queues::default(),
             load: Load::new(limits.capacity),
             waiting: BTreeMap::new(),
@@ -181,17 +185,16 @@ impl Lane {
         let (ticket, copies) = (self.next_ticket, std::mem::take(&mut request.copies));
         self.next_ticket += 1;
         self.keys.insert(key.clone(), ticket);
-        self.load.add(&request);
+        let work = self.load.work(&request);
+        self.load.add(&request, work);
         let must_speculate = copies.iter().any(|(need, _)| self.queues.has_queue(&need.object));
-        let needs = request.needs.clone();
+        let needs = std::mem::take(&mut request.needs);
         let (pins, past, speculation, scouting, behind) = Default::default();
         let member = Member {
             request,
             key,
             joined: now,
-            needs: Vec::new(),
-            withheld: Vec::new(),
-            asked_in: HashMap::default(),
+            work,
             pins,
             past,
             speculation,
@@ -208,8 +211,8 @@ impl Lane {
             behind,
         };
         self.waiting.insert(ticket, Box::new(member));
-        self.take_copies(ticket, copies, now);
         self.need(ticket, needs, now);
+        self.take_copies(ticket, copies, now);
         self.consider(ticket);
     }
 
@@ -276,20 +279,47 @@ impl Lane {
         })
     }
 
+    /// Takes the node's latest map. Grants end with their leader's range.
+    pub fn follow(&mut self, placement: &Arc<Placement>) {
+        if !Arc::ptr_eq(&self.placement, placement) {
+            self.placement = placement.clone();
+            self.cache.follow(placement.clone());
+        }
+    }
+
     fn member(&mut self, ticket: Ticket) -> &mut Member {
         self.waiting.get_mut(&ticket).expect("it is waiting")
     }
 
     /// Reserves what a run touched.
-    fn need(&mut self, ticket: Ticket, needs: Vec<(Subject, Reservation)>, now: Moment) {
-        let member = self.waiting.get_mut(&ticket).expect("it is waiting");
-        let home = self.topology.owner(&member.request.invocation.call.object);
-        for (subject, need) in &needs {
-            if self.cache.pin(ticket, subject, need, home, now) {
-                member.pins.push(subject.clone());
+    fn need(
+        &mut self,
+        ticket: Ticket,
+        needs: impl IntoIterator<Item = (Subject, Reservation)>,
+        now: Moment,
+    ) {
+        let Member { request, pins, .. } =
+            &mut **self.waiting.get_mut(&ticket).expect("it is waiting");
+        let (home, needs) =
+            (self.placement.owner(&request.invocation.call.object), needs.into_iter());
+        let earlier = pins.len();
+        pins.reserve(needs.size_hint().0.saturating_sub(earlier));
+        pins.iter_mut().for_each(|pin| pin.is_awaited = false);
+        // Most runs touch what the last did, in the same order, and then this is never made.
+        let mut places: Option<HashMap<Subject, usize>> = None;
+        for (turn, (subject, need)) in needs.enumerate() {
+            let place = match pins.get(turn) {
+                Some(pin) if pin.subject == subject => Some(turn),
+                _ => {
+                    let subjects = pins[..earlier].iter().map(|pin| pin.subject.clone());
+                    places.get_or_insert_with(|| subjects.zip(0..).collect()).get(&subject).copied()
+                }
+            };
+            match place {
+                Some(place) => self.cache.pin_again(ticket, &mut pins[place], need, now),
+                None => pins.push(self.cache.pin(ticket, (subject, need), home, now)),
             }
         }
-        member.needs = needs;
     }
 
     /// Makes it ready, if it has all that it waits for.
@@ -311,7 +341,7 @@ impl Lane {
             return false;
         }
         let lacking = member.lacking(&self.cache);
-        lacking.map(|subject| self.cache.await_grant(ticket, subject)).is_none()
+        lacking.map(|pin| self.cache.await_grant(ticket, pin)).is_none()
     }
 
     fn send_back_overdue(&mut self, now: Moment) {
@@ -319,7 +349,7 @@ impl Lane {
         let old = self.waiting.iter().take_while(|(_, member)| now >= member.joined + patience);
         let overdue =
             old.filter(|(_, member)| !member.has_run || now >= member.joined + 2 * patience);
-        let reason = |member: &Member| match member.lacking(&self.cache) {
+        let reason = |member: &Member| match member.lacking(&self.cache).map(|pin| &pin.subject) {
             _ if let Some(controller) = member.awaits => Return::Unreachable(controller),
             Some(Subject::Object(object)) if !member.must_speculate => {
                 Return::Blocked(object.clone())
@@ -342,13 +372,13 @@ impl Lane {
         self.leave_queues(ticket);
         self.stop_scouting(ticket);
         let member = self.waiting.remove(&ticket).expect("it is waiting");
-        self.load.remove(&member.request);
+        self.load.remove(&member.request, member.work);
         member
     }
 
     /// The last of a transaction, which is neither waiting nor in a batch any more.
     fn dismiss(&mut self, ticket: Ticket, member: &Member, reply: Reply) {
-        member.pins.iter().for_each(|subject| self.cache.unpin(ticket, subject));
+        member.pins.iter().for_each(|pin| self.cache.unpin(ticket, pin));
         self.keys.remove(&member.key);
         self.reply(member.request.id, reply);
     }
@@ -366,17 +396,21 @@ impl Member {
     /// Whose letters it may send, if it has touched any but the one that it delivers.
     fn poster(&self) -> Option<&CompactString> {
         let HandOver { invocation, payer, .. } = &self.request;
-        let mut objects = self.pins.iter().filter_map(Subject::object);
-        objects.any(|id| id.is_letter() && *id != invocation.call.object).then_some(&payer.name)
+        self.objects()
+            .any(|id| id.is_letter() && *id != invocation.call.object)
+            .then_some(&payer.name)
     }
 
-    fn lacking(&self, cache: &Cache) -> Option<&Subject> {
-        let is_fresh = |subject| {
-            self.asked_in.get(subject).is_none_or(|&number| cache.is_granted_after(subject, number))
-        };
-        self.needs
-            .iter()
-            .find(|(subject, need)| !cache.covers(subject, need) || !is_fresh(subject))
-            .map(|(subject, _)| subject)
+    fn objects(&self) -> impl Iterator<Item = &ObjectId> {
+        self.pins.iter().filter_map(|pin| pin.subject.object())
+    }
+
+    fn may_append_to(&self, object: &ObjectId) -> bool {
+        let mut appends = self.pins.iter().filter(|pin| pin.is_awaited && pin.need.may_append());
+        appends.any(|pin| pin.subject.object() == Some(object))
+    }
+
+    fn lacking(&self, cache: &Cache) -> Option<&Pin> {
+        self.pins.iter().find(|pin| pin.is_awaited && !cache.covers(pin))
     }
 }

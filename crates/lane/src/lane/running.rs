@@ -20,11 +20,6 @@ pub trait Runner {
     /// If not, this one waits a while, and others go ahead.
     fn has_time_for(&self, request: &HandOver) -> bool;
 
-    /// Whether the object is its payer's, or else has no secret from it.
-    fn is_own(&self, _: &HandOver, _: &ObjectId, _: &Version) -> bool {
-        true
-    }
-
     /// Starts a program, whose writes get a revision of their own.
     fn run(&mut self, request: &HandOver, world: &mut impl World) -> Step;
 }
@@ -53,7 +48,7 @@ impl Lane {
         while self.backlog() > 0 && runner.has_time() {
             let ticket = self.ready.pop_front().expect("there is work");
             let Some(member) = self.waiting.get_mut(&ticket) else { continue };
-            // One that has run is let finish. Others have built on it, and it may hold another's room.
+            // One that has run is let finish. Others have built on it.
             if !member.has_run && member.request.wanted_until < time {
                 let cause = member.request.cause.clone();
                 self.send_back(ticket, Return::Blocked(cause));
@@ -95,17 +90,16 @@ impl Lane {
             Step::Suspended { need, continuation } => {
                 return self.scout(ticket, need, continuation, now);
             }
+            // It stays waiting until it is shed.
+            Step::Failed(_) => return,
         };
         self.stop_scouting(ticket);
         if let Some(controller) = self.silent_participant(&finished) {
             return self.await_controller(ticket, controller);
         }
-        self.reserve_for_run(ticket, &finished, &sought_by_time, runner, now);
+        self.reserve_for_run(ticket, &finished, &sought_by_time, now);
         let meets_a_queue =
             finished.claims.iter().any(|claim| self.queues.has_queue(&claim.object));
-        if !meets_a_queue && self.waiting[&ticket].lacking(&self.cache).is_none() {
-            self.reserve_room(ticket, now);
-        }
         if meets_a_queue || self.waiting[&ticket].lacking(&self.cache).is_some() {
             self.speculate(ticket, finished, now);
         } else {
@@ -117,32 +111,20 @@ impl Lane {
     fn run_in_turn(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) {
         let speculated = self.take_speculation_if_true(ticket);
         if let Some(finished) = speculated.filter(|run| self.silent_participant(run).is_none()) {
-            return self.take_turn(ticket, finished, now);
+            return self.join_batch(ticket, finished, now);
         }
         let member = &self.waiting[&ticket];
         let view = &mut View::new(&self.cache, None, &member.past);
         if let Step::Finished(finished) = runner.run(&member.request, view)
             && self.silent_participant(&finished).is_none()
         {
-            self.reserve_for_run(ticket, &finished, &[], runner, now);
-            let member = &self.waiting[&ticket];
-            if member.lacking(&self.cache).is_none()
-                && (member.withheld.is_empty() || member.has_its_places_for(&finished))
-            {
-                return self.take_turn(ticket, finished, now);
+            self.reserve_for_run(ticket, &finished, &[], now);
+            if self.waiting[&ticket].lacking(&self.cache).is_none() {
+                return self.join_batch(ticket, finished, now);
             }
         }
         self.note(Note::Misspeculated);
         self.speculate_again(vec![ticket]);
-    }
-
-    /// The run is true, and lacks nothing unless it is room in another's tally.
-    fn take_turn(&mut self, ticket: Ticket, run: Finished, now: Moment) {
-        self.reserve_room(ticket, now);
-        match self.waiting[&ticket].lacking(&self.cache) {
-            None => self.join_batch(ticket, run, now),
-            Some(_) => self.stay_first(ticket, run, now),
-        }
     }
 
     /// An object of which the lane has no copy is first taken not to exist. If the program creates
@@ -190,21 +172,18 @@ impl Lane {
         ticket: Ticket,
         run: &Finished,
         sought_by_time: &[ObjectId],
-        runner: &impl Runner,
         now: Moment,
     ) {
         let need = |claim: &Claim| (Subject::Object(claim.object.clone()), Reservation::of(claim));
         let key = (self.waiting[&ticket].key.clone(), Reservation::Exclusive);
-        let mut needs = Vec::from_iter(run.claims.iter().map(need).chain([key]));
-        let asked = self.withhold_room(ticket, run, &mut needs, runner);
-        self.need(ticket, needs, now);
-        self.ask_afresh(ticket, asked);
+        self.need(ticket, run.claims.iter().map(need).chain([key]), now);
         // An id made from the time is another in every run, so its grant would always come too late.
         if run.called_now {
             let waived: HashSet<_> = run.tried_to_create().chain(sought_by_time).collect();
             let is_waived =
                 |subject: &Subject| subject.object().is_some_and(|it| waived.contains(it));
-            self.member(ticket).needs.retain(|(subject, _)| !is_waived(subject));
+            let pins = self.member(ticket).pins.iter_mut();
+            pins.for_each(|pin| pin.is_awaited &= !is_waived(&pin.subject));
         }
     }
 }

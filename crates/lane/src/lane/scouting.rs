@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use hopwire_model::{ControllerId, Moment, Subject, Version};
+use hopwire_model::{ControllerId, Moment, Version};
 use hopwire_vm::{Continuation, Invocation, Need};
 
 use super::{Lane, Output, Ticket};
@@ -84,8 +84,7 @@ impl Lane {
         }
         member.scouting = Some(need.clone());
         let invocation = member.request.invocation.clone();
-        let pinned = member.pins.iter().filter_map(Subject::object);
-        let cached = pinned.filter(|object| self.cache.latest(object).is_some());
+        let cached = member.objects().filter(|object| self.cache.latest(object).is_some());
         let latest = cached.map(|object| Need { object: object.clone(), at: None });
         let at_hand = latest.chain(member.past.keys().cloned()).collect();
         self.scouts.insert(need.clone(), ticket);

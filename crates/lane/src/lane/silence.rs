@@ -29,7 +29,7 @@ impl Lane {
         }
         let read = run.reads.iter().map(|(need, _)| &need.object);
         let touched = run.claims.iter().map(|claim| &claim.object).chain(read);
-        touched.map(|object| self.topology.owner(object)).find(|owner| silent.contains(owner))
+        touched.map(|object| self.placement.owner(object)).find(|owner| silent.contains(owner))
     }
 
     /// It waits in nobody's way, until `controller` is heard or its patience ends.

@@ -9,11 +9,10 @@
 //! and want another object at every run. So once an object has changed under a transaction, it
 //! queues on that one too. To queue on all that is read would put the whole lane in line.
 
-use foldhash::HashSet;
 use hopwire_model::{Moment, ObjectId};
 use hopwire_vm::{Continuation, Finished};
 
-use super::{Lane, Member, Note, Ticket};
+use super::{Lane, Note, Ticket};
 use crate::Reservation;
 
 pub struct Speculation {
@@ -21,15 +20,6 @@ pub struct Speculation {
     run: Option<Finished>,
     made: Moment,
     pub queued: Vec<ObjectId>,
-}
-
-impl Member {
-    /// Whether it is in the queue of each object that it would keep its place on for `run`.
-    pub(super) fn has_its_places_for(&self, run: &Finished) -> bool {
-        let queued: HashSet<_> = self.speculation.iter().flat_map(|it| &it.queued).collect();
-        let mut objects = run.claims.iter().map(|claim| &claim.object);
-        objects.all(|object| !self.moving.contains(object) || queued.contains(object))
-    }
 }
 
 impl Lane {
@@ -48,14 +38,6 @@ impl Lane {
         member.speculation = Some(Speculation { run: Some(run), made: now, queued });
         (member.must_speculate, member.has_run, member.has_fallen) = (false, true, false);
         self.note(Note::Speculated);
-        self.speculations.push_back((now, ticket));
-        self.consider(ticket);
-    }
-
-    /// For a transaction that has asked for one more grant in its turn.
-    pub(super) fn stay_first(&mut self, ticket: Ticket, run: Finished, now: Moment) {
-        let speculation = self.member(ticket).speculation.as_mut().expect("it is its turn");
-        (speculation.run, speculation.made) = (Some(run), now);
         self.speculations.push_back((now, ticket));
         self.consider(ticket);
     }

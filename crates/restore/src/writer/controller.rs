@@ -4,65 +4,68 @@ use std::mem;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 
-use bytes::Bytes;
-use hopwire_backup::Expiry;
-use hopwire_controller::RestoredLedger;
-use hopwire_model::{Archive, Caller, ControllerId, Item, Time, decode_stored};
+use hopwire_model::{Archive, Entry, HistoryId, Item, ObjectId, Seq};
 
-use super::group::GroupWriter;
-use super::{Destination, broken_chain};
+use super::group::NewStore;
+use crate::disks::head;
+use crate::terms::id_of;
 use crate::{Error, Result};
 
-const BATCH_BYTES: usize = 256 << 10;
+const BATCH_ITEMS: usize = 512;
 const BATCHES_AHEAD: usize = 4;
-/// Until a checkpoint, the store keeps in memory where each entry and receipt went.
-const CHECKPOINT_EVERY_BYTES: usize = 64 << 20;
-
-/// Each encoded item comes with the member who pays for its bytes, if any.
-type Batch = Vec<(Bytes, Option<Caller>)>;
 
 enum Job {
-    Write(Batch),
-    EndAt(Time),
+    Write(Vec<Item>),
+    Read(ObjectId, HistoryId, SyncSender<Option<Entry>>),
 }
 
 /// Dropping it stops its thread.
 pub struct ControllerWriter {
-    batch: Batch,
-    batch_bytes: usize,
+    batch: Vec<Item>,
     jobs: Option<SyncSender<Job>>,
-    thread: Option<JoinHandle<Result<u64>>>,
+    thread: Option<JoinHandle<Result<NewStore>>>,
 }
 
 impl ControllerWriter {
-    pub fn start(destination: Destination, id: ControllerId, expiry: Expiry) -> Self {
+    /// The store that `open` gives may already have history, up to `base_through`.
+    pub fn start(
+        open: impl FnOnce() -> Result<NewStore> + Send + 'static,
+        base_through: HistoryId,
+        format12_through: HistoryId,
+    ) -> Self {
         let (jobs, theirs) = mpsc::sync_channel(BATCHES_AHEAD);
-        let thread = thread::spawn(move || write(&destination, id, expiry, &theirs));
-        Self { batch: Vec::new(), batch_bytes: 0, jobs: Some(jobs), thread: Some(thread) }
+        let thread = thread::spawn(move || write(open()?, base_through, format12_through, &theirs));
+        Self { batch: Vec::new(), jobs: Some(jobs), thread: Some(thread) }
     }
 
-    pub fn put(&mut self, item: Bytes, member: Option<Caller>) -> Result<()> {
-        self.batch_bytes += item.len();
-        self.batch.push((item, member));
-        if self.batch_bytes < BATCH_BYTES { Ok(()) } else { self.send_batch() }
+    pub fn put(&mut self, item: Item) -> Result<()> {
+        self.batch.push(item);
+        if self.batch.len() < BATCH_ITEMS { Ok(()) } else { self.send_batch() }
     }
 
-    pub fn end_at(&mut self, time: Time) -> Result<()> {
+    pub fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> Result<Option<Entry>> {
+        if !self.batch.is_empty() {
+            self.send_batch()?;
+        }
+        let (reply, answer) = mpsc::sync_channel(1);
+        self.send(Job::Read(object.clone(), cut, reply))?;
+        answer.recv().or_else(|_| self.wait().and(Err(Error::Interrupted)))
+    }
+
+    /// The store, once it has all that was put.
+    pub fn finish(mut self) -> Result<NewStore> {
         self.send_batch()?;
-        self.send(Job::EndAt(time))
+        self.wait()
     }
 
-    /// How many letters wait on it.
-    pub fn wait(&mut self) -> Result<u64> {
+    fn wait(&mut self) -> Result<NewStore> {
         self.jobs = None;
         let thread = self.thread.take().ok_or(Error::Interrupted)?;
         thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     }
 
     fn send_batch(&mut self) -> Result<()> {
-        let room = Vec::with_capacity(self.batch.len());
-        let batch = mem::replace(&mut self.batch, room);
-        self.batch_bytes = 0;
+        let batch = mem::replace(&mut self.batch, Vec::with_capacity(BATCH_ITEMS));
         self.send(Job::Write(batch))
     }
 
@@ -70,7 +73,7 @@ impl ControllerWriter {
     fn send(&mut self, job: Job) -> Result<()> {
         match self.jobs.as_ref().is_some_and(|jobs| jobs.send(job).is_ok()) {
             true => Ok(()),
-            false => self.wait().map(drop),
+            false => self.wait().and(Err(Error::Interrupted)),
         }
     }
 }
@@ -83,61 +86,51 @@ impl Drop for ControllerWriter {
 }
 
 fn write(
-    destination: &Destination,
-    id: ControllerId,
-    expiry: Expiry,
+    mut new: NewStore,
+    base_through: HistoryId,
+    format12_through: HistoryId,
     jobs: &Receiver<Job>,
-) -> Result<u64> {
-    let mut group = GroupWriter::open(destination, Some(id))?;
-    let (mut ledger, mut unindexed) = (RestoredLedger::default(), 0);
-    let expired_before = Time(expiry.expired_before);
-    group.store().expire_receipts(expired_before);
+) -> Result<NewStore> {
+    let mut last = base_through;
     for job in jobs {
-        match job {
-            Job::Write(batch) => {
-                for (item, member) in batch {
-                    unindexed += item.len();
-                    add(
-                        decode_stored(&item, "a row")?,
-                        member.as_ref(),
-                        group.store(),
-                        &mut ledger,
-                    )?;
-                }
-                if unindexed >= CHECKPOINT_EVERY_BYTES {
-                    unindexed = group.begin_checkpoint(Bytes::new()).map(|_| 0)?;
-                }
+        let batch = match job {
+            Job::Write(batch) => batch,
+            Job::Read(object, cut, reply) => {
+                let store = &mut new.store;
+                let entry =
+                    if cut >= last { head(&object, store) } else { store.entry_at(&object, cut) };
+                drop(reply.send(entry?));
+                continue;
             }
-            Job::EndAt(time) => {
-                let letters = ledger.letters() as u64;
-                group.finish(ledger.finish(time, expired_before, expiry.expired_under))?;
-                return Ok(letters);
+        };
+        for item in batch {
+            last = item.history_id();
+            match item {
+                Item::Entry(object, entry) => {
+                    append(&object, entry, format12_through, &mut new.store)?
+                }
+                Item::Record(id, it) => new.store.record(it.call.receipt_key(), id, &it)?,
             }
         }
+        new.keep_up()?;
     }
-    Err(Error::Interrupted)
+    Ok(new)
 }
 
-fn add(
-    item: Item,
-    member: Option<&Caller>,
+fn append(
+    object: &ObjectId,
+    entry: Entry,
+    format12_through: HistoryId,
     archive: &mut impl Archive,
-    ledger: &mut RestoredLedger,
 ) -> Result<()> {
-    match item {
-        Item::Entry(object, entry) => {
-            let head = archive.head(&object)?;
-            if entry.seq.0 != head.as_ref().map_or(0, |head| head.seq.0) + 1
-                || entry.hash != entry.chained_hash(&object, head.map(|head| head.hash))
-            {
-                return Err(broken_chain(&object, entry.history_id));
-            }
-            ledger.note_entry(&object, &entry, member);
-            Ok(archive.append(&object, entry)?)
-        }
-        Item::Record(id, record) => {
-            ledger.note_record(&record, member);
-            Ok(archive.record(record.call.receipt_key(), id, &record)?)
-        }
+    let head = head(object, archive)?;
+    let (Seq(length), previous) = head.map_or((Seq(0), None), |head| (head.seq, Some(head.hash)));
+    let hash = match entry.history_id <= format12_through {
+        true => hopwire_rules12::hashes::entry(previous, object, &entry),
+        false => entry.chained_hash(object, previous),
+    };
+    if (entry.seq, entry.hash) != (Seq(length + 1), hash) {
+        return Err(Error::BrokenChain { object: object.to_string(), id: id_of(entry.history_id) });
     }
+    Ok(archive.append(object, entry)?)
 }

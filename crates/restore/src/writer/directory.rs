@@ -1,59 +1,56 @@
-//! The new directory: the old catalog, a new era, and a time above all that was used.
+//! The new catalog: the old one's programs, tokens and quotas, on a new map and in a new era.
+
+use std::sync::Arc;
 
 use bytes::Bytes;
-use hopwire_backup::{Hash, Quota, Token};
-use hopwire_directory::{
-    Catalog, CatalogVersion, Credential, Program, QuotaSettings, restored_checkpoint,
-};
+use hopwire_backup::Hash;
+use hopwire_directory::{Catalog, CatalogVersion, Program};
 use hopwire_format12::Listed;
-use hopwire_model::{Caller, Digest, HistoryId, Role, Time};
+use hopwire_model::{Digest, Eras, Placement};
 
-use super::group::GroupWriter;
-use super::{Destination, eras_of};
+use crate::terms::{credential, quota_settings};
 use crate::{Error, Result};
 
-pub fn write(destination: &Destination, old: Listed, cut: HistoryId, time: Time) -> Result<()> {
-    let programs =
-        old.programs.iter().map(|it| Ok((program(&old.modules[&it.hash])?, it.in_force)));
-    let mut catalog = Catalog::restored(
-        CatalogVersion(old.version),
-        programs.collect::<Result<Vec<_>>>()?,
-        old.tokens.into_iter().map(credential),
-        old.quotas.into_iter().map(quota),
-    );
-    catalog.begin_era(&eras_of(&old.eras), cut, rand::random());
-    GroupWriter::open(destination, None)?.finish(restored_checkpoint(catalog, time))
+/// A program in force that must be built again.
+pub struct Outdated {
+    pub name: String,
+    /// Why today's VM refuses it. Otherwise it runs, but keeps no tally private.
+    pub refusal: Option<String>,
+}
+
+pub fn catalog(map: Arc<Placement>, old: Listed, eras: Eras) -> Result<(Catalog, Vec<Outdated>)> {
+    let (mut programs, mut outdated) = (Vec::new(), Vec::new());
+    for listed in old.programs {
+        let (program, refusal) = program(&old.modules[&listed.hash])?;
+        if listed.in_force && (refusal.is_some() || program.schema.predates_private_tallies()) {
+            outdated.push(Outdated { name: listed.name, refusal });
+        }
+        programs.push((program, listed.in_force));
+    }
+    let (tokens, quotas) = (old.tokens.into_iter(), old.quotas.into_iter());
+    let (tokens, quotas) = (tokens.map(credential), quotas.map(quota_settings));
+    let mut catalog = Catalog::restored(map, CatalogVersion(old.version), programs, tokens, quotas);
+    catalog.begin_era(eras);
+    Ok((catalog, outdated))
 }
 
 pub fn program_name(module: &Bytes) -> Result<String> {
-    Ok(program(module)?.schema.name.into())
+    Ok(program(module)?.0.schema.name.into())
 }
 
-fn program(module: &Bytes) -> Result<Program> {
-    let schema = hopwire_vm::inspect(module).map_err(|error| Error::InvalidModule {
-        hash: Hash::of(module),
-        reason: error.to_string(),
-    })?;
-    Ok(Program { hash: Digest::of(module), schema, module: module.clone() })
-}
-
-fn credential(Token { hash, role, name, issued, expires, revoked }: Token) -> Credential {
-    let role = match role {
-        hopwire_backup::Role::Operator => Role::Operator,
-        hopwire_backup::Role::Auditor => Role::Auditor,
-        hopwire_backup::Role::Member => Role::Member,
+/// One that only the rules of `FORMAT` 12 accept is kept all the same, for the audit.
+fn program(module: &Bytes) -> Result<(Program, Option<String>)> {
+    let (schema, refusal) = match hopwire_vm::inspect(module) {
+        Ok(schema) => (schema, None),
+        Err(refusal) => match hopwire_rules12::Program::compile(module) {
+            Ok(old) => (old.schema().clone(), Some(refusal.to_string())),
+            Err(_) => {
+                return Err(Error::InvalidModule {
+                    hash: Hash::of(module),
+                    reason: refusal.to_string(),
+                });
+            }
+        },
     };
-    let caller = Caller { role, name: name.into() };
-    Credential {
-        hash: Digest(hash.0),
-        caller,
-        issued: Time(issued),
-        expires: Time(expires),
-        revoked,
-    }
-}
-
-fn quota(quota: Quota) -> (Option<String>, QuotaSettings) {
-    let Quota { member, fuel_per_second, memory_bytes, connections } = quota;
-    (member, QuotaSettings { fuel_per_second, memory_bytes, connections })
+    Ok((Program { hash: Digest::of(module), schema, module: module.clone() }, refusal))
 }

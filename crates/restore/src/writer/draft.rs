@@ -55,7 +55,7 @@ fn resolved(path: &Path) -> PathBuf {
 }
 
 impl Draft {
-    pub fn begin(Destination { folder, config, .. }: &Destination) -> Result<Self> {
+    pub fn begin(Destination { folder, config, .. }: &mut Destination) -> Result<Self> {
         let (path, marker_path) = (folder.path(), folder.path().join(MARKER));
         check(folder, &[])?;
         let is_new = !path.exists();

@@ -1,74 +1,117 @@
-//! The three disks of one new group.
+//! The stores of one new group.
 
-use std::thread;
+use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_consensus::restored_log;
-use hopwire_model::{Checkpoint, Checkpoints, ControllerId, NodeId, REPLICAS};
-use hopwire_node::DataDir;
-use hopwire_store::{FileStore, Opened};
+use hopwire_model::{Checkpoint, Checkpoints, GroupId, NodeId, Placement, Repairs, ReplicaId};
+use hopwire_server::DataDir;
+use hopwire_storage::fs::OsFileSystem;
+use hopwire_storage::{Bucket, FileStore, Options, Storage};
 
 use super::Destination;
-use crate::Result;
+use crate::{Error, Result};
 
 /// For all the stores together.
-const CACHE_BYTES: usize = 2 << 30;
-const CACHE_BYTES_MIN: usize = 16 << 20;
-const POLL_EVERY: Duration = Duration::from_millis(1);
+const MEMORY_BYTES: usize = 2 << 30;
+const MEMORY_BYTES_MIN: usize = 16 << 20;
+const OPEN_FILES: usize = 32;
 
-pub struct GroupWriter<'a> {
-    destination: &'a Destination,
-    first: NodeId,
-    directory: DataDir,
-    opened: Opened,
-    /// Of the last checkpoint that was begun. Each has the next, and the log begins at the last.
-    index: Option<u64>,
+pub struct NewDisks {
+    pub map: Arc<Placement>,
+    /// By node.
+    pub dirs: Vec<DataDir>,
+    options: Options,
 }
 
-impl<'a> GroupWriter<'a> {
-    /// `None` for the directory.
-    pub fn open(destination: &'a Destination, controller: Option<ControllerId>) -> Result<Self> {
-        let first = NodeId::new(controller, 0);
-        let directory = lock(destination, first)?;
-        Ok(Self { destination, first, opened: directory.open(None)?, directory, index: None })
-    }
+/// Whoever uses it runs its jobs.
+pub struct NewStore {
+    pub store: FileStore,
+    pub storage: Storage,
+}
 
-    pub fn store(&mut self) -> &mut FileStore {
-        &mut self.opened.store
-    }
-
-    /// Lets the store index what it has been given so far, and so free its memory.
-    pub fn begin_checkpoint(&mut self, memory: Bytes) -> Result<u64> {
-        self.wait_for_checkpoint()?;
-        let index = *self.index.insert(self.index.unwrap_or(1) + 1);
-        self.store().begin_checkpoint(Checkpoint { memory, ..restored_log(index).1 })?;
-        Ok(index)
-    }
-
-    /// `memory` is the state machine that goes with all that the store has been given.
-    pub fn finish(mut self, memory: Bytes) -> Result<()> {
-        let log = [restored_log(self.begin_checkpoint(memory)?).0];
-        self.wait_for_checkpoint()?;
-        self.opened.log.write(&log)?;
-        drop(self.opened);
-        for replica in 1..REPLICAS {
-            let sibling = lock(self.destination, self.first.sibling(replica))?;
-            sibling.open(None)?.log.write(&log)?;
-            sibling.clone_checkpoint_of(&self.directory)?;
-        }
-        Ok(())
-    }
-
-    fn wait_for_checkpoint(&mut self) -> Result<()> {
-        while self.store().checkpointed()?.index < self.index.unwrap_or(0) {
-            thread::sleep(POLL_EVERY);
-        }
-        Ok(())
+/// For each of so many controllers.
+pub fn store_options(
+    controllers: u16,
+    receipt_retention: Duration,
+    dated_id_window: Duration,
+) -> Options {
+    Options {
+        memory_bytes: (MEMORY_BYTES / usize::from(controllers)).max(MEMORY_BYTES_MIN),
+        open_files: OPEN_FILES,
+        receipt_retention,
+        dated_id_window: Some(dated_id_window),
+        reads_block: true,
+        ..Options::default()
     }
 }
 
-fn lock(Destination { folder, config, .. }: &Destination, node: NodeId) -> Result<DataDir> {
-    let cache_bytes = (CACHE_BYTES / usize::from(config.controllers)).max(CACHE_BYTES_MIN);
-    Ok(DataDir::lock(&folder.data_dir(&node.to_string()), config, node)?.for_restoring(cache_bytes))
+impl NewDisks {
+    /// `bucket` has the history that the stores begin with, if any.
+    pub fn lock(
+        Destination { folder, config, .. }: &Destination,
+        bucket: Option<Arc<dyn Bucket>>,
+    ) -> Result<Self> {
+        let dirs =
+            config.nodes.iter().map(|it| DataDir::lock(&folder.data_dir(&it.name), config, it.id));
+        let options =
+            store_options(config.controllers, config.receipt_retention, config.dated_id_window);
+        let options = Options { bucket, ..options };
+        let dirs = dirs.collect::<std::result::Result<_, _>>()?;
+        Ok(Self { map: config.placement().into(), dirs, options })
+    }
+
+    pub fn open_first(&self, group: GroupId) -> Result<NewStore> {
+        self.open(group, self.map.replicas(group).wanted[0].node)
+    }
+
+    fn open(&self, group: GroupId, node: NodeId) -> Result<NewStore> {
+        let dir = &self.dirs[usize::from(node.0)];
+        let options = Options { owner: Some(dir.owner()), ..self.options.clone() };
+        NewStore::open(&dir.replica(group), options)
+    }
+
+    /// `memory` is the state machine that goes with all that the `first` store has been given.
+    pub fn finish(&self, group: GroupId, mut first: NewStore, memory: Bytes) -> Result<()> {
+        let replicas = self.map.replicas(group);
+        first.store.begin_checkpoint(Checkpoint { memory, ..restored_log(replicas.into()).1 })?;
+        first.keep_up()?;
+        let mut peers = replicas.wanted[1..].iter();
+        peers.try_for_each(|&peer| first.send_to(peer, self.open(group, peer.node)?, group))
+    }
+}
+
+impl NewStore {
+    pub fn open(dir: &Path, options: Options) -> Result<Self> {
+        let storage = Storage::new(Arc::new(OsFileSystem), options);
+        Ok(Self { store: storage.open(dir, || ())?.0, storage })
+    }
+
+    /// Lets the store seal and index what it has been given, and so free its memory.
+    pub fn keep_up(&mut self) -> Result<()> {
+        self.store.keep_itself_up()?;
+        self.storage.run_jobs();
+        Ok(self.store.poll_repairs()?)
+    }
+
+    fn send_to(&mut self, peer: ReplicaId, mut other: Self, group: GroupId) -> Result<()> {
+        let mut number = 0;
+        self.store.begin_export(peer)?;
+        loop {
+            let mut chunk = self.store.export(peer, number)?;
+            if chunk.is_none() {
+                self.storage.run_jobs();
+                chunk = self.store.export(peer, number)?;
+            }
+            let lost = || Error::NewDisk(format!("the store of {group} cannot be read back"));
+            let chunk = chunk.ok_or_else(lost)?;
+            number = other.store.import(number, &chunk)?;
+            other.storage.run_jobs();
+            if chunk.is_last {
+                return Ok(other.store.finish_import().map(drop)?);
+            }
+        }
+    }
 }

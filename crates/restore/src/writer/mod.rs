@@ -1,31 +1,35 @@
-//! Writes the new cluster's disks. Nothing else in a restore knows how today's server stores anything.
+//! Writes the new cluster's disks.
 //!
-//! Each controller has a thread that fills its first replica, whose files are then copied to the
-//! other two. Every group begins with one checkpoint, and a log that has nothing to apply.
+//! Each controller has a thread that fills its first replica, which is then sent to the others as it
+//! would be to new peers. Every group begins with one checkpoint, and an empty log.
 
 mod controller;
 mod directory;
 mod draft;
+mod filling;
 mod group;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::SystemTime;
 
-use hopwire_backup::{Expiry, Id};
+use hopwire_consensus::restored_log;
 use hopwire_format12::Listed;
-use hopwire_format12::item::{self, Role};
 use hopwire_local::ClusterFolder;
-use hopwire_model::{Caller, Era, Eras, HistoryId, Time};
-use hopwire_node::config::ClusterConfig;
+use hopwire_model::{ControllerId, Eras, GroupId, HistoryId, Time};
+use hopwire_server::config::ClusterConfig;
+use hopwire_storage::{Bucket, Room};
 
-use self::controller::ControllerWriter;
-pub use self::directory::program_name;
+pub use self::directory::{Outdated, program_name};
 use self::draft::Draft;
-use crate::transactions::Transaction;
-use crate::{Error, Result};
+pub(crate) use self::filling::Filling;
+use self::group::NewDisks;
+pub(crate) use self::group::{NewStore, store_options};
+use crate::base::Base;
+use crate::terms::history_id;
+use crate::{Cut, Error, Result};
 
 /// The cluster that is to be made.
-#[derive(Clone)]
 pub struct Destination {
     pub folder: ClusterFolder,
     pub config: ClusterConfig,
@@ -39,68 +43,65 @@ impl Destination {
     }
 }
 
+pub(crate) struct Written {
+    pub letters_waiting: u64,
+    pub outdated: Vec<Outdated>,
+}
+
 /// Unless it is finished, dropping it removes all that it wrote.
 pub(crate) struct Writer<'a> {
     // Fields drop in order: the threads must have ended before their files are removed.
-    controllers: Vec<ControllerWriter>,
+    pub filling: Filling,
+    disks: Arc<NewDisks>,
     draft: Draft,
     destination: &'a Destination,
+    format12_through: HistoryId,
 }
 
 impl<'a> Writer<'a> {
-    /// `expiries` are the old controllers', by number.
-    pub fn begin(destination: &'a Destination, expiries: &[Expiry]) -> Result<Self> {
-        let (draft, topology) = (Draft::begin(destination)?, destination.config.topology());
-        let earliest = expiries.iter().min_by_key(|it| it.expired_before).copied();
-        let controllers = topology.controller_ids().map(|id| {
-            // With another count, each new controller has keys of many old ones.
-            let is_same = expiries.len() == usize::from(topology.controllers);
-            let expiry = if is_same { Some(expiries[usize::from(id.0)]) } else { earliest };
-            ControllerWriter::start(destination.clone(), id, expiry.unwrap_or_default())
-        });
-        Ok(Self { controllers: controllers.collect(), draft, destination })
+    pub fn begin(
+        destination: &'a mut Destination,
+        cut: &Cut,
+        base: &Base,
+        bucket: Option<Arc<dyn Bucket>>,
+    ) -> Result<Self> {
+        let draft = Draft::begin(destination)?;
+        let disks = Arc::new(NewDisks::lock(destination, bucket)?);
+        let theirs = disks.clone();
+        let open = move |id: ControllerId| theirs.open_first(id.into());
+        let filling = Filling::begin(cut, base, disks.map.clone(), open)?;
+        let format12_through = history_id(cut.sources.format12_through());
+        Ok(Self { filling, disks, draft, destination, format12_through })
     }
 
     pub fn report_path(&self) -> PathBuf {
         draft::report_path(&self.destination.folder)
     }
 
-    /// In identifier order.
-    pub fn put(&mut self, transaction: Transaction, payer: Option<item::Caller>) -> Result<()> {
-        // Only members' bytes are counted.
-        let member = payer.filter(|payer| payer.role == Role::Member);
-        let member = member.map(|it| Caller { role: hopwire_model::Role::Member, name: it.name });
-        let topology = self.destination.config.topology();
-        transaction.parts.into_iter().try_for_each(|part| {
-            let owner = usize::from(topology.owner_of_slot(part.slot).0);
-            self.controllers[owner].put(part.encoded, member.clone())
-        })
+    /// Makes it a cluster, closed, whose time begins at `resumes_at`, in the last of `eras`.
+    pub fn finish(mut self, old: Listed, eras: Eras, resumes_at: SystemTime) -> Result<Written> {
+        let time = Time(0) + resumes_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let map = &self.disks.map;
+        let kept_through = eras.iter().next_back().map(|era| era.kept_through).unwrap_or_default();
+        let (mut catalog, outdated) = directory::catalog(map.clone(), old, eras)?;
+        catalog.set_format12_through(self.format12_through.min(kept_through));
+        let memory = hopwire_directory::restored_memory(catalog.clone(), time);
+        let directory = self.disks.open_first(GroupId::Directory)?;
+        self.disks.finish(GroupId::Directory, directory, memory)?;
+        self.filling.post_letters();
+        self.filling.finish(|id, store, mut state| {
+            state.resume_at(time);
+            self.disks.finish(id.into(), store, state.save())
+        })?;
+        for (node, dir) in map.nodes().zip(&self.disks.dirs) {
+            let logs = map.groups_on(node).map(|it| (it, restored_log(map.replicas(it).into()).0));
+            dir.open_log(Room::default())?.0.write(&Vec::from_iter(logs))?;
+            if !dir.cache_catalog(&catalog) {
+                return Err(Error::NewDisk(format!("the catalog of {}", map.name(node))));
+            }
+        }
+        self.draft.publish(self.destination)?;
+        let waiting = self.filling.letters.values().filter(|(letter, _)| letter.refusal.is_none());
+        Ok(Written { letters_waiting: waiting.count() as u64, outdated })
     }
-
-    /// Makes it a cluster, closed, whose time begins at `resumes_at`. Returns how many letters wait.
-    pub fn finish(mut self, catalog: Listed, cut: Id, resumes_at: SystemTime) -> Result<u64> {
-        let since_1970 = resumes_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-        let time = Time(0) + since_1970;
-        self.controllers.iter_mut().try_for_each(|controller| controller.end_at(time))?;
-        directory::write(self.destination, catalog, history_id(cut), time)?;
-        let letters = self.controllers.iter_mut().map(ControllerWriter::wait);
-        let letters = letters.sum::<Result<u64>>()?;
-        self.draft.publish(self.destination).map(|()| letters)
-    }
-}
-
-pub fn history_id(id: Id) -> HistoryId {
-    HistoryId { time: Time(id.time()), serial: id.serial() }
-}
-
-pub(crate) fn id_of(id: HistoryId) -> Id {
-    Id::new(id.time.0, id.serial)
-}
-
-pub fn eras_of(eras: &[hopwire_backup::Era]) -> Eras {
-    Vec::from_iter(eras.iter().map(|era| Era { after: history_id(era.after), tag: era.tag })).into()
-}
-
-fn broken_chain(object: &hopwire_model::ObjectId, id: HistoryId) -> Error {
-    Error::BrokenChain { object: object.to_string(), id: id_of(id) }
 }

@@ -3,7 +3,7 @@
 use hopwire_model::Digest;
 use hopwire_model::encoding::{decode, encode};
 use hopwire_vm::limits::MODULE_BYTES_MAX;
-use hopwire_vm::{Finished, InvalidContinuation, InvalidModule, Machine, Step, inspect};
+use hopwire_vm::{Compiler, Finished, InvalidContinuation, InvalidModule, Machine, Step, inspect};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use serde_json::json;
@@ -27,7 +27,7 @@ const IMPORTS: &str = r#"
   (import "hopwire" "refuse" (func $refuse (param i32 i32 i32 i32)))
   (import "hopwire" "tally_add" (func $add (param i32 i32 i64)))"#;
 
-fn module(changes: &[(&str, &str)]) -> Vec<u8> {
+pub fn module(changes: &[(&str, &str)]) -> Vec<u8> {
     let blanks = [("IMPORTS", IMPORTS), ("OTHER", ""), ("BODY", ""), ("'", "\\\"")];
     let fill = |text: String, (old, new): &(&str, &str)| text.replace(old, new);
     wat::parse_str(changes.iter().chain(&blanks).fold(SMALLEST.into(), fill)).unwrap()
@@ -37,19 +37,30 @@ fn module(changes: &[(&str, &str)]) -> Vec<u8> {
 fn a_module_that_could_misbehave_is_rejected_with_the_reason() {
     assert_eq!(inspect(&module(&[])).unwrap().name, "p");
     for (old, new, reason) in [
-        ("IMPORTS", r#"(import "wasi" "clock" (func))"#, "cannot be instantiated"),
-        ("IMPORTS", r#"(import "hopwire" "now" (func))"#, "cannot be instantiated"),
+        ("IMPORTS", r#"(import "wasi" "clock" (func))"#, "imports `wasi.clock`"),
+        ("IMPORTS", r#"(import "hopwire" "now" (func))"#, "imports `hopwire.now`"),
+        ("IMPORTS", r#"(import "hopwire" "now" (global i32))"#, "imports `hopwire.now`"),
+        ("OTHER", r#"(@custom "hopwire.abi" "\02\00\00\00")"#, "not for version 1"),
+        ("IMPORTS", r#"(import "hopwire" "seed" (func (result i64)))"#, "imports `hopwire.seed`"),
         ("OTHER", "(start $entry)", "a start section"),
-        ("OTHER", "(global (mut i32) (i32.const 0))", "not exported"),
-        ("OTHER", "(global funcref (ref.null func))", "not a number"),
-        ("OTHER", "(table 1 funcref) (func (table.set (i32.const 0) (ref.null func)))", "a table"),
-        ("OTHER", "(table 99999999 funcref)", "cannot be instantiated"),
-        ("OTHER", r#"(data (i32.const 65536) "x")"#, "cannot be instantiated"),
-        ("BODY", "(data.drop 0)", "drops a segment"),
-        ("BODY", &"(local i64)".repeat(513), "too many locals"),
+        ("OTHER", "(global funcref (ref.null func))", "not a valid"),
+        ("OTHER", "(memory 1)", "not a valid"),
+        (
+            "OTHER",
+            "(table 1 funcref) (func (table.copy (i32.const 0) (i32.const 0) (i32.const 0)))",
+            "not a valid",
+        ),
+        ("OTHER", "(table 99999999 funcref)", "too large a table"),
+        ("OTHER", "(table 1 funcref) (elem (i32.const 1) $entry)", "outside its table"),
+        ("OTHER", r#"(data (i32.const 65536) "x")"#, "outside its memory"),
+        ("OTHER", &"(func)".repeat(60_000), "too long to compile"),
+        ("BODY", &"(call $entry)".repeat(60_000), "too long to compile"),
+        ("BODY", &format!("{}{}", "loop ".repeat(33), "end ".repeat(33)), "nested too deeply"),
+        ("BODY", "(data.drop 0)", "not a valid"),
+        ("BODY", &"(local i64)".repeat(1025), "too many locals"),
         ("BODY", "(i32.const 1)", "not a valid WebAssembly module"),
         ("BODY", "(param i32)", "must export `account.hoard`"),
-        ("\"memory\") 1", "\"memory\") 60000", "cannot be instantiated"),
+        ("\"memory\") 1", "\"memory\") 60000", "too large a memory"),
         ("\"memory\"", "\"other\"", "must export `memory`"),
         ("__asyncify_state", "other", "must export `__asyncify_state`"),
         ("hopwire.schema", "other", "needs one `hopwire.schema`"),
@@ -79,11 +90,13 @@ fn an_instruction_after_the_end_of_its_function_is_malformed() {
 }
 
 /// Runs `account:a`'s `hoard` in a world that has only that object.
-fn run(module: &[u8]) -> Option<Step> {
+pub fn run(module: &[u8]) -> Option<Step> {
     let mut invocation = invocation("account:a", "hoard", json!({}));
     invocation.program = Digest::of(module);
+    inspect(module).ok()?;
     let mut machine = Machine::new();
-    machine.load(invocation.program, module).ok()?;
+    let compiled = Compiler::default().compile(invocation.program, module);
+    machine.install(&compiled.expect("it passed inspection"));
     Some(machine.start(&invocation, REVISION, &mut Ledger::with_accounts().visit(1)))
 }
 
@@ -151,21 +164,18 @@ fn a_module_that_was_not_instrumented_is_metered_and_never_asked_to_move_by_a_wh
     }
 }
 
-/// Bites only with `--release`. There the interpreter goes from each instruction to the next by a
-/// call that the compiler is trusted to turn into a jump, and these are the hardest for it.
 #[test]
-fn an_endless_loop_of_any_heavy_instruction_ends_before_the_stack_does() {
+fn an_endless_loop_of_any_heavy_instruction_runs_out_of_fuel() {
     let other = "(table 1 funcref) (elem (i32.const 0) $idle) (func $idle)";
     for instruction in [
         "(drop (memory.grow (local.get 0)))",
         "(memory.fill (local.get 0) (local.get 0) (local.get 0))",
         "(memory.copy (local.get 0) (local.get 0) (local.get 0))",
-        "(memory.init 0 (local.get 0) (local.get 0) (local.get 0))",
+        "(memory.fill (local.get 0) (local.get 0) (i32.const 65536))",
         "(call $idle)",
         "(call_indirect (local.get 0))",
         "(call $reply (local.get 0) (local.get 0))",
-        "(block (result i32 i32) (block (result i32 i32)
-           (br_table 0 1 (local.get 0) (local.get 0) (local.get 0)))) drop drop",
+        "(block (br_table 1 0 (local.get 0)))",
     ] {
         let body = format!("(local i32) (loop {instruction} (br 0))");
         let Some(Step::Finished(finished)) = run(&module(&[("OTHER", other), ("BODY", &body)]))

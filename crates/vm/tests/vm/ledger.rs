@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 pub const FIXTURE: &[u8] = include_bytes!("../fixture/fixture.wasm");
 static SCHEMA: LazyLock<Schema> = LazyLock::new(|| inspect(FIXTURE).unwrap());
 pub const NOW: Time = Time(5_000_000_000);
+pub const WINDOW: std::time::Duration = std::time::Duration::from_secs(2);
 /// For a run that is not committed.
 pub const REVISION: Revision = Revision::new(NOW, u64::MAX);
 
@@ -38,7 +39,14 @@ pub fn invocation(object: &str, message: &str, arguments: Value) -> Invocation {
         caller: Caller { role: Role::Operator, name: "olga".into() },
         key: "key".into(),
     };
-    Invocation { call, program: Digest::of(FIXTURE), time: NOW, now: NOW, eras: Default::default() }
+    Invocation {
+        call,
+        program: Digest::of(FIXTURE),
+        time: NOW,
+        now: NOW,
+        dated_id_window: WINDOW,
+        eras: Default::default(),
+    }
 }
 
 /// The result as JSON, or the refusal's code.
@@ -52,7 +60,7 @@ pub fn outcome(finished: &Finished) -> Result<Value, &str> {
 pub fn continuation(step: Step) -> Continuation {
     match step {
         Step::Suspended { continuation, .. } => continuation,
-        Step::Finished(finished) => panic!("it finished: {:?}", finished.verdict),
+        other => panic!("it did not suspend: {other:?}"),
     }
 }
 
@@ -111,6 +119,7 @@ impl Ledger {
                 let bytes = match step {
                     Step::Finished(finished) => return finished,
                     Step::Suspended { continuation, .. } => encode(&continuation),
+                    Step::Failed(failure) => panic!("{failure}"),
                 };
                 std::mem::swap(here, there);
                 step = here

@@ -25,7 +25,7 @@ fn only_letter(finished: &Finished) -> ObjectId {
 
 fn delivery(letter: &ObjectId, time: Time) -> Invocation {
     Invocation {
-        call: letter::delivery(letter),
+        call: letter::delivery(letter, 0),
         time,
         now: time,
         ..invocation(A, "open", json!({}))

@@ -5,5 +5,6 @@ mod hostile;
 mod ledger;
 mod letters;
 mod limits;
+mod metering;
 mod objects;
-mod versions;
+mod private_tallies;

@@ -1,11 +1,13 @@
 //! What a program can do to objects, and the claims that come of it.
 
 use hopwire_model::value::Token;
-use hopwire_model::{Eras, HistoryId, PublicId, TallyClaim, Time, Verdict, Write};
+use hopwire_model::{
+    Claim, Eras, HistoryId, ObjectId, PublicId, Revision, TallyClaim, Time, Verdict, Write,
+};
 use hopwire_vm::{Finished, Invocation};
 use serde_json::json;
 
-use crate::ledger::{Ledger, NOW, invocation, outcome};
+use crate::ledger::{Ledger, NOW, WINDOW, invocation, outcome};
 
 fn obey(ledger: &mut Ledger, steps: &[&str], target: &str) -> Finished {
     let (targets, amounts) = (vec![target; steps.len()], vec![5; steps.len()]);
@@ -85,6 +87,60 @@ fn an_object_is_created_once_and_destroyed_at_most_once() {
     assert_eq!(outcome(&ledger.send("account:b", "whoAsks", json!({}))), Err("not_found"));
 }
 
+fn dated(date: Time) -> String {
+    format!("account:~{}-new", date.millisecond())
+}
+
+#[test]
+fn a_dated_id_is_created_only_within_its_window_and_only_once() {
+    let (mut ledger, ms) = (Ledger::with_accounts(), std::time::Duration::from_millis(1));
+    let [oldest, newest] = [NOW - WINDOW + ms, NOW + WINDOW];
+    for (date, code) in [(oldest - 2 * ms, "id_too_old"), (newest + ms, "id_too_far_ahead")] {
+        assert_eq!(outcome(&obey(&mut ledger, &["create"], &dated(date))), Err(code));
+        assert_eq!(outcome(&ledger.send(&dated(date), "open", json!({"balance": 1}))), Err(code));
+    }
+    for id in [oldest, newest].map(dated) {
+        let closes = id.parse::<ObjectId>().unwrap().date().unwrap() + WINDOW;
+        let created = obey(&mut ledger, &["create"], &id);
+        assert_eq!((outcome(&created).is_ok(), created.not_after), (true, Some(closes)));
+        assert_eq!(obey(&mut ledger, &["destroy"], &id).not_after, None);
+        let again = obey(&mut ledger, &["create"], &id);
+        assert_eq!((outcome(&again), again.not_after), (Err("destroyed"), Some(closes)));
+    }
+}
+
+#[test]
+fn only_creating_a_dated_id_within_its_window_tells_whether_it_was_destroyed() {
+    let (mut remembers, forgot, id) =
+        (Ledger::with_accounts(), Ledger::with_accounts(), dated(NOW));
+    obey(&mut remembers, &["create"], &id);
+    obey(&mut remembers, &["destroy"], &id);
+    let destroyed = &remembers.objects[id.as_str()];
+    for (step, windows_later) in [("exists", 0), ("add", 0), ("destroy", 0), ("create", 2)] {
+        let arguments = json!({"steps": [step], "targets": [id], "amounts": [1]});
+        let mut asked = invocation("account:a", "obey", arguments);
+        asked.time = NOW + WINDOW * windows_later;
+        let [one, other] = [&remembers, &forgot].map(|ledger| ledger.run(&asked, [0]));
+        assert_eq!((&one.verdict, &one.claims), (&other.verdict, &other.claims), "{step}");
+        assert!(
+            one.claims[1].is_true_of(destroyed) && one.claims[1].is_true_of(&Default::default())
+        );
+        assert!(!one.claims[1].is_true_of(&remembers.objects["account:a"]));
+    }
+    let creation = obey(&mut Ledger::with_accounts(), &["create"], &id).claims.remove(1);
+    assert!(!creation.is_true_of(destroyed));
+    assert!(!Claim { revision: Revision::ABSENT, ..creation }.is_true_of(&Default::default()));
+}
+
+#[test]
+fn a_program_dates_an_id_by_its_request_without_asking_the_time() {
+    let mut asked = invocation("account:a", "countOnce", json!({"name": "7@acme"}));
+    asked.now = NOW + WINDOW;
+    let finished = Ledger::with_accounts().run(&asked, [0]);
+    assert_eq!(outcome(&finished), Ok(json!(format!("counter:~{}-7@acme", NOW.millisecond()))));
+    assert!(!finished.called_now);
+}
+
 #[test]
 fn objects_of_another_file_are_found_by_name_and_take_messages() {
     let mut ledger = Ledger::with_accounts();
@@ -146,8 +202,24 @@ fn a_pinned_read_makes_no_claim_and_cannot_change_or_foresee() {
     assert_eq!(outcome(&read_at(&cut.to_string(), 1, 7)), Err("read_only"));
     assert_eq!(outcome(&read_at(&cut.to_string(), 0, 8)), Err("read_only"));
     assert_eq!(outcome(&read_at("yesterday", 0, 7)), Err("invalid_identifier"));
+    assert_eq!(outcome(&read_at("1970-01-01", 0, 7)), Err("invalid_identifier"));
     let future = HistoryId::cut_at(Time(NOW.0 + 1)).to_string();
     assert_eq!(outcome(&read_at(&future, 0, 7)), Err("future_identifier"));
+}
+
+#[test]
+fn a_pinned_read_does_not_cut_short_what_a_later_version_has_widened() {
+    let (mut ledger, mut plain) = (Ledger::with_accounts(), Vec::new());
+    let (notes, rank) = (Token::Array { length: 0 }, Token::Integer((1 << 32) + 7));
+    for token in
+        [Token::String("acme"), Token::Bool(false), Token::Integer(0), Token::Null, notes, rank]
+    {
+        token.write(&mut plain);
+    }
+    ledger.version("account:b").state.as_mut().unwrap().plain = plain.into();
+    let at = HistoryId::cut_at(NOW).to_string();
+    let arguments = json!({"whose": "account:b", "at": at, "add": 0, "rank": 7});
+    assert_eq!(outcome(&ledger.send("account:a", "balanceAt", arguments)), Err("trapped"));
 }
 
 #[test]

@@ -8,6 +8,8 @@ export declare function callerName(buffer: usize, room: i32): i32;
 export declare function callerRole(): i32;
 @external("hopwire", "now")
 export declare function now(): i64;
+@external("hopwire", "request_time")
+export declare function requestTime(): i64;
 
 @external("hopwire", "open")
 export declare function open(id: usize, idLength: i32, at: usize, atLength: i32): i32;

@@ -26,6 +26,15 @@ const AT_SIGN: u8 = 0x40;
     return changetype<Ref<T>>(id);
   }
 
+  /**
+   * `Ref.dated<Order>("7@acme")` is `order:~MILLISECONDS-7@acme`, dated by this request. Use it for
+   * what will be destroyed: the cluster need not remember such an id for ever. It is not `now()`,
+   * and costs nothing. Other requests may share the millisecond, so the name must tell them apart.
+   */
+  static dated<T>(name: string): Ref<T> {
+    return Ref.named<T>("~" + host.requestTime().toString() + "-" + name);
+  }
+
   /** The reference to an object in hand, such as `this`. */
   static to<T>(object: T): Ref<T> {
     const handle = Heap.handleOf(changetype<usize>(object));
@@ -79,7 +88,7 @@ const AT_SIGN: u8 = 0x40;
     return !this.isNull && Heap.exists(open(this.blob));
   }
 
-  /** Makes the object, with default fields. Refuses with `already_exists` or `destroyed`. */
+  /** Makes the object, with default fields. Refuses if its id was ever used, or is out of date. */
   create(): T {
     const handle = open(this.blob);
     host.create(handle);

@@ -15,6 +15,7 @@ unsafe extern "C" {
     fn write_caller_name(buffer: *mut u8, room: usize) -> usize;
     pub safe fn caller_role() -> u32;
     pub safe fn now() -> i64;
+    pub safe fn request_time() -> i64;
 
     pub safe fn open(id: *const u8, id_length: usize, at: *const u8, at_length: usize) -> Handle;
     pub safe fn prefetch(id: *const u8, id_length: usize, at: *const u8, at_length: usize);

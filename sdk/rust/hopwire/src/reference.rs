@@ -27,6 +27,14 @@ impl<T: Object> Ref<T> {
         Self::with_id([T::KIND, ":", name].concat())
     }
 
+    /// `Ref::<Order>::dated("7@acme")` is `order:~MILLISECONDS-7@acme`, dated by this request. Use it
+    /// for what will be destroyed: the cluster need not remember such an id for ever. It is not
+    /// `now()`, and costs nothing. Other requests may share the millisecond, so the name must tell
+    /// them apart.
+    pub fn dated(name: &str) -> Self {
+        Self::named(&format!("~{}-{name}", host::request_time()))
+    }
+
     /// The reference to an object in hand, such as `self`.
     #[track_caller]
     pub fn to(object: &T) -> Self {
@@ -71,7 +79,7 @@ impl<T: Object> Ref<T> {
         !self.is_null() && host::exists(self.open(""))
     }
 
-    /// Makes the object, with default fields. Refuses with `already_exists` or `destroyed`.
+    /// Makes the object, with default fields. Refuses if its id was ever used, or is out of date.
     pub fn create(&self) -> HeldMut<T> {
         let handle = self.open("");
         host::create(handle);

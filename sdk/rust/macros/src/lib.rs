@@ -15,7 +15,8 @@ use syn::parse_macro_input;
 ///
 /// A field is a `bool`, `i32`, `i64`, `String`, `Ref<T>`, `Timer`, a `Vec` of these, or a `Tally`. It may
 /// be marked `#[default(LITERAL)]`. One `String` may be marked `#[owner]`: it names the member to
-/// whom the object belongs.
+/// whom the object belongs. Other members can then make bounded adds only to a `Tally` that is marked
+/// `#[shared]`.
 #[proc_macro_attribute]
 pub fn object(arguments: TokenStream, item: TokenStream) -> TokenStream {
     parse_macro_input!(arguments as Nothing);

@@ -16,6 +16,8 @@ struct Field {
     owner: Option<Ident>,
     /// Its name, if it is a tally.
     tally: Option<Ident>,
+    /// Whether it is marked `#[shared]`.
+    is_shared: bool,
 }
 
 pub fn expand(mut item: ItemStruct) -> Result<TokenStream> {
@@ -58,8 +60,15 @@ fn describe(fields: &[Field]) -> Result<String> {
     if let Some(second) = owners.next() {
         return Err(Error::new_spanned(second, "an object has only one #[owner]"));
     }
+    let shared = fields.iter().filter(|field| field.is_shared).filter_map(|it| it.tally.as_ref());
+    let shared: Vec<_> =
+        shared.map(|name| schema::optional(Some(&name.unraw().to_string()))).collect();
     let fields: Vec<_> = fields.iter().map(|field| field.json.as_str()).collect();
-    Ok(format!(r#""fields":[{}],"owner":{owner}"#, fields.join(",")))
+    Ok(format!(
+        r#""fields":[{}],"owner":{owner},"shared":[{}]"#,
+        fields.join(","),
+        shared.join(",")
+    ))
 }
 
 fn read_field(field: &mut syn::Field, own: &Ident) -> Result<Field> {
@@ -73,13 +82,20 @@ fn read_field(field: &mut syn::Field, own: &Ident) -> Result<Field> {
             "#[owner] marks a String, which holds a member's name",
         ));
     }
+    let is_shared = marks::take(&mut field.attrs, "shared").is_some();
+    if is_shared && !is("Tally") {
+        return Err(Error::new_spanned(
+            name,
+            "#[shared] marks a Tally, whose room any member may then ask about",
+        ));
+    }
     if is("Tally") {
         if let Some(default) = default {
             return Err(Error::new_spanned(default, "a tally starts at zero; add to it instead"));
         }
         let json = schema::field(&name, r#""tally""#, None);
         let decode = quote!(#name: fields.tally());
-        return Ok(Field { json, decode, encode: quote!(), owner, tally: Some(name) });
+        return Ok(Field { json, decode, encode: quote!(), owner, tally: Some(name), is_shared });
     }
     let r#type = Type::of(&field.ty, own)?;
     let (default, initial) = match default {
@@ -92,5 +108,6 @@ fn read_field(field: &mut syn::Field, own: &Ident) -> Result<Field> {
         encode: quote!(::hopwire::__private::Value::write(&self.#name, bytes);),
         owner,
         tally: None,
+        is_shared,
     })
 }

@@ -1,0 +1,67 @@
+"""Follows a member's stream of server-sent events, from one node and then from another."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator
+
+from ._answers import Change, Cut, Event, build
+from ._cluster import Cluster
+from ._errors import Unknown
+from ._http import Request, path
+
+_EVENTS_READ_AHEAD = 64
+
+
+async def watch(
+    cluster: Cluster, kinds: str, after: Cut | None, member: str | None
+) -> AsyncIterator[Event]:
+    while True:
+        stream = _Stream(after)
+        wanted = path("watch", kinds=kinds, after=after, member=member)
+        reading = cluster.until_closed(stream.read(cluster, wanted))
+        reading.add_done_callback(stream.end)
+        try:
+            while isinstance(event := await stream.events.get(), Event):
+                stream.events.task_done()
+                after = event.history_id
+                yield event
+        finally:
+            reading.cancel()
+        if event:
+            raise event
+
+
+class _Stream:
+    """The events beyond one place, for as long as one connection lasts."""
+
+    def __init__(self, after: Cut | None) -> None:
+        #: Last comes None, or else why no progress could be made.
+        self.events = asyncio.Queue[Event | Exception | None]()
+        self.has_advanced = False
+        self._after, self._is_error = after, False
+
+    async def read(self, cluster: Cluster, wanted: str) -> None:
+        try:
+            await cluster.ask(Request("GET", wanted, members=("entries",), stream=self))
+        except Exception as failure:
+            self.events.put_nowait(failure)
+
+    def end(self, _: object) -> None:
+        self.events.put_nowait(None)
+
+    async def take(self, line: bytes) -> None:
+        if not line.startswith(b"data:"):
+            self._is_error = line == b"event: error"
+        elif not self._is_error and (event := _parse(line)).history_id != self._after:
+            self.has_advanced = True
+            self.events.put_nowait(event)
+            if self.events.qsize() >= _EVENTS_READ_AHEAD:
+                await self.events.join()
+
+
+def _parse(line: bytes) -> Event:
+    try:
+        body = json.loads(line.removeprefix(b"data:"))
+        return build(Event, body, entries=tuple(build(Change, it) for it in body["entries"]))
+    except (ValueError, TypeError, KeyError) as error:
+        raise Unknown("no_answer", "a stream's events are not a Hopwire node's") from error

@@ -1,0 +1,69 @@
+// Follows a member's stream of server-sent events, from one node and then from another.
+
+import type { Cut, Event } from "./answers.js";
+import type { Cluster } from "./cluster.js";
+import { path } from "./http.js";
+import { decode } from "./json.js";
+
+export interface Watching {
+  /** The last `historyId` that you dealt with, or a page's `at`. Without it, it starts now. */
+  after?: Cut | undefined;
+  /** Whose changes. Operators and auditors must give it. */
+  member?: string | undefined;
+}
+
+export async function* watch(
+  cluster: Cluster,
+  kinds: readonly string[],
+  { after, member }: Watching,
+): AsyncIterable<Event> {
+  for (;;) {
+    const wanted = path(["watch"], { kinds: kinds.join(), after, member });
+    for await (const event of untilItBreaks(cluster, wanted, after)) {
+      after = event.historyId;
+      yield event;
+    }
+  }
+}
+
+/** It throws if patience runs out before any event beyond `after` has come. */
+async function* untilItBreaks(
+  cluster: Cluster,
+  path: string,
+  after: unknown,
+): AsyncIterable<Event> {
+  const [events, abort] = [[] as Event[], new AbortController()];
+  let [hasAdvanced, hasEnded, isError] = [false, false, false];
+  let wakeReader: (() => void) | undefined;
+  let wakeConnection: (() => void) | undefined;
+  const onLine = (line: string): void => {
+    if (!line.startsWith("data:")) isError = line === "event: error";
+    else if (!isError) {
+      const event = decode(line.slice("data:".length)) as Event;
+      if (!event.historyId || !event.entries) throw new TypeError("not an event");
+      if (event.historyId !== after) hasAdvanced = events.push(event) > 0;
+    }
+    wakeReader?.();
+  };
+  const stream = {
+    signal: abort.signal,
+    hasAdvanced: () => hasAdvanced,
+    drained: () => new Promise<void>((resolve) => (wakeConnection = resolve)),
+  };
+  const asked = cluster.ask({ method: "GET", path, members: ["entries"], onLine, stream });
+  const noteEnd = (): void => {
+    hasEnded = true;
+    wakeReader?.();
+  };
+  asked.then(noteEnd, noteEnd);
+  try {
+    for (;;) {
+      while (events.length > 0) yield* events.splice(0);
+      if (hasEnded) return void (await asked);
+      wakeConnection?.();
+      await new Promise<void>((resolve) => (wakeReader = resolve));
+    }
+  } finally {
+    abort.abort();
+  }
+}

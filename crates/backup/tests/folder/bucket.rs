@@ -1,0 +1,143 @@
+//! A backup in a bucket whose writes fail, and arrive later.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use hopwire_backup::{Backup, Bucket, ETag, Error, Hash, Id, KeyRange, Place, Put, Result, Writer};
+
+use super::{HIGH, IDENTITY, LOW, MODULE, catalog, copy};
+
+/// As in S3, an ETag is a hash of the contents.
+#[derive(Default)]
+struct Memory(Mutex<State>);
+
+#[derive(Default)]
+struct State {
+    objects: BTreeMap<String, (Bytes, ETag)>,
+    /// After so many more puts, the rest time out and are held back.
+    puts_left: Option<usize>,
+    held: Vec<Put>,
+    rounds_of_gets: usize,
+}
+
+impl State {
+    fn put(&mut self, put: &Put) -> io::Result<ETag> {
+        if self.puts_left == Some(0) {
+            self.held.push(put.clone());
+            return Err(ErrorKind::TimedOut.into());
+        }
+        self.puts_left = self.puts_left.map(|left| left - 1);
+        if self.objects.get(&put.name).map(|(_, tag)| tag) != put.replaces.as_ref() {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        let tag = ETag(Hash::of(&put.contents).to_string());
+        self.objects.insert(put.name.clone(), (put.contents.clone(), tag.clone()));
+        Ok(tag)
+    }
+}
+
+impl Bucket for Memory {
+    fn get_all(&self, names: &[String]) -> Vec<io::Result<(Bytes, ETag)>> {
+        self.0.lock().unwrap().rounds_of_gets += 1;
+        let objects = &self.0.lock().unwrap().objects;
+        names.iter().map(|it| objects.get(it).cloned().ok_or(ErrorKind::NotFound.into())).collect()
+    }
+
+    fn put_all(&self, puts: &[Put]) -> Vec<io::Result<ETag>> {
+        puts.iter().map(|put| self.0.lock().unwrap().put(put)).collect()
+    }
+
+    fn is_empty(&self) -> io::Result<bool> {
+        Ok(self.0.lock().unwrap().objects.is_empty())
+    }
+}
+
+/// It is complete through 2.
+fn begin() -> (Arc<Memory>, Place, Writer) {
+    let bucket = Arc::new(Memory::default());
+    let place = Place::bucket("s3://bucket/prefix", bucket.clone());
+    let mut writer = Writer::open_at(&place, IDENTITY).unwrap();
+    writer.add_module(MODULE).unwrap();
+    advance(&mut writer, 2).unwrap();
+    (bucket, place, writer)
+}
+
+/// The cluster has one row at each time, and its catalog's version is its time.
+fn advance(writer: &mut Writer, through: u64) -> Result<()> {
+    writer.set_catalog(catalog(through, false))?;
+    for (keys, first) in [(LOW, 1), (HIGH, 2)] {
+        copy(writer, keys, &Vec::from_iter((first..=through).step_by(2)), through)?;
+    }
+    writer.commit()
+}
+
+#[track_caller]
+fn assert_whole_through(place: &Place, through: u64) {
+    let backup = Backup::open_at(place).unwrap();
+    let times = Vec::from_iter(backup.rows(Id::default()).map(|row| row.unwrap().id.time()));
+    assert_eq!(times, Vec::from_iter(1..=through));
+    assert_eq!((backup.cut().unwrap().time(), backup.catalog().version), (through, through));
+}
+
+#[test]
+fn a_writer_that_resumes_checks_all_its_ranges_in_a_few_round_trips() {
+    let (bucket, place, mut writer) = begin();
+    for key in 1..=60 {
+        copy(&mut writer, KeyRange { first: key, last: key }, &[3], 3).unwrap();
+    }
+    writer.commit().unwrap();
+    bucket.0.lock().unwrap().rounds_of_gets = 0;
+    Writer::open_at(&place, IDENTITY).unwrap();
+    let mut state = bucket.0.lock().unwrap();
+    // The manifest, the catalog, and two for the 62 ranges.
+    assert_eq!(state.rounds_of_gets, 4);
+
+    let (_, (last, _)) = state.objects.iter_mut().rfind(|it| it.0.starts_with("history")).unwrap();
+    last.truncate(20);
+    drop(state);
+    assert!(matches!(Writer::open_at(&place, IDENTITY), Err(Error::Damaged { .. })));
+}
+
+#[test]
+fn more_objects_than_are_read_ahead_come_back_in_order() {
+    let (_, place, mut writer) = begin();
+    (3..=200).for_each(|through| advance(&mut writer, through).unwrap());
+    assert_whole_through(&place, 200);
+}
+
+#[test]
+fn a_writer_that_was_taken_over_changes_nothing_and_cannot_return() {
+    let (_, place, mut old) = begin();
+    copy(&mut old, LOW, &[1, 3], 4).unwrap();
+    advance(&mut Writer::open_at(&place, IDENTITY).unwrap(), 8).unwrap();
+    assert!(old.commit().is_err());
+    assert!(old.set_catalog(catalog(4, false)).is_err());
+    assert!(matches!(old.roll_back(), Err(Error::TakenOver(_))));
+    assert_whole_through(&place, 8);
+}
+
+#[test]
+fn a_write_that_timed_out_and_arrives_later_changes_nothing_committed() {
+    // An advance makes at least five puts.
+    for (first, second) in (0..5).flat_map(|first| (0..5).map(move |second| (first, second))) {
+        let (bucket, place, mut writer) = begin();
+        let allow = |puts| bucket.0.lock().unwrap().puts_left = puts;
+        // The first failure leaves the very rows that are committed in the end. The second has a
+        // write on its way that would replace them with fewer.
+        allow(Some(first));
+        assert!(matches!(advance(&mut writer, 8), Err(Error::Io { .. })));
+        allow(None);
+        writer.roll_back().unwrap();
+        allow(Some(second));
+        copy(&mut writer, LOW, &[1, 3], 4).unwrap();
+        assert!(matches!(writer.commit(), Ok(()) | Err(Error::Io { .. })));
+        allow(None);
+        writer.roll_back().unwrap();
+        advance(&mut writer, 8).unwrap();
+        let held = std::mem::take(&mut bucket.0.lock().unwrap().held);
+        bucket.put_all(&held);
+        assert_whole_through(&place, 8);
+    }
+}

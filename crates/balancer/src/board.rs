@@ -1,0 +1,157 @@
+//! The cluster as it will be once every order has been carried out, with room to try more.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopwire_model::{GroupId, NodeId, Placement, Reason, Standing, Step};
+
+use crate::Action;
+use crate::loads::Loads;
+use crate::silence::Silence;
+
+/// Each move costs its nodes time. Unless it is for safety, it waits until there are this many for it.
+const NODES_PER_MOVE: usize = 6;
+
+#[derive(Clone)]
+pub struct Board<'a> {
+    pub map: Placement,
+    pub loads: &'a Loads,
+    pub silence: &'a Silence,
+    nodes: BTreeMap<NodeId, Tally>,
+    /// Those that have had a step in this plan.
+    touched: BTreeSet<GroupId>,
+    steps: Vec<Step>,
+}
+
+#[derive(Clone, Default)]
+struct Tally {
+    work: f64,
+    groups: BTreeSet<GroupId>,
+    /// Replicas that are being copied to it, and that are on their way from it.
+    arriving: usize,
+    leaving: usize,
+    /// How many groups it shares with each peer.
+    peers: BTreeMap<NodeId, usize>,
+}
+
+impl<'a> Board<'a> {
+    pub fn new(map: &Placement, loads: &'a Loads, silence: &'a Silence) -> Self {
+        let tally = |node| (node, Tally { work: loads.of_gateway(node), ..Tally::default() });
+        let (nodes, touched, steps) =
+            (map.nodes().map(tally).collect(), BTreeSet::new(), Vec::new());
+        let mut board = Self { map: map.clone(), loads, silence, nodes, touched, steps };
+        map.groups().for_each(|group| board.count(group, 1));
+        board
+    }
+
+    /// Adds the group to its nodes' tallies, or with -1 takes it off.
+    fn count(&mut self, group: GroupId, sign: isize) {
+        let replicas = self.map.replicas(group);
+        let add = |count: &mut usize| *count = count.strict_add_signed(sign);
+        for id in replicas.hosted {
+            let Some(tally) = self.nodes.get_mut(&id.node) else { continue };
+            if !replicas.wanted.contains(&id) {
+                add(&mut tally.leaving);
+                continue;
+            } else if !replicas.serving.contains(&id) {
+                add(&mut tally.arriving);
+            }
+            let work = self.loads.of_replica(group, id.node == replicas.preferred_leader);
+            tally.work += sign as f64 * work;
+            _ = if sign > 0 { tally.groups.insert(group) } else { tally.groups.remove(&group) };
+            replicas.wanted.nodes().for_each(|peer| add(tally.peers.entry(peer).or_default()));
+        }
+    }
+
+    /// Work for each core, with `more` added.
+    pub fn share(&self, node: NodeId, more: f64) -> f64 {
+        (self.nodes[&node].work + more) / self.loads.capacity(node)
+    }
+
+    /// What every node would have if work could be divided at will.
+    pub fn fair_share(&self) -> f64 {
+        let sum = |of: &dyn Fn(NodeId) -> f64| self.takers().map(of).sum::<f64>();
+        sum(&|node| self.nodes[&node].work) / sum(&|node| self.loads.capacity(node)).max(1e-9)
+    }
+
+    /// The nodes that may be given work.
+    pub fn takers(&self) -> impl Iterator<Item = NodeId> {
+        self.map.nodes().filter(|&node| self.may_take(node))
+    }
+
+    pub fn may_take(&self, node: NodeId) -> bool {
+        self.map.standing(node) == Standing::Active && self.silence.is_well(node)
+    }
+
+    pub fn groups_on(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
+        self.nodes[&node].groups.iter().copied()
+    }
+
+    pub fn arriving(&self, node: NodeId) -> usize {
+        self.nodes[&node].arriving
+    }
+
+    pub fn leaving(&self, node: NodeId) -> usize {
+        self.nodes[&node].leaving
+    }
+
+    pub fn is_moving(&self, group: GroupId) -> bool {
+        self.map.replicas(group).is_moving() || self.touched.contains(&group)
+    }
+
+    pub fn has_enough_moving(&self) -> bool {
+        let most = self.takers().count().div_ceil(NODES_PER_MOVE).max(2);
+        self.map.groups().filter(|&it| self.is_moving(it)).count() >= most
+    }
+
+    /// What `group` costs its replica on `node`.
+    pub fn work(&self, group: GroupId, node: NodeId) -> f64 {
+        self.loads.of_replica(group, self.map.replicas(group).preferred_leader == node)
+    }
+
+    /// The links to the group's other nodes that `to` has in use already, and those that `from`
+    /// would need no more. Each costs packets, so groups that share nodes had better share all.
+    pub fn affinity(&self, group: GroupId, from: NodeId, to: NodeId) -> usize {
+        let shared = |one, other| self.nodes[&one].peers.get(&other).copied().unwrap_or(0);
+        let saved = |peer| usize::from(shared(to, peer) > 0) + usize::from(shared(from, peer) == 1);
+        self.map.replicas(group).wanted.nodes().filter(|&it| it != from).map(saved).sum()
+    }
+
+    /// The group's nodes, with `to` in the place of `from`.
+    pub fn swapped(&self, group: GroupId, from: NodeId, to: NodeId) -> Vec<NodeId> {
+        let nodes = self.map.replicas(group).wanted.nodes();
+        nodes.map(|node| if node == from { to } else { node }).collect()
+    }
+
+    /// See [`Placement::fitness`].
+    pub fn gain_in_fitness(&self, group: GroupId, from: NodeId, to: NodeId) -> isize {
+        let fitness = |to| self.map.fitness(group, &self.swapped(group, from, to));
+        fitness(to) - fitness(from)
+    }
+
+    /// The lead goes with the replica.
+    pub fn move_replica(&mut self, group: GroupId, from: NodeId, to: NodeId, reason: Reason) {
+        let leader = self.map.replicas(group).preferred_leader;
+        let leader = if leader == from { to } else { leader };
+        self.order(group, self.swapped(group, from, to), leader, reason);
+    }
+
+    pub fn order(&mut self, group: GroupId, nodes: Vec<NodeId>, leader: NodeId, reason: Reason) {
+        let after = self.map.replicas(group).epoch;
+        self.take(group, Step::Order { group, after, nodes, leader, reason });
+    }
+
+    pub fn move_lead(&mut self, group: GroupId, leader: NodeId) {
+        self.take(group, Step::Prefer { group, leader });
+    }
+
+    fn take(&mut self, group: GroupId, step: Step) {
+        self.count(group, -1);
+        self.steps.extend(self.map.take(step.clone()).ok().map(|()| step));
+        self.count(group, 1);
+        self.touched.insert(group);
+    }
+
+    pub fn into_actions(self) -> impl Iterator<Item = Action> + use<> {
+        self.steps.into_iter().map(Action::Place)
+    }
+}

@@ -1,0 +1,160 @@
+//! Decides which leaders and replicas move, and which controllers split. It does no I/O.
+//!
+//! Every node sends a [`Report`] to the directory's nodes each round. Each of those keeps a
+//! [`Balancer`], and the one that leads turns its [`Action`]s into commands. All that is under way
+//! is in the placement map, so another can take over at any moment. No choice made here is needed
+//! for safety: the worst plan only costs time.
+//!
+//! | Module | Answers |
+//! |---|---|
+//! | `loads` | How much work is each group, and how much can each node do? |
+//! | `silence` | Which nodes are dead, and is it a whole region? |
+//! | `board` | What would the nodes carry after these moves? |
+//! | `repair` | What must move, because a node is dead or leaving? |
+//! | `level` | What should move, because a node has more than its share? |
+//! | `split` | What is too large for any move to help? |
+
+mod board;
+mod level;
+mod loads;
+mod repair;
+mod silence;
+mod split;
+
+use std::time::Duration;
+
+use hopwire_model::{ControllerId, NodeId, Placement, RegionId, Step};
+use serde::{Deserialize, Serialize};
+
+use crate::board::Board;
+use crate::level::Fatigue;
+use crate::loads::Loads;
+pub use crate::loads::{ReplicaLoad, Report};
+pub use crate::repair::{Objection, objection_to_draining};
+use crate::silence::Silence;
+use crate::split::Splits;
+
+/// A node that has just come to lead may have been cut off, and have old news of everybody.
+const WARM_UP_ROUNDS: u32 = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Rules {
+    pub round: Duration,
+    /// How long a node is silent before its replicas are made again elsewhere.
+    pub replace_after: Duration,
+    /// Bytes of log a second. A replica with less is as good as idle, and only counted.
+    pub idle_work: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    Place(Step),
+    Split(ControllerId),
+    /// It has been drained.
+    Retire(NodeId),
+}
+
+/// What the operator should know of the balancer's opinions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Findings {
+    pub given_up: Vec<NodeId>,
+    /// Their replicas are left where they are.
+    pub lost_regions: Vec<RegionId>,
+    /// Each with its speed, in percent of a usual node's.
+    pub slow: Vec<(NodeId, u8)>,
+}
+
+pub struct Balancer {
+    rules: Rules,
+    loads: Loads,
+    silence: Silence,
+    splits: Splits,
+    fatigue: Fatigue,
+    rounds_led: u32,
+    /// Rounds in a row in which some move would have evened the load.
+    rounds_uneven: u32,
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self {
+            round: Duration::from_secs(1),
+            replace_after: Duration::from_secs(60),
+            idle_work: 64 << 10,
+        }
+    }
+}
+
+impl Balancer {
+    pub fn new(rules: Rules) -> Self {
+        let patience = rules.replace_after.div_duration_f64(rules.round).ceil() as u32;
+        Self {
+            rules,
+            loads: Loads::new(rules.idle_work),
+            silence: Silence::new(patience),
+            splits: Splits::default(),
+            fatigue: Fatigue::default(),
+            rounds_led: 0,
+            rounds_uneven: 0,
+        }
+    }
+
+    pub fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    pub fn hear(&mut self, from: NodeId, report: Report) {
+        self.silence.hear(from, report.is_ready);
+        self.loads.hear(from, report);
+    }
+
+    /// The node's machine is revoked. Its replicas are made again at once, and then it is retired.
+    pub fn write_off(&mut self, node: NodeId) {
+        self.silence.write_off(node);
+    }
+
+    /// Call it once a round, whether or not this node leads. Silence is counted in rounds, so a
+    /// pause of this node is not blamed on the others.
+    pub fn observe(&mut self, map: &Placement, leads: bool) {
+        self.rounds_led = if leads { self.rounds_led.saturating_add(1) } else { 0 };
+        self.silence.count_round(map);
+        self.loads.count_round(map, &self.silence);
+    }
+
+    /// What to do now. Call it only when `map` shows all that came of the last plan.
+    pub fn plan(&mut self, map: &Placement, may_level: bool) -> Vec<Action> {
+        if self.rounds_led < WARM_UP_ROUNDS {
+            return Vec::new();
+        }
+        let mut board = Board::new(map, &self.loads, &self.silence);
+        let retirements = repair::plan(&mut board);
+        // A controller cannot split while it moves, and its parts are easier to place.
+        let may_split = may_level && self.silence.are_regions_settled();
+        let (split, will_split) =
+            if may_split { self.splits.plan(&mut board) } else { Default::default() };
+        // While a node is away, the others' loads are not what they will be.
+        if !may_level || !self.silence.is_calm(map) {
+            self.rounds_uneven = 0;
+            return board.into_actions().chain(retirements).chain(split).collect();
+        }
+        self.fatigue.follow(&board);
+        let (mut levelled, mut fatigue) = (board.clone(), self.fatigue.clone());
+        let is_at_rest = self.rounds_uneven < level::PATIENCE_ROUNDS;
+        let is_uneven = level::plan(&mut levelled, &mut fatigue, is_at_rest, &will_split)
+            || map.groups().any(|it| board.is_moving(it));
+        self.rounds_uneven = if is_uneven { self.rounds_uneven + 1 } else { 0 };
+        if self.rounds_uneven >= level::PATIENCE_ROUNDS {
+            (board, self.fatigue) = (levelled, fatigue);
+        }
+        board.into_actions().chain(retirements).chain(split).collect()
+    }
+
+    pub fn findings(&self, map: &Placement) -> Findings {
+        let speed = |node| (node, (100.0 / self.loads.slowness(node)) as u8);
+        Findings {
+            given_up: map.nodes().filter(|&node| self.silence.is_given_up(node)).collect(),
+            lost_regions: map.regions().filter(|&it| self.silence.is_lost(it, map)).collect(),
+            slow: map.nodes().map(speed).filter(|&(_, percent)| percent < 90).collect(),
+        }
+    }
+}

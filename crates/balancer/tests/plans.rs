@@ -1,0 +1,474 @@
+//! The balancer against a cluster of arithmetic, in which a move takes a few rounds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopwire_balancer::{
+    Action, Balancer, Objection, ReplicaLoad, Report, Rules, objection_to_draining,
+};
+use hopwire_model::{ControllerId, GroupId, Key, Layout, NodeId, Placement, Split, Standing, Step};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const CORES: u16 = 8;
+/// What keeps a node of full speed wholly busy.
+const NODE_WORK: f64 = 16e6;
+const USUAL_WORK: f64 = 1e6;
+const MOVE_ROUNDS: u32 = 3;
+
+struct Cluster {
+    map: Placement,
+    balancer: Balancer,
+    work: Vec<f64>,
+    speeds: BTreeMap<NodeId, f64>,
+    requests_per_second: BTreeMap<NodeId, u32>,
+    lags_above: BTreeMap<NodeId, f64>,
+    dead: BTreeSet<NodeId>,
+    unready: Option<NodeId>,
+    is_paused: bool,
+    copies_never_end: bool,
+    under_way: BTreeMap<GroupId, u32>,
+    random: ChaCha8Rng,
+}
+
+impl Cluster {
+    fn new(nodes: u16, controllers: u16, layout: Layout) -> Self {
+        let (speeds, requests_per_second, dead, is_paused, under_way) = Default::default();
+        let (map, balancer) = (
+            Placement::even(nodes, 3, controllers, layout).unwrap(),
+            Balancer::new(Rules::default()),
+        );
+        let (work, random) = (vec![USUAL_WORK; controllers.into()], ChaCha8Rng::seed_from_u64(1));
+        Self {
+            map,
+            balancer,
+            work,
+            speeds,
+            requests_per_second,
+            lags_above: BTreeMap::new(),
+            dead,
+            unready: None,
+            is_paused,
+            copies_never_end: false,
+            under_way,
+            random,
+        }
+    }
+
+    fn busy(&self, node: NodeId) -> f64 {
+        let here = self.map.controllers().filter(|&it| self.map.replicas(it).serves(node));
+        let work = here.map(|it| {
+            let leads = self.map.replicas(it).preferred_leader == node;
+            self.work[usize::from(it.0)] * if leads { 1.4 } else { 1.0 }
+        });
+        work.sum::<f64>() / NODE_WORK / self.speeds.get(&node).unwrap_or(&1.0)
+    }
+
+    fn busiest(&self) -> f64 {
+        self.map.nodes().map(|node| self.busy(node)).fold(0.0, f64::max)
+    }
+
+    fn report(&mut self, node: NodeId) -> Report {
+        let here = Vec::from_iter(self.map.groups_on(node).filter_map(GroupId::controller));
+        let replica = |controller: ControllerId| {
+            let work = self.work[usize::from(controller.0)] * self.random.random_range(0.95..1.05);
+            ReplicaLoad {
+                controller,
+                log_bytes_per_second: work as u64,
+                busy: (work / NODE_WORK) as f32,
+            }
+        };
+        let replicas = here.into_iter().map(replica).collect();
+        let busy = (self.busy(node) * self.random.random_range(0.85..1.15)) as f32;
+        let has_lagged = self.lags_above.get(&node).is_some_and(|&most| self.busy(node) > most);
+        let requests_per_second = self.requests_per_second.get(&node).copied().unwrap_or_default();
+        let is_ready = self.unready != Some(node);
+        Report { is_ready, has_lagged, cores: CORES, busy, requests_per_second, replicas }
+    }
+
+    fn run(&mut self, rounds: u32) -> Vec<Action> {
+        (0..rounds).flat_map(|_| self.round()).collect()
+    }
+
+    fn round(&mut self) -> Vec<Action> {
+        for node in Vec::from_iter(self.map.nodes().filter(|it| !self.dead.contains(it))) {
+            let report = self.report(node);
+            self.balancer.hear(node, report);
+        }
+        for group in self.map.groups() {
+            let replicas = *self.map.replicas(group);
+            let newcomers = replicas.wanted.without(&replicas.serving);
+            let is_stuck = |node| self.copies_never_end || self.dead.contains(&node);
+            let goes_on = replicas.is_moving() && !newcomers.nodes().any(is_stuck);
+            let rounds = self.under_way.entry(group).or_default();
+            *rounds = if goes_on { *rounds + 1 } else { 0 };
+            if *rounds == MOVE_ROUNDS {
+                *rounds = 0;
+                self.map.take(Step::Confirm { group, epoch: replicas.epoch }).unwrap();
+            }
+        }
+        self.balancer.observe(&self.map, true);
+        let actions = self.balancer.plan(&self.map, !self.is_paused);
+        for action in actions.clone() {
+            match action {
+                Action::Place(step) => self.map.take(step).unwrap(),
+                Action::Retire(node) => self.map.set_standing(node, Standing::Retired).unwrap(),
+                Action::Split(_) => {}
+            }
+        }
+        actions
+    }
+
+    fn grow(&mut self, each: usize) -> Vec<NodeId> {
+        let names = (0..each).flat_map(|n| ["east", "west", "north"].map(|it| (n, it)));
+        names
+            .map(|(n, region)| self.map.add_node(&format!("{region}-new{n}"), region).unwrap())
+            .collect()
+    }
+
+    fn controllers_on(&self, node: NodeId) -> usize {
+        self.map.groups_on(node).filter_map(GroupId::controller).count()
+    }
+
+    fn controllers_moving(&self) -> usize {
+        self.map.controllers().filter(|&it| self.map.replicas(it).is_moving()).count()
+    }
+
+    fn regions_spanned(&self) -> BTreeSet<usize> {
+        let regions = |it| self.map.replicas(it).nodes().map(|node| self.map.region(node));
+        self.map.controllers().map(|it| BTreeSet::from_iter(regions(it)).len()).collect()
+    }
+}
+
+fn moves(actions: Vec<Action>) -> usize {
+    actions.iter().filter(|action| matches!(action, Action::Place(_))).count()
+}
+
+#[test]
+fn a_founding_layout_under_a_light_load_stays_as_it_is() {
+    for (nodes, controllers) in
+        [3, 4, 6, 7, 9, 24].into_iter().flat_map(|n| [1, 3, 4, 12, 60].map(|c| (n, c)))
+    {
+        let mut cluster = Cluster::new(nodes, controllers, Layout::Spread);
+        cluster
+            .work
+            .iter_mut()
+            .zip([6e4, 0.0, 1e3].iter().cycle())
+            .for_each(|(work, it)| *work = *it);
+        assert_eq!(cluster.run(60), [], "{nodes} nodes, {controllers} controllers");
+    }
+}
+
+#[test]
+fn it_evens_a_skewed_load_then_rests_and_follows_when_that_changes() {
+    let mut cluster = Cluster::new(24, 60, Layout::Spread);
+    let fair = (59.0 + 4.0) * USUAL_WORK * 3.4 / 24.0 / NODE_WORK;
+    for largest in [0, 17] {
+        cluster.work.fill(USUAL_WORK);
+        cluster.work[largest] *= 4.0;
+        assert!(cluster.busiest() > 1.25 * fair);
+        assert!(moves(cluster.run(60)) < 40);
+        assert!(cluster.busiest() < 1.13 * fair, "{} of {fair}", cluster.busiest());
+        assert_eq!(moves(cluster.run(600)), 0);
+        assert_eq!(cluster.regions_spanned(), [3].into());
+    }
+}
+
+#[test]
+fn a_burst_or_a_pause_moves_nothing() {
+    let mut cluster = Cluster::new(24, 48, Layout::Spread);
+    cluster.run(30);
+    cluster.work[0] *= 3.0;
+    assert_eq!(moves(cluster.run(2)), 0);
+    cluster.work[0] /= 3.0;
+    assert_eq!(moves(cluster.run(60)), 0);
+    (cluster.work[0], cluster.is_paused) = (5.0 * USUAL_WORK, true);
+    assert_eq!(cluster.run(60), []);
+}
+
+#[test]
+fn a_slow_machine_is_given_less() {
+    let (mut cluster, slow) = (Cluster::new(24, 60, Layout::Spread), NodeId(4));
+    cluster.run(60);
+    let before = cluster.busiest();
+    cluster.speeds.insert(slow, 0.5);
+    cluster.run(90);
+    assert!(cluster.busiest() < 1.15 * before, "{} after {before}", cluster.busiest());
+    assert_eq!(
+        Vec::from_iter(cluster.balancer.findings(&cluster.map).slow.iter().map(|it| it.0)),
+        [slow]
+    );
+    assert!(moves(cluster.run(1_800)) <= 4);
+}
+
+#[test]
+fn a_machine_that_lags_is_given_less_though_it_looks_no_busier() {
+    let (mut cluster, slow) = (Cluster::new(24, 60, Layout::Spread), NodeId(4));
+    cluster.run(60);
+    let most = 0.6 * cluster.busy(slow);
+    cluster.lags_above.insert(slow, most);
+    cluster.run(30);
+    assert!(cluster.busy(slow) <= most);
+}
+
+#[test]
+fn it_comes_to_rest_on_machines_whose_speeds_keep_changing_and_still_fills_a_new_one() {
+    let mut cluster = Cluster::new(36, 72, Layout::Spread);
+    cluster.work.fill(1.3 * USUAL_WORK);
+    let mut minutes = |count| {
+        let spell = |_| {
+            let speed = |node| (node, cluster.random.random_range(0.55..1.0));
+            cluster.speeds = cluster.map.nodes().map(speed).collect();
+            moves(cluster.run(20))
+        };
+        (0..3 * count).map(spell).sum::<usize>()
+    };
+    let (at_first, later) = (minutes(10), minutes(10));
+    assert!(later <= 10, "{later} moves in ten minutes, after {at_first}");
+    let added = cluster.grow(1);
+    cluster.run(60);
+    assert!(added.iter().all(|&node| cluster.controllers_on(node) >= 4));
+}
+
+#[test]
+fn a_stumble_each_minute_does_not_end_its_rest() {
+    let mut cluster = Cluster::new(36, 72, Layout::Spread);
+    let mut minutes = |count: u16| {
+        let spell = |number: u16| {
+            let speed = |node| (node, cluster.random.random_range(0.55..1.0));
+            cluster.speeds = cluster.map.nodes().map(speed).collect();
+            if number.is_multiple_of(3) {
+                cluster.unready = Some(NodeId(number % 36));
+                cluster.work[..12].fill(0.0);
+            }
+            let stumbling = moves(cluster.run(3));
+            cluster.unready = None;
+            cluster.work.fill(1.3 * USUAL_WORK);
+            stumbling + moves(cluster.run(17))
+        };
+        (0..3 * count).map(spell).sum::<usize>()
+    };
+    let (at_first, later) = (minutes(10), minutes(10));
+    assert!(later <= 10, "{later} moves in ten minutes, after {at_first}");
+}
+
+#[test]
+fn new_machines_are_filled_and_drained_again_with_few_links() {
+    for (layout, spanned) in [(Layout::Spread, 3), (Layout::Homed, 1)] {
+        let mut cluster = Cluster::new(12, 60, layout);
+        cluster.run(30);
+        let (before, added) = (cluster.busiest(), cluster.grow(4));
+        cluster.run(90);
+        assert!(cluster.busiest() < before / 1.8, "{} after {before}", cluster.busiest());
+        let peers = |node| {
+            let groups = cluster.map.groups_on(node);
+            BTreeSet::from_iter(groups.flat_map(|it| cluster.map.replicas(it).other_than(node)))
+                .len()
+        };
+        assert!(cluster.map.nodes().map(peers).sum::<usize>() <= 24 * 7);
+        added.iter().for_each(|&it| cluster.map.set_standing(it, Standing::Draining).unwrap());
+        for _ in 0..180 {
+            cluster.round();
+            assert!(cluster.controllers_moving() <= 2);
+        }
+        assert_eq!(
+            (cluster.map.nodes().count(), cluster.regions_spanned()),
+            (12, [spanned].into())
+        );
+    }
+}
+
+#[test]
+fn an_idle_cluster_spreads_its_replicas_by_number() {
+    let mut cluster = Cluster::new(3, 12, Layout::Spread);
+    cluster.work.fill(0.0);
+    let added = cluster.grow(1);
+    cluster.run(90);
+    assert!(added.iter().all(|&node| cluster.controllers_on(node) == 6));
+}
+
+#[test]
+fn a_dead_machine_is_replaced_in_its_region_even_while_paused() {
+    let (mut cluster, dead) = (Cluster::new(12, 60, Layout::Spread), NodeId(7));
+    cluster.is_paused = true;
+    cluster.run(10);
+    cluster.dead.insert(dead);
+    assert_eq!(cluster.run(55), []);
+    cluster.run(30);
+    assert_eq!((cluster.controllers_on(dead), cluster.regions_spanned()), (0, [3].into()));
+}
+
+#[test]
+fn the_only_machine_of_a_region_is_replaced_elsewhere_until_it_returns() {
+    let (mut cluster, dead) = (Cluster::new(4, 6, Layout::Spread), NodeId(2));
+    cluster.dead.insert(dead);
+    cluster.run(120);
+    assert_eq!((cluster.controllers_on(dead), cluster.regions_spanned()), (0, [2].into()));
+    cluster.dead.clear();
+    cluster.run(30);
+    assert_eq!(cluster.regions_spanned(), [3].into());
+}
+
+#[test]
+fn a_lost_region_starts_no_stampede_even_if_it_returns_by_degrees() {
+    let mut cluster = Cluster::new(24, 48, Layout::Spread);
+    cluster.run(10);
+    cluster.dead = cluster.map.nodes_in(cluster.map.region(NodeId(0))).collect();
+    assert_eq!(cluster.run(1_000), []);
+    assert_eq!(cluster.balancer.findings(&cluster.map).lost_regions.len(), 1);
+    while cluster.dead.pop_first().is_some() {
+        assert_eq!(cluster.run(10), []);
+    }
+}
+
+#[test]
+fn a_move_to_a_machine_that_dies_is_taken_back() {
+    let mut cluster = Cluster::new(6, 12, Layout::Spread);
+    let added = cluster.grow(1);
+    while cluster.round().is_empty() {}
+    cluster.dead.extend(&added);
+    cluster.run(30);
+    assert!(added.iter().all(|&node| cluster.controllers_on(node) == 0));
+}
+
+#[test]
+fn only_a_large_controller_of_a_busy_cluster_is_split() {
+    let splits = |usual: f64| {
+        let mut cluster = Cluster::new(24, 60, Layout::Spread);
+        cluster.work.fill(usual);
+        cluster.work[5] *= 6.0;
+        Vec::from_iter(cluster.run(30).into_iter().filter(|it| matches!(it, Action::Split(_))))
+    };
+    assert_eq!(splits(USUAL_WORK), [Action::Split(ControllerId(5))]);
+    assert_eq!(splits(USUAL_WORK / 5.0), []);
+}
+
+/// Each try bars half of its keys for seconds, and uses up a controller's id for good.
+#[test]
+fn a_split_that_comes_to_nothing_is_ordered_ever_less_often() {
+    let mut cluster = Cluster::new(24, 60, Layout::Spread);
+    cluster.work[5] *= 6.0;
+    let orders = cluster.run(1_000).into_iter().filter(|it| matches!(it, Action::Split(_))).count();
+    assert!((4..=6).contains(&orders), "{orders}");
+}
+
+#[test]
+fn a_large_controller_is_split_before_it_is_moved_and_few_move_at_once() {
+    let (mut cluster, large) = (Cluster::new(24, 60, Layout::Spread), ControllerId(5));
+    cluster.run(10);
+    // With much more, no node would be better off with it, and it would stay for that reason.
+    cluster.work[5] *= 5.0;
+    cluster.grow(4);
+    let before = *cluster.map.replicas(large);
+    let is_split = (0..20).any(|_| {
+        let actions = cluster.round();
+        assert!(cluster.controllers_moving() <= 6);
+        assert_eq!(cluster.map.replicas(large).wanted, before.wanted);
+        actions.contains(&Action::Split(large))
+    });
+    assert!(is_split);
+}
+
+#[test]
+fn a_controller_that_fills_up_while_it_moves_is_called_back_and_split() {
+    let mut cluster = Cluster::new(24, 60, Layout::Spread);
+    cluster.copies_never_end = true;
+    cluster.grow(1);
+    cluster.run(20);
+    let moving = cluster.map.controllers().find(|&it| cluster.map.replicas(it).is_moving());
+    let large = moving.unwrap();
+    cluster.work[usize::from(large.0)] *= 9.0;
+    assert!(cluster.run(20).contains(&Action::Split(large)));
+}
+
+#[test]
+fn a_full_controller_is_split_while_a_machine_is_away_unless_that_is_one_of_its_own() {
+    let large = ControllerId(5);
+    for is_own in [false, true] {
+        let mut cluster = Cluster::new(24, 60, Layout::Spread);
+        cluster.run(10);
+        let away = cluster.map.nodes().find(|&it| cluster.map.replicas(large).hosts(it) == is_own);
+        cluster.dead.extend(away);
+        cluster.work[5] *= 9.0;
+        assert_eq!(cluster.run(20).contains(&Action::Split(large)), !is_own);
+    }
+}
+
+/// A split bars half of the keys until nothing is pending there, which is longest while nodes catch up.
+#[test]
+fn nothing_is_split_until_a_region_that_returns_has_had_time_to_catch_up() {
+    let mut cluster = Cluster::new(24, 60, Layout::Spread);
+    cluster.run(10);
+    cluster.dead = cluster.map.nodes_in(cluster.map.region(NodeId(0))).collect();
+    cluster.work[5] *= 9.0;
+    assert_eq!(cluster.run(40), []);
+    cluster.dead.clear();
+    assert_eq!(cluster.run(25), []);
+    assert!(cluster.run(15).contains(&Action::Split(ControllerId(5))));
+}
+
+#[test]
+fn machines_that_lagged_under_a_full_controller_are_not_slow_once_it_has_split() {
+    let (mut cluster, parent) = (Cluster::new(24, 60, Layout::Spread), ControllerId(5));
+    cluster.run(10);
+    cluster.work[5] *= 9.0;
+    cluster.lags_above.extend(cluster.map.replicas(parent).nodes().map(|node| (node, 0.0)));
+    assert!((0..30).any(|_| cluster.round().contains(&Action::Split(parent))));
+    assert_eq!(cluster.balancer.findings(&cluster.map).slow.len(), 3);
+    let (child, at) = (ControllerId(60), Key(cluster.map.range(parent).first.0 + 1));
+    cluster.map.take(cluster.map.split_step(parent, None)).unwrap();
+    cluster.map.take(Step::ConfirmSplit(Split { parent, child, at })).unwrap();
+    cluster.work[5] /= 2.0;
+    cluster.work.push(cluster.work[5]);
+    cluster.lags_above.clear();
+    cluster.round();
+    assert_eq!(cluster.balancer.findings(&cluster.map).slow, []);
+}
+
+#[test]
+fn draining_is_refused_where_a_controller_would_be_less_safe() {
+    let objection = |nodes, node, down: &[u16]| {
+        let map = Placement::even(nodes, 3, 6, Layout::Spread).unwrap();
+        objection_to_draining(&map, NodeId(node), |it| !down.contains(&it.0))
+    };
+    assert!(matches!(objection(3, 0, &[]), Some(Objection::NoRoom(_))));
+    assert!(matches!(objection(4, 1, &[]), Some(Objection::WorseLayout(_))));
+    assert!(matches!(objection(6, 0, &[3]), Some(Objection::WorseLayout(_))));
+    assert!(matches!(objection(6, 0, &[0, 1]), Some(Objection::NoMajority(_))));
+    assert_eq!([objection(4, 0, &[]), objection(6, 0, &[0])], [None, None]);
+}
+
+#[test]
+fn the_directory_grows_to_five_with_the_cluster_and_shrinks_when_five_would_depend_on_a_region() {
+    let mut cluster = Cluster::new(3, 3, Layout::Spread);
+    let by_region = |cluster: &mut Cluster| {
+        cluster.run(120);
+        let (map, directory) = (&cluster.map, cluster.map.replicas(GroupId::Directory));
+        let count = |region| map.nodes_in(region).filter(|&node| directory.hosts(node)).count();
+        Vec::from_iter(map.regions().map(count))
+    };
+    cluster.is_paused = true;
+    for name in ["east-2", "east-3"] {
+        cluster.map.add_node(name, "east").unwrap();
+    }
+    assert_eq!(by_region(&mut cluster), [1, 1, 1]);
+    let west = cluster.map.add_node("west-2", "west").unwrap();
+    assert_eq!(by_region(&mut cluster), [2, 2, 1]);
+    cluster.dead.insert(west);
+    assert_eq!(by_region(&mut cluster), [1, 1, 1]);
+    cluster.dead.clear();
+    assert_eq!(by_region(&mut cluster), [2, 2, 1]);
+    cluster.map.set_standing(NodeId(1), Standing::Draining).unwrap();
+    assert_eq!(by_region(&mut cluster), [1, 1, 1]);
+    assert_eq!(cluster.map.standing(NodeId(1)), Standing::Retired);
+}
+
+#[test]
+fn a_new_node_that_is_not_busy_gets_replicas_although_it_takes_all_the_requests() {
+    let mut cluster = Cluster::new(6, 3, Layout::Spread);
+    cluster.work.fill(1e3);
+    let added = cluster.grow(1);
+    cluster.requests_per_second.insert(added[0], 331);
+    cluster.run(200);
+    assert!(added.iter().all(|&node| cluster.map.groups_on(node).count() > 0));
+    assert_eq!(moves(cluster.run(200)), 0);
+}

@@ -1,0 +1,59 @@
+//! `hopwire backup`: copies a running cluster to a folder or S3, once or for as long as it runs.
+
+mod copier;
+mod location;
+mod progress;
+mod reporter;
+mod source;
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::copier::Copier;
+pub use self::location::Location;
+use self::progress::Progress;
+use crate::connection::Connection;
+use crate::interrupt::unless_interrupted;
+
+/// They only fetch. The folder is written by the main thread, whose syncs thus delay no ping.
+const FETCHING_THREADS: usize = 2;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A new or empty folder or s3://BUCKET/PREFIX, or this cluster's backup, which is then
+    /// brought up to date
+    #[arg(long, value_name = "PLACE", value_parser = Location::parse)]
+    to: Location,
+    // Gains a backup that is about a second old at any failure. Off because the command then never
+    // returns. Turn it on for every cluster that holds real money. See journal/backups.md.
+    /// Go on copying, within 5 s of the cluster and through any outage, until it is stopped
+    #[arg(long)]
+    follow: bool,
+    /// Print one JSON object, or with --follow one a line, each time the backup's cut moves
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let (client, patience) = (args.connection.client()?, args.connection.patience());
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(FETCHING_THREADS)
+        .enable_all()
+        .build()?;
+    let place = args.to.open()?;
+    let progress = Progress::new(place.path(), args.json);
+    let finished = runtime.block_on(unless_interrupted(async {
+        // With a handler, a write beyond the limit on file size fails as on a full disk.
+        drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
+        let copier = Copier::open(client, &place, args.follow, patience, progress).await?;
+        copier.run().await
+    }))?;
+    (finished.or(args.follow.then_some(())))
+        .context("interrupted; what was copied is kept, and the same command goes on from there")?;
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,218 @@
+//! The copying. Each range of keys is fetched by itself, so one that is down holds up no other.
+//!
+//! A range is read up to a fresh cut, which its node chooses, and then again. At every tick the
+//! catalog is brought up to date, and only then are the pages committed. So the backup has the
+//! program of every transaction in it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use hopwire_backup::{
+    Backup, Catalog, Delivery, Id, Identity, KeyRange, Offer, Place, Report, Writer,
+};
+use hopwire_client::{Client, Error};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+
+use super::progress::{Progress, Subject};
+use super::reporter::Reporter;
+use super::source::{Source, may_pass};
+
+const TICK: Duration = Duration::from_millis(250);
+/// Each costs an idle controller one write to its log.
+const FRESH_CUT_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Copier {
+    given: Source,
+    writer: Writer,
+    follows: bool,
+    progress: Progress,
+    reporter: Reporter,
+}
+
+/// One range's next request.
+struct Fetch {
+    keys: KeyRange,
+    source: Source,
+    after: Id,
+    /// The cut that it is on its way to. `None` asks for a fresh one.
+    cut: Option<Id>,
+    /// When it may ask for that.
+    fresh_cut_at: Instant,
+}
+
+type Fetches = JoinSet<(Fetch, Result<Delivery, Error>)>;
+
+impl Copier {
+    pub async fn open(
+        client: Client,
+        place: &Place,
+        follows: bool,
+        patience: Duration,
+        mut progress: Progress,
+    ) -> Result<Self> {
+        let mut given = Source::new(&client, patience);
+        // A follower that resumes waits for its cluster. A new one may have been given a wrong URL.
+        let resumes = follows && Backup::open_at(place).is_ok();
+        let offer = loop {
+            match offer_of(&mut given).await {
+                Err(error) if resumes && may_pass(&error) => progress.failed(Subject::All, &error),
+                offer => break offer?,
+            }
+        };
+        let writer = Writer::open_at(place, offer.identity)?;
+        Ok(Self { given, writer, follows, progress, reporter: Reporter::new(client) })
+    }
+
+    pub async fn run(mut self) -> Result<()> {
+        let mut nodes = self.given.clone();
+        loop {
+            match self.copy(&mut nodes).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => {}
+                Err(error) if self.follows && is_passing(&error) => {
+                    self.progress.failed(Subject::All, &error);
+                    sleep(TICK).await;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Goes on from what is committed. Says whether it is done: if not, the ranges have moved.
+    async fn copy(&mut self, nodes: &mut Source) -> Result<bool> {
+        self.writer.roll_back()?;
+        let offer = offer_of(nodes).await?;
+        *nodes = self.given.preferring(offer.ranges.iter().flat_map(|range| &range.urls))?;
+        self.copy_catalog(&offer, nodes, true).await?;
+        self.writer.commit()?;
+        let mut fetches = Fetches::new();
+        for range in &offer.ranges {
+            let (keys, source) = (range.keys, self.given.preferring(&range.urls)?);
+            let after = self.writer.resume_after(keys);
+            fetches.spawn(
+                Fetch { keys, source, after, cut: None, fresh_cut_at: Instant::now() }.run(),
+            );
+        }
+        let mut given_up = BTreeMap::new();
+        loop {
+            let tick = Instant::now() + TICK;
+            while let Ok(Some(fetched)) = timeout_at(tick, fetches.join_next()).await {
+                let (fetch, delivery) = fetched?;
+                let (keys, subject) = (fetch.keys, Subject::Keys(fetch.keys));
+                let next = match delivery {
+                    Ok(delivery) => self.take(fetch, delivery)?,
+                    Err(error) if !may_pass(&error) => return Err(error.into()),
+                    Err(error) if self.follows => {
+                        self.progress.failed(subject, &error);
+                        Some(fetch)
+                    }
+                    Err(error) => {
+                        given_up.insert(keys, error);
+                        None
+                    }
+                };
+                if let Some(next) = next {
+                    fetches.spawn(next.run());
+                }
+                if Instant::now() >= tick {
+                    break;
+                }
+            }
+            let latest = offer_of(nodes).await?;
+            self.copy_catalog(&latest, nodes, false).await?;
+            self.writer.commit()?;
+            self.progress.recovered(Subject::All);
+            if fetches.is_empty() {
+                return self.finish(given_up).map(|()| true);
+            }
+            self.progress.advanced(&self.writer, self.follows)?;
+            if let Some(cut) = self.writer.cut().filter(|_| self.follows) {
+                let report = Report { cluster: latest.identity.cluster, cut };
+                self.reporter.report(report, &latest.nodes)?;
+            }
+            if latest.ranges != offer.ranges {
+                return Ok(false);
+            }
+        }
+    }
+
+    /// Gives the range's next request, unless it is done.
+    fn take(&mut self, fetch: Fetch, delivery: Delivery) -> Result<Option<Fetch>> {
+        let Delivery { identity, cut, expiry, page } = delivery;
+        self.writer.check_is_of(identity)?;
+        let after = self.writer.append(&page, expiry)?;
+        self.progress.fetched(fetch.keys, cut);
+        let cut = Some(cut).filter(|&cut| page.through < cut);
+        Ok((self.follows || cut.is_some()).then_some(Fetch { after, cut, ..fetch }))
+    }
+
+    /// `afresh` fetches it even if its version is the backup's, and mends a damaged module.
+    async fn copy_catalog(
+        &mut self,
+        offer: &Offer,
+        nodes: &mut Source,
+        afresh: bool,
+    ) -> Result<()> {
+        self.writer.check_is_of(offer.identity)?;
+        let is_offered =
+            |it: &Catalog| (it.version, &it.settings) == (offer.catalog_version, &offer.settings);
+        if !afresh && self.writer.catalog().is_some_and(is_offered) {
+            return Ok(());
+        }
+        let (identity, catalog): (Identity, Catalog) =
+            nodes.ask(|client| async move { client.backup_part("/catalog").await?.json() }).await?;
+        self.writer.check_is_of(identity)?;
+        for program in &catalog.programs {
+            let is_known = self.writer.catalog().is_some_and(|it| it.programs.contains(program));
+            if (afresh || !is_known) && !self.writer.has_module(program.hash) {
+                let hash = &program.hash.to_string();
+                let module = nodes.ask(|client| async move { client.module(hash).await }).await?;
+                self.writer.add_module(&module)?;
+            }
+        }
+        if self.writer.catalog() != Some(&catalog) {
+            self.writer.set_catalog(catalog)?;
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, mut given_up: BTreeMap<KeyRange, Error>) -> Result<()> {
+        let count = given_up.len();
+        let Some((_, error)) = given_up.pop_first() else {
+            return self.progress.finished(&self.writer);
+        };
+        Err(anyhow!(error).context(format!(
+            "the catalog and all but {count} of the ranges of keys are copied, so the backup's cut is not up to date"
+        )))
+    }
+}
+
+impl Fetch {
+    async fn run(mut self) -> (Self, Result<Delivery, Error>) {
+        if self.cut.is_none() {
+            sleep_until(self.fresh_cut_at).await;
+            self.fresh_cut_at = Instant::now() + FRESH_CUT_EVERY;
+        }
+        let (KeyRange { first, last }, after) = (self.keys, self.after);
+        let at = self.cut.map(|cut| format!("&at={cut}")).unwrap_or_default();
+        let path = &format!("/history?first={first}&last={last}&after={after}{at}");
+        let request = |client: Client| async move {
+            let body = client.backup_part(path).await?.body;
+            Delivery::decode(&body).map_err(|error| Error::Malformed(error.to_string()))
+        };
+        let delivery = self.source.ask(request).await;
+        (self, delivery)
+    }
+}
+
+async fn offer_of(nodes: &mut Source) -> Result<Offer, Error> {
+    nodes.ask(|client| async move { client.backup_part("").await?.json() }).await
+}
+
+/// An outage of the cluster, or of the backup's disk or bucket.
+fn is_passing(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(may_pass)
+        || matches!(error.downcast_ref(), Some(hopwire_backup::Error::Io { .. }))
+}

@@ -1,0 +1,45 @@
+//! Tells every node how far a follower has come. A node that does not answer delays nothing.
+
+use std::time::Duration;
+
+use hopwire_backup::Report;
+use hopwire_client::{Client, Error, Method};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+const EVERY: Duration = Duration::from_millis(500);
+
+pub struct Reporter {
+    given: Client,
+    nodes: Vec<String>,
+    latest: watch::Sender<Option<Report>>,
+    tasks: JoinSet<()>,
+}
+
+impl Reporter {
+    pub fn new(given: Client) -> Self {
+        Self { given, nodes: Vec::new(), latest: watch::Sender::new(None), tasks: JoinSet::new() }
+    }
+
+    pub fn report(&mut self, report: Report, nodes: &[String]) -> Result<(), Error> {
+        self.latest.send_replace(Some(report));
+        if self.nodes != nodes {
+            (self.nodes, self.tasks) = (nodes.to_vec(), JoinSet::new());
+            // The nodes' own URLs may be out of this machine's reach.
+            let named = nodes.iter().map(|url| self.given.with_nodes([url]));
+            for node in named.chain([Ok(self.given.clone())]) {
+                self.tasks.spawn(keep_telling(node?, self.latest.subscribe()));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Even a cut that has not moved, since a node forgets it when it restarts.
+async fn keep_telling(node: Client, latest: watch::Receiver<Option<Report>>) {
+    loop {
+        let body = serde_json::to_vec(&*latest.borrow()).expect("a report is plain data");
+        drop(node.request(Method::PUT, "/v1/backup/cut", None, body).await);
+        tokio::time::sleep(EVERY).await;
+    }
+}

@@ -1,0 +1,110 @@
+//! `hopwire halt` and `hopwire open`
+
+use std::process::ExitCode;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Result, bail, ensure};
+use hopwire_client::Client;
+use hopwire_model::{PublicId, Time};
+
+use crate::connection::Connection;
+use crate::leap::MARGIN;
+use crate::status::wall_offset;
+
+/// Witnesses that have just started take this long to compare themselves with the wall clocks.
+const OFFSET_KNOWN_WITHIN: Duration = Duration::from_secs(5);
+/// A leap takes up to 21 s.
+const LEAPS_WITHIN: Duration = Duration::from_secs(60);
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(clap::Args)]
+pub struct OpenArgs {
+    // Gains service while no clock can be trusted; there is no figure to measure. Off because expired
+    // tokens then work, and a later leap cuts short every timer that is set meanwhile. Turn it on
+    // only if the clocks cannot be mended first. See journal/bug-wall-clocks-fire-timers.md.
+    /// Open it even if its time is behind, and do not let that leap
+    #[arg(long)]
+    keep_time: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+pub async fn halt(Args { connection }: Args) -> Result<ExitCode> {
+    connection.client()?.set_closed(true).await?;
+    say!(
+        "The cluster is closed. No new send or delivery of a letter runs, though those that had begun may
+still settle. Only operators and auditors can read. `hopwire open` ends this."
+    );
+    Ok(ExitCode::SUCCESS)
+}
+
+pub async fn open(OpenArgs { keep_time, connection }: OpenArgs) -> Result<ExitCode> {
+    let client = connection.client()?;
+    if !keep_time && client.cluster().await?.closed {
+        make_up_for_an_outage(&client).await?;
+    }
+    client.set_closed(false).await?;
+    say!("The cluster is open. Members are served, and letters are delivered.");
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Time leaps before members return, if the nodes' wall clocks and this machine's agree on the gap.
+async fn make_up_for_an_outage(client: &Client) -> Result<()> {
+    let began = Instant::now();
+    let offset = loop {
+        match wall_offset(&client.cluster().await?) {
+            None if began.elapsed() < OFFSET_KNOWN_WITHIN => tokio::time::sleep(LOOK_EVERY).await,
+            offset => break offset,
+        }
+    };
+    // Wall clocks that are far behind the cluster's time say nothing of how long it was down.
+    let offset = offset.filter(|it| it.ahead_ms >= -(MARGIN.as_millis() as i64) / 2);
+    let stopped_at = time_of(client).await?;
+    let by_own_clock = SystemTime::now().duration_since(stopped_at).unwrap_or_default();
+    let by_nodes = offset.map(|it| Duration::from_millis(it.ahead_ms.max(0).unsigned_abs()));
+    let gap = by_nodes.unwrap_or(by_own_clock);
+    if gap <= MARGIN {
+        return Ok(());
+    }
+    let spell = |span: Duration| humantime::format_duration(Duration::from_secs(span.as_secs()));
+    let nodes = by_nodes
+        .map_or("are behind or do not agree".into(), |gap| format!("are {} ahead", spell(gap)));
+    let time = humantime::format_rfc3339_seconds(stopped_at);
+    say!(
+        "The cluster's time is {time}. Its wall clocks {nodes}, and this machine's is {} ahead.",
+        spell(by_own_clock)
+    );
+    // `hopwire leap` may have given the word already.
+    if offset.is_none_or(|it| it.needs_operator) {
+        let agree = by_nodes.is_some() && gap.abs_diff(by_own_clock) <= MARGIN / 2;
+        if !agree && by_own_clock <= MARGIN {
+            say!("So its wall clocks seem wrong, and its time stays as it is. Mend them.");
+            return Ok(());
+        } else if !agree {
+            bail!(
+                "the clocks disagree, so the cluster stays closed; mend those that are wrong, or \
+                 run `hopwire leap --to TIME` if only this machine's is, or give --keep-time"
+            );
+        }
+        let limit = humantime::format_rfc3339_seconds(SystemTime::now() + MARGIN);
+        client.allow_leap(&limit.to_string()).await?;
+    }
+    say!("Waiting for its time to leap. Timers that fell due meanwhile fire once it is open.");
+    while time_of(client).await? + MARGIN / 2 < stopped_at + gap + began.elapsed() {
+        let advice = "the cluster's time did not leap, so it stays closed; see `hopwire status`";
+        ensure!(began.elapsed() < LEAPS_WITHIN, advice);
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+    Ok(())
+}
+
+async fn time_of(client: &Client) -> Result<SystemTime> {
+    let now = client.now().await?.parse::<PublicId>()?.unchecked();
+    Ok(SystemTime::UNIX_EPOCH + now.time.since(Time(0)))
+}

@@ -1,0 +1,121 @@
+//! `hopwire send --file`: every send of a file, as fast as the cluster takes them.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::ExitCode;
+use std::time::Instant;
+use std::{fs, io};
+
+use anyhow::Result;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use hopwire_client::{Client, Outcome, Window};
+use hopwire_progress::Progress;
+use serde::Serialize;
+
+use super::file::{self, Listed};
+use crate::exit;
+use crate::output::say_json;
+
+#[derive(Default)]
+struct Counts {
+    committed: usize,
+    refused: usize,
+    rejected: usize,
+    aborted: usize,
+    unknown: usize,
+}
+
+#[derive(Serialize)]
+struct Answer<'a> {
+    line: usize,
+    #[serde(flatten)]
+    outcome: &'a Outcome,
+    id: &'a str,
+    key: &'a str,
+}
+
+pub async fn run(client: &Client, path: &Path, as_json: bool) -> Result<ExitCode> {
+    let is_input = path == Path::new("-");
+    let text = if is_input { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
+    let sends = match &text {
+        Ok(text) => file::parse(text).map_err(|error| error.to_string()),
+        Err(error) => Err(error.to_string()),
+    };
+    let counts = match sends {
+        Ok(sends) => send_all(client, &sends, as_json).await?,
+        Err(error) => {
+            eprintln!("error: {}: {error}\nNothing was sent.", path.display());
+            return Ok(exit::REJECTED.into());
+        }
+    };
+    let Counts { committed, refused, rejected, aborted, unknown } = counts;
+    let summary = format!(
+        "{committed} committed, {refused} refused, {rejected} rejected, {aborted} aborted, \
+         {unknown} unknown"
+    );
+    if as_json {
+        eprintln!("{summary}")
+    } else {
+        say!("{summary}")
+    }
+    if aborted + unknown > 0 {
+        eprintln!("Send the same file again to finish. What has settled will not run twice.");
+    }
+    Ok(counts.exit_code())
+}
+
+/// Answers are printed in the order of the file, but no send waits for an earlier one.
+async fn send_all(client: &Client, sends: &[Listed<'_>], as_json: bool) -> Result<Counts> {
+    let mut progress = Progress::new("sending", sends.len() as u64);
+    let mut window = Window::default();
+    let mut waiting = sends.iter().enumerate().map(|(place, send)| async move {
+        let (Listed { object, message, arguments, key, .. }, began) = (send, Instant::now());
+        (place, client.send_with_key(object, message, arguments, key).await, began.elapsed())
+    });
+    let (mut open, mut early) = (FuturesUnordered::new(), BTreeMap::new());
+    let (mut counts, mut printed) = (Counts::default(), 0);
+    loop {
+        open.extend(waiting.by_ref().take(window.size().saturating_sub(open.len())));
+        let Some((place, outcome, took)) = open.next().await else { break };
+        window.follow(matches!(&outcome, Outcome::Committed(it) if !it.from_receipt), took);
+        early.insert(place, outcome);
+        while let Some(outcome) = early.remove(&printed) {
+            let Listed { line, object, key, .. } = &sends[printed];
+            if as_json {
+                say_json(&Answer { line: *line, outcome: &outcome, id: object, key })?;
+            } else if !matches!(outcome, Outcome::Committed(_)) {
+                say!("line {line}, {object}, key {key:?}: {outcome}");
+            }
+            counts.add(&outcome);
+            printed += 1;
+        }
+        progress.update((printed + early.len()) as u64, "");
+    }
+    progress.finish(&format!("sent {printed}"));
+    Ok(counts)
+}
+
+impl Counts {
+    fn add(&mut self, outcome: &Outcome) {
+        *match outcome {
+            Outcome::Committed(_) => &mut self.committed,
+            Outcome::Refused(_) => &mut self.refused,
+            Outcome::Rejected(_) => &mut self.rejected,
+            Outcome::Aborted(_) => &mut self.aborted,
+            Outcome::Unknown(_) => &mut self.unknown,
+        } += 1;
+    }
+
+    /// A code that says "nothing was applied" is given only if that is true of the whole file.
+    fn exit_code(&self) -> ExitCode {
+        match self {
+            Self { unknown: 1.., .. } => exit::UNKNOWN.into(),
+            Self { rejected: 0, aborted: 0, refused: 0, .. } => ExitCode::SUCCESS,
+            Self { rejected: 0, aborted: 0, .. } => exit::NO.into(),
+            Self { committed: 1.., .. } => ExitCode::FAILURE,
+            Self { aborted: 1.., .. } => exit::ABORTED.into(),
+            Self { .. } => exit::REJECTED.into(),
+        }
+    }
+}

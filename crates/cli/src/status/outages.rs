@@ -1,0 +1,65 @@
+//! What to do about groups that cannot mend themselves.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use hopwire_client::{Cluster, Outage};
+
+use super::group_name;
+
+const GROUPS_NAMED_MAX: usize = 8;
+
+pub fn show(Cluster { outages, .. }: &Cluster) {
+    if outages.is_empty() {
+        return;
+    }
+    let mut by_cause = BTreeMap::<_, Vec<_>>::new();
+    for Outage { controller, needs, lacks_commits, .. } in outages {
+        by_cause.entry((needs, *lacks_commits)).or_default().push(group_name(*controller));
+    }
+    say!("\nThese groups are stopped, and cannot mend themselves:");
+    for ((needs, lacks_commits), groups) in by_cause {
+        let named = groups[..groups.len().min(GROUPS_NAMED_MAX)].join(", ");
+        let rest = groups.len().saturating_sub(GROUPS_NAMED_MAX);
+        let rest = if rest > 0 { format!(" and {rest} more") } else { String::new() };
+        let lacking = lacks_commits.then_some("a disk with all its commits");
+        let wants = Vec::from_iter(needs.iter().map(String::as_str).chain(lacking));
+        say!("  for want of {}: {named}{rest}", wants.join(" and "));
+    }
+
+    let needed = BTreeSet::from_iter(outages.iter().flat_map(|it| &it.needs));
+    if !needed.is_empty() {
+        say!("Start those nodes again.");
+    }
+    if outages.iter().any(|it| it.at_risk) {
+        say!("Keep every disk of those groups: one may hold the only copy of a transaction.");
+    }
+    show_writing_off(outages);
+    if !needed.is_empty() && outages.iter().all(|it| it.controller.is_some()) {
+        say!("For one whose machine is gone for good, run on another machine:");
+        for node in needed {
+            say!("  hopwire replace --name {node} --address HOST --data-dir DIR");
+        }
+    }
+    let is_hopeless = |it: &Outage| it.controller.is_none() && it.waiting.is_empty();
+    if outages.iter().any(|it| it.at_risk && it.waiting.is_empty() || is_hopeless(it)) {
+        say!("If those disks cannot be brought back, make a new cluster with `hopwire restore`.");
+        if outages.iter().all(|it| it.controller.is_some()) {
+            say!(
+                "Run `hopwire halt` now, since that restore would lose what the others commit meanwhile."
+            );
+        }
+    }
+}
+
+/// One node's word is enough. The directory's comes first, since it must run to revoke anything.
+fn show_writing_off(outages: &[Outage]) {
+    let curable = || outages.iter().filter(|it| !it.waiting.is_empty());
+    let Some(first) = curable().min_by_key(|it| it.controller) else { return };
+    let gone = BTreeSet::from_iter(curable().flat_map(|it| &it.needs));
+    let flags = String::from_iter(gone.into_iter().map(|node| format!(" --gone {node}")));
+    say!(
+        "Or, only if their machines will never run again, stop {0} and start it once with:",
+        first.waiting[0]
+    );
+    say!("  hopwire node --name {} --data-dir DIR{flags}", first.waiting[0]);
+}

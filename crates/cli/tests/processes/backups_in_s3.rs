@@ -1,0 +1,65 @@
+//! A backup in a real S3 server, and the cluster that is restored from it.
+
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+
+use crate::archive::S3;
+use crate::backups::until_backed_up;
+use crate::harness::{Background, TestCluster, eventually, hopwire, run};
+use crate::ledger::Ledger;
+use crate::restoring::{Restored, digest};
+
+const URL: &str = "s3://bucket/backups/one";
+
+#[tokio::test]
+async fn a_backup_in_s3_outlives_an_outage_and_restores_every_payment() {
+    let (s3, cluster) = (S3::new().await, TestCluster::start().await);
+    let (scratch, objects) = (tempfile::tempdir().unwrap(), s3.bucket().join("backups/one"));
+    let log = scratch.path().join("log");
+    let until_logged = async |text: &str| {
+        eventually(text, async || fs::read_to_string(&log).unwrap().contains(text).then_some(()))
+            .await;
+    };
+    let backup =
+        |s3: &S3, to: &str| s3.serve(cluster.hopwire(["backup", "--patience=90s", "--to", to]));
+    let follow = |s3: &S3| {
+        let mut command = backup(s3, URL);
+        command.arg("--follow").stdout(Stdio::null()).stderr(fs::File::create(&log).unwrap());
+        Background(command.spawn().unwrap())
+    };
+    let ledger = Ledger::open(&cluster, 12).await;
+    let traffic = ledger.start_traffic(&cluster.client, 4);
+    ledger.wait_for_commits(20).await;
+    run(&mut backup(&s3, URL)).expect_code(0).expect_text(&format!("restore --from {URL} "));
+    run(&mut backup(&s3, "s3://bucket/backups")).expect_code(1).expect_text("holds other files");
+    run(backup(&s3, URL).env("AWS_SECRET_ACCESS_KEY", "wrong")).expect_code(1).expect_text("403");
+    run(&mut backup(&s3, objects.to_str().unwrap())).expect_code(1).expect_text("not continued");
+
+    let follower = follow(&s3);
+    until_backed_up(&cluster, &objects).await;
+    s3.signal("STOP");
+    until_logged("S3 does not answer").await;
+    s3.signal("CONT");
+    ledger.wait_for_commits(20).await;
+    traffic.stop().await;
+    let kept = digest(&cluster, &[]);
+    until_backed_up(&cluster, &objects).await;
+    drop(follower);
+
+    let restore = |from: &str, dir: &Path| {
+        run(s3.serve(hopwire(["restore", "--json", "--from", from, "--dir"])).arg(dir))
+    };
+    let dir = tempfile::tempdir().unwrap();
+    let report = restore(URL, dir.path()).expect_code(0).json();
+    let (new, lost) = Restored { dir, report }.check(&cluster, &ledger).await;
+    assert!(lost.is_empty(), "{lost:?}");
+    assert_eq!(digest(&new, &["--at", kept["at"].as_str().unwrap()]), kept);
+
+    let never = scratch.path().join("never");
+    restore("s3://bucket/none", &never).expect_code(1).expect_text("holds no backup");
+    let range = fs::read_dir(objects.join("history")).unwrap().next().unwrap().unwrap();
+    fs::remove_file(range.path().join("00000000")).unwrap();
+    restore(URL, &never).expect_code(1).expect_text("00000000 is damaged: it is missing");
+    assert!(!never.exists());
+}

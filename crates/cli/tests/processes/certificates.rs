@@ -1,0 +1,111 @@
+//! Certificates that last a few seconds.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use hopwire_client::{Method, Outcome};
+use serde_json::json;
+
+use crate::harness::{Background, TestCluster, copy_dir, eventually, hopwire, run};
+use crate::joining::{NewMachine, invite, secure_cluster};
+use crate::ledger::Ledger;
+
+const LIFETIME: Duration = Duration::from_secs(9);
+/// It holds no replica of the directory.
+const SIGNER: &str = "east-2";
+
+/// Returns the signer's own folder of keys too.
+async fn cluster_with_one_signer() -> (TestCluster, std::path::PathBuf) {
+    let cluster = secure_cluster().await;
+    cluster.kill_all();
+    let (folder, keys) = (cluster.folder(), cluster.folder().keys());
+    let mut config = folder.config().unwrap().unwrap();
+    config.certificate_lifetime = LIFETIME;
+    hopwire_server::tls::certify_all(&keys, &mut config).unwrap();
+    config.save(&folder.config_path()).unwrap();
+    let signers = folder.path().join("signer");
+    copy_dir(&keys.0, &signers);
+    fs::remove_file(keys.authority_key()).unwrap();
+    for name in cluster.names() {
+        let own_keys = (name == SIGNER).then(|| format!("--keys={}", signers.display()));
+        cluster.restart_with(&name, |command| command.extend(own_keys)).unwrap();
+    }
+    cluster.wait_ready().await.unwrap();
+    (cluster, signers)
+}
+
+/// On a connection of its own, so that the certificate is checked anew.
+async fn is_believed(cluster: &TestCluster, name: &str) -> bool {
+    cluster.client_of(name).request(Method::GET, "/healthz", None, "").await.is_ok()
+}
+
+#[tokio::test]
+async fn founding_and_joined_nodes_renew_under_load_and_no_request_or_link_is_lost() {
+    let (cluster, _) = cluster_with_one_signer().await;
+    let machine = NewMachine::new(&cluster, "south-1");
+    let _process = Background::start(&mut machine.join(&invite(&cluster, "5m")));
+    let joined = machine.ready(&cluster).await;
+    let ledger = Ledger::open(&cluster, 24).await;
+    let traffic = ledger.start_traffic(&joined, 4);
+    let lost_links = || -> usize {
+        cluster.names().iter().map(|it| cluster.log_of(it).matches("lost the conn").count()).sum()
+    };
+    let (began, lost_before) = (Instant::now(), lost_links());
+    cluster.commit("account:quiet", "open", json!({"balance": 1})).await;
+    while began.elapsed() < 2 * LIFETIME {
+        let founders = cluster.names().into_iter().map(|name| cluster.client_of(&name));
+        for fresh in
+            founders.chain([joined.clone().with_trust(&cluster.manifest().trust().unwrap())])
+        {
+            let key = hopwire_client::fresh_key();
+            let outcome = fresh.send_once("account:quiet", "statement", &json!({}), &key).await;
+            assert!(matches!(outcome, Outcome::Committed(_)), "{outcome}");
+        }
+    }
+    assert_eq!(lost_links(), lost_before);
+    assert!(cluster.log_of("west-1").matches("renewed this node's certificate").count() >= 2);
+    traffic.stop().await;
+    ledger.audit(&joined).await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_off_past_its_expiry_renews_and_a_revoked_one_expires() {
+    let (cluster, _) = cluster_with_one_signer().await;
+    cluster.kill("north-1").unwrap();
+    cluster.client.revoke_machine("west-2").await.unwrap();
+    let has_expired = async || (!is_believed(&cluster, "west-2").await).then_some(());
+    eventually("the revoked machine's certificate to expire", has_expired).await;
+    tokio::time::sleep(LIFETIME / 2).await;
+    cluster.restart("north-1").unwrap();
+    let is_back = async || cluster.client_of("north-1").is_ready().await.then_some(());
+    eventually("the node to be ready and believed", is_back).await;
+    assert!(!is_believed(&cluster, "west-2").await);
+}
+
+#[tokio::test]
+async fn without_a_signer_status_warns_and_the_cluster_outlives_every_certificate() {
+    let (cluster, signers) = cluster_with_one_signer().await;
+    let ledger = Ledger::open(&cluster, 6).await;
+    let resident = cluster.client_of("west-1");
+    let traffic = ledger.start_traffic(&resident, 2);
+    ledger.wait_for_commits(1).await;
+    fs::rename(signers.join("ca.key"), signers.join("away")).unwrap();
+    let status = || run(hopwire(["status", "--cluster"]).arg(cluster.folder().path()));
+    eventually("a warning", async || {
+        status().stdout.contains("No node that is up can").then_some(())
+    })
+    .await;
+    tokio::time::sleep(LIFETIME + Duration::from_secs(1)).await;
+    assert!(!is_believed(&cluster, "north-2").await);
+    cluster.restart("north-2").unwrap();
+    eventually("it to rejoin", async || {
+        resident.cluster().await.ok()?.node("north-2")?.ready.then_some(())
+    })
+    .await;
+    ledger.wait_for_commits(5).await;
+
+    fs::rename(signers.join("away"), cluster.folder().keys().authority_key()).unwrap();
+    eventually("a renewal", async || is_believed(&cluster, "north-2").await.then_some(())).await;
+    traffic.stop().await;
+    ledger.audit(&resident).await;
+}

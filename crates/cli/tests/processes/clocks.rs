@@ -1,0 +1,188 @@
+//! Machines whose clocks stand still, and wall clocks that are far ahead.
+
+use std::time::{Duration, SystemTime};
+
+use hopwire_client::{Client, Outcome};
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::clock_shim::Shimmed;
+use crate::harness::{TestCluster, apart, committed, eventually, run};
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+async fn hours_ahead(client: &Client) -> i64 {
+    let nanos = u64::from_str_radix(&client.now().await.unwrap()[..16], 16).unwrap();
+    let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap();
+    ((nanos as f64 / 1e9 - wall.as_secs_f64()) / HOUR.as_secs_f64()).round() as i64
+}
+
+/// Stops everything, and starts it again with each node's wall clock so many hours ahead.
+async fn cold_start(cluster: &TestCluster, hours: impl Fn(&str) -> i64) {
+    cluster.kill_all();
+    for name in cluster.names() {
+        Shimmed::restart(cluster, &name, hours(&name));
+    }
+    cluster.wait_ready().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_machine_whose_clock_stood_still_sees_what_was_acknowledged_meanwhile() {
+    let cluster = TestCluster::start().await;
+    let mut gateway = Shimmed::restart(&cluster, "west-2", 0);
+    cluster.wait_ready().await.unwrap();
+    let client = cluster.client_of("west-2").with_silence(HOUR);
+    let elsewhere = cluster.client_of("east-1");
+    for round in 0..3 {
+        let meanwhile = cluster.id_on(1, &format!("account:meanwhile{round}")).await;
+        let here = cluster.id_on(0, &format!("account:here{round}")).await;
+        let there = cluster.id_on(2, &format!("account:there{round}")).await;
+        let (client, balance) = (client.clone(), json!({"balance": 1}));
+        client.now().await.unwrap();
+        let (acknowledged, asked) = gateway
+            .freeze(async {
+                sleep(Duration::from_millis(300)).await;
+                let commit = committed(elsewhere.send(&meanwhile, "open", &balance).await);
+                // These wait in its socket, so it meets them before it has polled a witness.
+                let asked = tokio::spawn(async move {
+                    tokio::join!(
+                        client.get(&meanwhile, None),
+                        client.now(),
+                        client.send(&here, "open", &balance),
+                        client.send(&there, "open", &balance),
+                    )
+                });
+                sleep(Duration::from_millis(100)).await;
+                (commit.history_id, asked)
+            })
+            .await;
+        let (found, now, here, there) = asked.await.unwrap();
+        assert!(found.unwrap().is_some(), "a stale 404");
+        for id in [now.unwrap(), committed(here).history_id, committed(there).history_id] {
+            assert!(id > acknowledged, "{id} began after {acknowledged} was acknowledged");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_witness_whose_clock_stands_still_is_named_by_the_status_the_metrics_and_the_log() {
+    let cluster = TestCluster::start_shaped(apart(1)).await;
+    let mut witness = Shimmed::restart(&cluster, "north-1", 0);
+    cluster.wait_ready().await.unwrap();
+    let client = cluster.client_of("east-2");
+    eventually("the clock to be named", async || {
+        witness.freeze(sleep(Duration::from_millis(1_000))).await;
+        sleep(Duration::from_millis(1_500)).await;
+        let status = run(&mut cluster.hopwire(["status"])).stdout;
+        let is_logged = |line: &str| line.contains("a monotonic clock") && line.contains("north-1");
+        let is_named = status.contains("The monotonic clock of north-1 seems wrong")
+            && client.metrics().await.ok()?.contains("hopwire_wrong_clock{of=\"north-1\"} 1")
+            && cluster.log_of("east-2").lines().any(is_logged);
+        is_named.then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cold_start_follows_three_wall_clocks_but_not_two_and_not_for_two_centuries() {
+    let cluster = TestCluster::start_shaped(apart(1)).await;
+    cold_start(&cluster, |name| if ["east-1", "west-1"].contains(&name) { 25 } else { 0 }).await;
+    assert_eq!(hours_ahead(&cluster.client).await, 0);
+    cold_start(&cluster, |_| 200 * 365 * 24).await;
+    assert_eq!(hours_ahead(&cluster.client).await, 0);
+    cold_start(&cluster, |_| 25).await;
+    assert_eq!(hours_ahead(&cluster.client).await, 25);
+}
+
+#[tokio::test]
+async fn after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_same_time_opens_it() {
+    let cluster = TestCluster::start_small().await;
+    let (account, escrow) = (cluster.open_account(0, "payer", 10).await, "escrow:due");
+    cluster.commit(escrow, "open", json!({"cap": 50})).await;
+    cluster.commit(&account, "deposit", json!({"escrow": escrow, "amount": 10})).await;
+    let due = (SystemTime::UNIX_EPOCH.elapsed().unwrap() + HOUR).as_millis() as u64;
+    cluster.commit(escrow, "expireAt", json!({"time": due, "refundTo": account})).await;
+    let mut config = cluster.folder().config().unwrap().unwrap();
+    config.trust_wall_clocks = None;
+    config.save(&cluster.folder().config_path()).unwrap();
+
+    cold_start(&cluster, |_| 2).await;
+    let refusal = cluster.client.send_once("account:new", "open", &json!({}), "k").await;
+    assert!(matches!(&refusal, Outcome::Aborted(it) if it.code == "closed"), "{refusal}");
+    assert_eq!(hours_ahead(&cluster.client).await, 0);
+    run(&mut cluster.hopwire(["status"])).expect_text("CLOSED");
+    let open = |hours: i64| {
+        let (folder, mut open) =
+            (cluster.folder().path(), cluster.hopwire(["open", "--patience=90s"]));
+        let shifts = [(hours * 3_600_000_000_000).to_ne_bytes(), [0; 8]].concat();
+        std::fs::write(folder.join("own.shifts"), shifts).unwrap();
+        open.env("LD_PRELOAD", folder.join("clock_shim.so"));
+        run(open.env("CLOCK_SHIFTS", folder.join("own.shifts")))
+    };
+    open(1).expect_code(1).expect_text("the clocks disagree");
+    assert!(cluster.client.cluster().await.unwrap().closed);
+    assert_eq!(cluster.field(&account, "balance").await, 0);
+    open(2).expect_code(0).expect_text("Waiting for its time to leap");
+    assert_eq!(hours_ahead(&cluster.client).await, 2);
+    eventually("the timer", async || {
+        (cluster.field(&account, "balance").await == 10).then_some(())
+    })
+    .await;
+
+    // This time the nodes' clocks are wrong, and the operator's is right.
+    cold_start(&cluster, |_| 50).await;
+    open(2).expect_code(0).expect_text("its wall clocks seem wrong");
+    cluster.open_account(0, "later", 0).await;
+    assert_eq!(hours_ahead(&cluster.client).await, 2);
+
+    // It is down for three hours, which clocks that are behind its time cannot show.
+    cold_start(&cluster, |_| 0).await;
+    assert!(cluster.client.cluster().await.unwrap().closed, "tokens that have expired would work");
+    open(5).expect_code(1).expect_text("the clocks disagree");
+    open(2).expect_code(0);
+}
+
+#[tokio::test]
+async fn a_cluster_that_is_over_thirty_days_behind_asks_its_operator_and_then_catches_up() {
+    let cluster = TestCluster::start_shaped(apart(1)).await;
+    let hours = 40 * 24;
+    cold_start(&cluster, |_| hours).await;
+    eventually("status and the log to ask for a leap", async || {
+        let status = run(&mut cluster.hopwire(["status"])).expect_code(0).stdout;
+        let log = std::fs::read_to_string(cluster.folder().log_path("east-1")).unwrap();
+        [status, log].iter().all(|text| text.contains("run `hopwire leap`")).then_some(())
+    })
+    .await;
+    assert_eq!(hours_ahead(&cluster.client).await, 0);
+    let account = cluster.open_account(0, "before", 7).await;
+
+    let to = humantime::format_rfc3339(SystemTime::now() + HOUR * hours as u32).to_string();
+    run(&mut cluster.hopwire(["leap", "--to", &to])).expect_code(0);
+    eventually("the leap", async || (hours_ahead(&cluster.client).await == hours).then_some(()))
+        .await;
+    assert_eq!(cluster.field(&account, "balance").await, 7);
+    cluster.open_account(0, "after", 7).await;
+}
+
+#[tokio::test]
+async fn status_and_the_logs_name_a_machine_whose_clock_runs_too_fast() {
+    let cluster = TestCluster::start().await;
+    let fast = Shimmed::restart(&cluster, "north-2", 0);
+    let named = eventually("status and the log to name it", async || {
+        let mut status = tokio::process::Command::from(cluster.hopwire(["status"]));
+        let status = String::from_utf8(status.output().await.unwrap().stdout).unwrap();
+        let is_logged = cluster.log_of("east-1").contains("clock parts from ours");
+        (is_logged && status.contains("north-2 gains")).then_some(())
+    });
+    tokio::select! {
+        () = named => {}
+        never = fast.drift(5_000) => match never {},
+    }
+}
+
+#[tokio::test]
+async fn the_command_allows_no_leap_of_more_than_a_minute_past_the_time_that_it_is_given() {
+    let cluster = TestCluster::start_small().await;
+    let said = run(&mut cluster.hopwire(["leap", "--to", "2001-05-17T12:00:00Z"])).expect_code(0);
+    assert!(said.stdout.contains("up to 2001-05-17T12:01:00Z"), "{}", said.stdout);
+}

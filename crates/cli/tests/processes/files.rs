@@ -1,0 +1,40 @@
+//! `hopwire send --file`.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{TestCluster, run};
+
+fn payment(key: impl ToString, amount: i64) -> String {
+    let arguments = json!({"to": "account:b", "amount": amount});
+    let send = json!({"object": "account:a", "message": "pay", "arguments": arguments, "key": key.to_string()});
+    format!("{send}\r\n")
+}
+
+#[tokio::test]
+async fn a_file_is_applied_once_however_often_it_is_sent_and_not_at_all_if_it_is_cut_short() {
+    let cluster = TestCluster::start_small().await;
+    cluster.commit("account:a", "open", json!({"balance": 1_000_000})).await;
+    cluster.commit("account:b", "open", json!({"balance": 0})).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let send = |text: &str, flags: &[&str]| {
+        fs::write(&file, text).unwrap();
+        run(cluster.hopwire(["send", "--patience", "90s", "--file"]).arg(file.path()).args(flags))
+    };
+    let payments = String::from_iter((1..=1_200).map(|key| payment(key, 1)));
+
+    send(&payments[..payments.len() - 9], &[]).expect_code(2).expect_text("line 1200");
+    assert_eq!(cluster.field("account:b", "balance").await, 0);
+
+    send(&format!("\u{feff}{payments}"), &[]).expect_code(0).expect_text("1200 committed");
+    let again = send(&(payments + &payment("dear", 2_000_000)), &["--json"]).expect_code(3);
+    let answers = again.stdout.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let told = answers.map(|it| json!([it["line"], it["outcome"], it["from_receipt"]]));
+    let expected = (1..=1_200).map(|line| json!([line, "committed", true]));
+    assert!(told.eq(expected.chain([json!([1_201, "refused", false])])));
+
+    let mixed = payment("good", 1) + &payment("bad", 1).replace("pay", "pey");
+    send(&mixed, &[]).expect_code(1).expect_text("line 2, account:a, key \"bad\": rejected");
+    assert_eq!(cluster.field("account:b", "balance").await, 1_201);
+}

@@ -1,0 +1,238 @@
+//! The folders that the release of `FORMAT` 12 wrote open whole. See `fixtures/format12`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use hopwire_client::Method;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::audits::audit;
+use crate::harness::{TestCluster, eventually, hopwire, run};
+use crate::prepared::Places;
+use crate::restoring::{Restored, disks_in, lines_of, restore};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format12");
+
+/// A copy of one archive.
+pub struct Frozen {
+    pub path: PathBuf,
+    _dir: TempDir,
+}
+
+impl Frozen {
+    pub fn unpack(name: &str) -> Self {
+        let (dir, archive) = (tempfile::tempdir().unwrap(), format!("{FIXTURES}/{name}.tar.gz"));
+        run(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(dir.path())).expect_code(0);
+        Self { path: dir.path().join(name), _dir: dir }
+    }
+}
+
+/// What that cluster's clients were told.
+pub fn told(name: &str) -> Value {
+    serde_json::from_slice(&fs::read(Path::new(FIXTURES).join(format!("{name}.json"))).unwrap())
+        .unwrap()
+}
+
+pub fn assert_has_digest(cluster: &TestCluster, told: &Value) {
+    let kept = told["digest"].as_str().unwrap();
+    let at = kept.split_once(':').unwrap().0;
+    let digest = run(&mut cluster.hopwire(["digest", "--patience", "90s", "--at", at]));
+    assert_eq!(digest.expect_code(0).stdout.trim(), kept);
+}
+
+/// Sends each request again, as its client did, and expects its first answer.
+async fn assert_has_receipts(cluster: &TestCluster, told: &Value, revoked: &[&Value]) {
+    for receipt in told["receipts"].as_array().unwrap() {
+        let [token, object, message, key] =
+            ["token", "object", "message", "key"].map(|name| receipt[name].as_str().unwrap());
+        let client = cluster.client.clone().with_token(token).unwrap();
+        let (path, body) = (format!("/v1/objects/{object}/{message}"), &receipt["arguments"]);
+        let settled = async || {
+            let reply =
+                client.request(Method::POST, &path, Some(key), body.to_string()).await.ok()?;
+            (reply.status < 429).then_some(reply)
+        };
+        let reply = eventually("an answer", settled).await;
+        if revoked.contains(&&receipt["token"]) {
+            assert_eq!(reply.status, 401, "{receipt}");
+            continue;
+        }
+        let answer: Value = reply.json().unwrap();
+        for (name, first) in receipt["answer"].as_object().unwrap() {
+            assert_eq!(&answer[name], first, "{receipt} is now answered with {answer}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_crashed_folder_opens_with_its_digest_receipts_tokens_and_letters() {
+    let (frozen, told) = (Frozen::unpack("crashed"), told("crashed"));
+    let restored = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
+    assert_eq!((&restored.report["whole"], &restored.report["dropped"]), (&json!(true), &json!(0)));
+    assert_is_the_crashed_cluster(restored, told).await;
+}
+
+#[tokio::test]
+async fn a_migrated_cluster_comes_whole_through_a_prepared_restore() {
+    let (frozen, places) = (Frozen::unpack("crashed"), Places::new());
+    let migrated = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
+    places.back_up(&TestCluster::start_restored(migrated.dir).await);
+    places.prepare(&[]).expect_code(0);
+    assert_is_the_crashed_cluster(restore(&[], &places.flags()), told("crashed")).await;
+}
+
+async fn assert_is_the_crashed_cluster(restored: Restored, told: Value) {
+    assert!(restored.report["letters_waiting"].as_u64().unwrap() > 150, "{}", restored.report);
+    let cluster = TestCluster::start_restored(restored.dir).await;
+    assert_eq!(restored.report["build_again"], json!(["keepsake", "tallyhall"]));
+    assert_eq!(cluster.client.placement().await.unwrap().directory.replicas.len(), 5);
+    assert_has_digest(&cluster, &told);
+    let sums = told["sums"].as_object().unwrap().iter();
+    let sums = Vec::from_iter(sums.map(|(field, sum)| format!("--sum={field}={sum}")));
+    let sums = Vec::from_iter(sums.iter().map(String::as_str));
+    let report = audit(&cluster, &sums);
+    assert_eq!(report["replayed"], restored.report["transactions"]);
+    assert_eq!(cluster.client.quotas().await.unwrap().members["acme"].connections, Some(77));
+
+    let listener = told["listener"].as_str().unwrap();
+    let fields = async |id: &str| Some(cluster.client.get(id, None).await.unwrap()?.fields);
+    let (overdue, distant) = (told["timer_overdue"].as_str(), told["timer_in_2200"].as_str());
+    assert!(fields(overdue.unwrap()).await.is_some(), "a timer ran while it was closed");
+    let coins = cluster.field(listener, "coins").await;
+    cluster.client.set_closed(false).await.unwrap();
+    let line = Vec::from_iter(0..told["letters"].as_u64().unwrap());
+    let heard = eventually("the line of letters", async || {
+        let heard = fields(listener).await?["heard"].clone();
+        (heard.as_array()?.len() >= line.len() && fields(overdue?).await.is_none()).then_some(heard)
+    });
+    assert_eq!(heard.await, json!(line));
+    assert_eq!(cluster.field(listener, "coins").await, coins + 13);
+    assert!(fields(distant.unwrap()).await.is_some());
+
+    assert_has_receipts(&cluster, &told, &[&told["tokens"]["bolt"]]).await;
+    for (name, token) in told["tokens"].as_object().unwrap() {
+        let now = cluster.client.clone().with_token(token.as_str().unwrap()).unwrap().now().await;
+        assert_eq!(now.is_err(), told["revoked"].as_array().unwrap().contains(&json!(name)));
+    }
+    let delivered = restored.report["letters_waiting"].as_u64().unwrap() - 1;
+    let transactions = report["transactions"].as_u64().unwrap() + delivered;
+    assert_eq!(audit(&cluster, &sums)["transactions"], transactions, "a request ran again");
+}
+
+#[tokio::test]
+async fn a_copy_of_the_crashed_folder_is_not_proven_whole_and_yet_all_of_it_is_kept() {
+    let frozen = Frozen::unpack("crashed");
+    let given = [frozen.path.clone()];
+    let (copy, vouched) = (restore(&given, &[]), restore(&given, &["--stopped"]));
+    assert!(copy.report["whole"] == false && copy.cut() < vouched.cut(), "{}", copy.report);
+    assert!(copy.report["warnings"].to_string().contains("--stopped"));
+    assert_eq!(copy.report["transactions"], vouched.report["transactions"]);
+    let cluster = TestCluster::start_restored(copy.dir).await;
+    assert_has_digest(&cluster, &told("crashed"));
+    assert_eq!(audit(&cluster, &[])["replayed"], vouched.report["transactions"]);
+
+    // A file system's snapshot has the original's times: of a stamp that was written once, and of a
+    // log's end that was written in place for as long as the node ran.
+    for stamp in disks_in(&frozen.path, |_| true).iter().map(|disk| disk.join("stamp")) {
+        let bytes = fs::read(&stamp).unwrap();
+        fs::remove_file(&stamp).and_then(|()| fs::write(&stamp, bytes)).unwrap();
+    }
+    for end in disks_in(&frozen.path, |_| true).iter().map(|it| it.join("replica/data/log.end")) {
+        eventually("it to have an original's times", async || {
+            fs::write(&end, fs::read(&end).unwrap()).unwrap();
+            let file = fs::metadata(&end).unwrap();
+            let age = file.modified().unwrap().duration_since(file.created().unwrap()).ok()?;
+            (age.as_secs() > 1).then_some(())
+        })
+        .await;
+    }
+    assert_eq!(restore(&given, &[]).report["whole"], false, "a snapshot passed for the original");
+}
+
+/// An old letter lives at another key than its sender's new ones.
+#[tokio::test]
+async fn new_letters_stay_behind_the_old_ones_of_their_line_through_a_split_and_a_second_restore() {
+    let (frozen, told) = (Frozen::unpack("crashed"), told("crashed"));
+    let first = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
+    let second = restore(&[first.dir.path().into()], &["--controllers", "8"]);
+    let cluster = TestCluster::start_restored(second.dir).await;
+    let telling = told["receipts"].as_array().unwrap().iter().find(|it| it["key"] == "tell-many");
+    let sender = telling.unwrap()["object"].as_str().unwrap();
+    let (listener, old) = (told["listener"].as_str().unwrap(), told["letters"].as_u64().unwrap());
+    let owner = cluster.client.owner(sender).await.unwrap().to_string();
+    run(&mut cluster.hopwire(["split", &owner])).expect_code(0);
+    cluster.client.set_closed(false).await.unwrap();
+    cluster.commit(sender, "tell", json!({"to": listener, "letters": 5})).await;
+    let heard =
+        async || cluster.client.get(listener, None).await.unwrap().unwrap().fields["heard"].clone();
+    assert!(
+        heard().await.as_array().unwrap().len() < old as usize,
+        "the old ones went too soon to tell"
+    );
+    let line = Vec::from_iter((0..old).chain(0..5));
+    let all = async || Some(heard().await).filter(|it| it.as_array().unwrap().len() >= line.len());
+    assert_eq!(eventually("the line of letters", all).await, json!(line));
+    audit(&cluster, &[]);
+}
+
+#[tokio::test]
+async fn a_payment_that_was_stored_under_a_quoted_key_is_made_once_under_either_spelling() {
+    let frozen = Frozen::unpack("crashed");
+    let restored = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
+    let cluster = TestCluster::start_restored(restored.dir).await;
+    cluster.client.set_closed(false).await.unwrap();
+    let (quoted, told) = ("\"invoice-17\"", told("crashed"));
+    let first = told["receipts"].as_array().unwrap().iter().find(|it| it["key"] == quoted).unwrap();
+    for key in [quoted, "invoice-17"] {
+        let client = &cluster.client;
+        let stored = client.receipt("account:acme", key).await.unwrap().unwrap();
+        let resent = client.send_with_key("account:acme", "pay", &first["arguments"], key).await;
+        let id = first["answer"]["history_id"].as_str();
+        assert_eq!([stored.history_id(), resent.history_id()], [id, id], "{key}");
+    }
+    assert_eq!(cluster.field("account:bolt", "balance").await, 250);
+}
+
+#[tokio::test]
+async fn the_halves_of_an_accepted_loss_are_carried_over_and_listed_through_two_restores() {
+    let (frozen, told) = (Frozen::unpack("accepted-loss"), told("accepted-loss"));
+    let first = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
+    let second = restore(&[first.dir.path().into()], &["--stopped"]);
+    for report in [&first.report, &second.report] {
+        assert_eq!((&report["whole"], &report["dropped"]), (&json!(true), &json!(0)), "{report}");
+        let listed = lines_of(&report["halves_file"]).into_iter();
+        assert_eq!(Value::from_iter(listed.map(|half| half["history_id"].clone())), told["halves"]);
+    }
+    let cluster = TestCluster::start_restored(second.dir).await;
+    assert_has_digest(&cluster, &told);
+    for (account, balance) in told["balances"].as_object().unwrap() {
+        assert_eq!(cluster.field(account, "balance").await, *balance);
+    }
+    cluster.client.set_closed(false).await.unwrap();
+    assert_has_receipts(&cluster, &told, &[]).await;
+    let half = told["halves"][0].as_str().unwrap();
+    run(&mut cluster.hopwire(["audit", "--patience", "90s"])).expect_code(6).expect_text(half);
+}
+
+#[test]
+fn the_old_configuration_names_the_restore_and_beside_the_disks_it_keeps_tls_on() {
+    let frozen = Frozen::unpack("crashed");
+    let status = run(hopwire(["status", "--cluster"]).arg(&frozen.path));
+    status.expect_code(1).expect_text("hopwire restore");
+    let config = fs::read_to_string(frozen.path.join("cluster.toml")).unwrap();
+    fs::write(frozen.path.join("nodes/cluster.toml"), format!("tls = true\n{config}")).unwrap();
+    let report = restore(&disks_in(&frozen.path, |_| true), &["--stopped"]).report;
+    assert_eq!(report["nodes"][0]["url"], "https://127.0.0.1:7400");
+}
+
+#[test]
+fn the_export_passes_the_audit_against_its_digest() {
+    let (frozen, told) = (Frozen::unpack("export"), told("crashed"));
+    let digest = told["digest"].as_str().unwrap();
+    let mut audit = hopwire(["audit", "--json", "--against", digest, "--export"]);
+    let report = run(audit.arg(&frozen.path)).expect_code(0).json();
+    assert_eq!(report["digest"], digest);
+    assert_eq!(report["replayed"], report["transactions"]);
+}

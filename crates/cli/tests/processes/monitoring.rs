@@ -1,0 +1,82 @@
+//! The files in `monitoring/`, in a real Prometheus that has only a monitor's token.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::harness::{Background, TestCluster, copy_dir, eventually, packed, run};
+use crate::tools::{free_address, tool};
+
+const FILES: &str = "../../monitoring";
+/// A healthy node leaves these out.
+const ONLY_IN_TROUBLE: [&str; 2] = ["hopwire_replica_problem", "hopwire_wrong_clock"];
+
+#[test]
+fn promtool_passes_the_alert_rules_and_their_tests() {
+    for line in ["check rules --lint-fatal alerts.yml", "test rules alerts.test.yml"] {
+        run(tool("promtool").args(line.split(' ')).current_dir(FILES)).expect_code(0);
+    }
+}
+
+#[tokio::test]
+async fn prometheus_fills_the_dashboard_and_alerts_when_nodes_die() {
+    let cluster = TestCluster::start_shaped(hopwire_local::Shape { tls: true, ..packed(1) }).await;
+    let (home, address) = (cluster.folder().path().join("monitoring"), free_address());
+    copy_dir(FILES.as_ref(), &home);
+    let read = |name: &str| fs::read_to_string(home.join(name)).unwrap();
+    let write = |name: &str, text: &str| fs::write(home.join(name), text).unwrap();
+
+    let mut follow = cluster.hopwire(["backup", "--follow", "--patience=90s", "--to"]);
+    follow.env("HOPWIRE_CA", cluster.folder().keys().authority());
+    let _follower = Background::start(follow.arg(home.join("backup")));
+    let has_lag = |text: &String| text.contains("backup_lag");
+    let metrics = async || Some(cluster.client.metrics().await.unwrap()).filter(has_lag);
+    let served = eventually("the backup's report", metrics).await;
+    let used = read("alerts.yml") + &read("dashboard.json");
+    let words = used.split(|it: char| !it.is_alphanumeric() && it != '_');
+    for name in words.filter(|word| word.starts_with("hopwire_") && !ONLY_IN_TROUBLE.contains(word))
+    {
+        let family = name.trim_end_matches("_total").trim_end_matches("_bucket");
+        assert!(served.contains(&format!("# TYPE {family} ")), "no node has {name}");
+    }
+
+    let issued = cluster.client.issue_tokens("monitor", &["prometheus"], None).await.unwrap();
+    write("hopwire.token", &issued[0].token);
+    fs::copy(cluster.folder().keys().authority(), home.join("hopwire-ca.pem")).unwrap();
+    let mut config = read("prometheus.yml").replace("15s", "1s");
+    for (region, node) in cluster.manifest().nodes.iter().enumerate() {
+        let example = format!("10.{region}.0.1:7400");
+        config = config.replace(&example, node.url.trim_start_matches("https://"));
+    }
+    assert!(!config.contains("\"10."), "it would scrape another machine: {config}");
+    write("prometheus.yml", &config);
+    // The rules' own tests cover how long each waits.
+    write("alerts.yml", &read("alerts.yml").replace("for: 1m", "for: 2s"));
+    let mut prometheus = tool("prometheus");
+    prometheus.args(["--config.file=prometheus.yml", "--storage.tsdb.path=data"]);
+    let _prometheus = Background::start(
+        prometheus.arg(format!("--web.listen-address={address}")).current_dir(&home),
+    );
+    let await_series = async |query: &str| {
+        let arguments = ["query", "instant", &format!("http://{address}"), query];
+        let finds_any = async || run(tool("promtool").args(arguments)).stdout.find("=>");
+        eventually(query, finds_any).await
+    };
+
+    await_series("sum(hopwire_ready) == 3").await;
+    cluster.open_account(0, "a", 1).await;
+    let dashboard: Value = serde_json::from_str(&read("dashboard.json")).unwrap();
+    for panel in dashboard["panels"].as_array().unwrap() {
+        for target in panel["targets"].as_array().unwrap() {
+            let query = target["expr"].as_str().unwrap().replace("$job", "hopwire");
+            await_series(&query.replace("$__rate_interval", "1m")).await;
+        }
+    }
+
+    await_series("absent(ALERTS{alertname=~'HopwireNode.*|HopwireGroup.*'})").await;
+    for (node, alert) in [("west-1", "HopwireNodeDown"), ("north-1", "HopwireGroupLeaderless")] {
+        cluster.kill(node).unwrap();
+        await_series(&format!("ALERTS{{alertname='{alert}', alertstate='firing'}}")).await;
+    }
+    await_series("hopwire_replica_problem{problem='leaderless'}").await;
+}

@@ -1,0 +1,207 @@
+//! `hopwire prepare`, and the restore that replays only what came after it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use hopwire_check::probe::{MODULE, OPEN, RUN};
+use hopwire_client::Client;
+use hopwire_local::files_under;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::archive::S3;
+use crate::drill::{Drill, Loses, Sources};
+use crate::harness::{Ran, TestCluster, committed, copy_dir, eventually, hopwire, packed, run};
+use crate::restoring::{
+    assert_refused, digest, disks_in, lines_of, named_apart, restore, rewrite_backup, start_again,
+};
+
+/// A backup, and the archive in which it is prepared.
+pub struct Places {
+    scratch: TempDir,
+    backup: String,
+    archive: String,
+}
+
+impl Places {
+    pub fn new() -> Self {
+        let scratch = tempfile::tempdir().unwrap();
+        let [backup, archive] =
+            ["backup", "archive"].map(|name| scratch.path().join(name).display().to_string());
+        Self { scratch, backup, archive }
+    }
+
+    pub fn back_up(&self, cluster: &TestCluster) {
+        run(&mut cluster.hopwire(["backup", "--patience=90s", "--to", &self.backup]))
+            .expect_code(0);
+    }
+
+    pub fn prepare(&self, flags: &[&str]) -> Ran {
+        run(hopwire(["prepare", "--json"]).args(&self.flags()[1..]).args(flags))
+    }
+
+    /// Of a restore.
+    pub fn flags(&self) -> [&str; 5] {
+        ["--prepared", "--from", &self.backup, "--archive", &self.archive]
+    }
+
+    #[track_caller]
+    fn assert_refused(&self, why: &str) {
+        assert_refused(&[], &self.flags(), Path::new("--prepared"), why);
+    }
+}
+
+/// With a member that has an account.
+async fn start() -> (TestCluster, Client) {
+    let cluster = TestCluster::start_small().await;
+    let acme = cluster.client.clone().with_token(&cluster.token_for("acme").await).unwrap();
+    cluster.commit("account:main@acme", "open", json!({"balance": 9, "firm": "acme"})).await;
+    cluster.commit("account:bolt", "open", json!({"balance": 0})).await;
+    (cluster, acme)
+}
+
+async fn pay(acme: &Client, key: &str) -> String {
+    let payment = json!({"to": "account:bolt", "amount": 1});
+    committed(acme.send_with_key("account:main@acme", "pay", &payment, key).await).history_id
+}
+
+#[tokio::test]
+async fn a_prepared_restore_has_everything_and_can_be_restored_in_its_turn() {
+    let mut drill = Drill::begin_shaped(packed(3)).await;
+    drill.arm().await;
+    drill.prepare();
+    drill.stop_traffic().await;
+    drill.arm().await;
+    drill.prepare();
+    drill.ledger.wait_for_commits(10).await;
+    drill.kill_all();
+    // The first drill is kept, since it has the archive.
+    let restored = drill.restore_beside(Sources::Prepared, &[], Loses::NothingAcknowledged).await;
+    restored.reopen().await;
+    restored.restore(Sources::Disks, Loses::Nothing).await;
+}
+
+#[tokio::test]
+async fn it_gives_what_a_full_restore_does_at_any_cut_but_is_never_proven_whole() {
+    let ((cluster, acme), places) = (start().await, Places::new());
+    let mut bases = Vec::new();
+    let mut paid = Vec::new();
+    for (key, added) in [("first", 3), ("second", 1)] {
+        paid.push(pay(&acme, key).await);
+        places.back_up(&cluster);
+        let base = places.prepare(&[]).expect_code(0).json();
+        assert_eq!(base["added"], added);
+        bases.push(base["cut"].clone());
+    }
+    assert_eq!(places.prepare(&[]).expect_code(0).json()["added"], 0);
+    pay(&acme, "tail").await;
+    let stored = async |cluster: &TestCluster| {
+        let count = async || cluster.client.quotas().await.ok()?.stored_bytes.remove("acme");
+        eventually("a count", count).await
+    };
+    let kept = digest(&cluster, &[]);
+    places.back_up(&cluster);
+    cluster.kill_all();
+
+    let disks = [PathBuf::from(cluster.folder().path())];
+    let [full, quick] = [&[][..], &places.flags()].map(|flags| restore(&disks, flags));
+    assert_eq!([&full.report["whole"], &quick.report["whole"]], [true, false]);
+    assert_eq!([&full.report["transactions"], &quick.report["transactions"]], [5, 5]);
+    assert_eq!(quick.report["prepared_through"], bases[1]);
+    let wanted = stored(&cluster.start_another(full.dir).await).await;
+    let quick = cluster.start_another(quick.dir).await;
+    assert_eq!(stored(&quick).await, wanted);
+    assert_eq!(digest(&quick, &["--at", kept["at"].as_str().unwrap()]), kept);
+
+    let at = |cut| [&places.flags()[..], &["--at", cut]].concat();
+    let earlier = restore(&[], &at(&paid[1])).report;
+    assert_eq!([&earlier["prepared_through"], &earlier["transactions"]], [&bases[0], &json!(4)]);
+    assert_refused(&[], &at(&paid[0]), places.archive.as_ref(), "has nothing that was prepared");
+}
+
+/// Controller 0's disks are old, so the last transaction is above the cut, and is run again.
+#[tokio::test]
+async fn a_transaction_above_the_cut_that_read_a_past_version_in_the_base_is_kept() {
+    let (cluster, places) = (TestCluster::start_shaped(named_apart(2)).await, Places::new());
+    cluster.client.deploy(MODULE).await.unwrap();
+    let cell = cluster.id_on(1, "cell:own").await;
+    let opened = cluster.commit(&cell, OPEN, json!({"tag": 0, "steps": []})).await.history_id;
+    cluster.commit(&cell, RUN, json!({"tag": 1, "steps": [format!("append {cell}")]})).await;
+    places.back_up(&cluster);
+    cluster.kill_all();
+    places.prepare(&[]).expect_code(0);
+    let old = tempfile::tempdir().unwrap();
+    copy_dir(cluster.folder().path(), old.path());
+    start_again(&cluster).await;
+    let recall = format!("recall {cell} {opened}");
+    cluster.commit(&cell, RUN, json!({"tag": 2, "steps": [recall]})).await;
+    cluster.kill_all();
+
+    let mut disks = disks_in(old.path(), |name| name.starts_with("c0"));
+    disks.extend(disks_in(cluster.folder().path(), |name| name.starts_with("c1")));
+    for flags in [&places.flags()[1..3], &places.flags()] {
+        let report = restore(&disks, flags).report;
+        assert_eq!([&report["kept_above_cut"], &report["dropped"]], [1, 0], "{report}");
+    }
+}
+
+#[tokio::test]
+async fn a_base_that_is_missing_damaged_or_of_another_past_is_refused() {
+    let ((cluster, acme), mut places) = (start().await, Places::new());
+    pay(&acme, "first").await;
+    places.back_up(&cluster);
+    drop(cluster);
+    places.assert_refused("has nothing that was prepared");
+    places.prepare(&[]).expect_code(0);
+
+    let files = files_under(places.archive.as_ref()).unwrap();
+    for (name, why) in [("/base-", "is damaged"), ("/index-", "reads back wrongly")] {
+        let path = files.iter().find(|it| it.to_string_lossy().contains(name)).unwrap();
+        let sound = fs::read(path).unwrap();
+        fs::write(path, [&[!sound[0]], &sound[1..]].concat()).unwrap();
+        places.assert_refused(why);
+        fs::remove_file(path).unwrap();
+        places.assert_refused("the archive failed");
+        fs::write(path, sound).unwrap();
+    }
+
+    // In this past the payment never was, and the first transaction is half done.
+    let other = places.scratch.path().join("other");
+    rewrite_backup(places.backup.as_ref(), &other, |range, rows| {
+        let payment = rows.last().unwrap().id;
+        rows.retain(|row| row.id != payment);
+        rows.remove(0);
+        range.complete_through
+    });
+    places.backup = other.display().to_string();
+    places.assert_refused("other transactions than this backup");
+    places.prepare(&[]).expect_code(1).expect_text("other transactions than this backup");
+    assert_eq!(places.prepare(&["--afresh"]).expect_code(0).json()["added"], 2);
+    let [full, quick] = [&places.flags()[1..3], &places.flags()].map(|flags| restore(&[], flags));
+    let halves: Vec<Value> = lines_of(&quick.report["halves_file"]);
+    assert_eq!(
+        (halves, &quick.report["halves"]),
+        (lines_of(&full.report["halves_file"]), &json!(1))
+    );
+}
+
+#[tokio::test]
+async fn a_backup_in_s3_is_prepared_and_restored_there() {
+    let (s3, (cluster, acme)) = (S3::new().await, start().await);
+    let places = ["--json", "--from", "s3://bucket/backup", "--archive", "s3://bucket/archive"];
+    for (key, added) in [("first", Some(3)), ("second", Some(1)), ("tail", None)] {
+        pay(&acme, key).await;
+        let backup = cluster.hopwire(["backup", "--patience=90s", "--to", places[2]]);
+        run(&mut s3.serve(backup)).expect_code(0);
+        if let Some(added) = added {
+            let prepared = run(s3.serve(hopwire(["prepare"])).args(places));
+            assert_eq!(prepared.expect_code(0).json()["added"], added);
+        }
+    }
+    // It must not need the beginning of the backup.
+    let objects = files_under(&s3.bucket().join("backup/history")).unwrap();
+    fs::remove_file(objects.iter().find(|it| it.ends_with("00000000")).unwrap()).unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let mut restore = s3.serve(hopwire(["restore", "--prepared", "--dir"]));
+    assert_eq!(run(restore.arg(dir.path()).args(places)).expect_code(0).json()["transactions"], 5);
+}

@@ -1,0 +1,49 @@
+//! Founding a group from an entry in another's log, as a split does.
+//!
+//! The directory makes the child's record when it orders the split, with the founding entry as its
+//! landmark. Every replica that applies the parent's entry makes the same state, and one that has
+//! not is below that landmark. So the child starts as any controller does.
+
+use bytes::Bytes;
+use hopwire_model::{Checkpoint, ReplicaSet};
+use serde::{Deserialize, Serialize};
+
+use super::Group;
+use crate::change::{Change, Roster};
+use crate::disk::FOUNDING;
+use crate::summary::Summary;
+
+/// What the parent logs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founding {
+    pub(crate) epoch: u32,
+    pub(crate) replicas: ReplicaSet,
+}
+
+impl Founding {
+    /// The child's replicas have the ids of the parent's.
+    pub fn members(&self) -> ReplicaSet {
+        self.replicas
+    }
+
+    /// The child starts from this and an empty log, once this is durable.
+    pub fn checkpoint(&self, memory: Bytes) -> Checkpoint {
+        let roster = Roster::Founders { epoch: self.epoch, replicas: self.replicas };
+        let last_change = Some(Change { position: FOUNDING, roster });
+        let summary = Summary { last_change, term_ends: vec![FOUNDING] };
+        Checkpoint { position: FOUNDING, configuration: summary.encode(), memory }
+    }
+}
+
+impl Group {
+    /// For a leader to propose, unless its members are changing. `epoch` is the child's.
+    pub fn founding(&self, epoch: u32) -> Option<Founding> {
+        self.leadership.as_ref().filter(|_| self.is_settled())?;
+        Some(Founding { epoch, replicas: self.configuration().members })
+    }
+
+    /// Whether an entry has committed since the founding, so that two disks have what it began with.
+    pub fn is_established(&self) -> bool {
+        self.applied > FOUNDING
+    }
+}

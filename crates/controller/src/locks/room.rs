@@ -1,0 +1,119 @@
+//! Sharing out a controller's room for waiting letters.
+//!
+//! A caller may have a few times as many letters as there are places left free (the dynamic
+//! threshold of Choudhury and Hahne). So one caller can use most of the room, but whoever has many
+//! is stopped while there is still room for whoever has few, and nobody needs a quota.
+//!
+//! It is judged at the vote, and ends in a No. No program sees it, so neither does a replay.
+
+use foldhash::HashMap;
+use hopwire_model::letter::Letter;
+use hopwire_model::{AttemptId, Claim, Write};
+use hopwire_protocol::Shares;
+use hopwire_task::Footprint;
+
+use crate::state::outbox::{Outbox, Poster, sends};
+
+const LETTERS_PER_FREE_PLACE: usize = 4;
+
+/// The letters that have had a Yes, and are not in the outbox yet. The attempts that one caller
+/// can have under way would be enough to fill it many times.
+#[derive(Default)]
+pub struct Room {
+    attempts: HashMap<AttemptId, Vec<(Poster, usize)>>,
+    promised: Shares<Poster>,
+}
+
+impl Room {
+    /// A caller can always put one letter in the place of another, as a timer that repeats does.
+    pub fn admits(&self, claims: &[Claim], outbox: &Outbox, places: usize, leeway: usize) -> bool {
+        let Some((poster, sent)) = posting(claims) else { return true };
+        let written = claims.iter().filter(|claim| claim.write.is_some());
+        let ended = written.filter_map(|claim| outbox.get(&claim.object));
+        let added = sent.saturating_sub(ended.filter(|ended| ended.poster == poster).count());
+        let own = outbox.shares().of(&poster) + self.promised.of(&poster) + added;
+        let all = outbox.shares().total() + self.promised.total() + added;
+        added == 0 || own <= leeway * LETTERS_PER_FREE_PLACE * places.saturating_sub(all)
+    }
+
+    pub fn promise(&mut self, attempt: AttemptId, claims: &[Claim]) {
+        if let Some((poster, sent)) = posting(claims) {
+            self.promised.add(&poster, sent);
+            self.attempts.entry(attempt).or_default().push((poster, sent));
+        }
+    }
+
+    /// The state machine has the attempt's outcome, or the vote is No after all.
+    pub fn settle(&mut self, attempt: AttemptId) {
+        for (poster, sent) in self.attempts.remove(&attempt).unwrap_or_default() {
+            self.promised.remove(&poster, sent);
+        }
+    }
+
+    pub fn is_clear(&self) -> bool {
+        self.attempts.is_empty()
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("attempts with letters", self.attempts.len());
+    }
+}
+
+/// How many letters the claims send, and for whom. A transaction has one caller.
+fn posting(claims: &[Claim]) -> Option<(Poster, usize)> {
+    let mut sent = claims.iter().filter(|claim| sends(claim));
+    let Some(Write::Put(_, plain)) = &sent.next()?.write else { return None };
+    Some((Poster::of(&Letter::decode(plain)?.caller), 1 + sent.count()))
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Caller, Digest, HistoryId, Revision, Role, Time};
+
+    use super::*;
+
+    fn send(firm: &str, number: usize) -> Claim {
+        let letter = Letter {
+            caller: Caller { role: Role::Member, name: firm.into() },
+            sender: "account:a".parse().unwrap(),
+            target: "account:a".parse().unwrap(),
+            message: "ring".into(),
+            arguments: "{}".into(),
+            due_ms: Some(5),
+            program: Digest::default(),
+            refusal: None,
+            retries: 0,
+        };
+        Claim {
+            object: format!("letter:{firm}{number}").parse().unwrap(),
+            revision: Revision::UNBORN,
+            tallies: Default::default(),
+            write: Some(Write::Put(Revision::new(Time(1), 1), letter.encode())),
+        }
+    }
+
+    fn end(firm: &str, number: usize) -> Claim {
+        let revision = Revision::new(Time(1), 1);
+        Claim {
+            revision,
+            write: Some(Write::Destroy(Revision::new(Time(2), 2))),
+            ..send(firm, number)
+        }
+    }
+
+    #[test]
+    fn a_caller_at_its_limit_can_replace_only_its_own_letters() {
+        let (mut room, mut outbox) = (Room::default(), Outbox::default());
+        for claim in [send("flood", 0), send("other", 0)] {
+            outbox.commit(&claim, HistoryId::default());
+        }
+        let attempt = AttemptId { time: Time(1), serial: 1 };
+        room.promise(attempt, &vec![send("flood", 1); 80]);
+        assert!(!room.admits(&[send("flood", 2)], &outbox, 100, 1));
+        assert!(!room.admits(&[end("other", 0), send("flood", 2)], &outbox, 100, 1));
+        assert!(room.admits(&[end("flood", 0), send("flood", 2)], &outbox, 100, 1));
+        assert!(room.admits(&[send("other", 1)], &outbox, 100, 1));
+        room.settle(attempt);
+        assert!(room.admits(&[send("flood", 2)], &outbox, 100, 1));
+    }
+}

@@ -1,0 +1,147 @@
+//! Reads of a whole range of keys at a cut, a page at a time. A page names its own end, so the next
+//! can come from any replica. A page of a list is one ordinary turn of the replica. A
+//! stretch is gathered by the store, in the background.
+
+use hopwire_model::{
+    Archive, Entry, Expired, Gathering, HistoryId, KeyRange, NodeId, ObjectId, Store, StoreError,
+    StoreResult,
+};
+use hopwire_protocol::{Counter, Found, Message, Query, Read, SCAN_PAGE_BYTES, Scan, ToGateway};
+use hopwire_task::{Footprint, Obstacle, Outputs, View};
+
+use crate::archiving::Archiver;
+use crate::state::StateMachine;
+
+/// Each may cost a read from disk.
+const OBJECTS_MAX: u32 = 256;
+const COLD_READS_AT_ONCE: usize = 32;
+/// Each may hold a block or two in memory, or a few more for a backup.
+const STRETCHES_MAX: usize = 32;
+
+/// The reads whose stretches the store is gathering.
+#[derive(Default)]
+pub struct ScanPages(Vec<ScanPage>);
+
+#[derive(Clone, Copy)]
+struct ScanPage {
+    ticket: u64,
+    keys: KeyRange,
+    /// The read's node, gateway and serial.
+    asker: (NodeId, u8, u64),
+    /// Taken while the keys were this controller's.
+    expired: Expired,
+}
+
+impl ScanPages {
+    /// A read that finds no room is dropped. Its gateway will ask another replica.
+    pub fn begin(
+        &mut self,
+        read: &Read,
+        (after, bytes): (HistoryId, u32),
+        state: &StateMachine,
+        archive: &mut impl Archive,
+    ) {
+        let (keys, asker) = (read.query.keys(), (read.node, read.gateway, read.serial));
+        let is_new = self.0.iter().all(|it| (it.keys, it.asker) != (keys, asker));
+        if self.0.len() < STRETCHES_MAX && is_new {
+            let gathering = Gathering::new(after, read.at, Scan::BYTES_MAX.min(bytes) as usize);
+            let gathering = match &read.query {
+                Query::Scan(_, Scan::Entries { kinds, .. }) => gathering.of_kinds(kinds.clone()),
+                _ => gathering,
+            };
+            let ticket = archive.begin_stretch(gathering.within(keys));
+            let (before, under) =
+                (state.retention().expired_before(), state.retention().expired_under());
+            let expired = Expired { before, under, as_of: state.closed_timestamp() };
+            self.0.push(ScanPage { ticket, keys, asker, expired });
+        }
+    }
+
+    /// In any order, so that the feed never waits behind a scan of the archive.
+    pub fn answer_ready(
+        &mut self,
+        store: &mut impl Store,
+        archiver: &mut Archiver,
+        view: &View,
+        out: &mut Outputs,
+    ) -> StoreResult<()> {
+        for page in std::mem::take(&mut self.0) {
+            let ScanPage { ticket, keys, asker: (node, gateway, read), expired } = page;
+            match store.take_stretch(ticket) {
+                Ok(stretch) => {
+                    let found =
+                        Box::new(Found::Stretch { keys, from: Some(view.me), stretch, expired });
+                    out.send(node, Message::Gateway(gateway, ToGateway::Found { read, found }));
+                }
+                Err(StoreError::Pending) => self.0.push(page),
+                Err(StoreError::Unavailable(why)) => {
+                    archiver.note_failed_read(why, view.now, out);
+                    out.send(node, Message::Gateway(gateway, ToGateway::ArchiveFailed { read }));
+                }
+                // Its gateway will ask another replica.
+                Err(StoreError::Damaged(damage)) => {
+                    out.count(Counter::ReadMetDamage);
+                    let met = ToGateway::MetDamage { read, node: view.me };
+                    out.send(node, Message::Gateway(gateway, met));
+                    store.repair(damage)?;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn measure(&self, footprint: &mut Footprint) {
+        footprint.insert("stretches", self.0.len());
+    }
+}
+
+/// What could still add anything here at or below `cut`. A committed add that waits for its
+/// sequence number waits behind such a vote, so it needs no check of its own.
+pub fn obstacle(state: &StateMachine, cut: HistoryId) -> Option<Obstacle> {
+    if state.closed_timestamp() < cut.time {
+        return Some(Obstacle::Open(cut.time));
+    }
+    let votes = state.pending().values().map(|pending| &pending.vote);
+    let mut early = votes.filter(|vote| vote.proposal <= cut.time);
+    early.find_map(|vote| vote.changes().next()).map(|subject| Obstacle::Pending(subject, cut.time))
+}
+
+pub fn list(
+    (keys, kind): (KeyRange, &str),
+    after: Option<&ObjectId>,
+    limit: u32,
+    cut: HistoryId,
+    archive: &mut impl Archive,
+) -> StoreResult<Found> {
+    let (prefix, limit) = (format!("{kind}:"), limit.clamp(1, OBJECTS_MAX) as usize);
+    let after = after.map_or("", ObjectId::as_str).max(&prefix);
+    let mut ids = archive.objects(keys, after, limit, cut)?;
+    ids.retain(|id| id.kind() == kind);
+    let mut stopped_at = ids.get(limit - 1).cloned();
+    let (mut living, mut bytes) = (Vec::<(ObjectId, Entry)>::new(), 0);
+    let mut pending = 0;
+    for id in ids {
+        let entry = match archive.entry_at(&id, cut) {
+            // Those after it are asked for too, so that the store reads many at once.
+            Err(StoreError::Pending) if pending < COLD_READS_AT_ONCE => {
+                pending += 1;
+                continue;
+            }
+            entry => entry?,
+        };
+        let Some(entry) = entry else { continue };
+        let Some(state) = &entry.version.state else { continue };
+        bytes += state.plain.len();
+        living.push((id.clone(), entry));
+        if bytes >= SCAN_PAGE_BYTES as usize {
+            stopped_at = Some(id);
+            break;
+        }
+    }
+    if pending > 0 {
+        Err(StoreError::Pending)
+    } else {
+        Ok(Found::Kind { keys, living, stopped_at })
+    }
+}

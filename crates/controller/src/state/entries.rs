@@ -1,0 +1,66 @@
+//! Packs commands into entries of the log.
+//!
+//! An entry travels whole, and a peer takes no message above a limit. One that was too large would
+//! stop its controller for as long as its leader led. Commands are independent of each other, so a
+//! batch can be divided anywhere.
+
+use bytes::Bytes;
+use hopwire_model::encoding::encode_into;
+use hopwire_model::{Archive, KeyRange, Moment, StoreResult};
+
+use super::effects::{take, undecodable};
+use super::{Command, StateMachine, Vote};
+
+/// How [`Command::Yes`] begins.
+const YES: u8 = 0;
+
+/// Each entry with the commands in it, in their order.
+pub fn pack(mut commands: Vec<Command>, bytes_max: usize) -> Vec<(Bytes, Vec<Command>)> {
+    if commands.is_empty() {
+        return Vec::new();
+    }
+    let mut entry = Vec::with_capacity(256 * commands.len());
+    encode_into(&commands, &mut entry);
+    if entry.len() <= bytes_max || commands.len() == 1 {
+        // The log keeps it for seconds.
+        entry.shrink_to_fit();
+        return vec![(entry.into(), commands)];
+    }
+    drop(entry);
+    let later = commands.split_off(commands.len() / 2);
+    [commands, later].into_iter().flat_map(|half| pack(half, bytes_max)).collect()
+}
+
+/// Votes share the entry's memory.
+pub fn unpack(entry: &Bytes) -> StoreResult<Vec<Command>> {
+    let mut rest = &entry[..];
+    let count = take::<usize>(&mut rest).ok_or_else(undecodable)?;
+    let mut commands = Vec::with_capacity(count.min(rest.len()));
+    for _ in 0..count {
+        let command = match rest {
+            [YES, vote @ ..] => {
+                rest = vote;
+                Vote::take(&mut rest, entry).map(Command::Yes)
+            }
+            _ => take(&mut rest).filter(|it| !matches!(it, Command::Yes(_))),
+        };
+        commands.push(command.ok_or_else(undecodable)?);
+    }
+    if rest.is_empty() { Ok(commands) } else { Err(undecodable()) }
+}
+
+/// The checkpoint that a log leads to, with no replica around it. This is for the fuzzer.
+pub fn replay<'a>(
+    log: impl IntoIterator<Item = &'a [u8]>,
+    archive: &mut impl Archive,
+) -> StoreResult<Bytes> {
+    let (mut state, now) = (StateMachine::new(Some(KeyRange::ALL)), Moment::default());
+    for entry in log {
+        for command in unpack(&Bytes::copy_from_slice(entry))? {
+            state.apply(&command, archive, now)?;
+        }
+    }
+    let checkpoint = state.save();
+    assert_eq!(StateMachine::restore(&checkpoint, now)?.save(), checkpoint);
+    Ok(checkpoint)
+}

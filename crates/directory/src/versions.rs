@@ -1,0 +1,83 @@
+//! The versions of the protocol that a build speaks, and the one that its cluster is at.
+//!
+//! `docs/upgrading.md` has the rules for changing what nodes send or store.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// This build's. A release that adds to the protocol raises `newest` by one, and its `oldest` is the
+/// `newest` of the release before it.
+pub const SPOKEN: Protocols = Protocols { oldest: 26, newest: 26 };
+
+/// The versions that a build speaks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Protocols {
+    pub oldest: u32,
+    pub newest: u32,
+}
+
+/// A cluster's version. Finishing an upgrade raises `required`, and then `in_force`. Neither falls.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterProtocol {
+    /// Nodes send and store nothing that is newer than this.
+    pub in_force: u32,
+    /// Nodes save this, and shut out every build that does not speak it.
+    pub required: u32,
+}
+
+impl Protocols {
+    pub fn contains(self, version: u32) -> bool {
+        (self.oldest..=self.newest).contains(&version)
+    }
+}
+
+impl ClusterProtocol {
+    pub(crate) fn at(version: u32) -> Self {
+        Self { in_force: version, required: version }
+    }
+
+    pub(crate) fn requiring(self, version: u32) -> Self {
+        Self { required: self.required.max(version), ..self }
+    }
+
+    pub(crate) fn using(self, version: u32) -> Self {
+        Self { in_force: version.min(self.required).max(self.in_force), ..self }
+    }
+}
+
+impl fmt::Display for Protocols {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { oldest, newest } = self;
+        if oldest == newest { write!(f, "{newest}") } else { write!(f, "{oldest} to {newest}") }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::command::Change::{RequireProtocol, UseProtocol};
+    use crate::{Catalog, CatalogVersion, Command, Rejection};
+
+    #[test]
+    fn a_protocol_is_used_only_once_it_is_required_and_no_late_command_lowers_it() {
+        let mut catalog = Catalog::example().founded_at(7);
+        let mut apply = |change| {
+            catalog.apply(change, CatalogVersion(0)).unwrap();
+            (catalog.protocol().required, catalog.may_use(8), catalog.version().0)
+        };
+        assert_eq!(apply(UseProtocol(8)), (7, false, 0));
+        assert_eq!(apply(RequireProtocol(8)), (8, false, 1));
+        assert_eq!(apply(UseProtocol(8)), (8, true, 2));
+        for late in [RequireProtocol(7), UseProtocol(7), RequireProtocol(8), UseProtocol(8)] {
+            assert_eq!(apply(late), (8, true, 2));
+        }
+    }
+
+    #[test]
+    fn the_directory_does_not_require_what_its_own_build_cannot_speak() {
+        let next = SPOKEN.newest + 1;
+        let checked = Command::RequireProtocol(next).check(&Catalog::example());
+        assert_eq!(checked.err(), Some(Rejection::UnspokenProtocol(next)));
+    }
+}

@@ -1,0 +1,237 @@
+//! Shares a node's threads out among callers, and keeps each member to its quota of fuel.
+//!
+//! The caller that has burnt least goes next (start-time fair queueing). That is not enough against
+//! a long run, since it cannot be interrupted. So no member gets more than half of the threads, and
+//! all the heavy ones together get a quarter.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use hopwire_directory::Catalog;
+use hopwire_model::{Caller, Moment, Role};
+use hopwire_protocol::Job;
+use hopwire_task::fuel;
+
+/// How long after its last run a caller is still expected back.
+const ACTIVE_FOR: Duration = Duration::from_secs(2);
+/// Fewer jobs than this are done before another thread would have woken.
+const JOBS_PER_THREAD: usize = 8;
+
+pub struct Queue<T = Job> {
+    threads: usize,
+    /// For each caller.
+    capacity: usize,
+    places: HashMap<Caller, usize>,
+    accounts: Vec<Account<T>>,
+    /// The places of callers that have gone.
+    vacant: Vec<usize>,
+    /// The callers that have something waiting, by their tags.
+    order: BTreeSet<(u64, usize)>,
+    /// The tag at which the last run began. No caller can save up credit from before it.
+    virtual_time: u64,
+    waiting: usize,
+    running: usize,
+    running_heavy: usize,
+}
+
+struct Account<T> {
+    caller: Caller,
+    waiting: VecDeque<(Moment, T)>,
+    running: usize,
+    /// The virtual time at which its last run ended.
+    tag: u64,
+    /// The cost of its dearest run, halved for each since. A heavy caller has cheap ones too: a
+    /// program may do next to nothing before it is suspended.
+    weight: u64,
+    /// A leaky bucket, which holds a second's worth. A run's cost is known only afterwards, so the
+    /// last one may overfill it.
+    spent: u64,
+    ran_at: Moment,
+}
+
+/// A job whose time has come.
+pub struct Turn<T = Job> {
+    pub job: T,
+    pub queued_at: Moment,
+    pub seconds_over_quota: Option<u64>,
+}
+
+/// One of the threads. Give it back with [`Queue::finish`].
+#[must_use]
+pub struct Slot {
+    place: usize,
+    is_heavy: bool,
+}
+
+impl<T> Queue<T> {
+    pub fn new(threads: usize, capacity: usize) -> Self {
+        Self {
+            threads,
+            capacity,
+            places: HashMap::default(),
+            accounts: Vec::new(),
+            vacant: Vec::new(),
+            order: BTreeSet::new(),
+            virtual_time: 0,
+            waiting: 0,
+            running: 0,
+            running_heavy: 0,
+        }
+    }
+
+    /// A job that finds no room is dropped, as if lost on the way.
+    pub fn push(&mut self, payer: &Caller, job: T, now: Moment) {
+        let place = self.place_of(payer, now);
+        let account = &mut self.accounts[place];
+        if account.waiting.is_empty() {
+            account.tag = account.tag.max(self.virtual_time);
+            self.order.insert((account.tag, place));
+        }
+        if account.waiting.len() < self.capacity {
+            account.waiting.push_back((now, job));
+            self.waiting += 1;
+        }
+    }
+
+    pub fn pop(&mut self, catalog: &Catalog, now: Moment) -> Option<(Turn<T>, Slot)> {
+        let (tag, place) = self.next()?;
+        let account = &mut self.accounts[place];
+        let (queued_at, job) = account.waiting.pop_front().expect("it is in the order");
+        if account.waiting.is_empty() {
+            self.order.remove(&(tag, place));
+        }
+        self.virtual_time = self.virtual_time.max(tag);
+        self.waiting -= 1;
+        self.running += 1;
+        self.running_heavy += usize::from(account.is_heavy());
+        account.running += 1;
+        let seconds_over_quota = account.drain(catalog, now).filter(|&seconds| seconds > 0);
+        Some((
+            Turn { job, queued_at, seconds_over_quota },
+            Slot { place, is_heavy: account.is_heavy() },
+        ))
+    }
+
+    pub fn finish(&mut self, Slot { place, is_heavy }: Slot, cost: u64) {
+        self.running -= 1;
+        self.running_heavy -= usize::from(is_heavy);
+        let account = &mut self.accounts[place];
+        account.running -= 1;
+        account.spent = account.spent.saturating_add(cost);
+        // A job that was dropped, or must wait, was no run.
+        if cost > 0 {
+            account.weight = cost.max(account.weight / 2);
+        }
+        if self.order.remove(&(account.tag, place)) {
+            self.order.insert((account.tag + cost, place));
+        }
+        account.tag += cost;
+    }
+
+    /// For fuel that was burnt on another thread than these.
+    pub fn charge(&mut self, payer: &Caller, cost: u64, catalog: &Catalog, now: Moment) {
+        let place = self.place_of(payer, now);
+        let account = &mut self.accounts[place];
+        account.drain(catalog, now);
+        account.spent = account.spent.saturating_add(cost);
+    }
+
+    /// How many more threads it could keep busy.
+    pub fn threads_wanted(&self) -> usize {
+        self.next()
+            .map_or(0, |_| self.waiting.div_ceil(JOBS_PER_THREAD).min(self.threads - self.running))
+    }
+
+    /// The longest wait. Admission counts requests, so it would answer a heavy caller's queue by
+    /// refusing whoever sends many light ones. Therefore that queue does not count.
+    pub fn delay(&self, now: Moment) -> Duration {
+        let light =
+            self.order.iter().map(|&(_, at)| &self.accounts[at]).filter(|it| !it.is_heavy());
+        let oldest = light.filter_map(|account| Some(account.waiting.front()?.0)).min();
+        oldest.map_or(Duration::ZERO, |since| now.since(since))
+    }
+
+    pub fn forget_idle_callers(&mut self, catalog: &Catalog, now: Moment) {
+        for (place, account) in self.accounts.iter_mut().enumerate() {
+            let is_idle = account.waiting.is_empty()
+                && account.running == 0
+                && now >= account.ran_at + ACTIVE_FOR;
+            if is_idle
+                && account.left(catalog, now) == 0
+                && self.places.get(&account.caller) == Some(&place)
+            {
+                self.places.remove(&account.caller);
+                account.waiting.shrink_to_fit();
+                self.vacant.push(place);
+            }
+        }
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.waiting + self.running == 0
+    }
+
+    pub fn footprint(&self) -> [(&'static str, usize); 2] {
+        [("backlogged programs", self.waiting), ("callers with turns", self.places.len())]
+    }
+
+    fn next(&self) -> Option<(u64, usize)> {
+        let has_room = |account: &Account<T>| {
+            !account.is_limited()
+                || account.running < self.threads.div_ceil(2)
+                    && !(account.is_heavy() && self.running_heavy >= self.threads.div_ceil(4))
+        };
+        let mut order = self.order.iter().copied().take_while(|_| self.running < self.threads);
+        order.find(|&(_, place)| has_room(&self.accounts[place]))
+    }
+
+    fn place_of(&mut self, caller: &Caller, now: Moment) -> usize {
+        if let Some(&place) = self.places.get(caller) {
+            return place;
+        }
+        let (waiting, running, tag, weight, spent) = Default::default();
+        let account =
+            Account { caller: caller.clone(), waiting, running, tag, weight, spent, ran_at: now };
+        let place = self.vacant.pop().unwrap_or(self.accounts.len());
+        match self.accounts.get_mut(place) {
+            Some(vacant) => *vacant = account,
+            None => self.accounts.push(account),
+        }
+        self.places.insert(caller.clone(), place);
+        place
+    }
+}
+
+impl<T> Account<T> {
+    /// An auditor's queries are held to the same limits as a member's work.
+    fn is_limited(&self) -> bool {
+        self.caller.role != Role::Operator
+    }
+
+    fn is_heavy(&self) -> bool {
+        self.is_limited() && self.weight >= fuel::HEAVY
+    }
+
+    fn quota(&self, catalog: &Catalog) -> Option<u64> {
+        self.is_limited().then(|| catalog.quotas(&self.caller.name).fuel_per_second.max(1))
+    }
+
+    fn left(&self, catalog: &Catalog, now: Moment) -> u64 {
+        let drained = |quota| (quota as f64 * now.since(self.ran_at).as_secs_f64()) as u64;
+        self.quota(catalog).map_or(0, |quota| self.spent.saturating_sub(drained(quota)))
+    }
+
+    /// Returns the seconds until a member is within its quota again.
+    fn drain(&mut self, catalog: &Catalog, now: Moment) -> Option<u64> {
+        (self.spent, self.ran_at) = (self.left(catalog, now), self.ran_at.max(now));
+        Some(self.spent / self.quota(catalog)?)
+    }
+}

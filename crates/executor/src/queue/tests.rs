@@ -1,0 +1,90 @@
+use hopwire_model::Placement;
+
+use super::*;
+
+const NOW: Moment = Moment(0);
+
+/// A job is its caller and its cost.
+type Costed = Queue<(&'static str, u64)>;
+
+fn catalog() -> Catalog {
+    Catalog::new(Placement::even(3, 3, 1, Default::default()).unwrap().into())
+}
+
+fn member(name: &str) -> Caller {
+    Caller { role: Role::Member, name: name.into() }
+}
+
+fn push(queue: &mut Costed, caller: &'static str, fuel: u64, count: usize) {
+    (0..count).for_each(|_| queue.push(&member(caller), (caller, fuel), NOW));
+}
+
+/// Runs so many, one after the other, and returns their callers.
+fn run(queue: &mut Costed, count: usize) -> String {
+    let run_one = |_| {
+        let (Turn { job: (caller, fuel), .. }, slot) = queue.pop(&catalog(), NOW).unwrap();
+        queue.finish(slot, fuel);
+        caller
+    };
+    (0..count).map(run_one).collect()
+}
+
+/// Starts all that may run at once, and returns their callers.
+fn start_all(queue: &mut Costed) -> String {
+    std::iter::from_fn(|| queue.pop(&catalog(), NOW)).map(|(turn, _)| turn.job.0).collect()
+}
+
+#[test]
+fn callers_get_equal_fuel_however_much_each_has_queued() {
+    let mut queue = Queue::new(1, 1_000);
+    push(&mut queue, "a", 100, 500);
+    push(&mut queue, "b", 10, 200);
+    let ran = run(&mut queue, 44);
+    assert_eq!((ran.matches('a').count(), ran.matches('b').count()), (4, 40));
+}
+
+#[test]
+fn an_operator_does_not_wait_behind_a_member_of_its_name() {
+    let mut queue = Costed::new(1, 1_000);
+    push(&mut queue, "a", 100, 500);
+    queue.push(&Caller { role: Role::Operator, ..member("a") }, ("O", 10), NOW);
+    assert!(run(&mut queue, 2).contains('O'));
+}
+
+#[test]
+fn a_newcomer_gets_half_of_the_threads_and_heavy_members_share_a_quarter() {
+    let mut queue = Queue::new(8, 1_000);
+    push(&mut queue, "g", fuel::HEAVY, 9);
+    push(&mut queue, "h", fuel::HEAVY, 9);
+    assert_eq!(run(&mut queue, 2), "gh");
+    assert_eq!((start_all(&mut queue).len(), queue.threads_wanted()), (2, 0));
+    assert_eq!(queue.delay(NOW + ACTIVE_FOR), Duration::ZERO);
+    push(&mut queue, "n", fuel::HEAVY, 9);
+    assert_eq!(start_all(&mut queue), "nnnn");
+}
+
+#[test]
+fn a_member_over_its_quota_is_remembered_until_it_has_paid() {
+    let (mut queue, catalog) = (Costed::new(1, 1), catalog());
+    let after = |seconds| NOW + Duration::from_secs(seconds);
+    queue.charge(&member("a"), 10 * catalog.default_quotas().fuel_per_second, &catalog, NOW);
+    queue.forget_idle_callers(&catalog, after(4));
+    push(&mut queue, "a", 0, 1);
+    let (turn, slot) = queue.pop(&catalog, after(4)).unwrap();
+    assert_eq!(turn.seconds_over_quota, Some(6));
+    queue.finish(slot, 0);
+    queue.forget_idle_callers(&catalog, after(10));
+    assert!(queue.places.is_empty());
+}
+
+/// Such a queue has jobs at its head that are dropped for their age, at no cost.
+#[test]
+fn a_heavy_members_long_queue_is_never_taken_for_the_nodes_lag() {
+    let mut queue = Queue::new(8, 1_000);
+    for (fuel, count) in [(4 * fuel::HEAVY, 1), (0, 20), (100, 1), (fuel::HEAVY, 9)] {
+        push(&mut queue, "h", fuel, count);
+    }
+    run(&mut queue, 22);
+    assert_eq!(queue.delay(NOW + ACTIVE_FOR), Duration::ZERO);
+    assert_eq!(start_all(&mut queue), "hh");
+}

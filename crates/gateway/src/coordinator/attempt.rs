@@ -1,0 +1,160 @@
+//! Dividing an attempt into each participant's share.
+
+use hopwire_directory::CatalogVersion;
+use hopwire_model::{
+    AttemptId, Charge, Claim, ControllerId, NodeId, Placement, Record, Sent, Time,
+};
+use hopwire_protocol::{
+    Address, LeaseUse, Leasing, NewReceipt, Origin, Part, Participants, Payer, Prepare, ReplyTo,
+};
+use hopwire_task::View;
+use smallvec::SmallVec;
+
+use super::{Coordinator, PARTICIPANTS_USUALLY, Share, Stage, Standing};
+
+type Owners = SmallVec<[ControllerId; 24]>;
+
+/// One transaction, or a lane's batch of them, before it is put to the vote.
+pub struct Attempt {
+    id: AttemptId,
+    origin: Origin,
+    now_ms: Option<u64>,
+    not_after: Option<Time>,
+    sample: u16,
+    shares: Vec<(ControllerId, SmallVec<[Part; 1]>)>,
+    transactions: u16,
+}
+
+/// What the voters are told of one transaction, besides its claims.
+pub struct Submission<'a> {
+    pub record: &'a Record,
+    pub charge: Option<Charge>,
+    pub payer: Payer,
+    pub sent: Sent,
+    pub deployment: CatalogVersion,
+}
+
+impl Attempt {
+    /// `id` must be the first of a block of serials, one for each transaction.
+    pub fn new(id: AttemptId, origin: Origin, now_ms: Option<u64>) -> Self {
+        Self {
+            id,
+            origin,
+            now_ms,
+            not_after: None,
+            sample: 0,
+            shares: Vec::with_capacity(PARTICIPANTS_USUALLY),
+            transactions: 0,
+        }
+    }
+
+    /// Every voter is told, since any one's proposal may become the identifier.
+    pub fn not_after(mut self, last: Option<Time>) -> Self {
+        self.not_after = self.not_after.into_iter().chain(last).min();
+        self
+    }
+
+    pub fn note_leasing(&mut self, leasing: &Leasing) {
+        self.not_after = self.not_after.into_iter().chain(leasing.end()).min();
+        self.sample = if let LeaseUse::Sample(one_in) = leasing.lease_use { one_in } else { 0 };
+    }
+
+    /// Makes `controller` take part, even if nothing of its is claimed.
+    pub fn enlist(&mut self, controller: ControllerId) -> &mut SmallVec<[Part; 1]> {
+        let known = self.shares.iter().position(|(other, _)| *other == controller);
+        let place = known.unwrap_or_else(|| {
+            self.shares.push((controller, SmallVec::new()));
+            self.shares.len() - 1
+        });
+        &mut self.shares[place].1
+    }
+
+    /// Adds the next transaction, divided by its [`owners`]. Invariant: that is done once, and no
+    /// share is ever sent elsewhere, whatever splits. Seals and recovery count these participants.
+    ///
+    /// It has a part on each of its `sources`, even where it claims nothing, so that they too can refuse
+    /// a replaced version. Gives back the claims that need no vote, since the record names them as leased.
+    pub fn push(
+        &mut self,
+        submission: Submission,
+        (claims, owners): (Vec<Claim>, &[ControllerId]),
+        sources: impl IntoIterator<Item = ControllerId>,
+    ) -> Vec<Claim> {
+        sources.into_iter().for_each(|source| _ = self.part(source, &submission));
+        let Submission { record, sent, .. } = submission;
+        let (key, charge) = (record.call.receipt_key(), submission.charge.clone());
+        let receipt = Box::new(NewReceipt { key, record: record.clone(), charge, sent });
+        self.part(owners[0], &submission).receipt = Some(receipt);
+        let mut leased = Vec::new();
+        for (claim, &owner) in claims.into_iter().zip(&owners[1..]) {
+            match record.leased.binary_search_by(|read| read.object.cmp(&claim.object)) {
+                Ok(_) => leased.push(claim),
+                Err(_) => self.part(owner, &submission).claims.push(claim),
+            }
+        }
+        self.transactions += 1;
+        leased
+    }
+
+    fn part(&mut self, controller: ControllerId, submission: &Submission) -> &mut Part {
+        let place = self.transactions;
+        let parts = self.enlist(controller);
+        if parts.last().is_none_or(|part| part.place != place) {
+            let (request, payer) = (submission.record.call.key.clone(), submission.payer.clone());
+            let deployment = submission.deployment;
+            parts.push(Part {
+                place,
+                request,
+                deployment,
+                payer,
+                claims: Vec::new(),
+                receipt: None,
+            });
+        }
+        parts.last_mut().expect("there is one now")
+    }
+
+    /// Nobody is asked until [`Coordinator::ask`]. A participant's `reporter` is its node in the
+    /// coordinator's region, which can pass the prepare on, and report the vote soonest.
+    pub fn coordinate(
+        self,
+        address: Address,
+        reporter: impl Fn(ControllerId) -> Option<NodeId>,
+        view: &View,
+    ) -> Coordinator {
+        let Self { id: attempt, origin, now_ms, not_after, sample, shares, .. } = self;
+        let participants: Participants = shares.iter().map(|(controller, _)| *controller).collect();
+        let share = |(controller, parts)| {
+            let (coordinator, participants) =
+                (ReplyTo { address, reporter: reporter(controller) }, participants.clone());
+            let prepare = Prepare {
+                attempt,
+                coordinator,
+                participants,
+                origin,
+                now_ms,
+                not_after,
+                sample,
+                parts,
+            };
+            let resend_at = view.now + view.timing.resend_after;
+            Share { controller, prepare: prepare.into(), standing: Standing::Asked, resend_at }
+        };
+        let stage = Stage::Voting { withdraw_at: view.now + view.vote_patience() };
+        let shares = shares.into_iter().map(share).collect();
+        Coordinator {
+            attempt,
+            address,
+            shares,
+            stage,
+            least: Some(attempt.time),
+            has_stood_still: false,
+        }
+    }
+}
+
+/// Of a transaction's receipt, and then of each of its claims.
+pub fn owners(record: &Record, claims: &[Claim], placement: &Placement) -> Owners {
+    let objects = [&record.call.object].into_iter().chain(claims.iter().map(|it| &it.object));
+    objects.map(|object| placement.owner(object)).collect()
+}

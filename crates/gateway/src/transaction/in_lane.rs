@@ -1,0 +1,207 @@
+//! After a conflict: a query goes to a cut, and all else is handed to its program's lane.
+
+use std::sync::Arc;
+
+use hopwire_directory::CatalogVersion;
+use hopwire_lane::{HandOverId, LaneId, Reply, Return};
+use hopwire_model::{Claim, ControllerId, Moment, ObjectId};
+use hopwire_protocol::trace::Event;
+use hopwire_protocol::{Counter, Failure};
+
+use super::{Phase, Request, Turn, Voting};
+use crate::commit::{Commit, Plan};
+use crate::hand_over::hand_over;
+use crate::leasing::Barrier;
+
+pub struct InLane {
+    hand_over: HandOverId,
+    lane: LaneId,
+    deployment: CatalogVersion,
+    until: Moment,
+    /// Its place in the throttle's window.
+    _company: Arc<()>,
+}
+
+/// What a transaction's conflicts have taught it.
+#[derive(Default)]
+pub struct Contention {
+    /// The object over which it has met one. From then on it gets no vote of its own.
+    pub object: Option<ObjectId>,
+    /// The hosts that had no lane for it. The gateway's own memory of them may be too short to get
+    /// past several.
+    passed_over: Vec<ControllerId>,
+    /// The host that had no leader for its last hand-over. A run can outlast that memory too.
+    just_passed_over: Option<ControllerId>,
+    /// The lanes that have left a hand-over unanswered. Their nodes may not be suspect.
+    silent: Vec<LaneId>,
+    /// A run at a cut has failed for a reason that another would meet too.
+    needs_a_lane: bool,
+    was_handed_over: bool,
+    has_lapsed: bool,
+}
+
+impl Contention {
+    /// `is_refused` if a voter had something against the request itself.
+    pub fn note_abort(&mut self, commit: &Commit, is_refused: bool) {
+        // Its key may be reserved for a lane that will never release it. A snapshot transaction must
+        // wait for that to lapse, but a lane can take it over.
+        self.needs_a_lane |= commit.was_no_query() || is_refused && self.was_handed_over;
+    }
+
+    /// The hosts for the next hand-over to try last. One alone that had no lane is most likely
+    /// electing a leader, whose lane will oust any other, so it gets every other try. But one with
+    /// two silent nodes has no majority.
+    fn take_shunned(&mut self) -> Vec<ControllerId> {
+        let has_no_majority =
+            |host: &ControllerId| self.silent.iter().filter(|it| it.host == *host).count() > 1;
+        let lost = self.silent.iter().map(|lane| lane.host).filter(has_no_majority);
+        lost.chain(self.passed_over.iter().copied().filter(|_| self.passed_over.len() > 1))
+            .chain(self.just_passed_over.take())
+            .collect()
+    }
+
+    /// Whether this is its first snapshot transaction to run out of time.
+    pub fn excuses_lapse(&mut self) -> bool {
+        !std::mem::replace(&mut self.has_lapsed, true)
+    }
+}
+
+impl InLane {
+    pub fn awaits(&self, reply_to: HandOverId) -> bool {
+        self.hand_over == reply_to
+    }
+
+    pub fn tick(self, request: &mut Request, turn: &mut Turn) -> Phase {
+        let view = turn.view;
+        if view.peers.is_suspect(self.lane.node) {
+            // Finding a lane's node lost is no try. Another lane has yet to be asked.
+            request.patience.renew(view.now, view);
+        } else if view.now < self.until {
+            return Phase::InLane(self);
+        } else if view.leader(self.lane.host) == self.lane.node
+            && let Some(next) = view.alive_after(self.lane.host, self.lane.node)
+        {
+            // It may be dead, though not yet suspect. If it still leads, the next will say so.
+            view.peers.learn_leader(self.lane.host, next);
+        }
+        if !request.contention.silent.contains(&self.lane) {
+            request.contention.silent.push(self.lane);
+        }
+        turn.out.count(Counter::HandOverUnanswered);
+        request.look_for_receipt(turn)
+    }
+
+    pub fn handle_reply(self, reply: Reply, request: &mut Request, turn: &mut Turn) -> Phase {
+        match reply {
+            Reply::Committed(id, record) => {
+                request
+                    .contention
+                    .object
+                    .iter()
+                    .for_each(|it| turn.memory.lanes.throttle.note_commit(it));
+                request.answer_committed(id, *record, turn)
+            }
+            Reply::Unknown => request.look_for_receipt(turn),
+            Reply::Returned(reason) => {
+                turn.out.count(Counter::HandOverReturned);
+                self.handle_return(reason, request, turn)
+            }
+        }
+    }
+
+    fn handle_return(self, reason: Return, request: &mut Request, turn: &mut Turn) -> Phase {
+        let view = turn.view;
+        let addressed = Failure::Contended(request.call.object.clone());
+        match reason {
+            Return::Shed(object) => {
+                turn.out.count(Counter::LaneShed);
+                turn.memory.lanes.throttle.note_shed(&object, view.now);
+                request.fail(Failure::Contended(object))
+            }
+            Return::Refused if request.patience.excuses_refusal(self.deployment) => {
+                request.back_off(addressed, turn)
+            }
+            Return::Refused => request.rest(addressed, turn),
+            Return::TooOld => request.give_up_for_age(view),
+            Return::DiskFull(controller) => request.fail(Failure::DiskFull(Some(controller))),
+            Return::Splitting(controller) => {
+                request.rest(Failure::Overloaded(Some(controller)), turn)
+            }
+            Return::Blocked(object) => request.rest(Failure::Contended(object), turn),
+            Return::Leased(object, end) => {
+                request.await_leases(vec![Barrier::recalled((object, end))], turn)
+            }
+            Return::Unreachable(controller) if view.placement().has_controller(controller) => {
+                request.rest(Failure::Unreachable(controller), turn)
+            }
+            Return::Unreachable(_) => request.rest(request.patience.obstacle.clone(), turn),
+            // It leads, so it may only have yet to hear of this version. A second lane would fight it.
+            Return::NoLane(leader)
+                if leader == Some(self.lane.node)
+                    && request.patience.excuses_refusal(self.deployment) =>
+            {
+                request.back_off(addressed, turn)
+            }
+            Return::NoLane(leader) => {
+                let is_leaderless = turn.memory.lanes.note_no_lane(self.lane, leader, view);
+                let Contention { object, passed_over, just_passed_over, .. } =
+                    &mut request.contention;
+                *just_passed_over = is_leaderless.then_some(self.lane.host);
+                if is_leaderless && !passed_over.contains(&self.lane.host) {
+                    passed_over.push(self.lane.host);
+                    // Nothing has contended with it there.
+                    request.patience.renew(view.now, view);
+                }
+                let obstacle = object.clone().map_or(addressed, Failure::Contended);
+                request.rest(obstacle, turn)
+            }
+        }
+    }
+}
+
+impl Request {
+    /// It has met a conflict over `object`. The program is run again, at a cut or in the lane.
+    pub(super) fn contend(&mut self, plan: Plan, object: ObjectId, turn: &mut Turn) -> Phase {
+        debug_assert!(!self.times.is_guessing(), "neither a cut nor a lane waits for a date");
+        self.dating.note_run(&plan.invocation, &plan.journey, false, turn.view);
+        self.contention.object = Some(object.clone());
+        // A snapshot transaction is kept for only so long. In a lane a program does not travel, however
+        // slow it is.
+        let is_quick = 2 * self.trip <= turn.view.timing.vote_cutoff;
+        if !self.contention.needs_a_lane && is_quick && plan.is_query() {
+            self.run_at_a_cut(plan, turn)
+        } else {
+            self.hand_over(plan, object, turn)
+        }
+    }
+
+    fn run_at_a_cut(&mut self, plan: Plan, turn: &mut Turn) -> Phase {
+        let (view, me) = (turn.view, turn.memory.address(turn.view));
+        let Some(attempt) = Plan::name_attempt((&plan.invocation, &plan.journey), false, view)
+        else {
+            return self.rest(Failure::NoClock, turn);
+        };
+        let record = self.record(&plan, attempt, turn);
+        Voting::begin(Commit::snapshot(plan, record, me, self.trip, view, turn.out), self)
+    }
+
+    fn hand_over(&mut self, plan: Plan, cause: ObjectId, turn: &mut Turn) -> Phase {
+        let view = turn.view;
+        let Some(_company) = turn.memory.lanes.throttle.pass(&cause, view.now) else {
+            turn.out.count(Counter::Throttled);
+            return self.fail(Failure::Contended(cause));
+        };
+        let changes = self.requester.is_traced().then(|| Claim::appended(&plan.finished.claims));
+        let (deployment, passed_over) = (plan.journey.deployment, &self.contention.take_shunned());
+        match hand_over(plan, cause.clone(), self.attempts, passed_over, turn) {
+            Ok((hand_over, lane)) => {
+                self.contention.was_handed_over = true;
+                let changes = changes.unwrap_or_default();
+                self.trace(turn, || Event::HandedOver { lane: lane.node, cause, changes });
+                let until = view.now + view.stretched(view.timing.lane_timeout);
+                Phase::InLane(InLane { hand_over, lane, deployment, until, _company })
+            }
+            Err(failure) => self.rest(failure, turn),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! A machine enters a running cluster: as a new node, or in the place of a dead one.
+//!
+//! Either way it makes its own key, and is given a catalog to start from. It gets its certificate
+//! from its peers once it runs, as it gets every later one.
+
+use std::path::{Path, PathBuf};
+
+use hopwire_client::{Client, Method, Trust};
+use hopwire_server::PROTOCOL;
+use hopwire_server::config::{ClusterConfig, NodeAddress, NodeConfig};
+use hopwire_server::joining::{Enrolment, JoinToken, Newcomer, Welcome, save_first_catalog};
+use hopwire_server::tls::{KeyFolder, PrivateKey};
+
+use crate::LocalError;
+
+/// A machine, and where it keeps what `hopwire node` needs.
+pub struct Machine {
+    pub name: String,
+    pub address: NodeAddress,
+    pub config_path: PathBuf,
+    pub keys: KeyFolder,
+}
+
+impl Machine {
+    /// It may be repeated at any point, with the same token or another, and adds only one node.
+    pub async fn join(&self, region: &str, token: &JoinToken) -> Result<ClusterConfig, LocalError> {
+        let Self { name, config_path, keys, .. } = self;
+        let kept = config_path.exists().then(|| ClusterConfig::load(config_path)).transpose()?;
+        if kept.as_ref().is_some_and(|kept| kept.cluster_id != token.cluster) {
+            return Err(LocalError::AlreadyFounded(self.folder().into()));
+        }
+        let uses_tls = !token.authorities.is_empty();
+        if uses_tls && !(kept.is_some() && keys.authority().exists()) {
+            keys.save_authorities(&token.authorities)?;
+        }
+        // Before the cluster hears of it, or a repeat would be another machine.
+        if !keys.node_key(name).exists() {
+            keys.save_key(name, &PrivateKey::generate()?)?;
+        }
+        let key = keys.key(name)?;
+        let enrolment = Enrolment {
+            name: name.clone(),
+            region: region.into(),
+            machine: self.newcomer(&key, uses_tls),
+            claim: key.claim(),
+        };
+        let client = Client::new(&token.urls, &token.secret)?.with_trust(&self.trust(uses_tls)?);
+        let welcome: Welcome = client.command(Method::POST, "/v1/join", &enrolment).await?;
+        let config = kept.map_or_else(|| welcome.config(), Ok)?;
+        self.settle(config, &welcome, &key)
+    }
+
+    /// Becomes a new node in place of the one that has its name, which is revoked. It asks the nodes at
+    /// `urls`, and then those of its configuration.
+    pub async fn replace(&self, urls: &[String], token: &str) -> Result<ClusterConfig, LocalError> {
+        let (name, config) = (&self.name, ClusterConfig::load(&self.config_path)?);
+        let others = config.listed().filter(|node| node.name != *name);
+        let client = Client::new(urls.iter().chain(others.map(|node| &node.address.url)), token)?;
+        let client = client.with_trust(&self.trust(config.uses_tls())?);
+        let cluster = client.cluster().await?;
+        for node in cluster.nodes {
+            if node.up && node.name == *name {
+                return Err(LocalError::StillRunning { name: node.name, url: node.url });
+            }
+        }
+        if cluster.outages.iter().any(|outage| outage.controller.is_none()) {
+            return Err(LocalError::DirectoryStopped(name.clone()));
+        }
+        // If this command is held up, it must not replace a machine that has come meanwhile.
+        let client = client.as_of(cluster.catalog_version);
+        let (key, path) = (PrivateKey::generate()?, format!("/v1/members/{name}/machine"));
+        let newcomer = self.newcomer(&key, config.uses_tls());
+        let welcome = client.command(Method::PUT, &path, &newcomer).await?;
+        self.keys.save_key(name, &key)?;
+        self.settle(config, &welcome, &key)
+    }
+
+    /// The configuration is written last, since it is what lets the node start.
+    fn settle(
+        &self,
+        mut config: ClusterConfig,
+        welcome: &Welcome,
+        key: &PrivateKey,
+    ) -> Result<ClusterConfig, LocalError> {
+        let (catalog, id) = (welcome.catalog()?, welcome.node);
+        let map = catalog.placement();
+        let listed = NodeConfig {
+            id,
+            name: map.name(id).into(),
+            region: map.region_name(map.region(id)).into(),
+            address: config.address_in(&catalog, id),
+            key: Some(key.public()),
+        };
+        config.joined.retain(|node| node.id != id);
+        config.joined.push(listed);
+        save_first_catalog(self.folder(), config.cluster_id, catalog)
+            .map_err(LocalError::file(self.folder()))?;
+        config.save(&self.config_path)?;
+        Ok(config)
+    }
+
+    fn newcomer(&self, key: &PrivateKey, uses_tls: bool) -> Newcomer {
+        let mut address = self.address.clone();
+        address.set_tls(uses_tls);
+        Newcomer { protocol: PROTOCOL, address, key: key.public() }
+    }
+
+    fn trust(&self, uses_tls: bool) -> Result<Trust, LocalError> {
+        Ok(Trust::load(uses_tls.then(|| self.keys.authority()).as_deref())?)
+    }
+
+    fn folder(&self) -> &Path {
+        self.config_path.parent().unwrap_or(&self.config_path)
+    }
+}

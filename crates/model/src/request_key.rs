@@ -1,0 +1,59 @@
+//! The two spellings of an idempotency key: bare, and in quotes as the IETF draft writes it.
+//!
+//! A new receipt is always stored under the bare key. Format 12 stored the quotes too, so whoever
+//! finds no receipt under a key must also look under [`quoted`].
+
+use crate::RequestKey;
+
+/// As a string of RFC 8941.
+pub fn quoted(key: &str) -> RequestKey {
+    let mut text = RequestKey::const_new("\"");
+    for character in key.chars() {
+        if matches!(character, '"' | '\\') {
+            text.push('\\');
+        }
+        text.push(character);
+    }
+    text.push('"');
+    text
+}
+
+/// The key that `text` spells. Quotes stay if the key could not be written without them, because it
+/// has a blank at an end or is itself in quotes. So no two keys are made one.
+pub fn bare(text: &str) -> RequestKey {
+    let is_writable = |key: &RequestKey| key.trim() == key && unquoted(key).is_none();
+    unquoted(text).filter(is_writable).unwrap_or_else(|| text.into())
+}
+
+fn unquoted(text: &str) -> Option<RequestKey> {
+    let mut characters = text.strip_prefix('"')?.strip_suffix('"')?.chars();
+    let mut key = RequestKey::default();
+    while let Some(character) = characters.next() {
+        key.push(match character {
+            '"' => return None,
+            '\\' => characters.next().filter(|escaped| matches!(escaped, '"' | '\\'))?,
+            _ => character,
+        });
+    }
+    Some(key)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_in_quotes_is_the_same_key() {
+        assert_eq!(quoted(r#"a"b\c"#), r#""a\"b\\c""#);
+        for key in ["invoice-17", "a b", r#"a"b\c"#, "\"", r#""a"b""#, r#""a\n""#, r#""a\""#] {
+            assert_eq!([bare(key), bare(&quoted(key))], [key, key]);
+        }
+    }
+
+    #[test]
+    fn quotes_that_a_key_needs_are_kept() {
+        for text in [r#"" a""#, r#""a ""#, r#""\"a\"""#] {
+            assert_eq!(bare(text), text);
+        }
+    }
+}

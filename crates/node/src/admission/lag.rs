@@ -1,0 +1,117 @@
+//! How long work is waiting, on this node and on those that its transactions pass through.
+//!
+//! A transaction visits many nodes, so the slowest sets the rate for all. A node that lags tells the
+//! peers that it is in touch with. One of another region passes that on within its own, whose votes
+//! depend on the same leaders. A dead node says nothing, and so causes no alarm.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hopwire_model::{ControllerId, GroupId, Moment, NodeId};
+use hopwire_protocol::{Message, ToNode};
+use hopwire_task::timing::MEASURE_LAG_EVERY;
+use hopwire_task::{Outputs, View};
+
+const SAMPLES: usize = 4;
+/// Nobody is told that a lag has gone.
+const BELIEVED_FOR: Duration = MEASURE_LAG_EVERY.saturating_mul(4);
+/// A threshold brings a lag down, and should go on being for the nodes that had it.
+const BLAMED_FOR: Duration = Duration::from_secs(1);
+/// If more than one in so many controllers lag, most transactions would meet one, after work that is
+/// then lost.
+const FEW_CONTROLLERS: usize = 5;
+/// Programs keep away from a node that has lagged, and read from replicas in other regions. That costs
+/// each a round trip, and is the only work that can be moved at once.
+const SPARED_FOR: Duration = Duration::from_secs(5);
+/// So that the rest have room for it. In a cluster of up to six none is spared.
+const NODES_PER_SPARED: usize = 4;
+
+/// The work that a threshold holds back.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub enum Scope {
+    #[default]
+    All,
+    Only(Vec<ControllerId>),
+}
+
+#[derive(Default)]
+pub struct Lag {
+    /// The latest samples. Only the least of them counts, as in CoDel: a queue that has just been
+    /// short is from a hiccup, and will go by itself.
+    own: [Duration; SAMPLES],
+    /// Each with when it was heard.
+    heard: BTreeMap<NodeId, (Duration, Moment)>,
+}
+
+impl Lag {
+    /// Tells `peers` of any lag above `notable`.
+    pub fn note_own(
+        &mut self,
+        sample: Duration,
+        notable: Duration,
+        peers: impl Iterator<Item = NodeId>,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        self.own.rotate_right(1);
+        self.own[0] = sample;
+        self.heard.retain(|_, (_, at)| view.now < *at + BELIEVED_FOR);
+        if self.own() >= notable {
+            peers.for_each(|peer| out.send(peer, Message::Node(ToNode::Lag(view.me, self.own()))));
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        (at, lag): (NodeId, Duration),
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        self.heard.insert(at, (lag, view.now));
+        if !view.is_near(from) {
+            let neighbours = view.placement().nodes_in(view.placement().region(view.me));
+            for neighbour in neighbours.filter(|&node| node != view.me) {
+                out.send(neighbour, Message::Node(ToNode::Lag(at, lag)));
+            }
+        }
+    }
+
+    pub fn note_laggards(&self, from: Duration, view: &View) {
+        let heard = self.heard.iter().map(|(&node, &(lag, _))| (node, lag));
+        for (node, _) in heard.chain([(view.me, self.own())]).filter(|&(_, lag)| lag >= from) {
+            view.peers.note_lag(node, view.now + BLAMED_FOR);
+            let others = || view.placement().nodes().filter(|&it| it != node);
+            let spared = others().filter(|&it| view.peers.is_spared(it, view.now)).count();
+            if (spared + 1) * NODES_PER_SPARED + 2 <= others().count() {
+                view.peers.spare(node, view.now + SPARED_FOR);
+            }
+        }
+    }
+
+    /// The controllers that a threshold should be for, if any node lags.
+    pub fn scope(view: &View) -> Option<Scope> {
+        let (map, lags) = (view.placement(), |node| view.peers.lags(node, view.now));
+        let laggards = |group: GroupId| map.replicas(group).nodes().filter(|&it| lags(it)).count();
+        // Every request is dated by the quicker two of the directory's nodes.
+        if lags(view.me) || laggards(GroupId::Directory) > 1 {
+            return Some(Scope::All);
+        }
+        let hit = Vec::from_iter(map.controller_ids().filter(|&it| laggards(it.into()) > 0));
+        let all = map.controller_ids().count();
+        let are_few = hit.len() < all && hit.len() <= (all / FEW_CONTROLLERS).max(1);
+        (!hit.is_empty()).then_some(if are_few { Scope::Only(hit) } else { Scope::All })
+    }
+
+    pub fn worst(&self) -> Duration {
+        self.heard.values().map(|&(lag, _)| lag).fold(self.own(), Duration::max)
+    }
+
+    pub fn last_sample(&self) -> Duration {
+        self.own[0]
+    }
+
+    pub fn own(&self) -> Duration {
+        self.own.into_iter().min().unwrap_or_default()
+    }
+}

@@ -1,0 +1,192 @@
+//! Every message, by the task that it is for.
+
+use bytes::Bytes;
+use hopwire_lane::{Grants, HandOver, HandOverId, Reply};
+use hopwire_model::{Archived, Caller, ControllerId, FileId, GroupId, NodeId, Piece};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Fetch, Fetched, Forwarded, Found, LeaderRequest, LeaseNews, Participants, Read, Report, Run,
+    RunResult, Stay, ToNode,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// For the executor.
+    Job(Job),
+    /// For a program that waits where it is.
+    Fetched(Box<Fetched>),
+    /// For the task that keeps the node's leased versions.
+    Leases(LeaseNews),
+    /// For the gateway with this index.
+    Gateway(u8, ToGateway),
+    /// For the lanes beside this controller's leader.
+    Lane(ControllerId, ToLane),
+    Replica(GroupId, ToReplica),
+    Node(ToNode),
+    Forwarded(Forwarded),
+}
+
+/// Work that takes its payer's turn, and reads from one controller first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Job {
+    Run(Box<Run>),
+    Fetch(Box<Fetch>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToGateway {
+    RunResult(Box<RunResult>),
+    Report(Report),
+    LaneReply(HandOverId, Reply),
+    Found {
+        read: u64,
+        found: Box<Found>,
+    },
+    /// A read waits on an attempt in doubt, about which this controller does not answer.
+    HeldUp {
+        read: u64,
+        by: ControllerId,
+    },
+    /// A read that has little time waits on an attempt with these other participants.
+    WaitsFor {
+        read: u64,
+        others: Participants,
+    },
+    /// The answer to [`ToNode::Hail`].
+    Hailed {
+        read: u64,
+        node: NodeId,
+    },
+    /// This node's replica cannot read its copy of what a read needs.
+    MetDamage {
+        read: u64,
+        node: NodeId,
+    },
+    /// A read needs the archive, which has failed this replica.
+    ArchiveFailed {
+        read: u64,
+    },
+    /// A read came to a controller that does not own all of its keys.
+    Misrouted {
+        read: u64,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToLane {
+    HandOver(Box<HandOver>),
+    Grants(ControllerId, Grants),
+    Report(Report),
+    /// A program that went to fetch copies is back.
+    RunResult(Box<RunResult>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ToReplica {
+    Consensus(hopwire_consensus::Message),
+    /// A follower passes it on, once.
+    ForLeader {
+        sender: Address,
+        request: LeaderRequest,
+    },
+    Report(Report),
+    Read(Box<Read>),
+    Repair(Repair),
+    /// Only for the directory's replicas.
+    Directory(hopwire_directory::Message),
+    /// The sender's replica of this group has stopped, though its node has not. Said again and again.
+    Stopped,
+    ArchiveCheck(Box<ArchiveCheck>),
+    /// The sender has heard of a renewal, and lacks the leases that it extends.
+    AskLeases,
+}
+
+/// Between the replicas of one group.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Repair {
+    /// Asks for a piece of a file, since the sender's is damaged.
+    AskCopy(Piece),
+    Copy {
+        piece: Piece,
+        bytes: Bytes,
+    },
+}
+
+/// Between a controller's leader, which has put a file in the archive, and a follower.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ArchiveCheck {
+    Verify(Archived),
+    /// Without an objection, the follower has read the whole copy, and it matches its own file.
+    Verdict {
+        file: FileId,
+        name: String,
+        objection: Option<String>,
+    },
+}
+
+/// Of a task that launches programs, or asks about attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    pub node: NodeId,
+    pub task: Task,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Task {
+    Gateway(u8),
+    Lanes(ControllerId),
+    Replica(ControllerId),
+}
+
+impl Message {
+    /// Whether it may be large, and nothing urgent depends on its keeping its place in line.
+    pub fn is_bulk(&self) -> bool {
+        match self {
+            Self::Replica(_, ToReplica::Consensus(message)) => message.is_bulk(),
+            Self::Replica(_, ToReplica::Repair(_)) => true,
+            Self::Gateway(_, ToGateway::Found { found, .. }) => {
+                matches!(**found, Found::Stretch { .. } | Found::Kind { .. })
+            }
+            Self::Forwarded(forwarded) => forwarded.is_bulk,
+            _ => false,
+        }
+    }
+}
+
+impl Task {
+    pub fn report(self, report: Report) -> Message {
+        match self {
+            Self::Gateway(index) => Message::Gateway(index, ToGateway::Report(report)),
+            Self::Lanes(host) => Message::Lane(host, ToLane::Report(report)),
+            Self::Replica(of) => Message::Replica(of.into(), ToReplica::Report(report)),
+        }
+    }
+
+    /// `None` for a replica, since none launches programs.
+    pub fn run_result(self, result: RunResult) -> Option<Message> {
+        let result = Box::new(result);
+        match self {
+            Self::Gateway(index) => Some(Message::Gateway(index, ToGateway::RunResult(result))),
+            Self::Lanes(host) => Some(Message::Lane(host, ToLane::RunResult(result))),
+            Self::Replica(_) => None,
+        }
+    }
+}
+
+impl Job {
+    /// Whose turn it takes, and whose fuel it burns.
+    pub fn payer(&self) -> &Caller {
+        match self {
+            Self::Run(run) => run.payer(),
+            Self::Fetch(fetch) => &fetch.pass.payer.caller,
+        }
+    }
+
+    pub fn stay(&mut self) -> &mut Stay {
+        match self {
+            Self::Run(run) => &mut run.stay,
+            Self::Fetch(fetch) => &mut fetch.stay,
+        }
+    }
+}

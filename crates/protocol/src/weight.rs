@@ -1,0 +1,107 @@
+//! About how much memory a message takes while it waits.
+
+use std::sync::Arc;
+
+use hopwire_model::{Caller, Claim, ControllerId, NodeId, Record, Verdict, Version, Write};
+
+use crate::{
+    Ending, Failure, Fetched, Job, LeaderRequest, Message, Part, Pool, Run, RunResult, Stay,
+};
+
+/// Whatever waits counts as at least this much, so no payer can fill a queue with small things.
+pub const BYTES_PER_WAITER: usize = 8 << 10;
+/// An object's name and bookkeeping.
+const BYTES_PER_OBJECT: usize = 128;
+
+impl Run {
+    pub fn bytes(&self) -> usize {
+        let program = self.suspended.as_ref().map_or(0, |(_, program)| {
+            let objects: usize = program.object_sizes().map(|it| BYTES_PER_OBJECT + it).sum();
+            program.program_bytes() + objects + BYTES_PER_OBJECT * program.prefetched().len()
+        });
+        let copies: usize = self.stay.copies.values().map(|it| of_version(&it.version)).sum();
+        let stops = size_of_val(self.journey.stops.as_slice());
+        let journey = stops + BYTES_PER_OBJECT * self.journey.at_hand.len();
+        self.invocation.call.arguments.len() + journey + program + copies
+    }
+
+    /// For a program that is about to wait, or has grown while waiting. False if it has no room.
+    pub fn take_portion(&mut self, pool: &Pool) -> bool {
+        self.stay.portion = None;
+        self.stay.portion = pool.take(Some(self.payer()), self.bytes()).map(Arc::new);
+        self.stay.portion.is_some()
+    }
+}
+
+impl Job {
+    pub fn bytes(&self) -> usize {
+        match self {
+            Self::Run(run) => run.bytes(),
+            Self::Fetch(fetch) => BYTES_PER_OBJECT * fetch.needs.len(),
+        }
+    }
+
+    /// As [`Run::take_portion`].
+    pub fn take_portion(&mut self, pool: &Pool) -> bool {
+        self.stay().portion = None;
+        let portion = pool.take(Some(self.payer()), self.bytes()).map(Arc::new);
+        let Stay { portion: held, .. } = self.stay();
+        *held = portion;
+        held.is_some()
+    }
+
+    /// What to tell whoever waits for it, if it has found no room.
+    pub fn turn_away(self, at: Option<ControllerId>) -> Option<(NodeId, Message)> {
+        let failure = Failure::OverMemoryShare(at);
+        match self {
+            Self::Run(run) => {
+                let Run { home, journey, .. } = *run;
+                let result = RunResult { journey, ending: Ending::TurnedAway(failure) };
+                Some((home.node, home.task.run_result(result)?))
+            }
+            Self::Fetch(fetch) => {
+                let fetched = Fetched { id: fetch.id, answer: Err(failure) };
+                Some((fetch.asker, Message::Fetched(Box::new(fetched))))
+            }
+        }
+    }
+}
+
+impl LeaderRequest {
+    /// Whose it is, and its bytes, if it can be large. All of those are sent again if they are dropped.
+    /// A lane's is nobody's.
+    pub fn weight(&self) -> Option<(Option<&Caller>, usize)> {
+        match self {
+            Self::Prepare(prepare) => {
+                let alone = prepare.parts.first().filter(|_| prepare.lane().is_none());
+                Some((alone.map(|it| &it.payer.caller), prepare.parts.iter().map(of_part).sum()))
+            }
+            Self::CommitSnapshot(_, record, _) => {
+                Some((Some(&record.call.caller), of_record(record)))
+            }
+            Self::Reserve(reserve) => Some((None, BYTES_PER_OBJECT * reserve.asks.len())),
+            _ => None,
+        }
+    }
+}
+
+fn of_part(part: &Part) -> usize {
+    let of_claim = |claim: &Claim| match &claim.write {
+        Some(Write::Put(_, plain)) => BYTES_PER_OBJECT + plain.len(),
+        _ => BYTES_PER_OBJECT,
+    };
+    let receipt = part.receipt.as_ref().map_or(0, |receipt| of_record(&receipt.record));
+    receipt + part.claims.iter().map(of_claim).sum::<usize>()
+}
+
+fn of_record(Record { call, verdict, appended, .. }: &Record) -> usize {
+    let answer = match verdict {
+        Verdict::Returned(result) => result.len(),
+        Verdict::Refused { message, .. } => message.len(),
+    };
+    call.arguments.len() + answer + BYTES_PER_OBJECT * appended.len()
+}
+
+fn of_version(version: &Version) -> usize {
+    BYTES_PER_OBJECT + version.state.as_ref().map_or(0, |state| state.plain.len())
+}

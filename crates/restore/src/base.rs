@@ -1,0 +1,196 @@
+//! A base is a restore's pass over a backup, stopped at one cut and kept in an archive.
+//!
+//! ```text
+//! CLUSTER_ID/prepared-FORMAT/latest             the hash and the length of the latest base
+//! CLUSTER_ID/prepared-FORMAT/base-HASH          a base, which names the one before it
+//! CLUSTER_ID/prepared-FORMAT/controller-N/...   the stores' files, which later bases share
+//! ```
+//!
+//! Only `latest` is ever replaced, and only once all that it names has been read back. Every base
+//! that it can name is sound, so two writers need no lock.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hopwire_backup::{Backup, Expiry, Hash, Id};
+use hopwire_model::encoding::{FORMAT, decode, encode};
+use hopwire_model::letter::Letter;
+use hopwire_model::{HistoryId, KeyRange, ObjectId};
+use hopwire_server::ObjectArchive;
+use hopwire_server::config::ArchiveUrl;
+use hopwire_storage::{Bucket, Image};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::terms::{history_id, id_of};
+use crate::{Cut, Error, Progress, Result};
+
+const LATEST: &str = "latest";
+const LINK_BYTES: u64 = 40;
+
+/// All that the pass knows at a cut. The default is the beginning of history.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Base {
+    /// It has every transaction up to here, and no other.
+    pub through: HistoryId,
+    pub previous: Option<Link>,
+    /// Of each of the backup's ranges. They tell this past from another of the same cluster.
+    pub last_transactions: Vec<HistoryId>,
+    /// The stores have dropped tombstones by it.
+    pub dated_id_window: Duration,
+    pub progress: Progress,
+    /// The lines of `halves.jsonl`.
+    pub halves: String,
+    /// Each is encoded, with the transaction that last wrote it.
+    pub letters: Vec<(ObjectId, Vec<u8>, HistoryId)>,
+    pub controllers: Vec<ControllerBase>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ControllerBase {
+    pub keys: KeyRange,
+    pub expiry: Expiry,
+    /// The state machine, with no letter in it yet.
+    pub state: Bytes,
+    pub image: Image,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Link {
+    hash: [u8; 32],
+    length: u64,
+}
+
+/// One cluster's bases in one archive.
+#[derive(Clone)]
+pub struct Bases {
+    pub bucket: Arc<dyn Bucket>,
+    /// It begins with a slash, so that names in it mean the same to a restored cluster.
+    folder: String,
+    url: String,
+}
+
+/// A base that a cut can be built on.
+pub struct Prepared {
+    pub(crate) bases: Bases,
+    pub(crate) base: Base,
+    pub(crate) link: Link,
+}
+
+impl Base {
+    pub fn letters(&self) -> impl Iterator<Item = (ObjectId, (Letter, HistoryId))> {
+        self.letters.iter().map(|(id, plain, sent)| {
+            (id.clone(), (Letter::decode(plain).expect("it passed its checksum"), *sent))
+        })
+    }
+}
+
+impl Prepared {
+    /// The latest at or below `cut`, whose sources must have a backup.
+    pub fn find(cut: &Cut, url: &ArchiveUrl) -> Result<Self> {
+        // Above the backup's cut, transactions are judged and not merely copied.
+        let at = cut.at.min(backup_of(cut).cut().unwrap_or_default());
+        let found = Bases::open(cut, url)?.find(cut, at)?;
+        found.ok_or_else(|| Error::NotPrepared(url.to_string()))
+    }
+
+    /// A cluster that is built on it must have as many.
+    pub fn controllers(&self) -> u16 {
+        self.base.controllers.len() as u16
+    }
+
+    pub(crate) fn check_window(&self, dated_id_window: Duration) -> Result<()> {
+        let other = || self.bases.unusable("it has another window for dated ids");
+        (self.base.dated_id_window == dated_id_window).then_some(()).ok_or_else(other)
+    }
+}
+
+impl Bases {
+    pub fn open(cut: &Cut, url: &ArchiveUrl) -> Result<Self> {
+        let cluster = backup_of(cut).identity().cluster;
+        let id = hopwire_server::config::ClusterId(cluster.0);
+        let archive = ObjectArchive::open(url, Path::new("."), id).map_err(failed)?;
+        let folder = format!("/{cluster}/prepared-{FORMAT}");
+        Ok(Self { bucket: Arc::new(archive), folder, url: url.to_string() })
+    }
+
+    /// The latest at or below `at`. It must be of the past that the backup of `cut` has.
+    pub fn find(&self, cut: &Cut, at: Id) -> Result<Option<Prepared>> {
+        let mut next = self.latest()?;
+        while let Some(link) = next {
+            let base = self.read(link)?;
+            if id_of(base.through) > at {
+                next = base.previous;
+            } else if base.last_transactions == last_transactions(cut, id_of(base.through))? {
+                return Ok(Some(Prepared { bases: self.clone(), base, link }));
+            } else {
+                return Err(self.unusable("it has other transactions than this backup"));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn publish(&self, base: &Base) -> Result<()> {
+        let put = |name: &str, bytes: Vec<u8>| {
+            let (name, mut parts) = (self.name(name), std::iter::once(Ok(bytes.into())));
+            self.bucket.put(&name, &mut parts).map_err(failed)
+        };
+        let bytes = encode(base);
+        let link = Link { hash: Hash::of(&bytes).0, length: bytes.len() as u64 };
+        put(&link.name(), bytes)?;
+        self.read(link)?;
+        put(LATEST, [&link.hash[..], &link.length.to_le_bytes()].concat())
+    }
+
+    fn latest(&self) -> Result<Option<Link>> {
+        let bytes = match self.bucket.get(&self.name(LATEST), 0..LINK_BYTES) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            other => other.map_err(failed)?,
+        };
+        let link = bytes.split_first_chunk().and_then(|(&hash, length)| {
+            Some(Link { hash, length: u64::from_le_bytes(length.try_into().ok()?) })
+        });
+        link.map(Some).ok_or_else(|| self.unusable("`latest` is cut short"))
+    }
+
+    fn read(&self, link: Link) -> Result<Base> {
+        let bytes = self.bucket.get(&self.name(&link.name()), 0..link.length).map_err(failed)?;
+        let base = (Hash::of(&bytes).0 == link.hash).then(|| decode(&bytes).ok());
+        base.flatten().ok_or_else(|| self.unusable(&format!("{} is damaged", link.name())))
+    }
+
+    pub fn name(&self, within: &str) -> String {
+        format!("{}/{within}", self.folder)
+    }
+
+    fn unusable(&self, why: &str) -> Error {
+        Error::UnusableBase { archive: self.url.clone(), why: why.into() }
+    }
+}
+
+impl Link {
+    fn name(self) -> String {
+        format!("base-{}", Hash(self.hash))
+    }
+}
+
+/// Of each of the backup's ranges, at or below `through`.
+pub fn last_transactions(cut: &Cut, through: Id) -> Result<Vec<HistoryId>> {
+    let backup = backup_of(cut);
+    let lasts = backup.ranges().par_iter().map(|range| backup.last_transaction(range, through));
+    let lasts: Vec<_> = lasts.collect::<hopwire_backup::Result<_>>()?;
+    let mut lasts = Vec::from_iter(lasts.into_iter().flatten().map(history_id));
+    lasts.sort_unstable();
+    Ok(lasts)
+}
+
+fn backup_of<'a>(cut: &Cut<'a>) -> &'a Backup {
+    cut.sources.backup().expect("a base is of a backup")
+}
+
+fn failed(error: io::Error) -> Error {
+    Error::Archive(error.to_string())
+}

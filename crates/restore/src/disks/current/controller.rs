@@ -1,0 +1,147 @@
+//! One controller, as its best disk has it.
+
+use std::path::PathBuf;
+
+use hopwire_backup::{Expiry, Id};
+use hopwire_consensus::Landmark;
+use hopwire_controller::{Command, StateMachine, Vote, unpack};
+use hopwire_model::{
+    ControllerId, EntryKind, HistoryId, KeyRange, LogEntry, LogPosition, Moment, StoreResult,
+};
+
+use super::copies::Group;
+use super::history::Extended;
+use crate::disks::Holding;
+use crate::terms::id_of;
+use crate::{Error, Result};
+
+pub struct Controller {
+    pub path: PathBuf,
+    pub seems_whole: bool,
+    /// After the part of the log that is known to be committed. A deposed leader's tail may be false.
+    pub committed: Replayed,
+    /// After all of the log.
+    pub logged: Replayed,
+}
+
+pub struct Replayed {
+    pub state: StateMachine,
+    pub history: Extended,
+    /// The splits among the entries, whose children may have no disk yet.
+    pub splits: Vec<Given>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Given {
+    pub child: ControllerId,
+    pub keys: KeyRange,
+    /// The parent has everything of those keys up to here.
+    pub through: Id,
+}
+
+impl Controller {
+    /// `landmark` is the directory's for this group, and `keys` are those that it was founded with.
+    pub fn read(
+        group: &Group,
+        keys: Option<KeyRange>,
+        landmark: Option<&Landmark>,
+        has_whole_directory: bool,
+    ) -> Result<Self> {
+        let commits = group.known_commits.iter().copied().chain(landmark.map(|it| it.position));
+        let (committed, logged) =
+            replay(group, keys, &Vec::from_iter(commits)).map_err(Error::reading(&group.path))?;
+        // Under short members no commit is beyond the landmark, and under full ones each is on every
+        // member's disk. Failing the landmark, each is on two.
+        let has_enough_disks = match landmark.filter(|_| has_whole_directory) {
+            Some(Landmark { members, .. }) => {
+                !members.is_full() || group.survivors(members.replicas) > 0
+            }
+            None => group.survivors(group.log.members) + 1 >= group.log.members.len(),
+        };
+        let seems_whole = has_enough_disks
+            && group.has_all_known_commits()
+            && landmark.is_none_or(|it| group.log.holds(it.position));
+        Ok(Self { path: group.path.clone(), seems_whole, committed, logged })
+    }
+
+    pub fn holding(&self) -> Holding {
+        let [sure, at_most] = [&self.committed, &self.logged].map(|Replayed { state, .. }| {
+            complete_through(closed(state), state.pending().values().map(|it| &it.vote))
+        });
+        let retention = self.committed.state.retention();
+        Holding {
+            path: self.path.clone(),
+            seems_whole: self.seems_whole,
+            surely_complete_through: sure,
+            at_most_complete_through: at_most.max(sure),
+            expiry: Expiry {
+                as_of: 0,
+                expired_before: retention.expired_before().0,
+                expired_under: retention.expired_under(),
+            },
+        }
+    }
+}
+
+fn replay(
+    group: &Group,
+    keys: Option<KeyRange>,
+    commits: &[LogPosition],
+) -> StoreResult<(Replayed, Replayed)> {
+    let state = match &group.store.checkpoint.memory[..] {
+        [] => StateMachine::new(keys),
+        memory => StateMachine::restore(memory, Moment::default())?,
+    };
+    // Two logs that share a term are alike as far as both have it.
+    let is_committed = |LogEntry { position, .. }: &LogEntry| {
+        commits.iter().any(|it| it.term == position.term && it.index >= position.index)
+    };
+    let entries = &group.log.entries;
+    let (sure, unsure) =
+        entries.split_at(entries.iter().rposition(is_committed).map_or(0, |it| it + 1));
+    let mut committed =
+        Replayed { state, history: Extended::new(group.store.clone()), splits: Vec::new() };
+    committed.apply_entries(sure)?;
+    let mut logged = committed.duplicate()?;
+    logged.apply_entries(unsure).map(|()| (committed, logged))
+}
+
+impl Replayed {
+    pub fn duplicate(&self) -> StoreResult<Self> {
+        let state = StateMachine::restore(&self.state.save(), Moment::default())?;
+        Ok(Self { state, history: self.history.clone(), splits: self.splits.clone() })
+    }
+
+    pub fn apply(&mut self, command: &Command) -> StoreResult<()> {
+        self.state.apply(command, &mut self.history, Moment::default())?;
+        self.state.take_letter_news();
+        let keys = self.state.take_child().and_then(|child| child.lineage().keys);
+        if let Some((keys, split)) = keys.zip(self.state.lineage().last_split) {
+            self.splits.push(Given { child: split.child, keys, through: closed(&self.state) });
+        }
+        Ok(())
+    }
+
+    fn apply_entries(&mut self, entries: &[LogEntry]) -> StoreResult<()> {
+        for entry in
+            entries.iter().filter(|it| it.kind == EntryKind::Command && !it.data.is_empty())
+        {
+            unpack(&entry.data)?.iter().try_for_each(|command| self.apply(command))?;
+        }
+        Ok(())
+    }
+}
+
+pub fn closed(state: &StateMachine) -> Id {
+    id_of(HistoryId::cut_at(state.closed_timestamp()))
+}
+
+/// Up to `end`, or to just before the first thing that an `open` vote could add.
+pub fn complete_through<'a>(end: Id, open: impl Iterator<Item = &'a Vote>) -> Id {
+    let changing = open.filter(|vote| vote.changed().next().is_some());
+    changing.map(|vote| id_of(least_id(vote).previous())).fold(end, Id::min)
+}
+
+pub fn least_id(vote: &Vote) -> HistoryId {
+    vote.attempt.committed_at(vote.proposal)
+}

@@ -1,0 +1,167 @@
+//! Folders of today's format, read with the server's own logs, stores and state machines.
+
+mod controller;
+mod copies;
+mod history;
+mod overlay;
+mod shares;
+mod store;
+mod votes;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use hopwire_backup::{ClusterId, Hash, Id, Identity, KeySpace};
+use hopwire_directory::{Catalog, StoppedDirectory};
+use hopwire_format12::Error::{self as DiskError, Damaged, OtherCluster};
+use hopwire_model::{ControllerId, GroupId, Placement};
+use hopwire_server::config::ClusterConfig;
+use hopwire_server::{StoppedDir, open_archive};
+use hopwire_storage::Options;
+use rayon::prelude::*;
+
+use self::controller::Controller;
+use self::copies::Group;
+use self::votes::Controllers;
+use super::Disks;
+use crate::terms::{id_of, listed};
+use crate::transactions::ENCODING;
+use crate::{Error, Result};
+
+/// For all of a node's stores.
+const MEMORY_BYTES: usize = 64 << 20;
+const OPEN_FILES: usize = 64;
+
+/// `unstamped` are data directories that came with `dirs`, and have no stamp of this format.
+pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Result<Disks> {
+    let (path, cluster) = (dirs[0].path().to_owned(), ClusterId(dirs[0].cluster().0));
+    if let Some(other) = dirs.iter().find(|dir| dir.cluster().0 != cluster.0) {
+        let (other, found) = (other.path().into(), ClusterId(other.cluster().0));
+        return Err(OtherCluster { path: other, found, first: path, expected: cluster }.into());
+    }
+    let config = dirs.iter().find_map(StoppedDir::config);
+    let reason = || "no stamp says that it is of this cluster".into();
+    let mut damage =
+        Vec::from_iter(unstamped.into_iter().map(|path| Damaged { path, reason: reason() }));
+    let mut groups = read_groups(&dirs, config.as_ref(), salvage, &mut damage)?;
+    let config = config.map(|(config, _)| config);
+
+    let cached = dirs.iter().filter_map(StoppedDir::catalog);
+    let cached = BTreeMap::from_iter(cached.map(|catalog| (catalog.version(), catalog)));
+    let directory = groups.remove(&GroupId::Directory);
+    let directory =
+        directory.map(|group| Result::Ok((replay(&group, config.as_ref(), &cached)?, group)));
+    let directory = directory.transpose()?;
+    let record = |id| directory.as_ref().and_then(|(state, _)| state.record(id));
+    let groups =
+        Vec::from_iter(groups.into_iter().filter_map(|(id, it)| Some((id.controller()?, it))));
+    let current = directory.as_ref().filter(|(state, group)| {
+        let is_granted =
+            |(id, it): &(_, Group)| record(*id).is_some_and(|own| own.term >= it.log.last.term);
+        group.survivors(group.log.members) > 0
+            && group.has_all_known_commits()
+            && dirs.iter().filter_map(StoppedDir::landmark).all(|it| state.has(it, &group.log))
+            && groups.iter().all(is_granted)
+    });
+    let has_whole_directory =
+        current.is_some_and(|(_, it)| 2 * it.survivors(it.log.members) > it.log.members.len());
+
+    let catalogs =
+        Vec::from_iter(directory.iter().map(|(it, _)| it.catalog()).chain(cached.values()));
+    let newest = catalogs.iter().max_by_key(|catalog| catalog.version());
+    let map = newest
+        .map(|it| Placement::clone(it.placement()))
+        .or(config.as_ref().map(|it| it.placement()));
+    let map = map.ok_or_else(|| Error::NoCatalog(path.display().to_string()))?;
+    let read = groups.par_iter().map(|&(id, ref group)| {
+        let landmark = record(id).map(|record| &record.landmark);
+        Ok((id, Controller::read(group, map.founding_range(id), landmark, has_whole_directory)?))
+    });
+    let mut by_id: BTreeMap<ControllerId, Controller> = read.collect::<Result<_>>()?;
+    let is_unborn = |id| has_whole_directory && record(id).is_some_and(|it| it.leader.is_none());
+    let unborn = map.controller_ids().filter(|&id| is_unborn(id) && !by_id.contains_key(&id));
+    let unborn = unborn.filter(|&id| map.parent(id).is_some()).collect();
+    let (shares, sources) = shares::divide(&mut by_id, &map, is_unborn);
+    Ok(Disks {
+        identity: Identity { cluster, key_space: KeySpace::Hashed, item_encoding: ENCODING },
+        path,
+        possible_copy: dirs
+            .iter()
+            .find(|dir| !dir.is_its_nodes_last())
+            .map(|dir| dir.path().into()),
+        shares,
+        catalogs: catalogs.iter().map(|catalog| listed(catalog)).collect(),
+        has_current_directory: current.is_some(),
+        has_whole_directory,
+        time_ceiling: directory.as_ref().map_or(0, |(state, _)| state.time_ceiling().0),
+        last_deployment: by_id
+            .values()
+            .map(|it| it.committed.state.deployment().0)
+            .max()
+            .unwrap_or(0),
+        accepted_losses_through: Id::default(),
+        format12_through: newest.map(|it| id_of(it.format12_through())).unwrap_or_default(),
+        layout: map.layout(),
+        founding_token: config.as_ref().map(|it| Hash(it.operator_token_hash.0)),
+        receipt_retention: config.as_ref().map(|it| it.receipt_retention),
+        dated_id_window: config.as_ref().map(|it| it.dated_id_window),
+        used_tls: config.as_ref().is_some_and(ClusterConfig::uses_tls),
+        is_for_rehearsal: config.as_ref().is_some_and(|it| it.rehearsal),
+        damage,
+        votes: Box::new(Controllers { by_id, unborn, sources, _locks: dirs }),
+    })
+}
+
+fn read_groups(
+    dirs: &[StoppedDir],
+    config: Option<&(ClusterConfig, PathBuf)>,
+    salvage: bool,
+    damage: &mut Vec<DiskError>,
+) -> Result<BTreeMap<GroupId, Group>> {
+    let archive =
+        config.map(|(config, folder)| open_archive(config, folder).map_err(unreadable(folder)));
+    let options = Options {
+        bucket: archive.transpose()?.flatten(),
+        memory_bytes: MEMORY_BYTES,
+        open_files: OPEN_FILES,
+        reads_block: true,
+        ..Options::default()
+    };
+    let read = |dir| {
+        let mut found = Vec::new();
+        Ok((copies::read(dir, &options, &mut found)?, found))
+    };
+    let mut by_group = BTreeMap::<_, Vec<_>>::new();
+    for (copies, found) in dirs.par_iter().map(read).collect::<Result<Vec<_>>>()? {
+        copies.into_iter().for_each(|copy| by_group.entry(copy.group).or_default().push(copy));
+        damage.extend(found);
+    }
+    if !salvage && !damage.is_empty() {
+        return Err(damage.remove(0).into());
+    }
+    let chosen =
+        by_group.into_iter().map(|(id, copies)| Ok(Group::of(&copies)?.map(|it| (id, it))));
+    chosen.filter_map(Result::transpose).collect()
+}
+
+/// Until its first checkpoint the directory needs the map that the cluster was founded with.
+fn replay<K>(
+    group: &Group,
+    config: Option<&ClusterConfig>,
+    cached: &BTreeMap<K, Catalog>,
+) -> Result<StoppedDirectory> {
+    let unchanged = cached.values().map(Catalog::placement).find(|map| map.version().0 == 0);
+    let founding = config.map(|config| config.placement().into()).or(unchanged.cloned());
+    let mut directory = match &group.store.checkpoint.memory[..] {
+        [] => {
+            StoppedDirectory::founded(founding.ok_or_else(|| Error::NoConfig(group.path.clone()))?)
+        }
+        memory => StoppedDirectory::at_checkpoint(memory).map_err(Error::reading(&group.path))?,
+    };
+    directory.replay(&group.log).map_err(Error::reading(&group.path))?;
+    Ok(directory)
+}
+
+fn unreadable(path: &Path) -> impl FnOnce(std::io::Error) -> DiskError {
+    move |cause| DiskError::Io { path: path.into(), cause }
+}

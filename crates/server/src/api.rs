@@ -1,0 +1,205 @@
+//! The HTTP API. Handlers check what a client asks, put it to the node, and render the answer.
+
+mod access;
+mod activity;
+mod backend;
+mod backup;
+mod catalog;
+mod closing;
+mod cluster;
+mod connections;
+mod draining;
+mod enquiries;
+mod feed;
+mod founding;
+mod index;
+mod inflow;
+mod input;
+mod machines;
+mod memory;
+mod naming;
+mod nodes;
+mod openapi;
+mod pages;
+mod placement;
+mod privacy;
+mod problem;
+mod query;
+mod queue;
+mod quotas;
+mod read;
+mod read_budget;
+mod reading;
+mod renderers;
+mod routes;
+mod scan;
+mod scans;
+mod security_log;
+mod send;
+mod sends;
+mod server;
+mod splitting;
+mod stall;
+mod switches;
+#[cfg(test)]
+mod tests;
+mod tokens;
+mod unread;
+mod unsent;
+mod upgrading;
+mod watch;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use hopwire_directory::Catalog;
+use hopwire_model::{Caller, NodeId};
+use http::{HeaderValue, StatusCode, header};
+use serde::Serialize;
+
+use self::backend::Backend;
+use self::enquiries::Enquiries;
+pub use self::founding::keep_listed;
+use self::memory::{RequestMemory, Reservation};
+use self::privacy::Searches;
+pub use self::problem::error_codes;
+use self::problem::{Limit, Problem};
+use self::queue::{AdmissionQueue, SlowStart};
+use self::renderers::Renderers;
+use self::scans::Scans;
+use self::security_log::FailedLogins;
+pub use self::server::serve;
+use crate::config::{ClusterConfig, NodeAddress};
+use crate::metrics::Metrics;
+use crate::tls::KeyFolder;
+
+/// The part of a node's memory that open requests may take, and again that connections may.
+const MEMORY_PART: u64 = 16;
+const MEMORY_BYTES_MIN: u64 = 128 << 20;
+
+pub struct Api {
+    me: NodeId,
+    config: Arc<ClusterConfig>,
+    folders: Folders,
+    node: Arc<dyn Backend>,
+    metrics: Arc<Metrics>,
+    capacity: Capacity,
+    /// For transactions and reads only: an overloaded node must still obey its operator.
+    memory: RequestMemory,
+    queue: AdmissionQueue,
+    enquiries: Enquiries,
+    failed_logins: FailedLogins,
+    scans: Scans,
+    renderers: Renderers,
+    searches: Searches,
+    watchers: watch::Hub,
+    backup: backup::Reported,
+}
+
+/// What the whole node has to work with. The API's limits grow with it.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    pub threads: usize,
+    pub memory_bytes: u64,
+}
+
+/// A machine that joins is told of what is in them.
+pub struct Folders {
+    pub config: PathBuf,
+    pub keys: KeyFolder,
+}
+
+type Shared = State<Arc<Api>>;
+type Reply = Result<Response, Problem>;
+
+impl Api {
+    pub fn new(
+        me: NodeId,
+        (config, folders): (Arc<ClusterConfig>, Folders),
+        node: impl Backend,
+        metrics: Arc<Metrics>,
+        capacity: Capacity,
+    ) -> Arc<Self> {
+        let node = Arc::new(node);
+        let linked = node.clone();
+        let slow_start = SlowStart::new(capacity.threads, move || linked.is_far());
+        Arc::new(Self {
+            me,
+            config,
+            folders,
+            node: node.clone(),
+            metrics,
+            capacity,
+            memory: RequestMemory::new(capacity.client_bytes()),
+            queue: AdmissionQueue::new(slow_start, move || node.threshold()),
+            enquiries: Enquiries::default(),
+            failed_logins: FailedLogins::default(),
+            scans: Scans::default(),
+            renderers: Renderers::new(capacity.threads),
+            searches: Searches::default(),
+            watchers: watch::Hub::default(),
+            backup: backup::Reported::default(),
+        })
+    }
+
+    fn reserve_for(&self, caller: &Caller) -> Result<Reservation, Problem> {
+        self.memory.reserve(caller, &self.node.catalog())
+    }
+
+    fn count_met(&self, limit: Limit) {
+        self.metrics.limits_met.get_or_create(&[("limit", limit.name())]).inc();
+    }
+
+    /// Where `node` is now, which may not be where it was founded.
+    fn address(&self, catalog: &Catalog, node: NodeId) -> NodeAddress {
+        self.config.address_in(catalog, node)
+    }
+}
+
+impl Capacity {
+    fn client_bytes(self) -> usize {
+        (self.memory_bytes / MEMORY_PART).max(MEMORY_BYTES_MIN) as usize
+    }
+}
+
+fn json(status: StatusCode, body: &impl Serialize) -> Response {
+    json_response(status, render(body))
+}
+
+fn render(body: &impl Serialize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(256);
+    serde_json::to_writer(&mut bytes, body).expect("answers are plain data");
+    if bytes.len() > memory::BLOCK_BYTES {
+        // Only its length is counted.
+        bytes.shrink_to_fit();
+    }
+    bytes
+}
+
+fn json_response(status: StatusCode, body: impl Into<Body>) -> Response {
+    let mut response = Response::new(body.into());
+    *response.status_mut() = status;
+    let content_type = HeaderValue::from_static("application/json");
+    response.headers_mut().insert(header::CONTENT_TYPE, content_type);
+    response
+}
+
+fn ok(body: &impl Serialize) -> Reply {
+    Ok(json(StatusCode::OK, body))
+}
+
+/// For an answer that can be large.
+fn ok_in(memory: Reservation, body: &impl Serialize) -> Reply {
+    rendered_in(memory, render(body))
+}
+
+fn rendered_in(memory: Reservation, json: Vec<u8>) -> Reply {
+    Ok(json_response(StatusCode::OK, memory.hold_until_sent(json)?))
+}
+
+fn text(content_type: &'static str, body: String) -> Reply {
+    Ok(([(header::CONTENT_TYPE, content_type)], body).into_response())
+}

@@ -1,0 +1,67 @@
+//! Closing a cluster and opening it, and the restores that led to it.
+
+use axum::body::Body;
+use axum::extract::State;
+use hopwire_directory::Command;
+use http::request::Parts;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::reading::Reading;
+use super::{Reply, Shared, catalog, input, ok, ok_in};
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Closed {
+    /// While it is, no send or delivery of a letter begins, and members cannot read.
+    closed: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ErasView {
+    /// Oldest first. Empty for a cluster that was not made by a restore.
+    eras: Vec<EraView>,
+    /// After a migration: the transactions up to this cut have the hashes and rules of `FORMAT` 12.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    format12_through: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct EraView {
+    /// The cut to which the cluster was restored.
+    after: String,
+    /// What the history identifiers above that cut end with, up to the next era's.
+    tag: String,
+    /// The transactions from the cut up to here ran before the restore, under identifiers without
+    /// this tag. Others of that time may be missing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    kept_through: Option<String>,
+}
+
+/// Closes the cluster, or opens it. It holds for every request that is made after the answer.
+#[utoipa::path(
+    put, path = "/v1/closed", tag = "cluster", params(input::Seen), request_body = Closed,
+    responses((status = 200, body = Closed, description = "The directory has saved it")),
+)]
+pub async fn set(State(api): Shared, head: Parts, body: Body) -> Reply {
+    let wanted: Closed = input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
+    catalog::replace(&api, &head.headers, Command::SetClosed(wanted.closed)).await?;
+    ok(&wanted)
+}
+
+/// The restores that led to this cluster.
+#[utoipa::path(
+    get, path = "/v1/eras", tag = "audit", params(input::Timeout),
+    responses((status = 200, body = ErasView, description = "One era for each restore")),
+)]
+pub async fn eras(reading: Reading) -> Reply {
+    reading.confirm().await?;
+    let view = |(after, tag, kept_through)| EraView { after, tag, kept_through };
+    let eras = reading.eras().await?.spelled().map(view).collect();
+    let catalog = reading.api.node.catalog();
+    let migrated = Some(catalog.format12_through()).filter(|&cut| cut != Default::default());
+    let format12_through = migrated.map(|cut| catalog.eras().publish(cut).to_string());
+    ok_in(reading.reservation(), &ErasView { eras, format12_through })
+}

@@ -1,0 +1,90 @@
+//! The groups that nothing but an operator, or a node's return, can start again.
+
+use std::collections::BTreeSet;
+
+use hopwire_consensus::{Configuration, Refusal};
+use hopwire_model::{GroupId, NodeId, Placement, ReplicaId};
+use hopwire_protocol::Status;
+use serde::Serialize;
+use utoipa::ToSchema;
+
+#[derive(Serialize, ToSchema)]
+pub struct OutageView<'a> {
+    /// Null for the directory.
+    controller: Option<u16>,
+    /// The nodes that are down, and that it waits for.
+    needs: Vec<&'a str>,
+    /// Empty disks in the place of all those could lose what was acknowledged.
+    at_risk: bool,
+    /// Nodes that have restarted, and wait. It goes on if one of them is started with `--gone` for
+    /// each node that it needs.
+    waiting: Vec<&'a str>,
+    /// No replica that is up has all that was committed.
+    lacks_commits: bool,
+}
+
+impl<'a> OutageView<'a> {
+    pub fn all(map: &'a Placement, statuses: &[Status]) -> Vec<Self> {
+        map.groups().filter_map(|group| Self::of(group, map, statuses)).collect()
+    }
+
+    fn of(group: GroupId, map: &'a Placement, statuses: &[Status]) -> Option<Self> {
+        let of_node = |node: NodeId| statuses.iter().find(|status| status.node == node);
+        let status = |id: ReplicaId| Some(&of_node(id.node)?.replica(group)?.consensus);
+        let is_down = |id: ReplicaId| of_node(id.node).is_none();
+        let awaited = |id| status(id).into_iter().flat_map(|it| it.waiting_for.iter().copied());
+        let is_waiting = |id| awaited(id).any(is_down);
+
+        let replicas = map.replicas(group);
+        let running = || replicas.hosted.into_iter().filter_map(status);
+        let newest =
+            running().filter(|it| !it.configuration.voters.is_empty()).max_by_key(|it| it.last);
+        let placed = Configuration::settled(replicas.epoch, replicas.serving);
+        let configuration = newest.map_or(placed, |it| it.configuration);
+        let is_unable = |it: &hopwire_consensus::Status| {
+            it.leader.is_none() && (it.lacks_commits() || it.refusal == Some(Refusal::LacksVotes))
+        };
+        let is_led = running().any(|it| it.leader.is_some());
+        // Empty disks never found a directory, and none of them can know what it had committed.
+        let is_emptied =
+            group == GroupId::Directory && running().map(|it| it.last.index).max() == Some(0);
+        // A controller's laggard says so in any election, so all its replicas must be unable.
+        let lacks_commits = !is_led
+            && (group == GroupId::Directory || running().all(is_unable))
+            && (is_emptied || running().any(|it| it.lacks_commits()))
+            && !replicas.hosted.into_iter().any(is_waiting);
+        // One replica of a controller that need not wait is enough to claim a term.
+        let goes_on = match group {
+            GroupId::Directory => configuration.is_quorum(|id| !is_down(id) && !is_waiting(id)),
+            GroupId::Controller(_) => {
+                configuration.is_quorum(|id| !is_down(id)) && !running().all(is_unable)
+            }
+        };
+        let voters = || replicas.hosted.into_iter().filter(|&id| configuration.is_voter(id));
+        let needs = voters().chain(voters().flat_map(awaited)).filter(|&id| is_down(id));
+        let down = Vec::from_iter(needs.clone().map(|id| id.node));
+        if !lacks_commits && (goes_on || down.is_empty()) {
+            return None;
+        }
+
+        let could_go_on = !lacks_commits
+            && (group != GroupId::Directory || configuration.is_quorum_without(&down, |_| true));
+        let is_stuck = |&id: &ReplicaId| match group {
+            GroupId::Directory => !is_down(id),
+            GroupId::Controller(_) => is_waiting(id),
+        };
+        Some(Self {
+            controller: group.controller().map(|controller| controller.0),
+            needs: names(needs, map),
+            at_risk: lacks_commits || configuration.is_quorum(is_down),
+            waiting: names(voters().filter(|id| could_go_on && is_stuck(id)), map),
+            lacks_commits,
+        })
+    }
+}
+
+/// A replica may know of a node that this map does not have yet.
+fn names(replicas: impl Iterator<Item = ReplicaId>, map: &Placement) -> Vec<&str> {
+    let nodes = BTreeSet::from_iter(replicas.map(|id| id.node).filter(|&node| map.has_node(node)));
+    nodes.into_iter().map(|node| map.name(node)).collect()
+}

@@ -1,0 +1,110 @@
+//! Taking a node out of the cluster.
+
+use axum::extract::{Query, State};
+use hopwire_balancer::{Objection, objection_to_draining};
+use hopwire_directory::{Catalog, Command};
+use hopwire_model::{NodeId, Standing};
+use http::HeaderMap;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::cluster::survey;
+use super::input::InPath;
+use super::problem::{Code, Problem};
+use super::{Api, Reply, Shared, catalog, ok};
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Options {
+    /// Go ahead even if some controllers will then lie in fewer regions, or outside their home.
+    #[serde(default)]
+    force: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Progress {
+    /// `active`, `draining` or `retired`.
+    #[schema(value_type = String)]
+    standing: Standing,
+    /// How many it still holds.
+    replicas: usize,
+}
+
+/// Moves every replica off a node, and then retires it for good. It returns at once.
+#[utoipa::path(
+    put, path = "/v1/nodes/{name}/drain", tag = "cluster",
+    params(("name" = String, Path, description = "The node's"), Options, super::input::Seen),
+    responses(
+        (status = 200, body = Progress, description = "It has begun, or had already"),
+        (status = 409, body = Problem, description = "It would leave a controller unsafe"),
+    ),
+)]
+pub async fn drain(
+    State(api): Shared,
+    InPath(name): InPath<String>,
+    Query(Options { force }): Query<Options>,
+    headers: HeaderMap,
+) -> Reply {
+    let before = catalog::refreshed(&api).await?;
+    let (map, node) = (before.placement(), latest_named(&before, &name)?);
+    if map.standing(node) == Standing::Active {
+        let statuses = survey(&api).await?;
+        let is_up = |node| statuses.iter().any(|status| status.node == node);
+        let why = match objection_to_draining(map, node, is_up) {
+            Some(Objection::NoRoom(group)) => Some(format!(
+                "no working node is left to take {name}'s replica of {group}; have another join first"
+            )),
+            Some(Objection::NoMajority(group)) => Some(format!(
+                "most replicas of {group} are down, so none can move; bring them back first"
+            )),
+            Some(Objection::WorseLayout(group)) if !force => Some(format!(
+                "no other working node in {} can take {name}'s replica of {group}; have one join \
+                 there first, or force it into another region",
+                map.region_name(map.region(node))
+            )),
+            _ => None,
+        };
+        why.map_or(Ok(()), |why| Err(Code::Unsafe.because(why)))?;
+        let command = Command::SetStanding { node, standing: Standing::Draining };
+        catalog::replace(&api, &headers, command).await?;
+    }
+    progress(&api, node)
+}
+
+/// Stops draining a node. The balancer gives it replicas again.
+#[utoipa::path(
+    delete, path = "/v1/nodes/{name}/drain", tag = "cluster",
+    params(("name" = String, Path, description = "The node's"), super::input::Seen),
+    responses((status = 200, body = Progress, description = "It is active")),
+)]
+pub async fn keep(State(api): Shared, InPath(name): InPath<String>, headers: HeaderMap) -> Reply {
+    let node = latest_named(&*catalog::refreshed(&api).await?, &name)?;
+    let command = Command::SetStanding { node, standing: Standing::Active };
+    catalog::replace(&api, &headers, command).await?;
+    progress(&api, node)
+}
+
+/// How far a node has been drained.
+#[utoipa::path(
+    get, path = "/v1/nodes/{name}/drain", tag = "cluster",
+    params(("name" = String, Path, description = "The node's")),
+    responses((status = 200, body = Progress, description = "Of the latest node of that name")),
+)]
+pub async fn look(State(api): Shared, InPath(name): InPath<String>) -> Reply {
+    progress(&api, latest_named(&*catalog::refreshed(&api).await?, &name)?)
+}
+
+/// Retired or not.
+fn latest_named(catalog: &Catalog, name: &str) -> Result<NodeId, Problem> {
+    let map = catalog.placement();
+    map.node_ids().filter(|&node| map.name(node) == name).last().ok_or_else(|| {
+        Code::UnknownNode
+            .because("this cluster has no such node; `hopwire status` lists those it has")
+    })
+}
+
+fn progress(api: &Api, node: NodeId) -> Reply {
+    let catalog = api.node.catalog();
+    let map = catalog.placement();
+    ok(&Progress { standing: map.standing(node), replicas: map.groups_on(node).count() })
+}

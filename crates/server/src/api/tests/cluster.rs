@@ -1,0 +1,120 @@
+//! What the API makes of the nodes' accounts of themselves. In the example cluster, controller 0 is
+//! on nodes 3 to 5, which are east-2, west-2 and north-2.
+
+use hopwire_model::{Damage, GroupId, Layout, Part, Placement, Repair};
+use hopwire_protocol::ReplicaStatus;
+
+use super::*;
+
+fn replica(group: impl Into<GroupId>, leader: Option<u16>, term: u64) -> ReplicaStatus {
+    ReplicaStatus {
+        awaits_a_controller: false,
+        group: group.into(),
+        leader: leader.map(NodeId),
+        consensus: hopwire_consensus::Status { term, ready: true, ..Default::default() },
+        disk: Default::default(),
+        archive: Default::default(),
+        pending: 1,
+        in_doubt: Vec::new(),
+        letters: Default::default(),
+        leases: 0,
+        remembered: 0,
+    }
+}
+
+fn holding(node: u16, replicas: impl IntoIterator<Item = ReplicaStatus>) -> Status {
+    Status { replicas: replicas.into_iter().collect(), ..status_without_replicas(NodeId(node)) }
+}
+
+async fn get(path: &str, statuses: Vec<Status>) -> Value {
+    ask(&format!("GET {path}"), &[TOKEN], "", Answer::Survey(statuses)).await.body
+}
+
+#[tokio::test]
+async fn placement_names_the_leader_of_the_latest_term_and_none_where_nobody_leads() {
+    let claim = |node, term| holding(node, [replica(ControllerId(0), Some(node), term)]);
+    let follower = holding(6, [replica(ControllerId(1), Some(7), 1)]);
+    let placement =
+        get("/v1/placement", vec![claim(3, 7), claim(4, 8), claim(5, 6), follower]).await;
+    let expected = json!({
+        "id": 0,
+        "leader": "west-2",
+        "preferred_leader": "east-2",
+        "replicas": ["east-2", "west-2", "north-2"],
+        "parent": null,
+        "range": {"first": "0000000000000000", "last": "7fffffffffffffff"},
+    });
+    assert_eq!(placement["controllers"][0], expected);
+    assert_eq!(placement["controllers"][1]["leader"], Value::Null);
+    assert_eq!(
+        placement["directory"]["replicas"],
+        json!(["east-1", "east-2", "west-1", "west-2", "north-1"])
+    );
+}
+
+#[tokio::test]
+async fn the_cluster_lists_replicas_that_do_not_run_and_names_detours_and_awaited_peers() {
+    let mut rejoining = replica(ControllerId(0), None, 1);
+    rejoining.consensus.waiting_for = vec![hopwire_model::ReplicaId::founding(NodeId(5))];
+    let detoured = Status { detours: vec![(NodeId(4), NodeId(0))], ..holding(3, [rejoining]) };
+    let cluster = get("/v1/cluster", vec![detoured, holding(4, [])]).await;
+    let [east, west, north] = [3, 4, 5].map(|node| &cluster["nodes"][node]);
+    assert_eq!(east["broken_links"], json!([{"to": "west-2", "through": "east-1"}]));
+    // The directory's comes first, where there is one.
+    let last = |node: &Value| node["replicas"].as_array().unwrap().last().unwrap().clone();
+    assert_eq!(last(east)["waiting_for"], json!(["north-2"]));
+    let state = |node: &Value| json!([node["up"], last(node)["running"]]);
+    let states = json!([east, west, north].map(state));
+    assert_eq!(states, json!([[true, true], [true, false], [false, false]]));
+}
+
+#[test]
+fn a_thousand_replicas_add_series_only_for_their_problems_and_only_so_many() {
+    let render = |controllers, leaderless: u16| {
+        let placement = Placement::even(3, 3, controllers, Layout::Spread).unwrap();
+        let leader = |group: GroupId| group.controller().is_none_or(|id| id.0 >= leaderless);
+        let replicas = placement.groups().map(|it| replica(it, leader(it).then_some(0), 1));
+        Metrics::default().render(&holding(0, replicas), &placement)
+    };
+    let series = |text: &str| text.lines().filter(|line| !line.starts_with('#')).count();
+    let (few, many) = (render(1, 0), render(999, 0));
+    assert_eq!(series(&many), series(&few));
+    assert!(many.contains("\nhopwire_pending_votes 1000\n"), "{many}");
+    assert!(
+        render(999, 1).contains("hopwire_replica_problem{group=\"0\",problem=\"leaderless\"} 1")
+    );
+    assert_eq!(series(&render(999, 999)), series(&few) + 64);
+}
+
+#[test]
+fn a_send_is_counted_in_the_first_bucket_that_holds_it() {
+    let (metrics, answer) = (Metrics::default(), Answer::Failed(Failure::Unknown));
+    for took in [Duration::from_micros(400), Duration::from_secs(60)] {
+        metrics.count_send(&answer, took);
+    }
+    let text = metrics.render(&holding(0, []), &example().placement());
+    for line in ["bucket{le=\"0.0005\"} 1", "bucket{le=\"+Inf\"} 2", "count 2", "sum 60.0004"] {
+        assert!(text.contains(&format!("hopwire_send_seconds_{line}\n")), "{line} in {text}");
+    }
+}
+
+#[test]
+fn a_copy_that_was_set_aside_is_needed_until_three_sound_replicas_are_as_far() {
+    let group = GroupId::Directory;
+    let copy = crate::data_dir::SetAside { path: Default::default(), group, index: 7 };
+    let is_superseded_after = |spoil: fn(&mut ReplicaStatus)| {
+        let mut replicas = [(); 3].map(|()| replica(group, Some(0), 1));
+        replicas.iter_mut().for_each(|it| it.consensus.applied = copy.index);
+        spoil(&mut replicas[2]);
+        copy.is_superseded(&Vec::from_iter(
+            (0..).zip(replicas).map(|(node, it)| holding(node, [it])),
+        ))
+    };
+    assert!(is_superseded_after(|_| {}));
+    assert!(!is_superseded_after(|it| it.consensus.applied -= 1));
+    assert!(!is_superseded_after(|it| it.consensus.ready = false));
+    assert!(!is_superseded_after(|it| {
+        let damage = Damage { part: Part::Other, what: "a hole".into() };
+        it.disk.repairs.push(Repair { damage, wanted: Vec::new(), is_stuck: false });
+    }));
+}

@@ -1,0 +1,78 @@
+//! What finishing an upgrade waits for.
+
+use hopwire_protocol::Build;
+
+use super::scripted::{self, Script};
+use super::*;
+use crate::{PROTOCOL, Protocols};
+
+const NEXT: u32 = PROTOCOL + 1;
+
+/// Every node speaks the next protocol and has saved `requires`, but the last is as given.
+fn survey(requires: u32, last: Option<(u32, u32)>) -> Answer {
+    let count = example().nodes.len();
+    let builds = std::iter::repeat_n((NEXT, requires), count - 1).chain(last);
+    let status = |(node, (newest, requires))| Status {
+        build: Build {
+            speaks: Protocols { oldest: PROTOCOL, newest },
+            requires,
+            ..Build::default()
+        },
+        ..status_without_replicas(NodeId(node))
+    };
+    Answer::Survey((0..).zip(builds).map(status).collect())
+}
+
+/// Returns the status, the message, and the commands that were given. The last survey is repeated.
+async fn finish(surveys: &[Answer]) -> (u16, String, Vec<Command>) {
+    let (api, Script { mut requests, .. }) = scripted::start();
+    let headers = HeaderMap::from_iter([(http::header::AUTHORIZATION, TOKEN.1.parse().unwrap())]);
+    let body = Body::from(json!({ "protocol": NEXT }).to_string());
+    let mut finishing =
+        std::pin::pin!(crate::api::upgrading::finish(axum::extract::State(api), headers, body));
+    let mut surveys = surveys.iter().chain(surveys.last().into_iter().cycle());
+    let mut commands = Vec::new();
+    loop {
+        let (request, pending) = tokio::select! {
+            Some(asked) = requests.recv() => asked,
+            reply = &mut finishing => return match reply {
+                Ok(response) => (response.status().as_u16(), String::new(), commands),
+                Err(problem) => (problem.status().as_u16(), problem.message().into(), commands),
+            },
+        };
+        if let Asked::Command(command, _) = &request {
+            commands.push(command.clone());
+        }
+        pending.answer(match request {
+            Asked::Survey => surveys.next().unwrap().clone(),
+            _ => Answer::Directory(Ok(())),
+        });
+    }
+}
+
+#[tokio::test]
+async fn an_upgrade_is_not_finished_while_a_node_is_old_or_silent() {
+    let name = example().nodes.pop().unwrap().name;
+    for (last, why) in [(Some((PROTOCOL, PROTOCOL)), "speaks"), (None, "is silent")] {
+        let (status, message, commands) = finish(&[survey(PROTOCOL, last)]).await;
+        assert_eq!((status, commands.len()), (409, 0));
+        assert!(message.contains(&format!(": {name}, which {why}")), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn a_protocol_is_used_once_every_node_has_saved_that_it_is_required() {
+    let (unsaved, saved) = (Some((NEXT, PROTOCOL)), Some((NEXT, NEXT)));
+    let (status, _, commands) =
+        finish(&[survey(PROTOCOL, unsaved), survey(NEXT, unsaved), survey(NEXT, saved)]).await;
+    assert_eq!(status, 200);
+    assert!(matches!(commands[..], [Command::RequireProtocol(NEXT), Command::UseProtocol(NEXT)]));
+}
+
+#[tokio::test]
+async fn a_node_that_goes_back_during_the_finish_keeps_the_new_protocol_from_being_used() {
+    let (shown, gone_back) = (Some((NEXT, PROTOCOL)), Some((PROTOCOL, PROTOCOL)));
+    let (status, _, commands) = finish(&[survey(PROTOCOL, shown), survey(NEXT, gone_back)]).await;
+    assert_eq!(status, 504);
+    assert!(matches!(commands[..], [Command::RequireProtocol(NEXT)]));
+}

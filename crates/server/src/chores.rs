@@ -1,0 +1,151 @@
+//! What a node does on a schedule. A chore may wait for a disk or a replica, so no worker does one.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use hopwire_model::{StoreError, StoreResult};
+use hopwire_node::Request;
+use hopwire_protocol::{Answer, Build};
+use hopwire_storage::{Storage, Usage};
+use tokio::task::spawn_blocking;
+use tracing::{info, warn};
+
+use crate::data_dir::{DataDir, SetAside};
+use crate::disk_space::DiskSpace;
+use crate::handle::{NodeHandle, Touch};
+use crate::host::Host;
+use crate::metrics::Metrics;
+use crate::progress::Progress;
+use crate::{NodeError, clock};
+
+const EVERY: Duration = Duration::from_millis(100);
+const CHECK_STAMPS_EVERY: Duration = Duration::from_secs(1);
+/// At the least.
+const KEEP_ASIDE_FOR: Duration = Duration::from_secs(60);
+/// A status grows with the number of replicas, so it is taken less often when there are many.
+const REPLICAS_PER_STATUS: usize = 50;
+
+/// These touch the disk, which may be slow to answer.
+pub fn keep_disk(
+    host: &Host,
+    directory: &DataDir,
+    storage: &Storage,
+    mut space: DiskSpace,
+    mut build: Build,
+) -> StoreResult<()> {
+    let mut cached = directory.cached_catalog().map(|catalog| catalog.version());
+    let mut stamps_checked = Instant::now();
+    while !host.pool.is_stopping() {
+        match space.room(&host.metrics) {
+            Some(room) => host.node.handle_disk_room(room, clock::now()),
+            None => host.node.handle_disk_nearly_full(clock::now()),
+        }
+        host.pool.announce(clock::now());
+        let catalog = host.node.catalog();
+        // To have a cache at all is to remember every revocation up to some time.
+        let is_worth_it = cached.is_some() || host.last_touch.lock().is_some();
+        if is_worth_it && cached.replace(catalog.version()) != Some(catalog.version()) {
+            directory.cache_catalog(&catalog);
+        }
+        let unsaved = host.unsaved_landmark.lock().take();
+        unsaved.into_iter().for_each(|landmark| directory.cache_landmark(landmark));
+        if stamps_checked.elapsed() >= CHECK_STAMPS_EVERY {
+            stamps_checked = Instant::now();
+            match directory.mend_stamps() {
+                Err(NodeError::Store(error @ StoreError::Failed(_))) => return Err(error),
+                Err(error) => warn!(%error, "cannot check the stamps"),
+                // The last try may have failed, or its file may have gone with the directory.
+                Ok(()) if cached.is_some() => _ = directory.cache_catalog(&catalog),
+                Ok(()) => {}
+            }
+            require_protocol(host, directory, &mut build);
+        }
+        storage.tick(clock::now());
+        note_usage(storage.usage(), &host.metrics);
+        thread::sleep(EVERY);
+    }
+    Ok(())
+}
+
+/// Shuts outdated builds out of the node's connections and its disk, and only then says so.
+fn require_protocol(host: &Host, directory: &DataDir, build: &mut Build) {
+    // Until then its catalog may be the founding one, however often the cluster has been upgraded.
+    if host.last_touch.lock().is_none() {
+        return;
+    }
+    let catalog = host.node.catalog();
+    let required = catalog.protocol().required;
+    if build.requires == required && directory.requires_protocol(required) {
+        return;
+    }
+    host.peers.follow(&catalog);
+    match directory.require_protocol(required) {
+        Ok(()) => build.requires = required,
+        Err(error) => warn!(%error, "cannot save which protocol the cluster requires"),
+    }
+    host.node.note_build(build.clone());
+}
+
+/// Deletes each copy that was set aside, once its group is seen to do without it.
+pub async fn delete_superseded(host: &Arc<Host>, directory: &Arc<DataDir>) {
+    let node = NodeHandle::new(host.clone());
+    loop {
+        let listing = directory.clone();
+        let copies = spawn_blocking(move || listing.copies_set_aside()).await.unwrap_or_default();
+        tokio::time::sleep(KEEP_ASIDE_FOR).await;
+        if copies.is_empty() {
+            continue;
+        }
+        let Answer::Survey(statuses) = node.ask_for(Box::new(()), None, Request::Survey).await
+        else {
+            continue;
+        };
+        for SetAside { path, group, .. } in
+            copies.into_iter().filter(|it| it.is_superseded(&statuses))
+        {
+            match spawn_blocking(move || std::fs::remove_dir_all(path)).await {
+                Ok(Err(error)) => warn!(%group, %error, "cannot delete a copy that was set aside"),
+                _ => info!(%group, "its replicas have all that was set aside here; deleted that"),
+            }
+        }
+    }
+}
+
+fn note_usage(usage: Usage, metrics: &Metrics) {
+    for (purpose, bytes) in [
+        ("heads", usage.heads_bytes),
+        ("filters", usage.filters_bytes),
+        ("unsealed", usage.unsealed_bytes),
+        ("cache", usage.cache_bytes),
+    ] {
+        metrics.storage_memory_bytes.get_or_create(&[("use", purpose)]).set(bytes as i64);
+    }
+    metrics.storage_jobs_waiting.set(usage.disk_jobs_waiting as i64);
+    metrics.archive_gets.inc_by(usage.archive_gets - metrics.archive_gets.get());
+}
+
+/// Notes whether the node is in touch with the directory. It waits for nothing, so it is a task.
+pub async fn keep_touch(host: &Host) {
+    loop {
+        let touch = Touch::current(host);
+        if touch.is_some() {
+            *host.last_touch.lock() = touch;
+            // The catalog that is vouched for may be newer than the last that was announced.
+            host.peers.follow(&host.node.catalog());
+        }
+        host.peers.trust_catalog(touch.is_some());
+        tokio::time::sleep(EVERY).await;
+    }
+}
+
+pub fn report_progress(host: &Host) {
+    let mut progress = Progress::default();
+    while !host.pool.is_stopping() {
+        let (status, catalog) = (host.node.status(clock::now), host.node.catalog());
+        progress.report(&status, catalog.placement(), &host.metrics, clock::now());
+        let pause = EVERY * (1 + status.replicas.len() / REPLICAS_PER_STATUS) as u32;
+        host.readiness.note(status.ready, clock::now() + pause);
+        thread::sleep(pause);
+    }
+}

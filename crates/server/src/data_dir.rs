@@ -1,0 +1,307 @@
+//! A node's data directory: whose it is, and what is in it.
+//!
+//! ```text
+//! stamp, stamp-HEX   the cluster and node that it belongs to, and its format
+//! protocol-N         an empty file: only a build that speaks the highest N may run here
+//! catalog            a cache of the directory's catalog
+//! landmark           how far the directory had come
+//! certificate        the latest that it was given; losing it is harmless
+//! origin             by which a restore tells this directory from a copy
+//! gone               what `--gone` said at its last start
+//! retired            an empty file: it must never run again
+//! data/
+//!   log/             the write-ahead log of all its replicas
+//!   log.end          how far that was durable
+//!   directory/       one replica's history and checkpoint
+//!   controller-N/    and so on
+//! set-aside/         copies that it no longer runs, each laid out as `data` is
+//! ```
+//!
+//! The log's files and the manifests name their owner too, so lost stamps cost nothing.
+
+mod offline;
+mod origin;
+mod protocol;
+mod set_aside;
+mod stamps;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File, Metadata, Permissions, TryLockError};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use hopwire_directory::{Catalog, CatalogVersion, Landmark};
+use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, NodeId, SavedLog};
+use hopwire_node::Found;
+use hopwire_storage::fs::OsFileSystem;
+use hopwire_storage::{Options, Owner, Room, Storage, Wal, WalOptions};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tracing::warn;
+
+pub use self::offline::{Copies, StoppedDir, open_archive};
+pub(crate) use self::protocol::check_not_outdated;
+pub use self::set_aside::SetAside;
+use self::stamps::Stamps;
+use crate::config::{ClusterConfig, write_privately};
+use crate::tls::Chain;
+use crate::{NodeError, frame};
+
+const CATALOG: &str = "catalog";
+const LANDMARK: &str = "landmark";
+const CERTIFICATE: &str = "certificate";
+const GONE: &str = "gone";
+const RETIRED: &str = "retired";
+const DATA: &str = "data";
+const LOG: &str = "log";
+
+/// Locked for as long as this exists.
+pub struct DataDir {
+    path: PathBuf,
+    lock: Mutex<File>,
+    stamps: Stamps,
+    /// The last catalog that this process has saved.
+    cached: Mutex<Option<CatalogVersion>>,
+}
+
+/// Writes the disk of one founding member. Nothing else founds a cluster: a node that finds its
+/// directory empty waits to be filled by its peers.
+pub fn found(data_dir: &Path, config: &ClusterConfig, node: NodeId) -> Result<(), NodeError> {
+    config.validate()?;
+    let directory = DataDir::lock(data_dir, config, node)?;
+    if directory.stamps.count()? > 0 || data_dir.join(DATA).exists() {
+        return Err(NodeError::AlreadyFounded(data_dir.into()));
+    }
+    let placement = config.placement();
+    let founding =
+        |group| (group, hopwire_consensus::founding_log(placement.replicas(group).into()));
+    let writes = placement.groups_on(node).map(founding);
+    directory.open_log(Room::default())?.0.write(&Vec::from_iter(writes))?;
+    directory.cache_catalog(&config.founding_catalog());
+    Ok(())
+}
+
+/// Whether some node has run in `data_dir`, or been founded there.
+pub fn holds_data(data_dir: &Path) -> bool {
+    [DATA, RETIRED].iter().any(|name| data_dir.join(name).exists())
+}
+
+impl DataDir {
+    pub fn is_retired(path: &Path) -> bool {
+        path.join(RETIRED).exists()
+    }
+
+    /// Creates the directory if it is missing, and changes nothing in it.
+    pub fn lock(path: &Path, config: &ClusterConfig, node: NodeId) -> Result<Self, NodeError> {
+        let lock = Mutex::new(make_and_lock(path)?);
+        let stamps = Stamps::new(Arc::new(OsFileSystem), path, config, node);
+        stamps.count()?;
+        protocol::saved(path)?.map_or(Ok(()), protocol::check_spoken)?;
+        check_not_outdated(config.founding_protocol)?;
+        Ok(Self { path: path.into(), lock, stamps, cached: Mutex::default() })
+    }
+
+    /// From then on, no build that is older than `version` can lock it.
+    pub fn require_protocol(&self, version: u32) -> Result<(), NodeError> {
+        protocol::save(&self.path, version).map_err(|cause| self.unusable(cause))
+    }
+
+    pub fn requires_protocol(&self, version: u32) -> bool {
+        protocol::saved(&self.path).is_ok_and(|saved| saved >= Some(version))
+    }
+
+    /// What the log's files and the manifests name.
+    pub fn owner(&self) -> Owner {
+        self.stamps.owner()
+    }
+
+    /// Stamps the directory if it is new. A group that has written nothing is not among the logs.
+    /// Nothing is changed if any part is another's.
+    pub fn open_log(&self, room: Room) -> Result<(Wal, BTreeMap<GroupId, SavedLog>), NodeError> {
+        let (fs, owner, stamps) =
+            (Arc::new(OsFileSystem), Some(self.owner()), self.stamps.count()?);
+        let stores =
+            Storage::new(fs.clone(), Options { owner, memory_bytes: 0, ..Options::default() });
+        self.stores()?
+            .into_iter()
+            .try_for_each(|group| stores.check_origin(&self.replica(group)))?;
+        let options = WalOptions { owner, room, ..WalOptions::new(rand::random()) };
+        let opened = Wal::open(fs, &self.path.join(DATA).join(LOG), options)?;
+
+        self.close_to_others().map_err(|cause| self.unusable(cause))?;
+        if stamps == 0 {
+            self.set_catalog_aside().map_err(|cause| self.unusable(cause))?;
+            self.stamps.write()?;
+        }
+        self.mend_stamps().map(|()| opened)
+    }
+
+    /// For a node that has opened its log. A founder's disk is not marked, since it is made to be copied.
+    pub fn mark_as_original(&self) {
+        if let Err(error) = origin::note(&self.path) {
+            warn!(%error, "cannot mark the data directory; a restore will take it for a copy");
+        }
+    }
+
+    /// Where the store of this group's replica is.
+    pub fn replica(&self, group: GroupId) -> PathBuf {
+        self.path.join(DATA).join(hopwire_storage::folder_name(group))
+    }
+
+    /// Every group of which anything is here.
+    pub fn find_replicas(
+        &self,
+        logs: &BTreeMap<GroupId, SavedLog>,
+    ) -> Result<BTreeMap<GroupId, Found>, NodeError> {
+        let stores = self.stores()?.into_iter().map(|group| (group, Found::FilesAlone));
+        Ok(stores.chain(logs.iter().map(|(&group, log)| (group, Found::of(log)))).collect())
+    }
+
+    fn stores(&self) -> Result<Vec<GroupId>, NodeError> {
+        let entries = match fs::read_dir(self.path.join(DATA)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+            entries => entries.map_err(|cause| self.unusable(cause))?,
+        };
+        Ok(entries.flatten().filter_map(|entry| group_of(&entry.path())).collect())
+    }
+
+    /// Lets a restarted node find replaced machines, and replay its log, before the directory answers.
+    pub fn cached_catalog(&self) -> Option<Catalog> {
+        frame::decode(&fs::read(self.path.join(CATALOG)).ok()?).ok()
+    }
+
+    /// Returns whether this or a later one is now safe on the disk.
+    pub fn cache_catalog(&self, catalog: &Catalog) -> bool {
+        let (mut cached, version) = (self.cached.lock(), Some(catalog.version()));
+        if *cached < version && self.cache(CATALOG, catalog) {
+            *cached = version;
+        }
+        *cached >= version
+    }
+
+    pub fn cached_landmark(&self) -> Option<Landmark> {
+        frame::decode(&fs::read(self.path.join(LANDMARK)).ok()?).ok()
+    }
+
+    pub fn cache_landmark(&self, landmark: Landmark) {
+        self.cache(LANDMARK, &landmark);
+    }
+
+    /// Those of the names given with `--gone` that the last start was not given too. A flag that is left
+    /// in a supervisor's command would otherwise revoke a healthy machine after the next power cut.
+    pub fn newly_gone<'a>(&self, names: &'a [String], has_logs: bool) -> Vec<&'a String> {
+        let last: Option<Vec<String>> = match fs::read(self.path.join(GONE)) {
+            Ok(bytes) => frame::decode(&bytes).ok(),
+            // Neither an empty disk nor a bad sector can tell how its node was last started.
+            Err(error) => (has_logs && error.kind() == ErrorKind::NotFound).then(Vec::new),
+        };
+        let is_new = |name: &&String| last.as_ref().is_some_and(|last| !last.contains(name));
+        let (new, stale): (Vec<_>, Vec<_>) = names.iter().partition(is_new);
+        for name in stale {
+            warn!(
+                "ignoring --gone {name}, which may be left over from an earlier start; \
+                 if you mean it, start this node once without it, and then with it"
+            );
+        }
+        new
+    }
+
+    pub fn note_gone(&self, names: &[String]) {
+        self.cache(GONE, &names);
+    }
+
+    pub fn cached_certificate(&self) -> Option<Chain> {
+        let chain: Vec<Vec<u8>> =
+            frame::decode(&fs::read(self.path.join(CERTIFICATE)).ok()?).ok()?;
+        Some(chain.into_iter().map(Into::into).collect())
+    }
+
+    pub fn cache_certificate(&self, chain: &Chain) {
+        self.cache(CERTIFICATE, &Vec::from_iter(chain.iter().map(|der| der.to_vec())));
+    }
+
+    /// Returns whether it is safe on the disk. A power cut leaves the old one or the new.
+    fn cache(&self, name: &str, value: &impl Serialize) -> bool {
+        let save = || write_privately(&self.path.join(name), &frame::encode_file(value)?);
+        save()
+            .inspect_err(|error| warn!(%error, "cannot cache the {name}; carrying on without"))
+            .is_ok()
+    }
+
+    /// For a directory whose log has been opened, and which is therefore known to be this node's. It is
+    /// made and locked again if it has gone. An error of the store's means that the disk has failed.
+    pub fn mend_stamps(&self) -> Result<(), NodeError> {
+        let (mut lock, id) = (self.lock.lock(), |it: Metadata| (it.dev(), it.ino()));
+        let locked = lock.metadata().map_err(|cause| self.unusable(cause))?;
+        if fs::metadata(&self.path).map(id).ok() != Some(id(locked)) {
+            warn!("found damage: the data directory is gone; making it again");
+            *lock = make_and_lock(&self.path)?;
+            *self.cached.lock() = None;
+        }
+        if self.stamps.count()? < 2 {
+            warn!("found damage: a stamp is unreadable; writing it again");
+            self.stamps.write()?;
+        }
+        Ok(())
+    }
+
+    /// Beside no stamp it may be another cluster's, whose tokens must not work here. Or it may be the
+    /// only copy of this one's.
+    fn set_catalog_aside(&self) -> io::Result<()> {
+        let aside = unused_name(&self.path, &format!("{CATALOG}.found-"));
+        match fs::rename(self.path.join(CATALOG), &aside) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+            renamed => renamed?,
+        }
+        warn!(
+            kept_as = %aside.display(),
+            "not using a catalog that lay beside no stamp; if it is this cluster's and is needed, \
+             stop the node and rename it to `catalog`"
+        );
+        Ok(())
+    }
+
+    /// A new disk's mount point is open to all, and may be another user's to change.
+    fn close_to_others(&self) -> io::Result<()> {
+        if let Err(error) = fs::set_permissions(&self.path, Permissions::from_mode(0o700)) {
+            warn!(%error, "cannot close the data directory to other users; closing what is in it");
+        }
+        fs::set_permissions(self.path.join(DATA), Permissions::from_mode(0o700))
+    }
+
+    fn unusable(&self, cause: io::Error) -> NodeError {
+        NodeError::Directory { path: self.path.clone(), cause }
+    }
+}
+
+fn make_and_lock(path: &Path) -> Result<File, NodeError> {
+    let unusable = |cause| NodeError::Directory { path: path.into(), cause };
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let lock = made.and_then(|()| File::open(path)).map_err(unusable)?;
+    lock.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => NodeError::DirectoryInUse(path.into()),
+        TryLockError::Error(cause) => unusable(cause),
+    })?;
+    Ok(lock)
+}
+
+/// The group whose store's name `path` begins with.
+fn group_of(path: &Path) -> Option<GroupId> {
+    match path.file_name()?.to_str()?.split('.').next()? {
+        "directory" => Some(GroupId::Directory),
+        name => {
+            let id = name.strip_prefix("controller-")?.parse().ok();
+            id.filter(|&id| id < CONTROLLERS_MAX).map(|id| ControllerId(id).into())
+        }
+    }
+}
+
+/// `prefix` and the first number that makes a new name in `dir`.
+fn unused_name(dir: &Path, prefix: &str) -> PathBuf {
+    let mut names = (1_u64..).map(|number| dir.join(format!("{prefix}{number}")));
+    names.find(|name| !name.exists()).expect("the numbers do not end")
+}

@@ -1,0 +1,99 @@
+//! Data directories in which no node runs, as a restore reads and writes them.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use hopwire_directory::{Catalog, Landmark};
+use hopwire_model::GroupId;
+use hopwire_storage::{Bucket, Owner};
+
+use super::set_aside::SET_ASIDE;
+use super::stamps::Stamp;
+use super::{CATALOG, DATA, DataDir, LANDMARK, LOG, group_of, origin, protocol};
+use crate::archive::ObjectArchive;
+use crate::config::{ClusterConfig, ClusterId};
+use crate::{NodeError, frame};
+
+/// No node can start in it for as long as this exists, and nothing here writes to it.
+pub struct StoppedDir {
+    path: PathBuf,
+    stamp: Stamp,
+    _lock: File,
+}
+
+/// One log, and the stores that go with it.
+pub struct Copies {
+    pub log: PathBuf,
+    /// Where each store is, or would be under its [`hopwire_storage::folder_name`].
+    pub folder: PathBuf,
+    pub stores: Vec<GroupId>,
+}
+
+impl StoppedDir {
+    /// `None` if it has no stamp of today's shape.
+    pub fn lock(path: &Path) -> Result<Option<Self>, NodeError> {
+        let unusable = |cause| NodeError::Directory { path: path.into(), cause };
+        let lock = File::open(path).map_err(unusable)?;
+        lock.try_lock_shared().map_err(|error| match error {
+            TryLockError::WouldBlock => NodeError::DirectoryInUse(path.into()),
+            TryLockError::Error(cause) => unusable(cause),
+        })?;
+        protocol::saved(path)?.map_or(Ok(()), protocol::check_not_outdated)?;
+        Ok(Stamp::find(path)?.map(|stamp| Self { path: path.into(), stamp, _lock: lock }))
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Whether its node has retired, or ran in this very directory since this machine last started.
+    pub fn is_its_nodes_last(&self) -> bool {
+        DataDir::is_retired(&self.path) || origin::is_original(&self.path)
+    }
+
+    pub fn cluster(&self) -> ClusterId {
+        self.stamp.cluster
+    }
+
+    pub fn owner(&self) -> Owner {
+        self.stamp.owner()
+    }
+
+    /// The cluster's configuration and its folder, if that is where `init` and `dev` put it, or right beside.
+    pub fn config(&self) -> Option<(ClusterConfig, PathBuf)> {
+        let read = |above: &Path| {
+            let config = ClusterConfig::load(&above.join("cluster.toml")).ok()?;
+            (config.cluster_id == self.stamp.cluster).then(|| (config, above.into()))
+        };
+        std::path::absolute(&self.path).ok()?.ancestors().skip(1).take(2).find_map(read)
+    }
+
+    pub fn catalog(&self) -> Option<Catalog> {
+        frame::decode(&fs::read(self.path.join(CATALOG)).ok()?).ok()
+    }
+
+    pub fn landmark(&self) -> Option<Landmark> {
+        frame::decode(&fs::read(self.path.join(LANDMARK)).ok()?).ok()
+    }
+
+    /// Those that it ran, and then those that it has set aside.
+    pub fn copies(&self) -> Vec<Copies> {
+        let list =
+            |dir: &Path| fs::read_dir(dir).into_iter().flatten().flatten().map(|it| it.path());
+        let describe = |folder: PathBuf| {
+            let stores = list(&folder).filter(|it| it.extension().is_none());
+            let stores = stores.filter_map(|it| group_of(&it)).collect();
+            Copies { log: folder.join(LOG), stores, folder }
+        };
+        let aside = list(&self.path.join(SET_ASIDE)).filter(|it| it.is_dir());
+        [self.path.join(DATA)].into_iter().chain(aside).map(describe).collect()
+    }
+}
+
+/// `folder` is where `config` lies.
+pub fn open_archive(config: &ClusterConfig, folder: &Path) -> io::Result<Option<Arc<dyn Bucket>>> {
+    let Some(archive) = &config.archive else { return Ok(None) };
+    Ok(Some(Arc::new(ObjectArchive::open(&archive.url, folder, config.cluster_id)?)))
+}

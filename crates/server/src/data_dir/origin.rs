@@ -1,0 +1,38 @@
+//! Tells the directory that a node ran in from a copy of it, which the node may have outlived.
+//!
+//! A starting node notes what the system calls two of its files. A copy's are other files, and files that
+//! were written over have another change time. A snapshot is on another device, or under another boot.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::{fs, io};
+
+use super::stamps::STAMP;
+use super::{DATA, LOG};
+use crate::config::write_privately;
+
+const ORIGIN: &str = "origin";
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
+pub fn note(dir: &Path) -> io::Result<()> {
+    write_privately(&dir.join(ORIGIN), identity(dir)?.as_bytes())
+}
+
+pub fn is_original(dir: &Path) -> bool {
+    identity(dir).is_ok_and(|own| fs::read_to_string(dir.join(ORIGIN)).is_ok_and(|it| it == own))
+}
+
+fn identity(dir: &Path) -> io::Result<String> {
+    let end = fs::metadata(dir.join(DATA).join(LOG).with_extension("end"))?;
+    let stamp = fs::metadata(dir.join(STAMP))?;
+    let born = end.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+    Ok(format!(
+        "{} {} {} {}.{} {}",
+        end.dev(),
+        end.ino(),
+        born.unwrap_or_default().as_nanos(),
+        stamp.ctime(),
+        stamp.ctime_nsec(),
+        fs::read_to_string(BOOT_ID).unwrap_or_default(),
+    ))
+}

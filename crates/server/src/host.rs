@@ -1,0 +1,181 @@
+//! Joins a [`Node`] to the machine: feeds it what arrives, and obeys its outputs.
+
+use std::sync::Arc;
+
+use hopwire_directory::Landmark;
+use hopwire_model::{Moment, NodeId, Time};
+use hopwire_node::{Io, Node, Output, Threshold};
+use hopwire_storage::FileStore;
+use parking_lot::Mutex;
+
+use crate::answers::Answers;
+use crate::batching::Cadence;
+use crate::clock;
+use crate::handle::Touch;
+use crate::indexing::IndexMail;
+use crate::log_thread::LogQueue;
+use crate::metrics::Metrics;
+use crate::observe::{Gatherings, Glance, Observer, Wanted};
+use crate::peer::{Channel, Outbox, Peers};
+use crate::pool::{Job, Pool, SocketId};
+use crate::readiness::Readiness;
+use crate::renewal::Renewal;
+use crate::replicas::{Order, Orders, Stopped};
+use crate::wire::{Console, Wire};
+
+/// What all of a node's threads share.
+pub struct Host {
+    pub node: Node<FileStore>,
+    pub pool: Arc<Pool>,
+    pub cadence: Arc<Cadence>,
+    pub peers: Arc<Peers>,
+    pub log: LogQueue,
+    pub answers: Answers,
+    pub orders: Orders,
+    pub threshold: Mutex<Option<Threshold>>,
+    pub last_touch: Mutex<Option<Touch>>,
+    pub unsaved_landmark: Mutex<Option<Landmark>>,
+    pub readiness: Readiness,
+    pub observer: Observer,
+    /// `None` without TLS.
+    pub renewal: Option<Renewal>,
+    pub gatherings: Mutex<Gatherings>,
+    pub index_mail: IndexMail,
+    pub metrics: Arc<Metrics>,
+}
+
+pub struct Worker {
+    of_node: hopwire_node::Worker,
+    arrived: Vec<Wire>,
+    outbox: Outbox,
+}
+
+/// The machine, as one thread has it.
+pub struct ThreadIo<'a> {
+    host: &'a Host,
+    outbox: &'a mut Outbox,
+}
+
+impl Host {
+    pub fn io<'a>(&'a self, outbox: &'a mut Outbox) -> ThreadIo<'a> {
+        ThreadIo { host: self, outbox }
+    }
+
+    /// It waits for each replica's turn to end.
+    pub fn glance(&self, wanted: Wanted) -> Glance {
+        let (status, holdups) = (self.node.status(clock::now), self.node.holdups());
+        self.observer.glance(status, holdups, wanted, clock::now())
+    }
+
+    fn handle_console(&self, from: NodeId, message: Console) {
+        match message {
+            Console::AskGlance { gathering, wanted } => {
+                let reply = Console::Glance { gathering, glance: Box::new(self.glance(wanted)) };
+                self.peers.send(from, Channel::Main, &Wire::Console(reply), clock::now());
+            }
+            Console::Glance { gathering, glance } => {
+                self.gatherings.lock().pass_on(gathering, *glance);
+            }
+        }
+    }
+}
+
+impl Job for Host {
+    type Worker = Worker;
+
+    fn worker(&self) -> Worker {
+        Worker { of_node: self.node.worker(), arrived: Vec::new(), outbox: Outbox::default() }
+    }
+
+    fn read(&self, worker: &mut Worker, socket: SocketId) {
+        let mut for_server = Vec::new();
+        self.peers.receive(socket, &mut worker.arrived, |from, arrived| {
+            let messages = arrived.drain(..).filter_map(|wire| match wire {
+                Wire::Node(message) => Some(message),
+                other => {
+                    for_server.push((from, other));
+                    None
+                }
+            });
+            self.node.handle_messages(from, messages, &mut self.io(&mut worker.outbox));
+        });
+        // A glance can be slow, so it waits until others may read the socket again.
+        for (from, wire) in for_server {
+            match (wire, &self.renewal) {
+                (Wire::Console(message), _) => self.handle_console(from, message),
+                (Wire::Indexing(message), _) => self.index_mail.handle_message(from, message),
+                (Wire::Certification(message), Some(renewal)) => {
+                    renewal.handle_message(self, from, message);
+                }
+                (Wire::Certification(_) | Wire::Node(_), _) => {}
+            }
+        }
+    }
+
+    fn fire_timers(&self, now: Moment) {
+        self.node.fire_timers(now);
+    }
+
+    fn work(&self, worker: &mut Worker) -> bool {
+        let has_worked = self.node.work(&mut worker.of_node, &mut self.io(&mut worker.outbox));
+        if has_worked {
+            self.metrics.turns.inc();
+        }
+        has_worked
+    }
+
+    fn runnable(&self) -> usize {
+        self.node.runnable()
+    }
+
+    fn flush(&self, now: Moment) {
+        self.peers.flush(now);
+        self.answers.flush(now);
+    }
+
+    /// Timers share the ticks too. Each transaction sets several, and none needs to be finer.
+    fn next_due(&self) -> Moment {
+        let timer = self.cadence.interval().tick(self.node.next_wakeup());
+        timer.min(self.peers.next_due()).min(self.answers.next_due())
+    }
+}
+
+impl Io for ThreadIo<'_> {
+    fn now(&self) -> Moment {
+        clock::now()
+    }
+
+    fn wall(&self) -> Time {
+        clock::wall()
+    }
+
+    fn obey(&mut self, output: Output) {
+        let host = self.host;
+        match output {
+            Output::Send { message, .. } if host.peers.withholds(&message) => {}
+            Output::Send { to, message } => {
+                let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Main };
+                self.outbox.add(&host.peers, to, channel, &Wire::Node(message));
+            }
+            Output::Write { group, write } => host.log.write(group, write),
+            Output::Answer { ticket, answer, trace } => {
+                host.answers.push(ticket, (answer, trace), host.cadence.interval());
+            }
+            Output::Remember(landmark) => *host.unsaved_landmark.lock() = Some(landmark),
+            Output::CatalogChanged(catalog) => host.peers.follow(&catalog),
+            Output::Threshold(threshold) => *host.threshold.lock() = threshold,
+            Output::Stopped { group, error, has_forgotten_nothing } => {
+                let stopped = Stopped { group, error, has_forgotten_nothing };
+                drop(host.orders.send(Order::Restart(stopped)));
+            }
+            Output::Open(group) => drop(host.orders.send(Order::Open(group))),
+            Output::Delete(group) => drop(host.orders.send(Order::Delete(group))),
+        }
+    }
+
+    fn end_outputs(&mut self) {
+        if !self.outbox.is_empty() {
+            self.outbox.dispatch(&self.host.peers, clock::now());
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! One node as a process: everything with I/O around [`hopwire_node::Node`].
+//!
+//! | Threads | What they do |
+//! |---|---|
+//! | `worker`, one for each core and one more | Read peers' sockets, run the node's turns, write to peers |
+//! | `http`, one for every four cores | Serve clients |
+//! | `log` | Writes and syncs the log that all the replicas share |
+//! | `storage`, `archive` | Checkpoints, cold reads and uploads, at a lower priority |
+//! | `indexer` | Keeps indexes and watched changes, if any program declares them |
+//! | `stderr` | Writes log lines to a pipe, a socket or a terminal |
+//! | The main one | Dials and accepts peers, and waits for a signal |
+//! | `replicas`, `chores`, `progress`, `renewal` | Start replicas, watch the disk, tell the operator, and renew the certificate |
+//!
+//! Follow a payment through `api::send`, `handle`, `pool` and `host`, from there to `peer` and
+//! `log_thread`, and back through `answers`. Every hand-off on that way obeys `batching`.
+
+mod answers;
+mod api;
+mod archive;
+mod batching;
+mod chores;
+mod clock;
+pub mod config;
+pub mod console;
+mod data_dir;
+mod descriptors;
+mod disk_space;
+mod error;
+mod frame;
+mod handle;
+mod host;
+mod http_threads;
+mod indexing;
+pub mod joining;
+mod listener;
+mod log_thread;
+mod metrics;
+mod observe;
+mod peer;
+mod pool;
+mod process;
+mod progress;
+mod readiness;
+mod renewal;
+mod replicas;
+pub mod stderr;
+pub mod tls;
+mod wire;
+
+pub use hopwire_directory::{Protocols, SPOKEN, WallOffset};
+
+pub use api::error_codes;
+pub use archive::{ObjectArchive, open_s3};
+pub use data_dir::{Copies, DataDir, StoppedDir, found, holds_data, open_archive};
+pub use error::NodeError;
+pub use observe::{OtlpEndpoint, TraceOptions};
+pub use peer::PROTOCOL;
+pub use process::{NodeOptions, RETIRED, run};

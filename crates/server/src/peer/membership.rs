@@ -1,0 +1,211 @@
+//! Who the peers are: the table follows the catalog, and connections follow the table.
+
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use hopwire_directory::{Catalog, CatalogVersion};
+use hopwire_model::{NODES_MAX, NodeId};
+use parking_lot::Mutex;
+use rustls::pki_types::CertificateDer;
+use tokio::sync::{Notify, watch};
+use tracing::info;
+
+use super::Peers;
+use super::handshake::{Hello, ProcessId, Refusal};
+use super::link::Link;
+use super::machine::Machine;
+use crate::{clock, tls};
+
+pub struct Peer {
+    pub name: String,
+    /// By channel.
+    pub links: [Link; 2],
+    pub is_distant: bool,
+    pub delay: Duration,
+    pub is_cut: AtomicBool,
+    /// That the machine has a bar. Senders take no lock for it.
+    pub is_barred: AtomicBool,
+    /// Taken after a link's locks, if both are.
+    pub machine: Mutex<Machine>,
+    /// The last that was let in, or that answered a dial.
+    pub process: Mutex<Option<ProcessId>>,
+}
+
+/// It only grows, so senders read it without a lock.
+pub struct Table {
+    /// By node.
+    peers: Box<[OnceLock<Box<Peer>>]>,
+    count: AtomicUsize,
+    followed: Mutex<Option<CatalogVersion>>,
+    /// The catalog that was followed is known to be the directory's latest word.
+    is_current: AtomicBool,
+    /// This node has lost its catalog, and with it what it knew of revocations.
+    has_forgotten: AtomicBool,
+    retirement: Notify,
+    /// The highest protocol that the cluster is known to require.
+    required: watch::Sender<u32>,
+}
+
+impl Table {
+    pub fn new() -> Self {
+        Self {
+            peers: (0..NODES_MAX).map(|_| OnceLock::new()).collect(),
+            count: AtomicUsize::new(0),
+            followed: Mutex::default(),
+            is_current: AtomicBool::new(false),
+            has_forgotten: AtomicBool::new(false),
+            retirement: Notify::new(),
+            required: watch::Sender::new(0),
+        }
+    }
+
+    pub fn get(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.get(usize::from(node.0))?.get().map(Box::as_ref)
+    }
+
+    pub fn len(&self) -> usize {
+        self.count.load(Acquire)
+    }
+}
+
+impl Peers {
+    /// Takes the directory's word on which nodes there are, and which machines run them.
+    pub fn follow(&self, catalog: &Catalog) {
+        let mut followed = self.table.followed.lock();
+        if *followed >= Some(catalog.version()) {
+            return;
+        }
+        let (is_news, map) = (followed.replace(catalog.version()).is_some(), catalog.placement());
+        for node in map.node_ids() {
+            let machine = Machine::of(node, &self.config, catalog);
+            if node == self.me && machine.bar == Some(Refusal::Retired) {
+                self.handle_retirement();
+            }
+            self.table.peers[usize::from(node.0)].get_or_init(|| {
+                if is_news {
+                    info!(node = map.name(node), address = &*machine.address, "a node has joined");
+                }
+                let is_distant = !map.share_a_region(node, self.me);
+                let delay = if is_distant { self.config.link_delay } else { Duration::ZERO };
+                Box::new(Peer {
+                    name: map.name(node).into(),
+                    links: [delay; 2].map(Link::new),
+                    is_distant,
+                    delay,
+                    is_cut: AtomicBool::new(false),
+                    is_barred: AtomicBool::new(machine.bar.is_some()),
+                    machine: Mutex::new(machine.clone()),
+                    process: Mutex::default(),
+                })
+            });
+            self.set_machine(node, machine);
+        }
+        self.table.count.store(map.node_ids().len(), Release);
+        self.require(catalog.protocol().required);
+    }
+
+    /// Closes the connections to builds that are older than `protocol`, and lets no more be opened.
+    pub(super) fn require(&self, protocol: u32) {
+        self.table.required.send_modify(|required| *required = protocol.max(*required));
+        for link in self.others().flat_map(|node| &self.peer(node).links) {
+            link.outlet.lock().keep_only(|it| it.process.speaks.newest >= protocol);
+        }
+    }
+
+    /// Returns a protocol that this build is too old for, once the catalog or a peer has required it.
+    pub async fn await_outdating(&self) -> u32 {
+        let mut required = self.table.required.subscribe();
+        let outdating = required.wait_for(|&it| it > self.process.speaks.newest).await;
+        *outdating.expect("the table has the sender")
+    }
+
+    /// By an old catalog, a build that seems too new may as well be the cluster's by now.
+    pub(super) fn check_build(&self, ProcessId { speaks, .. }: ProcessId) -> Result<(), Refusal> {
+        let is_current = self.table.is_current.load(Relaxed);
+        let required = *self.table.required.borrow();
+        let is_unfit = speaks.newest < required || (is_current && speaks.oldest > required);
+        if is_unfit { Err(Refusal::Requires(required)) } else { Ok(()) }
+    }
+
+    /// Says whether the last catalog that was followed is known to be the directory's latest.
+    pub fn trust_catalog(&self, is_current: bool) {
+        if !self.table.is_current.swap(is_current, Relaxed) && is_current {
+            self.table.has_forgotten.store(false, Relaxed);
+            self.others().for_each(|node| self.disconnect_strays(node));
+        }
+    }
+
+    /// Until the catalog is trusted, a peer also needs a certificate that has not expired.
+    pub fn note_lost_catalog(&self) {
+        self.table.has_forgotten.store(true, Relaxed);
+    }
+
+    /// Returns once the catalog or a peer has said that this node is retired.
+    pub async fn await_retirement(&self) {
+        self.table.retirement.notified().await;
+    }
+
+    pub(super) fn handle_retirement(&self) {
+        self.table.retirement.notify_one();
+    }
+
+    /// All that may be spoken to, starting after this node.
+    pub fn others(&self) -> impl Iterator<Item = NodeId> {
+        let (me, count) = (self.me.0, self.table.len() as u16);
+        let all = (me + 1..count).chain(0..me).map(NodeId);
+        all.filter(|&node| !self.peer(node).is_barred.load(Relaxed))
+    }
+
+    pub(super) fn address(&self, node: NodeId) -> Arc<str> {
+        self.peer(node).machine.lock().address.clone()
+    }
+
+    /// Whether whoever has shown `certificates` may speak for `node`.
+    pub(super) fn check_machine(
+        &self,
+        node: NodeId,
+        certificates: &[CertificateDer<'static>],
+    ) -> Result<(), Refusal> {
+        let peer = self.table.get(node).ok_or(Refusal::Unknown)?;
+        peer.machine.lock().check(tls::key_in(certificates).as_ref())?;
+        let tls = self.tls.as_ref().filter(|_| self.table.has_forgotten.load(Relaxed));
+        let vouched = tls.map(|tls| tls.identity.check(certificates, &peer.name, clock::wall()));
+        vouched.unwrap_or(Ok(())).map_err(|_| Refusal::Uncertified)
+    }
+
+    /// By an old catalog, a caller at another address may as well have moved there.
+    pub(super) fn check_address(&self, Hello { from, address, .. }: &Hello) -> Result<(), Refusal> {
+        let is_elsewhere = self.table.is_current.load(Relaxed) && *self.address(*from) != **address;
+        if is_elsewhere { Err(Refusal::Elsewhere) } else { Ok(()) }
+    }
+
+    pub(super) fn set_machine(&self, node: NodeId, machine: Machine) {
+        let peer = self.peer(node);
+        let before = std::mem::replace(&mut *peer.machine.lock(), machine.clone());
+        peer.is_barred.store(machine.bar.is_some(), Relaxed);
+        let (name, address) = (&*peer.name, &*machine.address);
+        if machine.bar.is_some() && before.bar.is_none() {
+            info!(node = name, "a node is retired or revoked; closing its connections");
+            let _ = self.downs.send(node);
+        } else if (&before.address, &before.key) != (&machine.address, &machine.key) {
+            info!(node = name, address, "a node has moved");
+        } else {
+            return;
+        }
+        *peer.process.lock() = None;
+        self.disconnect_strays(node);
+    }
+
+    fn disconnect_strays(&self, node: NodeId) {
+        let peer = self.peer(node);
+        let machine = peer.machine.lock().clone();
+        for link in &peer.links {
+            link.outlet.lock().keep_only(|connection| {
+                connection.address == machine.address
+                    && machine.check(connection.key.as_ref()).is_ok()
+            });
+        }
+    }
+}

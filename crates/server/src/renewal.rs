@@ -1,0 +1,176 @@
+//! Keeps a node's certificate from expiring.
+//!
+//! Any node that has the authority's key is a *signer*. It certifies the key and host that its
+//! current catalog lists for whoever asks, and so a revoked machine gets nothing. Links between
+//! nodes need no valid certificate, so a node that was away for long renews like any other.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use hopwire_model::{NodeId, Time};
+use hopwire_protocol::CertificateStatus;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tracing::{info, warn};
+
+use crate::clock;
+use crate::config::{ClusterConfig, NodeAddress};
+use crate::data_dir::DataDir;
+use crate::host::Host;
+use crate::peer::Channel;
+use crate::tls::{Authority, Identity, KeyError, KeyFolder};
+use crate::wire::Wire;
+
+const EVERY: Duration = Duration::from_millis(250);
+/// About once a minute.
+const ROUNDS_PER_WARNING: u32 = 240;
+/// Signers answer at once, so only one that has just started should need more than a round.
+const EAGER_ROUNDS: u32 = 40;
+const ROUNDS_PER_PATIENT_REQUEST: u32 = 8;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Certification {
+    Request,
+    /// In DER.
+    Grant(Vec<u8>),
+}
+
+pub struct Renewal {
+    me: NodeId,
+    config: Arc<ClusterConfig>,
+    keys: KeyFolder,
+    identity: Arc<Identity>,
+    authority: Mutex<Option<Authority>>,
+}
+
+impl Renewal {
+    pub fn new(
+        me: NodeId,
+        config: Arc<ClusterConfig>,
+        keys: KeyFolder,
+        identity: Arc<Identity>,
+        directory: &DataDir,
+    ) -> Self {
+        // One that is damaged, or was for another key, is only renewed sooner.
+        directory.cached_certificate().into_iter().for_each(|chain| drop(identity.adopt(chain)));
+        Self { me, config, keys, identity, authority: Mutex::default() }
+    }
+
+    pub fn run(&self, host: &Host, directory: &DataDir) {
+        let (mut saved, mut rounds, mut rounds_due) = (self.identity.expires(), 0, 0);
+        while !host.pool.is_stopping() {
+            if let Err(error) = self.read_folder()
+                && rounds % ROUNDS_PER_WARNING == 0
+            {
+                warn!(%error, "cannot use a key or a certificate");
+            }
+            rounds = rounds.wrapping_add(1);
+            rounds_due = if self.is_due(host) { self.request(host, rounds_due + 1) } else { 0 };
+            let expires = self.identity.expires();
+            if std::mem::replace(&mut saved, expires) != expires {
+                info!(until = %clock::as_date(expires), "renewed this node's certificate");
+                directory.cache_certificate(&self.identity.chain());
+            }
+            host.node.note_certificate(CertificateStatus {
+                expires,
+                is_overdue: rounds_due >= EAGER_ROUNDS || expires <= clock::wall(),
+                is_signer: self.authority.lock().is_some(),
+            });
+            thread::sleep(EVERY);
+        }
+    }
+
+    pub fn handle_message(&self, host: &Host, from: NodeId, message: Certification) {
+        match message {
+            Certification::Request => {
+                // In this order, the catalog is no older than the one that was vouched for.
+                let is_current = host.node.time_if_current(clock::now).is_some();
+                let catalog = host.node.catalog();
+                if is_current && catalog.is_admitted(from) {
+                    let (name, address) =
+                        (catalog.placement().name(from), self.config.address_in(&catalog, from));
+                    let key = self.config.key_in(&catalog, from);
+                    if let Some(signed) = key.and_then(|key| self.sign(host, name, &address, key)) {
+                        let grant = Wire::Certification(Certification::Grant(signed));
+                        host.peers.send(from, Channel::Main, &grant, clock::now());
+                    }
+                }
+            }
+            Certification::Grant(certificate) => self.adopt(certificate),
+        }
+    }
+
+    /// The operator may bring or take away the authority's key, or bring a certificate, at any time.
+    fn read_folder(&self) -> Result<(), KeyError> {
+        let authority = self.keys.authority_key().exists().then(|| Authority::load(&self.keys));
+        match authority.transpose() {
+            Ok(authority) => *self.authority.lock() = authority,
+            Err(error) => {
+                *self.authority.lock() = None;
+                return Err(error);
+            }
+        }
+        let name = self.config.name(self.me);
+        let path = self.keys.certificate(name);
+        if path.exists() {
+            let adopted = self.identity.adopt(self.keys.chain(name)?);
+            adopted.map_err(|cause| KeyError::Unfit { path, cause })?;
+        }
+        Ok(())
+    }
+
+    /// After a third of its life, which leaves twice as long to mend whatever is in the way.
+    fn is_due(&self, host: &Host) -> bool {
+        let latest = *times(host).end();
+        self.identity.expires().since(latest) < self.config.certificate_lifetime * 2 / 3
+    }
+
+    /// Returns `round`.
+    fn request(&self, host: &Host, round: u32) -> u32 {
+        let own = self.config.node(self.me);
+        let key = own.key.as_ref().expect("a node starts only with the key that is listed");
+        if let Some(certificate) = self.sign(host, &own.name, &own.address, key) {
+            self.adopt(certificate);
+        } else if round < EAGER_ROUNDS || round.is_multiple_of(ROUNDS_PER_PATIENT_REQUEST) {
+            let (request, now) = (Wire::Certification(Certification::Request), clock::now());
+            host.peers.others().for_each(|to| host.peers.send(to, Channel::Main, &request, now));
+            host.pool.announce(now);
+        }
+        if round % ROUNDS_PER_WARNING == EAGER_ROUNDS {
+            warn!(
+                expires = %clock::as_date(self.identity.expires()),
+                "nobody renews this node's certificate; put tls/ca.key on a node that is up"
+            );
+        }
+        round
+    }
+
+    fn sign(
+        &self,
+        host: &Host,
+        name: &str,
+        address: &NodeAddress,
+        key: &hopwire_directory::PublicKey,
+    ) -> Option<Vec<u8>> {
+        let signed =
+            self.authority.lock().as_ref()?.sign(&self.config, (name, address, key), times(host));
+        let signed =
+            signed.inspect_err(|error| warn!(node = name, %error, "cannot certify a node"));
+        Some(signed.ok()?.into_contents())
+    }
+
+    fn adopt(&self, certificate: Vec<u8>) {
+        if let Err(error) = self.identity.adopt(vec![certificate.into()]) {
+            warn!(%error, "was given a certificate that does not fit; check ca.pem and ca.key");
+        }
+    }
+}
+
+/// Clients go by true time. The wall clock may have been stepped, and the cluster's may be behind
+/// after a long outage, but seldom both.
+fn times(host: &Host) -> std::ops::RangeInclusive<Time> {
+    let wall = clock::wall();
+    let cluster = host.node.time_if_current(clock::now).unwrap_or(wall);
+    wall.min(cluster)..=wall.max(cluster)
+}

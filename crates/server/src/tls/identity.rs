@@ -1,0 +1,130 @@
+//! A node's key, and the certificate that it shows for it, which changes while it runs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use hopwire_directory::PublicKey;
+use hopwire_model::{NodeId, Time};
+use parking_lot::RwLock;
+use rustls::client::{
+    ResolvesClientCert, verify_server_cert_signed_by_trust_anchor, verify_server_name,
+};
+use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
+use rustls::sign::CertifiedKey;
+use rustls::{CertificateError, Error, RootCertStore, SignatureScheme};
+
+use super::{Chain, KeyError, KeyFolder, dns_name, provider};
+use crate::clock;
+use crate::config::{ClusterConfig, ClusterId, NodeConfig};
+
+#[derive(Debug)]
+pub struct Identity {
+    cluster: ClusterId,
+    name: String,
+    /// Where clients reach it.
+    host: String,
+    roots: RootCertStore,
+    shown: RwLock<Shown>,
+}
+
+#[derive(Debug)]
+struct Shown {
+    certified: Arc<CertifiedKey>,
+    /// Zero for one that is of no use to clients.
+    expires: Time,
+}
+
+impl Identity {
+    /// A node without a certificate signs its own, which is enough for its peers.
+    pub fn load(folder: &KeyFolder, config: &ClusterConfig, me: NodeId) -> Result<Self, KeyError> {
+        let NodeConfig { name, address, key: listed, .. } = config.node(me);
+        let key = folder.key(name)?;
+        if *listed != Some(key.public()) {
+            return Err(KeyError::Unlisted(folder.node_key(name)));
+        }
+        let unfit = |cause| KeyError::Unfit { path: folder.certificate(name), cause };
+        let certified = CertifiedKey::from_der(vec![key.self_signed()?], key.der(), &provider());
+        let identity = Self {
+            cluster: config.cluster_id,
+            name: name.clone(),
+            host: address.http_socket().map_err(|_| KeyError::Host(address.url.clone()))?.0,
+            roots: folder.roots()?,
+            shown: Shown { certified: certified.map_err(unfit)?.into(), expires: Time(0) }.into(),
+        };
+        if folder.certificate(name).exists() {
+            identity.adopt(folder.chain(name)?).map_err(unfit)?;
+        }
+        Ok(identity)
+    }
+
+    pub fn expires(&self) -> Time {
+        self.shown.read().expires
+    }
+
+    pub fn chain(&self) -> Chain {
+        self.shown.read().certified.cert.clone()
+    }
+
+    /// Shows it on new connections, unless the present one lasts longer. It may have expired.
+    pub fn adopt(&self, chain: Chain) -> Result<(), Error> {
+        let (begins, ends) = validity(&chain)?;
+        self.check(&chain, &self.name, clock::wall().max(begins).min(ends))?;
+        let expires = if check_name(&chain, &self.host).is_ok() { ends } else { Time(0) };
+        let mut shown = self.shown.write();
+        let certified = CertifiedKey::new(chain, shown.certified.key.clone());
+        certified.keys_match()?;
+        if expires >= shown.expires {
+            *shown = Shown { certified: certified.into(), expires };
+        }
+        Ok(())
+    }
+
+    /// Whether the authority vouches for `chain` as that of `node`, at that time.
+    pub fn check(&self, chain: &[CertificateDer<'_>], node: &str, at: Time) -> Result<(), Error> {
+        check_name(chain, &dns_name(node, self.cluster))?;
+        verify_server_cert_signed_by_trust_anchor(
+            &parse(chain)?,
+            &self.roots,
+            &chain[1..],
+            UnixTime::since_unix_epoch(at.since(Time(0))),
+            provider().signature_verification_algorithms.all,
+        )
+    }
+}
+
+impl ResolvesServerCert for Identity {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.shown.read().certified.clone())
+    }
+}
+
+impl ResolvesClientCert for Identity {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.shown.read().certified.clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+pub fn key_in(chain: &[CertificateDer<'_>]) -> Option<PublicKey> {
+    Some(PublicKey(parse(chain).ok()?.subject_public_key_info().to_vec().into()))
+}
+
+fn parse<'a>(chain: &'a [CertificateDer<'_>]) -> Result<ParsedCertificate<'a>, Error> {
+    chain.first().ok_or(Error::NoCertificatesPresented)?.try_into()
+}
+
+fn check_name(chain: &[CertificateDer<'_>], name: &str) -> Result<(), Error> {
+    let name = ServerName::try_from(name).map_err(|_| CertificateError::NotValidForName)?;
+    verify_server_name(&parse(chain)?, &name)
+}
+
+fn validity(chain: &[CertificateDer<'_>]) -> Result<(Time, Time), Error> {
+    let parsed = x509_parser::parse_x509_certificate(chain.first().map_or(&[], |first| first));
+    let validity = parsed.map_err(|_| CertificateError::BadEncoding)?.1.validity().clone();
+    let time = |seconds: i64| Time(0) + Duration::from_secs(seconds.try_into().unwrap_or(0));
+    Ok((time(validity.not_before.timestamp()), time(validity.not_after.timestamp())))
+}

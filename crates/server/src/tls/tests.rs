@@ -1,0 +1,147 @@
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
+
+use tempfile::TempDir;
+
+use super::*;
+use crate::clock;
+use crate::config::tests::example;
+
+const NODE: NodeId = NodeId(3);
+
+/// A cluster with TLS, and all its keys.
+pub struct TestAuthority {
+    pub config: ClusterConfig,
+    keys: KeyFolder,
+    _folder: TempDir,
+}
+
+impl TestAuthority {
+    pub fn new(mut config: ClusterConfig) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let keys = KeyFolder(folder.path().join("tls"));
+        config.set_tls(Some(true));
+        certify_all(&keys, &mut config).unwrap();
+        Self { config, keys, _folder: folder }
+    }
+
+    pub fn tls(&self, node: NodeId) -> Tls {
+        self.load(&self.config, node).unwrap()
+    }
+
+    /// A machine with a new key, and a certificate for it that is in order.
+    pub fn impostor(&self, node: NodeId) -> Tls {
+        let (folder, mut config) = (tempfile::tempdir().unwrap(), self.config.clone());
+        let keys = KeyFolder(folder.path().into());
+        fs::copy(self.keys.authority(), keys.authority()).unwrap();
+        fs::copy(self.keys.authority_key(), keys.authority_key()).unwrap();
+        config.listed_mut().for_each(|node| node.key = None);
+        certify_all(&keys, &mut config).unwrap();
+        Tls::load(&keys, &config, node).unwrap().unwrap()
+    }
+
+    /// The node's own key, with a certificate that expired a day ago.
+    pub fn lapsed(&self, node: NodeId) -> Tls {
+        let listed = self.config.node(node);
+        let subject = (&*listed.name, &listed.address, listed.key.as_ref().unwrap());
+        let then = clock::wall() - self.config.certificate_lifetime - Duration::from_secs(86_400);
+        let signed = Authority::load(&self.keys).unwrap().sign(&self.config, subject, then..=then);
+        fs::write(self.keys.certificate(&listed.name), signed.unwrap().to_string()).unwrap();
+        self.tls(node)
+    }
+
+    fn load(&self, config: &ClusterConfig, node: NodeId) -> Result<Tls, KeyError> {
+        Tls::load(&self.keys, config, node).map(Option::unwrap)
+    }
+}
+
+#[test]
+fn a_node_does_not_start_with_keys_that_others_would_turn_away() {
+    let authority = TestAuthority::new(example());
+    let TestAuthority { config, keys, .. } = &authority;
+    let is_unfit =
+        |config, node| matches!(authority.load(config, node), Err(KeyError::Unfit { .. }));
+    let (name, neighbour) = (config.name(NODE), NodeId(4));
+    let other_cluster = ClusterConfig { cluster_id: example().cluster_id, ..config.clone() };
+    assert!(is_unfit(&other_cluster, NODE));
+    fs::copy(keys.certificate(name), keys.certificate(config.name(neighbour))).unwrap();
+    assert!(is_unfit(config, neighbour));
+    fs::copy(keys.node_key(name), keys.node_key(config.name(neighbour))).unwrap();
+    assert!(matches!(authority.load(config, neighbour), Err(KeyError::Unlisted(_))));
+    fs::copy(TestAuthority::new(example()).keys.authority(), keys.authority()).unwrap();
+    assert!(is_unfit(config, NODE));
+}
+
+#[test]
+fn a_node_takes_only_a_later_certificate_for_its_own_key() {
+    let authority = TestAuthority::new(example());
+    let (fresh, lapsed) = (authority.tls(NODE).identity, authority.lapsed(NODE).identity);
+    fresh.adopt(lapsed.chain()).unwrap();
+    assert!(lapsed.adopt(authority.impostor(NODE).identity.chain()).is_err());
+    assert!(lapsed.expires() < clock::wall() && clock::wall() < fresh.expires());
+    lapsed.adopt(fresh.chain()).unwrap();
+    assert_eq!(lapsed.chain(), fresh.chain());
+}
+
+#[test]
+fn keys_are_written_privately_and_refused_once_they_are_not() {
+    let authority = TestAuthority::new(example());
+    let config = authority.config.clone();
+    let key = authority.keys.node_key(config.name(NODE));
+    for secret in [&authority.keys.0, &authority.keys.authority_key(), &key] {
+        assert_eq!(fs::metadata(secret).unwrap().permissions().mode() & 0o077, 0);
+    }
+    fs::set_permissions(&key, Permissions::from_mode(0o604)).unwrap();
+    assert!(matches!(authority.load(&config, NODE), Err(KeyError::Exposed(_))));
+}
+
+#[tokio::test]
+async fn a_client_with_the_librarys_defaults_is_not_led_to_a_slow_curve() {
+    let authority = TestAuthority::new(example());
+    let (config, tls) = (&authority.config, authority.tls(NODE));
+    let key = rcgen::KeyPair::from_pem(
+        &fs::read_to_string(authority.keys.node_key(config.name(NODE))).unwrap(),
+    );
+    assert_eq!(key.unwrap().algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+
+    #[expect(deprecated)]
+    let defaults = ClientConfig::builder_with_provider(ring::default_provider().into());
+    let client = tls13(defaults).with_root_certificates(authority.keys.roots().unwrap());
+    let client = TlsConnector::from(Arc::new(client.with_no_client_auth()));
+    let (near, far) = tokio::io::duplex(READ_BYTES);
+    let name = dns_name(config.name(NODE), config.cluster_id).try_into().unwrap();
+    let (near, _far) = tokio::join!(client.connect(name, near), tls.for_clients.accept(far));
+    let group = near.unwrap().get_ref().1.negotiated_key_exchange_group().unwrap();
+    assert_eq!(group.name(), rustls::NamedGroup::X25519);
+}
+
+/// Makes an authority as a company would.
+fn make_with_openssl(keys: &KeyFolder, subject: &str, key: &str) {
+    let mut openssl = std::process::Command::new("openssl");
+    openssl.args("req -x509 -nodes -utf8 -keyout ca.key -out ca.pem -newkey".split(' '));
+    let made = openssl.args(key.split(' ')).args(["-subj", subject]).current_dir(&keys.0).output();
+    assert!(made.as_ref().is_ok_and(|it| it.status.success()), "{made:?}");
+}
+
+#[test]
+fn a_companys_own_authority_signs_whatever_its_name_and_its_place_in_the_file() {
+    let curve = "ec -pkeyopt ec_paramgen_curve:P-256";
+    for (subject, key) in [
+        ("/DC=com/DC=example/CN=CA", curve),
+        ("/O=Börse/OU=IT/OU=Keys/CN=CA", "rsa:2048"),
+        ("/O=Example/CN=CA+serialNumber=7", curve),
+    ] {
+        let TestAuthority { mut config, keys, _folder } = TestAuthority::new(example());
+        let another = fs::read_to_string(keys.authority()).unwrap();
+        make_with_openssl(&keys, subject, key);
+        let own = fs::read_to_string(keys.authority()).unwrap();
+        for authorities in [own.clone(), another.clone() + &own] {
+            fs::write(keys.authority(), authorities).unwrap();
+            certify_all(&keys, &mut config).unwrap();
+            Tls::load(&keys, &config, NODE).unwrap();
+        }
+        fs::write(keys.authority(), another).unwrap();
+        assert!(matches!(certify_all(&keys, &mut config), Err(KeyError::NoAuthorityFor(_))));
+    }
+}

@@ -1,0 +1,12 @@
+//! A store's files: where they are, which of them count, and how they are read and written.
+
+pub mod catalog;
+mod consistency;
+pub mod copies;
+pub mod folder;
+mod kept;
+pub mod leftovers;
+pub mod manifest;
+mod remote;
+pub mod stored;
+pub mod table;

@@ -1,0 +1,173 @@
+//! Decides what to build next.
+//!
+//! Four runs of one length are merged only if they begin at a multiple of their joint length. So
+//! replicas make the same runs at whatever pace each goes, and can repair and fill each other.
+
+use std::sync::Arc;
+
+use hopwire_model::{FileId, FileKind, Part, StoreError, StoreResult};
+use tracing::warn;
+
+use super::build::{self, Build, Built, FAN_IN, Goal};
+use super::shared::Shared;
+use super::{Keeper, lacks_runs};
+use crate::files::stored::Stored;
+
+/// Bounds a merge's memory, and a table of contents, which must fit a message to a peer.
+const RUN_KEYS_MAX: u64 = 12 << 20;
+/// Receipts and dated ids leave a run at a time, so a run spans no more than this part of their stay.
+const RETENTION_PARTS: u32 = 8;
+
+/// At most one of each sort is under way.
+#[derive(Default)]
+pub struct Builds {
+    running: Vec<Goal>,
+    /// Counts the checkpoints taken from peers. A build from before one is of no use.
+    generation: u64,
+    /// The archive failed a rebuild, so none begins until the next tick.
+    pub is_resting: bool,
+    /// Some build did not fit on the disk. It is tried again at the next tick.
+    pub lacks_room: bool,
+}
+
+impl Builds {
+    pub fn are_idle(&self) -> bool {
+        self.running.is_empty()
+    }
+
+    pub fn are_indexing(&self) -> bool {
+        self.has_like(Goal::Runs(0))
+    }
+
+    pub fn abandon(&mut self) {
+        *self = Self { generation: self.generation + 1, ..Self::default() };
+    }
+
+    fn has_like(&self, goal: Goal) -> bool {
+        self.running.iter().any(|it| std::mem::discriminant(it) == std::mem::discriminant(&goal))
+    }
+}
+
+impl Keeper {
+    pub(super) fn start_builds(&mut self, shared: &Arc<Shared>) {
+        if self.builds.lacks_room {
+            return;
+        }
+        let is_sound = |id| !shared.is_damaged(Part::File(id));
+        let progress = &self.catalog.progress;
+        let unindexed = (progress.indexed < progress.sealed).then_some(progress.indexed);
+        let runs = unindexed.filter(|&number| is_sound(FileId::segment(number))).map(Goal::Runs);
+
+        let closing =
+            progress.closings.first().map(|it| it.id).filter(|id| id.end <= progress.indexed);
+        let has_sound_inputs = |&id: &FileId| {
+            let (before, runs) = build::inputs(id, &self.catalog);
+            before.into_iter().chain(runs).all(|input| is_sound(input.id()))
+        };
+        let merge =
+            closing.into_iter().chain(self.merges()).find(has_sound_inputs).map(Goal::Merge);
+
+        let lost = self
+            .mendings
+            .iter()
+            .filter(|(_, it)| !self.builds.is_resting && it.calls_for_a_rebuild());
+        let has_sound_segments = |id: &FileId| id.segments().map(FileId::segment).all(is_sound);
+        let rebuild = lost.map(|(&id, _)| id).find(has_sound_segments).map(Goal::Rebuild);
+
+        for goal in [runs, merge, rebuild].into_iter().flatten() {
+            if self.builds.has_like(goal) {
+                continue;
+            }
+            match Build::new(goal, self.builds.generation, self.catalog.clone(), &self.folder) {
+                Some(build) => {
+                    self.builds.running.push(goal);
+                    build.add_job(shared.clone());
+                }
+                None => self.builds.lacks_room = true,
+            }
+        }
+    }
+
+    /// The shortest first.
+    fn merges(&self) -> Vec<FileId> {
+        let mut merges = Vec::new();
+        for kind in FileKind::RUNS {
+            let origin = if kind == FileKind::Heads { self.catalog.progress.closed } else { 0 };
+            let runs = self.catalog.within(kind, origin..u32::MAX).windows(FAN_IN as usize);
+            merges.extend(runs.filter_map(|runs| self.merge_of(runs, origin)));
+        }
+        merges.sort_by_key(|id| id.end - id.first);
+        merges
+    }
+
+    fn merge_of(&self, runs: &[Arc<Stored>], origin: u32) -> Option<FileId> {
+        let id = FileId { end: runs.last()?.id().end, ..runs[0].id() };
+        let length = id.end - id.first;
+        let are_siblings = (id.first - origin).is_multiple_of(length)
+            && runs.iter().all(|run| (run.id().end - run.id().first) * FAN_IN == length);
+        let span = runs.iter().map(|run| run.description.span).reduce(|a, b| a.join(b))?;
+        let options = &self.folder.node.options;
+        let stay = match id.kind {
+            FileKind::Receipts => Some(options.receipt_retention),
+            FileKind::DatedTombstones => options.dated_id_window.map(|window| 2 * window),
+            _ => None,
+        };
+        let is_small = runs.iter().map(|run| run.description.keys).sum::<u64>() <= RUN_KEYS_MAX
+            && stay
+                .is_none_or(|it| span.highest.time.since(span.lowest.time) <= it / RETENTION_PARTS);
+        (are_siblings && is_small).then_some(id)
+    }
+
+    pub(super) fn take_built(&mut self, built: Built, shared: &Arc<Shared>) -> StoreResult<()> {
+        let Built { goal, generation, files } = built;
+        if generation != self.builds.generation {
+            return Ok(());
+        }
+        self.builds.running.retain(|&running| running != goal);
+        if let Goal::Runs(segment) = goal
+            && let Some(unsaved) = self.unsaved.as_mut().filter(|it| lacks_runs(it))
+        {
+            match &files {
+                Ok(runs) => {
+                    runs.iter().for_each(|run| unsaved.catalog.put(run.clone()));
+                    unsaved.catalog.progress.indexed = segment + 1;
+                }
+                // Damage or a full disk may last, and the log must not grow meanwhile.
+                Err(StoreError::Damaged(_) | StoreError::Full(_)) => self.save(shared)?,
+                Err(_) => {}
+            }
+        }
+        let files = match shared.reporting(files) {
+            Ok(files) => files,
+            Err(StoreError::Damaged(_)) => return Ok(()),
+            Err(StoreError::Full(_)) => {
+                self.builds.lacks_room = true;
+                return Ok(());
+            }
+            Err(error @ StoreError::Unavailable(_)) => {
+                warn!(%error, "a damaged run cannot be made again yet");
+                self.builds.is_resting = true;
+                return Ok(());
+            }
+            Err(error) => return Err(error),
+        };
+        self.is_rearranged = true;
+        for file in files {
+            match goal {
+                Goal::Merge(id) if id.kind == FileKind::Index => self.finish_closing(file, shared),
+                Goal::Runs(_) | Goal::Merge(_) => self.catalog.put(file),
+                Goal::Rebuild(id) => {
+                    // A peer may have mended it meanwhile, and then a merge may have taken it.
+                    if self.catalog.get(id).is_some() && self.mendings.remove(&id).is_some() {
+                        self.catalog.put(file);
+                        self.finish_repair(id, shared);
+                    }
+                }
+            }
+        }
+        if let Goal::Runs(segment) = goal {
+            self.catalog.progress.indexed = segment + 1;
+        }
+        Ok(())
+    }
+}

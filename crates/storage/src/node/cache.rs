@@ -1,0 +1,64 @@
+//! Decompressed blocks, and the contents of files that are not kept open, for all of a node's stores.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use hopwire_model::FileId;
+use quick_cache::sync::DefaultLifecycle;
+use quick_cache::{OptionsBuilder, Weighter};
+
+use crate::format::contents::Contents;
+
+/// Large enough for a closed index's contents.
+const SHARD_BYTES_MIN: usize = 8 << 20;
+const SHARDS_MAX: usize = 16;
+const USUAL_ITEM_BYTES: usize = 16 << 10;
+const ITEM_OVERHEAD_BYTES: usize = 128;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Key {
+    Block {
+        folder: u64,
+        file: FileId,
+        block: u32,
+    },
+    /// Copies of a file may lie differently, which their CRC tells apart.
+    Contents {
+        folder: u64,
+        file: FileId,
+        crc: u32,
+    },
+}
+
+#[derive(Clone)]
+pub enum Cached {
+    Block(Bytes),
+    Contents(Arc<Contents>),
+}
+
+#[derive(Clone)]
+pub struct ByBytes;
+
+impl Weighter<Key, Cached> for ByBytes {
+    fn weight(&self, _: &Key, value: &Cached) -> u64 {
+        let bytes = match value {
+            Cached::Block(block) => block.len(),
+            Cached::Contents(contents) => contents.memory_bytes(),
+        };
+        (bytes + ITEM_OVERHEAD_BYTES) as u64
+    }
+}
+
+/// Its hasher and its shards are fixed, so that a simulation repeats on any machine.
+pub type Cache = quick_cache::sync::Cache<Key, Cached, ByBytes, FixedState>;
+
+pub fn new(bytes: usize) -> Cache {
+    let options = OptionsBuilder::new()
+        .shards((bytes / SHARD_BYTES_MIN).clamp(1, SHARDS_MAX))
+        .estimated_items_capacity((bytes / USUAL_ITEM_BYTES).max(64))
+        .weight_capacity(bytes as u64)
+        .build()
+        .expect("every option is set");
+    Cache::with_options(options, ByBytes, FixedState::default(), DefaultLifecycle::default())
+}

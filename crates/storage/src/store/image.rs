@@ -1,0 +1,110 @@
+//! A whole store in the archive, from which a tool can make another without reading its history.
+//!
+//! Only the files that a vote reads are fetched. All the rest are read in place, as dropped files
+//! are. These calls block, and are for a store with no log and no peers.
+
+use std::collections::BTreeMap;
+
+use hopwire_model::{
+    Archived, Checkpoint, Checkpoints, FileId, FileKind, StoreError, StoreResult, Upkeep,
+};
+use serde::{Deserialize, Serialize};
+
+use super::FileStore;
+use crate::Storage;
+use crate::files::catalog::Progress;
+use crate::files::copies::{fetch, upload};
+use crate::files::manifest::{Manifest, OnDisk, STAGED};
+use crate::files::stored::Stored;
+use crate::format::contents::Description;
+use crate::keeper::Source;
+
+/// Where the archive has each of a store's files. The default is an empty store's.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Image {
+    progress: Progress,
+    files: Vec<ImageFile>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct ImageFile {
+    description: Description,
+    copy: Archived,
+    /// A store must have it on its own disk.
+    is_needed: bool,
+}
+
+impl FileStore {
+    /// Uploads each file that the `earlier` image lacks, under its `name`, and reads it back.
+    pub fn into_image(
+        mut self,
+        storage: &Storage,
+        earlier: &Image,
+        name: impl Fn(FileId) -> String,
+    ) -> StoreResult<Image> {
+        self.seal_all(storage)?;
+        let known = BTreeMap::from_iter(earlier.files.iter().map(|it| (it.copy.file, &it.copy)));
+        let (catalog, mut files) = (&self.catalog, Vec::new());
+        let recent_from = catalog.first_recent_segment();
+        let is_listed = |id: FileId| id.kind == FileKind::Segment && id.first < recent_from;
+        for file in catalog.all().filter(|file| !is_listed(file.id())) {
+            let description = Description { archived: None, ..file.description.clone() };
+            let id = description.id;
+            let copy = match known.get(&id).filter(|copy| copy.digest == description.digest) {
+                Some(&copy) => copy.clone(),
+                None => {
+                    let copy = upload(file, &name(id))?;
+                    fetch(file, &copy, |_, _| Ok(())).map(|()| copy)?
+                }
+            };
+            let is_needed = catalog.is_hot(id) || id.end > catalog.progress.indexed;
+            files.push(ImageFile { description, copy, is_needed });
+        }
+        Ok(Image { progress: catalog.progress.clone(), files })
+    }
+
+    /// Afterwards every row is in a sealed file, and the receipts that have expired are gone.
+    fn seal_all(&mut self, storage: &Storage) -> StoreResult<()> {
+        self.obey(&Upkeep::Seal { segment: self.open_segment(), previous: None })?;
+        storage.run_jobs();
+        self.take_news()?;
+        if self.is_worth_closing() {
+            self.obey(&Upkeep::CloseIndex { segments: self.open_segment() })?;
+        }
+        self.begin_checkpoint(Checkpoint::default())?;
+        storage.run_jobs();
+        self.shared.finish_tasks();
+        self.take_news()
+    }
+
+    /// For a store that is empty.
+    pub fn load_image(&mut self, image: &Image) -> StoreResult<()> {
+        let (checkpoint, progress) = (Some(Checkpoint::default()), image.progress.clone());
+        let mut manifest = Manifest { checkpoint, progress, ..Manifest::default() };
+        let mut sources = Vec::new();
+        for ImageFile { mut description, copy, is_needed } in image.files.iter().cloned() {
+            let (contents, size) = (Some(copy.contents), copy.contents.end());
+            sources.push(if is_needed {
+                self.stage(&description, &copy)?
+            } else {
+                Source::Archive
+            });
+            // A store never looks for a run in the archive.
+            description.archived = Some(copy).filter(|it| !FileKind::RUNS.contains(&it.file.kind));
+            let on_disk = is_needed.then_some(OnDisk { serial: 0, contents, size });
+            manifest.files.push((description, on_disk));
+        }
+        manifest.check_consistency()?;
+        self.adopt(manifest, sources)?;
+        let repair = self.shared.health().repairs.pop();
+        repair.map_or(Ok(()), |repair| Err(StoreError::Damaged(repair.damage)))
+    }
+
+    fn stage(&self, description: &Description, copy: &Archived) -> StoreResult<Source> {
+        let folder = &self.shared.folder;
+        let path = folder.path.join(format!("{STAGED}{}", description.id));
+        let (file, wanted) = (folder.create(&path)?, Stored::archived(description.clone(), folder));
+        fetch(&wanted, copy, |bytes, offset| folder.write(&*file, bytes, offset))?;
+        folder.sync(&*file).map(|()| Source::Staged { path, has_hole: false })
+    }
+}

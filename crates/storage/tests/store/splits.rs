@@ -1,0 +1,150 @@
+//! A child's store, made of its parent's files.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use hopwire_disk::Fault;
+use hopwire_model::*;
+
+use crate::reference::{close_index, id_at, seal};
+use crate::replica::*;
+
+const CHILD_DIR: &str = "/data/controller-2";
+const SPLIT: Split = Split { parent: ControllerId(1), child: ControllerId(2), at: Key(1 << 63) };
+
+/// Returns a replica of the child, on a copy of the disk as a power cut would leave it.
+fn split(parent: &mut Replica) -> Replica {
+    let (lower, upper) = KeyRange::ALL.split_at(SPLIT.at).unwrap();
+    assert!(apply_split(parent).unwrap().is_new);
+    let disk = parent.disk.snapshot();
+    disk.power_cut(0);
+    let (options, reference) = (parent.options.clone(), parent.reference.within(upper));
+    parent.reference = parent.reference.within(lower);
+    Replica::open_in(CHILD_DIR, disk, options, reference, 7).unwrap()
+}
+
+fn apply_split(parent: &mut Replica) -> StoreResult<Birth> {
+    parent.store.split(SPLIT, Some(checkpoint(1)))?;
+    parent.wait(|store| store.take_birth().ok_or(StoreError::Pending))
+}
+
+#[test]
+fn each_half_answers_for_its_own_past_and_goes_its_own_way() {
+    for seed in 0..6 {
+        let mut parent = Replica::new(seed, seed);
+        parent.apply(3000);
+        let child = split(&mut parent);
+        assert_eq!(child.checkpoint, Some(checkpoint(1)));
+        for mut half in [parent, child] {
+            half.check();
+            half.apply(3000);
+            half.check();
+        }
+    }
+}
+
+#[test]
+fn the_halves_share_what_is_only_in_the_archive() {
+    let bucket = Arc::<MemoryBucket>::default();
+    let mut parent = Replica::with(bucket.options(), 1, 1);
+    for _ in 0..6 {
+        parent.fill(800);
+        archive_all(&mut [&mut parent]).unwrap();
+    }
+    let mut child = split(&mut parent);
+    child.check();
+    assert!(child.storage.usage().archive_gets > 0);
+}
+
+#[test]
+fn a_split_copies_nothing_and_the_parent_deletes_only_its_own_names() {
+    let mut parent = Replica::filled(2, 2, 5000);
+    let (written, whole) = (parent.storage.usage().written_bytes, parent.reference.clone());
+    split(&mut parent);
+    assert!((parent.storage.usage().written_bytes - written) * 10 < written);
+    parent.fill(5000);
+    let upper = whole.within(KeyRange { first: SPLIT.at, ..KeyRange::ALL });
+    Replica::open_in(CHILD_DIR, parent.disk.snapshot(), tiny(), upper, 3).unwrap().check();
+}
+
+#[test]
+fn the_next_closed_index_leaves_out_the_other_half() {
+    let size_of_next_index = |replica: &mut Replica| {
+        replica.apply(20);
+        seal(&mut replica.store).and_then(|()| close_index(&mut replica.store)).unwrap();
+        replica.fill(0);
+        let end = format!("-{}.", replica.store.open_segment());
+        let mut indexes = replica.files_named("index-").into_iter();
+        let last = indexes.find(|path| path.to_str().unwrap().contains(&end)).unwrap();
+        replica.disk.file_system().read(&last).unwrap().len()
+    };
+    let [mut whole, mut parent] = [0, 1].map(|luck| Replica::filled(3, luck, 2000));
+    split(&mut parent);
+    let sizes = [&mut whole, &mut parent].map(size_of_next_index);
+    assert!(sizes[1] * 10 < sizes[0] * 8, "{sizes:?}");
+}
+
+#[test]
+fn replaying_a_split_spares_the_child() {
+    let mut parent = Replica::filled(4, 4, 500);
+    apply_split(&mut parent).unwrap();
+    let (mut child, _) = parent.storage.open(Path::new(CHILD_DIR), || {}).unwrap();
+    child.begin_checkpoint(checkpoint(9)).unwrap();
+    parent.settle().unwrap();
+    drop(child);
+
+    let mut parent = parent.restarted();
+    assert!(!apply_split(&mut parent).unwrap().is_new);
+    assert_eq!(parent.storage.open(Path::new(CHILD_DIR), || {}).unwrap().1, Some(checkpoint(9)));
+}
+
+#[test]
+fn so_does_a_split_that_comes_after_the_child_was_opened_empty() {
+    let mut parent = Replica::filled(4, 4, 500);
+    let _child = parent.storage.open(Path::new(CHILD_DIR), || {}).unwrap();
+    assert!(!apply_split(&mut parent).unwrap().is_new);
+    assert!(parent.disk.files(CHILD_DIR).is_empty());
+}
+
+#[test]
+fn a_checkpoint_past_a_split_never_outlives_its_child_at_any_step_of_a_power_cut() {
+    let upper = KeyRange { first: SPLIT.at, ..KeyRange::ALL };
+    for step in 0.. {
+        let mut parent = Replica::filled(5, step, 300);
+        parent.disk.fail_after(step, Fault::Stop);
+        parent.store.split(SPLIT, Some(checkpoint(1))).unwrap();
+        let is_saved = parent.save(5).is_ok();
+        let parent = parent.restarted();
+        let reference = parent.reference.within(upper);
+        let mut child =
+            Replica::open_in(CHILD_DIR, parent.disk.snapshot(), tiny(), reference, 0).unwrap();
+        match child.checkpoint {
+            Some(_) => child.check(),
+            None => assert_eq!(parent.checkpoint, Some(checkpoint(1)), "at step {step}"),
+        }
+        assert_eq!(child.store.health().found, 0);
+        if is_saved {
+            return;
+        }
+    }
+}
+
+/// The feed asks every controller for every page, and nobody remembers how far it has looked.
+#[test]
+fn a_page_of_a_half_that_has_no_past_does_not_read_all_of_the_others() {
+    let bucket = Arc::<MemoryBucket>::default();
+    let mut parent = Replica::with(bucket.options(), 1, 1);
+    for _ in 0..6 {
+        parent.fill(800);
+        archive_all(&mut [&mut parent]).unwrap();
+    }
+    let mut child = split(&mut parent);
+    let (end, unused) = (id_at(1 << 40), KeyRange { first: SPLIT.at, last: SPLIT.at });
+    let mut gets_for_a_page = |keys| {
+        let before = child.storage.usage().archive_gets;
+        child.store.stretch(Gathering::new(id_at(0), end, 500).within(keys)).unwrap();
+        child.storage.usage().archive_gets - before
+    };
+    let [usual, empty] = [KeyRange::ALL, unused].map(&mut gets_for_a_page);
+    assert!(empty <= 10 * usual, "{empty} reads of the archive, where {usual} are usual");
+}

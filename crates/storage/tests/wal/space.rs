@@ -1,0 +1,61 @@
+use hopwire_model::LogWrite;
+
+use crate::node::{Node, PAGE, SEGMENT_BYTES, appending, entry, group};
+
+const NOTE_BYTES: u64 = 3 * PAGE as u64;
+
+/// Group 0 writes 4 MB, and needs only the last entry. Returns the most that the segments held.
+fn churn(node: &mut Node, mut beside: impl FnMut(&mut Node, u64)) -> u64 {
+    let most = (1..=2000).map(|index| {
+        let write = LogWrite { trim_below: Some(index), ..appending(entry(index, [7; 2000])) };
+        node.write(&[(group(0), write)]).unwrap();
+        beside(node, index);
+        node.disk.used_bytes() - NOTE_BYTES
+    });
+    most.max().unwrap()
+}
+
+#[test]
+fn trimmed_segments_are_used_again_and_nothing_is_copied() {
+    let mut node = Node::new(0);
+    assert_eq!(churn(&mut node, |_, _| {}), 2 * SEGMENT_BYTES);
+    assert_eq!(node.wal.stats().copied_bytes, 0);
+}
+
+#[test]
+fn a_thousand_idle_groups_do_not_pin_the_disk() {
+    let mut node = Node::new(0);
+    let founding: Vec<_> = (1..=1000).map(|it| (group(it), appending(entry(1, "idle")))).collect();
+    node.write(&founding).unwrap();
+    let live = node.wal.stats().live_bytes;
+    let most = churn(&mut node, |_, _| {});
+    assert!(most < 4 * live + 8 * SEGMENT_BYTES, "{most} bytes for {live}");
+    assert_eq!(node.restart(), node.logs);
+}
+
+#[test]
+fn a_group_that_never_trims_costs_a_multiple_of_its_own_log_and_stalls_no_write() {
+    let (mut node, mut copied) = (Node::new(0), 0);
+    let most = churn(&mut node, |node, index| {
+        let copied_before = std::mem::replace(&mut copied, node.wal.stats().copied_bytes);
+        assert!(copied - copied_before < 20_000);
+        node.write(&[(group(1), appending(entry(index, [1; 200])))]).unwrap();
+    });
+    let stats = node.wal.stats();
+    assert!(most < 4 * stats.live_bytes, "{most} bytes for {stats:?}");
+    assert!(stats.copied_bytes < stats.written_bytes / 2, "{stats:?}");
+    assert_eq!(node.restart(), node.logs);
+}
+
+#[test]
+fn a_log_that_shrinks_gives_its_files_back() {
+    let mut node = Node::new(0);
+    node.write(&[(group(2), appending(entry(1, "idle")))]).unwrap();
+    for index in 1..200 {
+        node.write(&[(group(1), appending(entry(index, [1; 4000])))]).unwrap();
+    }
+    node.wal.remove(group(1)).unwrap();
+    node.idle();
+    assert!(node.files().len() <= 5);
+    assert_eq!(node.restart().into_keys().collect::<Vec<_>>(), [group(2)]);
+}

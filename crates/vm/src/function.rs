@@ -1,0 +1,109 @@
+//! Validates one function, and measures it for the meter and for the compiler.
+
+use wasmparser::{
+    FuncToValidate, FunctionBody, Operator, ValType, ValidatorResources, WasmModuleResources,
+};
+
+use crate::InvalidModule;
+use crate::limits::{LOCALS_MAX, LOOP_DEPTH_MAX};
+
+/// What a frame takes besides its values.
+const FRAME_BYTES: u32 = 64;
+const VALUE_BYTES: u32 = 8;
+
+pub(crate) struct Function<'a> {
+    pub body: FunctionBody<'a>,
+    pub type_index: u32,
+    pub result: Option<ValType>,
+    /// Its parameters included.
+    pub locals: u32,
+    counts: Counts,
+}
+
+#[derive(Default)]
+struct Counts {
+    deepest_operands: u32,
+    calls: bool,
+    /// The instructions that become code, and do not only name a value.
+    operations: u64,
+    /// The ways that control can branch or join.
+    edges: u64,
+    /// For each open block, whether it is a loop.
+    open: Vec<bool>,
+    open_loops: usize,
+}
+
+impl<'a> Function<'a> {
+    pub fn validate(
+        function: FuncToValidate<ValidatorResources>,
+        body: FunctionBody<'a>,
+    ) -> Result<Self, InvalidModule> {
+        let type_index = function.ty;
+        let signature = function.resources.sub_type_at(type_index).expect("it was validated");
+        let result = signature.unwrap_func().results().first().copied();
+        let mut validator = function.into_validator(Default::default());
+        validator.read_locals(&mut body.get_binary_reader())?;
+        let locals = validator.len_locals();
+        if locals > LOCALS_MAX {
+            return Err(InvalidModule::Forbidden("a function with too many locals"));
+        }
+        let (mut operators, mut counts) = (body.get_operators_reader()?, Counts::default());
+        while !operators.eof() {
+            let (operator, offset) = operators.read_with_offset()?;
+            validator.op(offset, &operator)?;
+            counts.add(&operator, validator.operand_stack_height());
+            if counts.open_loops > LOOP_DEPTH_MAX {
+                return Err(InvalidModule::Forbidden("loops nested too deeply"));
+            }
+        }
+        operators.finish()?;
+        Ok(Self { body, type_index, result, locals, counts })
+    }
+
+    /// What a call to it takes of the stack. That is more than asyncify writes for it, so any stack
+    /// that runs can be unwound. One that calls nothing is never unwound, and takes none.
+    pub fn frame_bytes(&self) -> u32 {
+        if self.counts.calls { FRAME_BYTES + VALUE_BYTES * self.values() } else { 0 }
+    }
+
+    /// About how many microseconds the worst function of its size takes to compile, as fitted by
+    /// the example `compile_time`. Each edge may carry every value. So it may all that the optimiser
+    /// keeps to use again, which the square allows for.
+    pub fn complexity(&self) -> u64 {
+        let Counts { operations, edges, .. } = self.counts;
+        let values = u64::from(self.values());
+        200 + values + 25 * (operations + edges) + 2 * values * edges + operations.pow(2) / 256
+    }
+
+    fn values(&self) -> u32 {
+        self.locals + self.counts.deepest_operands
+    }
+}
+
+impl Counts {
+    fn add(&mut self, operator: &Operator, operands: u32) {
+        use Operator::*;
+        self.deepest_operands = self.deepest_operands.max(operands);
+        self.calls |= matches!(operator, Call { .. } | CallIndirect { .. });
+        let (operations, edges) = match operator {
+            LocalGet { .. } | LocalSet { .. } | LocalTee { .. } | Drop | Nop | End => (0, 0),
+            I32Const { .. } | I64Const { .. } => (0, 0),
+            BrTable { targets } => (u64::from(targets.len()) + 1, u64::from(targets.len()) + 1),
+            Loop { .. } | If { .. } | CallIndirect { .. } => (1, 2),
+            Block { .. } | Else | Br { .. } | BrIf { .. } | Return => (1, 1),
+            MemoryCopy { .. } | MemoryFill { .. } => (2, 1),
+            _ => (1, 0),
+        };
+        self.operations += operations;
+        self.edges += edges;
+        match operator {
+            Block { .. } | If { .. } => self.open.push(false),
+            Loop { .. } => {
+                self.open.push(true);
+                self.open_loops += 1;
+            }
+            End => self.open_loops -= usize::from(self.open.pop() == Some(true)),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,62 @@
+# Running the tests side by side
+
+**`scripts/test` runs the workspace's tests with nextest, in two runs at once: those in real time, and the simulated ones at the lowest priority.**
+The few that hold a node to a time run last, when the machine is quiet.
+`.ci/run` runs the lints, the large models and the release build beside it, and the cases afterwards. A part that fails does not stop the others.
+
+The joined tree has over 1,900 tests, and CI should take half an hour on 32 cores. Tests on real clusters mostly wait, and simulated ones only compute.
+
+| Option | Verdict |
+|---|---|
+| `cargo test` (before) | It runs one test binary at a time, so the waiting and the computing never overlap, and a hang never ends. Not timed on this tree |
+| One nextest run, a test for each core | Tried. Each test is a process, so the harness's limit on clusters does nothing. With 32 clusters beside other work the load passed 500 |
+| **Two runs, and four cores for each cluster** | Chosen. The 1,078 tests in real time took 848 s at a load of about 200, with nine failures of 90 s each among them |
+| Retrying failed tests | No: a fault test must not be run again until it passes |
+
+The large models took 1,434 s two at a time, and the longest 684 s. Now one runs for each 20 GB of memory.
+The join had dropped the VM's tests in a release build, which are back.
+
+On a machine that is busy with other work the simulated tests starve, so a run there says little about the time.
+
+## What looked like flakes
+
+| Test | Cause | Change |
+|---|---|---|
+| `crowding::bodies_of_any_shape…` | **The product.** See below | An option of the allocator |
+| `ways_out::a_controller_that_is_put_back…` | The balancer had moved a replica, so a fourth disk had everything, and the controller rightly went on | The balancer is off in the harness's `apart` clusters, as in `dev --apart`, and for `forgeries` |
+| `regions::a_broken_link…` | It waited for a replica at a node that it had left | It asks every node, and still demands three that keep up |
+| `splitting::the_feed…` | The balancer was moving the child, so the order to split it was refused | It gives the order again after that one refusal |
+| `hops::a_program_stays_on_a_node…` | It counted resumptions, but a program is also suspended when a local replica is in its turn | It counts hops |
+| `chaos`'s `replicas_move_while…` | Every promise held, but with seed 3869985727 each of eight orders to move met a node that had no directory | A storm whose orders all met a fault is judged, and then another is drawn. An order before the faults was tried first, but let the test pass with no move among them. An order that fails is now followed by another every 200 ms, at any node, and a failed read of the placement is judged too. One storm still cannot be demanded: even so, that seed took no order for 16 of its 20 s |
+| `test_openapi.py` | The cluster retires a revoked node, which overtook the test's drain | It drains first |
+| `dev::dev_add_grows…` | Not known: `dev` exited once as it resumed, and not in 26 tries. The test did not wait for one of the killed nodes to let go of its folder | It waits, and shows what `dev` says. It then passed 51 times of 51 |
+| `secrets::with_no_tide…` | Not known: an offer took a second attempt once, at a load of 500, and not in 62 more runs | None |
+
+## On starved cores
+
+To find what a busy machine would fail, 326 tests on real processes ran four at a time on four cores, beside a build and other clusters. Two failed.
+Reading the newest tests found two more races, which had not shown in eight runs of each.
+
+| Test | Cause | Change |
+|---|---|---|
+| `crowding::gathered_small_adds…` | The flood unseated a leader, which is [a known issue](bug-flood-refuses-light-callers.md) of starved machines, and is still open | None in the test. It and 28 others that depend on time run after the simulations |
+| `authors::a_rust_version_takes_over…` | A deployment outlasted the command's default patience of 5 s | The tests' deployments have 90 s, as their sends do |
+| `surroundings::…through_nginx…` | It read the access log at once, but nginx logs after it answers | It waits for the line |
+| The same, in its first request | **The product:** [a failed write hid the proxy's answer](ordinary-surroundings.md) | The client reads on |
+
+Running every test in real time on a quiet machine was not chosen: by the parts' times it would add about seven minutes.
+Python's packages are now pinned, since a new release of a linter could fail an unchanged tree.
+
+## The allocator
+
+A burst of 100 bodies, each of which takes about 15 MB while it is parsed, grew a node far beyond that, though one thread parsed them in turn.
+Our first guesses were the connections' buffers and a compilation in the background. But the growth came only with the bodies that are parsed.
+jemalloc does not split a free run that is over 64 times what it needs, and takes fresh pages until the old ones decay.
+
+| jemalloc's options | A node's peak in MB, from 49 |
+|---|---|
+| The defaults | 192, 240, 251, 294, 315 |
+| **`lg_extent_max_active_fit:20`** | 86, 87, 87 |
+| `dirty_decay_ms:0` | 78, but every freed run then goes back to the kernel |
+
+The effect on speed, and on fragmentation over days, has not been measured.

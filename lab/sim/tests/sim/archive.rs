@@ -1,0 +1,90 @@
+//! History that has left the replicas for the archive.
+
+use hopwire_check::probe;
+use hopwire_consensus::Tuning;
+use hopwire_model::{ControllerId, HistoryId, KeyRange};
+use hopwire_node::{Priority, Request};
+use hopwire_protocol::{Answer, Counter, Failure, Query, Scan};
+use hopwire_sim::world::World;
+use hopwire_sim::{Ailment, Plan, StoragePlan};
+
+use crate::stage::*;
+
+const OWNER: ControllerId = ControllerId(0);
+
+/// With a cell, and the cut of its first append.
+fn archiving_stage() -> (World, String, HistoryId) {
+    let storage =
+        StoragePlan { has_archive: true, close_index_every: ms(300), ..StoragePlan::forgetful() };
+    let tuning = Tuning { checkpoint_every: ms(200), ..Tuning::default() };
+    let mut world = stage_planned(Plan { storage, tuning, ..Plan::ordinary(1, 3) });
+    let [cell, ..] = open_cells(&mut world);
+    let first = settled(world.ask(GATEWAY, append(&[&cell], "first")));
+    (world, cell, first)
+}
+
+fn age(world: &mut World, cell: &String, round: u32) {
+    for key in 0..15 {
+        settled(world.ask(GATEWAY, append(&[cell], &format!("{round}-{key}"))));
+        world.run_for(ms(400));
+    }
+}
+
+/// A read at a cut, a page of the feed, a program that reads at a cut, and a resend.
+pub fn needing_the_past(cell: &String, cut: HistoryId) -> [Request; 4] {
+    let read = |query| Request::Read {
+        query,
+        at: Some(cut),
+        priority: Priority::FIRST,
+        timeout: ms(5_000),
+        reader: hopwire_protocol::Reader::unlimited(),
+    };
+    [
+        read(Query::Object(cell.parse().unwrap())),
+        read(Query::Scan(
+            KeyRange::ALL,
+            Scan::Stretch { after: HistoryId::default(), bytes: 1 << 16 },
+        )),
+        send(cell, probe::RUN, &[format!("recall {cell} {cut}")], "recall"),
+        append(&[cell], "first"),
+    ]
+}
+
+#[test]
+fn a_failing_archive_fails_only_what_needs_it_and_says_so() {
+    for ailment in [Ailment::Down, Ailment::ReturnsWrongBytes] {
+        let (mut world, cell, first) = archiving_stage();
+        age(&mut world, &cell, 0);
+        world.ail_archive(ailment, 1, FOR_GOOD);
+        for request in needing_the_past(&cell, first) {
+            let answer = world.ask(GATEWAY, request);
+            let is_told = matches!(answer, Answer::Failed(Failure::ArchiveUnavailable(OWNER)));
+            assert!(is_told, "{ailment:?}: {answer:?}");
+        }
+        age(&mut world, &cell, 1);
+        let status = world.replica(leader(&world, 0), OWNER).unwrap().archive;
+        assert!(status.failure.is_some() && status.files_waiting > 0, "{status:?}");
+        world.heal();
+        for request in needing_the_past(&cell, first) {
+            let answer = world.ask(GATEWAY, request);
+            assert!(!matches!(answer, Answer::Failed(_)), "{ailment:?}: {answer:?}");
+        }
+    }
+}
+
+#[test]
+fn nothing_is_dropped_for_a_copy_that_the_archive_lost_or_changed() {
+    for ailment in [Ailment::LosesObjects, Ailment::StoresWrongBytes] {
+        let (mut world, cell, _) = archiving_stage();
+        world.run_for(ms(2_000));
+        world.ail_archive(ailment, 1, FOR_GOOD);
+        age(&mut world, &cell, 0);
+        assert_eq!(history(&mut world, &cell).len(), 17);
+        assert!(world.coverage().times(Counter::ArchiveCopyRejected) > 0);
+        world.heal();
+        world.run_for(ms(40_000));
+        age(&mut world, &cell, 1);
+        assert_eq!(history(&mut world, &cell).len(), 32);
+        world.demand_a_whole_record();
+    }
+}

@@ -1,0 +1,272 @@
+//! Disks of a directory of three forget, and the other nodes remember how far it had come.
+
+use std::time::Duration;
+
+use hopwire_model::{ControllerId, GroupId};
+use hopwire_node::Request;
+use hopwire_protocol::Answer;
+use hopwire_sim::world::{Backup, Cut, Death, Notice, World};
+use hopwire_sim::{await_drained, await_service};
+
+use super::{
+    GROUP, assert_serves, assert_stops_and_says_so, is_acknowledged_within, restart_everything,
+    stop_all, time, token,
+};
+use crate::stage::*;
+
+/// The directory's first two replicas alone have tokens 1 to 5. The second's disk is from before.
+fn directory_with_an_old_and_an_empty_disk() -> (World, Backup) {
+    let (mut world, [a, b, c]) = (stage(), DIRECTORY);
+    world.record_token(a, 0, false);
+    world.run_for(ms(1_000));
+    stop(&mut world, [c]);
+    let old = world.backup(b);
+    for number in 1..=5 {
+        world.record_token(a, number, false);
+        world.run_for(ms(500));
+    }
+    stop(&mut world, [a, b]);
+    let real = world.backup(a);
+    world.empty_disk(a);
+    world.restore(b, old);
+    (world, real)
+}
+
+#[test]
+fn the_other_nodes_remember_how_far_the_directory_had_come() {
+    let (mut world, real) = directory_with_an_old_and_an_empty_disk();
+    world.heal();
+    assert_stops_and_says_so(&mut world, GroupId::Directory);
+    stop(&mut world, [DIRECTORY[0]]);
+    world.restore(DIRECTORY[0], real);
+    world.heal();
+    await_service(&mut world, |_, _| {});
+    await_drained(&mut world);
+    assert_eq!(token(&world, 5), [Some(false); 12]);
+}
+
+#[test]
+fn a_node_that_talks_and_does_not_hear_holds_no_command_for_good() {
+    let (mut world, [a, _, c]) = (stage(), DIRECTORY);
+    let deaf = world.replicas(ControllerId(1))[1];
+    stop(&mut world, [c]);
+    world.run_for(ms(1_500));
+    let cut = Cut { until: world.now() + FOR_GOOD, holds_messages: false };
+    world.sever(&world.others(&[deaf]), &[deaf], cut);
+    world.record_token(a, 0, false);
+    assert!(is_acknowledged_within(&mut world, 4_000));
+}
+
+/// The third replica is away too.
+#[test]
+fn the_directory_answers_commands_while_no_controller_runs() {
+    let (mut world, [a, b, _]) = (stage(), DIRECTORY);
+    let others = world.others(&[a, b]);
+    stop(&mut world, others);
+    world.run_for(ms(3_000));
+    world.record_token(a, 0, false);
+    let answer = world.run_until(world.now() + ms(1_000));
+    assert!(matches!(answer, Some(Notice::Answered(_, Answer::Directory(Ok(()))))), "{answer:?}");
+}
+
+/// An operator's command must still be dated.
+#[test]
+fn a_node_knows_the_date_after_a_minute_without_any_controller() {
+    let mut world = stage();
+    let (before, controllers) = (time(&mut world), world.others(&DIRECTORY));
+    stop(&mut world, controllers);
+    world.run_for(ms(60_000));
+    let answer = world.ask(GATEWAY, Request::Now { timeout: ms(1_000) });
+    assert!(matches!(answer, Answer::Now(cut) if cut.time > before + ms(59_000)), "{answer:?}");
+}
+
+#[test]
+fn one_controller_is_enough_for_the_time_to_be_told() {
+    let mut world = stage();
+    let others = world.others(&[DIRECTORY, world.replicas(GROUP)].concat());
+    stop(&mut world, others);
+    for _ in 0..120 {
+        world.run_for(ms(500));
+        time(&mut world);
+    }
+}
+
+/// Everything stops after `meanwhile`, and the directory's disks are put back as they were before.
+fn assert_three_old_directory_disks_are_noticed(meanwhile: impl Fn(&mut World, &str)) {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let old = DIRECTORY.map(|node| (node, world.backup(node)));
+    meanwhile(&mut world, &cell);
+    stop_all(&mut world);
+    let real = DIRECTORY.map(|node| (node, world.backup(node)));
+    old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
+    restart_everything(&mut world);
+    assert_stops_and_says_so(&mut world, GroupId::Directory);
+
+    stop(&mut world, DIRECTORY);
+    real.into_iter().for_each(|(node, disk)| world.restore(node, disk));
+    restart_everything(&mut world);
+    assert_serves(&mut world, &cell, "real");
+}
+
+#[test]
+fn three_old_directory_disks_are_noticed_after_a_restart_of_everything_if_they_lack_a_command() {
+    assert_three_old_directory_disks_are_noticed(|world, _| {
+        world.record_token(GATEWAY, 0, false);
+        assert!(is_acknowledged_within(world, 4_000));
+        world.run_for(ms(12_000));
+    });
+}
+
+#[test]
+fn so_they_are_if_they_lack_only_the_time_of_a_payment() {
+    assert_three_old_directory_disks_are_noticed(|world, cell| {
+        world.run_for(ms(2_000));
+        settled(world.ask(GATEWAY, append(&[&cell.to_owned()], "paid")));
+    });
+}
+
+#[test]
+fn so_they_are_if_the_cluster_was_idle() {
+    assert_three_old_directory_disks_are_noticed(|world, _| {
+        world.run_for(ms(12_000));
+    });
+}
+
+/// See journal/bug-old-directory-goes-unnoticed.md.
+#[test]
+#[should_panic(expected = "it went on")]
+fn so_they_are_if_no_controller_has_written_since_the_answer() {
+    assert_three_old_directory_disks_are_noticed(|world, _| {
+        world.others(&DIRECTORY).into_iter().for_each(|node| world.pause(node, ms(1_000)));
+        world.record_token(GATEWAY, 0, false);
+        assert!(is_acknowledged_within(world, 900));
+    });
+}
+
+/// If it resumed behind, expired tokens would work, and the leap would cut short every span that was set meanwhile.
+#[test]
+fn a_cluster_with_right_clocks_comes_back_from_an_outage_on_time() {
+    let mut world = stage();
+    let (before, outage) = (time(&mut world), ms(600_000));
+    world.placement().nodes().for_each(|node| world.crash(node, Death::PowerCut, outage));
+    world.run_for(outage + ms(15_000));
+    assert!(time(&mut world) > before + outage, "it is behind");
+}
+
+#[test]
+fn two_old_directory_disks_wait_to_be_told_by_the_controllers_however_long_those_are_paused() {
+    let (mut world, [a, b, c]) = (stage(), DIRECTORY);
+    stop(&mut world, [c]);
+    let old = [a, b].map(|node| (node, world.backup(node)));
+    for number in 1..=5 {
+        world.record_token(a, number, false);
+        world.run_for(ms(500));
+    }
+    world.others(&[a, b, c]).into_iter().for_each(|node| world.pause(node, ms(15_000)));
+    stop(&mut world, [a, b]);
+    // No poll is still on its way.
+    world.run_for(ms(1_000));
+    let real = [a, b].map(|node| (node, world.backup(node)));
+    old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
+    [a, b, c].into_iter().for_each(|node| world.start_now(node));
+    world.run_for(ms(10_000));
+    assert_eq!(replica_on(&world, a).leader, None, "it went on");
+    assert_stops_and_says_so(&mut world, GroupId::Directory);
+
+    stop(&mut world, [a, b]);
+    real.into_iter().for_each(|(node, disk)| world.restore(node, disk));
+    world.heal();
+    await_service(&mut world, |_, _| {});
+    await_drained(&mut world);
+    assert_eq!(token(&world, 5), [Some(false); 12]);
+}
+
+/// The laggard has not restarted, so it waits for nobody itself.
+#[test]
+fn so_do_two_directory_disks_that_are_as_they_were_before_the_first_start() {
+    let (mut world, [a, b, c]) = (stage(), DIRECTORY);
+    world.isolate(&[c], Cut { until: world.now() + ms(4_000), holds_messages: false });
+    for number in 1..=5 {
+        world.record_token(a, number, false);
+        world.run_for(ms(500));
+    }
+    world.others(&[a, b, c]).into_iter().for_each(|node| world.pause(node, ms(15_000)));
+    stop(&mut world, [a, b]);
+    world.run_for(ms(1_000));
+    let real = [a, b].map(|node| (node, world.backup(node)));
+    for node in [a, b] {
+        world.restore(node, world.founding_disk(node));
+        world.start_now(node);
+    }
+    world.run_for(ms(10_000));
+    assert_eq!(replica_on(&world, c).leader, None, "it went on");
+    assert_stops_and_says_so(&mut world, GroupId::Directory);
+
+    stop(&mut world, [a, b]);
+    real.into_iter().for_each(|(node, disk)| world.restore(node, disk));
+    world.heal();
+    await_service(&mut world, |_, _| {});
+    await_drained(&mut world);
+    assert_eq!(token(&world, 5), [Some(false); 12]);
+}
+
+/// Puts back all three disks as they were before the first start, while the other nodes stand still.
+fn found_the_directory_again(silence: Duration) -> World {
+    let mut world = stage();
+    world.record_token(GATEWAY, 0, false);
+    world.run_for(ms(500));
+    world.others(&DIRECTORY).into_iter().for_each(|node| world.pause(node, silence));
+    stop(&mut world, DIRECTORY);
+    // No poll is still on its way.
+    world.run_for(ms(300));
+    for node in DIRECTORY {
+        world.restore(node, world.founding_disk(node));
+        world.start_now(node);
+    }
+    world
+}
+
+#[test]
+fn three_such_disks_found_no_directory_while_the_controllers_are_silent_for_a_moment() {
+    let mut world = found_the_directory_again(ms(3_000));
+    for _ in 0..100 {
+        world.run_for(ms(50));
+        assert!(DIRECTORY.iter().all(|&it| replica_on(&world, it).leader.is_none()));
+    }
+    assert_stops_and_says_so(&mut world, GroupId::Directory);
+}
+
+/// See journal/bug-founding-disks-found-it-again.md.
+#[test]
+#[should_panic(expected = "it went on")]
+fn nor_do_they_if_the_controllers_are_silent_for_longer() {
+    let mut world = found_the_directory_again(ms(60_000));
+    world.let_the_directory_diverge();
+    assert_stops_and_says_so(&mut world, GroupId::Directory);
+}
+
+#[test]
+fn a_late_landmark_stops_a_directory_that_has_since_got_further_in_another_history() {
+    let mut world = found_the_directory_again(ms(60_000));
+    world.let_the_directory_diverge();
+    world.run_for(ms(10_000));
+    for _ in 0..3 {
+        world.crash(replica_on(&world, GATEWAY).leader.unwrap(), Death::Killed, ms(3_000));
+        world.run_for(ms(12_000));
+    }
+    assert!(replica_on(&world, GATEWAY).leader.is_some());
+    world.run_for(ms(14_000));
+    assert_stops_and_says_so(&mut world, GroupId::Directory);
+}
+
+#[test]
+fn the_directory_restarts_without_a_controller_that_is_gone() {
+    let mut world = stage();
+    let [_, other, _] = open_cells(&mut world);
+    stop_all(&mut world);
+    world.run_for(ms(1_000));
+    world.others(&world.replicas(GROUP)).into_iter().for_each(|node| world.start_now(node));
+    world.run_for(ms(12_000));
+    assert!(is_committed(&world.ask(GATEWAY, append(&[&other], "after"))));
+}

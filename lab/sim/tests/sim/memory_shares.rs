@@ -1,0 +1,140 @@
+//! One caller takes at most half of the memory that a node has for what waits.
+
+use hopwire_check::probe;
+use hopwire_model::encoding::decode;
+use hopwire_model::{ControllerId, HistoryId};
+use hopwire_node::Limits;
+use hopwire_protocol::{Answer, Counter, Failure};
+use hopwire_sim::world::{Death, Notice, World, request_in};
+use hopwire_sim::{Plan, await_drained};
+use serde_json::json;
+
+use crate::auction::call;
+use crate::gathering::INTERPRETER;
+use crate::packed::packed_plan;
+use crate::shares::{by, stage_post};
+use crate::stage::*;
+
+const LARGE_BYTES: usize = 100_000;
+
+/// Sends 30 programs of 100 KB to a replica that has 1 MB for those that wait, and then another
+/// firm's small one. Returns how many were turned away.
+fn crowd(world: &mut World, cell: &str) -> usize {
+    let large = json!({"ballast": "x".repeat(LARGE_BYTES)});
+    for key in 0..30 {
+        world.request(GATEWAY, by("flood", cell, "look", large.clone(), &key.to_string()));
+    }
+    world.run_for(ms(10));
+    let small = world.request(GATEWAY, by("other", cell, "look", json!({}), "small"));
+    let mut turned_away = 0;
+    for notice in world.run_for(ms(5_000)) {
+        match notice {
+            Notice::Answered(ticket, answer) if Some(ticket) == small => {
+                assert!(is_committed(&answer), "{answer:?}");
+            }
+            Notice::Answered(_, Answer::Failed(Failure::OverMemoryShare(_))) => turned_away += 1,
+            _ => {}
+        }
+    }
+    await_drained(world);
+    turned_away
+}
+
+fn small_room() -> Plan {
+    let limits = Limits { waiting_bytes: 10 * LARGE_BYTES, ..Limits::default() };
+    Plan { limits, ..Plan::ordinary(1, 3) }
+}
+
+#[test]
+fn large_programs_that_wait_for_a_held_object_take_half_of_the_room_at_most() {
+    let (mut world, [held, far, _]) = stage_post(small_room());
+    world.replicas(ControllerId(1)).into_iter().for_each(|node| world.stall_disk(node, ms(550)));
+    world.request(
+        GATEWAY,
+        call(&held, "write", json!({"boxes": [held, far], "bytes": 1}), "holder"),
+    );
+    world.run_for(ms(200));
+    assert!(crowd(&mut world, &held) >= 25);
+}
+
+#[test]
+fn so_do_those_that_wait_for_their_turn() {
+    let (mut world, [cell, ..]) = stage_post(Plan { threads: 1, ..small_room() });
+    world.pause(near(&world, 0), DATING + ms(100));
+    assert!(crowd(&mut world, &cell) >= 24);
+}
+
+/// One prepare comes again and again to a replica that has no leader to take it.
+#[test]
+fn errands_that_find_no_leader_take_half_of_the_room_at_most() {
+    let (mut world, [cell, ..]) = stage_post(small_room());
+    let large = json!({"ballast": "x".repeat(LARGE_BYTES)});
+    // From another region it would go by way of a follower, wrapped.
+    let gateway = DIRECTORY[usize::from(region_of(&world, leader(&world, 0)))];
+    world.request(gateway, by("flood", &cell, "look", large, "k"));
+    let is_prepare = |bytes: &[u8]| {
+        bytes.len() > LARGE_BYTES && decode(bytes).is_ok_and(|it| request_in(&it).is_some())
+    };
+    let prepare = (0..20_000).find_map(|_| {
+        world.run_for(ms(1) / 20);
+        world.in_flight().find(|(.., bytes)| is_prepare(bytes)).map(|(.., bytes)| bytes.to_vec())
+    });
+    let [survivor, others @ ..] = world.replicas(ControllerId(0));
+    others.into_iter().for_each(|node| world.crash(node, Death::Killed, FOR_GOOD));
+    world.crash(survivor, Death::Killed, ms(1_000));
+    world.run_for(ms(10_000));
+    (0..30).for_each(|_| world.forge(gateway, survivor, prepare.as_ref().unwrap()));
+    world.run_for(ms(50));
+    assert_eq!(world.footprint(survivor).unwrap()["stranded requests"], 4);
+}
+
+/// A page on each controller of a node whose room is no larger than the second page. The cut is
+/// that of the second page's commit, so a read of the third at that cut must wait.
+fn stage_a_large_page() -> (World, [String; 3], HistoryId) {
+    let limits = Limits { waiting_bytes: 2 * LARGE_BYTES, ..Limits::default() };
+    let mut world = stage_planned(Plan { limits, ..packed_plan(3) });
+    world.deploy(INTERPRETER);
+    world.run_for(ms(1_000));
+    let pages = [0, 1, 2].map(|controller| owned(&world, controller, "gen_page").next().unwrap());
+    let [_, cut] = [(&pages[0], 1), (&pages[1], 2 * LARGE_BYTES)].map(|(page, bytes)| {
+        let fill = [format!("do store {page} text {bytes}")];
+        settled(world.ask(GATEWAY, send(page, probe::OPEN, &fill, "open")))
+    });
+    (world, pages, cut)
+}
+
+#[track_caller]
+fn assert_gathers(world: &mut World, home: &str, [first, second]: [&str; 2], cut: HistoryId) {
+    let hints = format!("fetch {first} {cut}; fetch {second} {cut}");
+    let script = [format!("do {hints}; past {first} a x {cut}; past {second} a x {cut}")];
+    let answer = world.ask(GATEWAY, send(home, probe::RUN, &script, "gather"));
+    assert!(is_committed(&answer), "{answer:?}");
+    assert!(world.coverage().times(Counter::Gathered) > 0);
+}
+
+#[test]
+fn a_lone_large_program_leaves_room_for_its_own_fetch() {
+    let (mut world, [small, large, absent], cut) = stage_a_large_page();
+    assert_gathers(&mut world, &large, [&absent, &small], cut);
+}
+
+#[test]
+fn a_lone_program_may_grow_large_while_its_own_fetch_waits() {
+    let (mut world, [small, large, absent], cut) = stage_a_large_page();
+    assert_gathers(&mut world, &small, [&large, &absent], cut);
+}
+
+#[test]
+fn a_lone_large_program_is_not_crowded_out_by_its_own_second_launch() {
+    let mut plan = Plan::ordinary(1, 3);
+    (plan.limits.waiting_bytes, plan.timing.relaunch_after) = (2 * LARGE_BYTES, ms(310));
+    let (mut world, [held, far, _]) = stage_post(plan);
+    world.replicas(ControllerId(1)).into_iter().for_each(|node| world.stall_disk(node, ms(550)));
+    let write = json!({"boxes": [held, far], "bytes": 1});
+    world.request(GATEWAY, call(&held, "write", write, "holder"));
+    world.run_for(ms(200));
+    let large = json!({"ballast": "x".repeat(LARGE_BYTES)});
+    let answer = world.ask(GATEWAY, by("firm", &held, "look", large, "large"));
+    assert!(is_committed(&answer), "{answer:?}");
+    assert_eq!(world.coverage().times(Counter::RunRelaunched), 1);
+}

@@ -1,0 +1,22 @@
+// The part of `hopwire build` that needs Node.js. That command makes a module of what this writes.
+//
+//     node build.js PROGRAM_FOLDER OUTPUT NAME
+
+import { realpathSync, writeFileSync } from "node:fs";
+import { bundle } from "../lib/bundle.js";
+import { typeErrors } from "../lib/check.js";
+import { scriptSection } from "../lib/script.js";
+
+const [given, output, name] = process.argv.slice(2);
+const folder = realpathSync(given);
+const checking = typeErrors(folder);
+try {
+  writeFileSync(output, scriptSection(folder, await bundle(folder, name)));
+  const errors = await checking;
+  process.stderr.write(errors);
+  process.exitCode = errors ? 1 : 0;
+} catch (failure) {
+  // esbuild has printed its own.
+  if (!(failure instanceof Error && "errors" in failure)) throw failure;
+  process.exitCode = 1;
+}

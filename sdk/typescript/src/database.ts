@@ -1,0 +1,67 @@
+// A program's way to its objects.
+
+import { engine } from "./engine.js";
+import { type Handlers, type Kind, type StoredWith, declareKind } from "./kinds.js";
+import type { Frozen, Id, Ins } from "./types.js";
+
+type Kinds = Record<string, Kind>;
+type AnyId<S extends Kinds> = Id<keyof S & string>;
+type KindOf<S extends Kinds, I> = I extends `${infer K extends keyof S & string}:${string}`
+  ? K
+  : never;
+type Of<S extends Kinds, K> = K extends keyof S & string ? StoredWith<K, S[K]["fields"]> : never;
+type At<S extends Kinds, I> = Of<S, KindOf<S, I>>;
+
+/** An object of one kind, as in `Stored<typeof db, "account">`. */
+export type Stored<D extends { "~kinds": Kinds }, K extends keyof D["~kinds"]> = Of<D["~kinds"], K>;
+
+/** A history identifier, or a time, which means the cut just before it. */
+export type Cut = string | Date;
+
+export interface Database<S extends Kinds> {
+  /** Exists only for the compiler. */
+  readonly "~kinds": S;
+  /** Where each kind's messages are declared. */
+  readonly kinds: { [K in keyof S & string]: Handlers<K, S[K]["fields"]> };
+  /** The running program hops to the object. Refused as `not_found` if there is none. */
+  get<I extends AnyId<S>>(id: I): At<S, I>;
+  /** The same, but null if there is none. */
+  find<I extends AnyId<S>>(id: I): At<S, I> | null;
+  /** `prefetch`, and then `get` on each. */
+  getAll<I extends AnyId<S>>(ids: readonly I[]): At<S, I>[];
+  /** The object as it was at a cut, or null. */
+  at<I extends AnyId<S>>(cut: Cut, id: I): Frozen<At<S, I>> | null;
+  /** Says what will be read or created, so that one question to each controller brings it all. It changes no answer. */
+  prefetch(ids: readonly AnyId<S>[], cut?: Cut): void;
+  /** A new object, with a copy of `fields`. Refused if the id is in use, or ever was. */
+  create<I extends AnyId<S>>(id: I, fields: NoInfer<Ins<S[KindOf<S, I>]["fields"]>>): At<S, I>;
+  /** Ends an object, but not in the transaction that created it. */
+  destroy(id: AnyId<S>): void;
+}
+
+function spell(cut: Cut): string {
+  return cut instanceof Date ? cut.toISOString() : cut;
+}
+
+function at(cut: Cut, id: string): object | null {
+  return engine.at(spell(cut), id);
+}
+
+function prefetch(ids: readonly string[], cut: Cut = ""): void {
+  const spelled = spell(cut);
+  for (const id of ids) engine.prefetch(id, spelled);
+}
+
+function getAll(ids: readonly string[]): object[] {
+  prefetch(ids);
+  return ids.map(engine.get);
+}
+
+/** Declares the program's kinds of object. Its name is that in `package.json`. */
+export function schema<S extends Kinds>(declared: S): Database<S> {
+  const kinds = Object.fromEntries(
+    Object.entries(declared).map(([name, kind]) => [name, declareKind(name, kind)]),
+  );
+  const { get, find, create, destroy } = engine;
+  return { kinds, get, find, getAll, at, prefetch, create, destroy } as unknown as Database<S>;
+}

@@ -1,0 +1,34 @@
+// All that `import { ... } from "hopwire"` gives.
+
+import "./globals.js";
+
+export { type Cut, type Database, type Stored, schema } from "./database.js";
+export {
+  type Duration,
+  type Handlers,
+  type Kind,
+  type Message,
+  type Query,
+  kind,
+} from "./kinds.js";
+export {
+  type Caller,
+  caller,
+  cancel,
+  datedId,
+  homeOf,
+  nameOf,
+  now,
+  refuse,
+  send,
+  sendAt,
+} from "./transaction.js";
+export {
+  type FieldType,
+  type Frozen,
+  type Id,
+  type Infer,
+  type Tally,
+  type Type,
+  t,
+} from "./types.js";

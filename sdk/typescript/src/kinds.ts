@@ -1,0 +1,234 @@
+// Kinds of object and their handlers: their types, and their way into the module's schema.
+
+import { engine } from "./engine.js";
+import { type Index, schemaOfIndexes } from "./indexes.js";
+import { declared, membersOf, record, schemaOf } from "./types.js";
+import type {
+  AnyType,
+  Flat,
+  Frozen,
+  Given,
+  Id,
+  Infer,
+  Ins,
+  Outs,
+  Shape,
+  Tally,
+  TallyType,
+  ValueShape,
+  ValueType,
+} from "./types.js";
+
+export interface Kind<
+  Fields extends Shape = Shape,
+  Indexes extends object = object,
+  Watched extends boolean = boolean,
+> {
+  readonly fields: Fields;
+  readonly indexes: Indexes;
+  readonly watched: Watched;
+}
+
+/** The order of the fields is their order on disk. Add new ones at the end, with a default or as optional. */
+export function kind<
+  Fields extends Shape & { id?: never },
+  const Indexes extends Record<string, Index<NoInfer<Fields>>> = None,
+  const Watched extends boolean = false,
+>(
+  fields: Fields,
+  options: {
+    /** The orders in which clients can page through its objects. */
+    indexes?: Indexes;
+    /** Whether members can follow its changes, at `/v1/watch`. */
+    watched?: Watched;
+  } = {},
+): NoInfer<Kind<Fields, Indexes, Watched>> {
+  const { indexes = {} as Indexes, watched = false as Watched } = options;
+  return { fields, indexes, watched };
+}
+
+type TalliesIn<F extends Shape> = { [N in keyof F]: F[N] extends TallyType ? N : never }[keyof F];
+
+/** Change it as any other object, at any depth. What differs when the handler returns is saved. */
+export type StoredWith<K extends string, F extends Shape> = Flat<
+  { readonly id: Id<K> } & Outs<Omit<F, TalliesIn<F>>> & { readonly [N in TalliesIn<F>]: Tally }
+>;
+
+/** A declared message. `send` takes one that is `posted`. */
+export interface Message<
+  K extends string,
+  Name extends string,
+  Args,
+  Result,
+  Posted extends boolean,
+> {
+  /** Exists only for the compiler. */
+  readonly "~": { kind: K; name: Name; args: Args; result: Result; posted: Posted };
+}
+
+/** A declared query. */
+export interface Query<K extends string, Name extends string, Args, Result> {
+  /** Exists only for the compiler. */
+  readonly "~": { kind: K; name: Name; args: Args; result: Result; query: true };
+}
+
+const MILLISECONDS = { ms: 1, s: 1_000, m: 60_000, h: 3_600_000 };
+
+export type Duration = `${number}${keyof typeof MILLISECONDS}`;
+
+/**
+ * With a policy, a letter that is refused is tried again, up to `times` more. It keeps its id, so it
+ * can still be cancelled, but it loses its place in line.
+ */
+export type Posted = boolean | { retry: { every: Duration; times: number } };
+type IsPosted<P> = P extends false ? false : true;
+
+interface Options<From, Args, P> {
+  /** Which members may send it. Operators always may. */
+  from?: From;
+  args?: Args;
+  /** Lets the program send it in a letter. Every later version must then keep it. */
+  posted?: P;
+}
+
+/** Plain `void` would let any result through. */
+type Returned<R> = R extends AnyType ? Given<R> : void | undefined;
+type None = Record<never, never>;
+
+export interface Handlers<K extends string, F extends Shape> {
+  /** One transaction, on an object that exists. */
+  message<
+    Name extends string,
+    A extends ValueShape = None,
+    R extends ValueType | undefined = undefined,
+    P extends Posted = false,
+  >(
+    name: Name,
+    options: Options<"owner" | "readers" | "members", A, P> & { returns?: R },
+    handler: (self: StoredWith<K, F>, args: Outs<A>) => NoInfer<Returned<R>>,
+  ): Message<K, Name, Ins<A>, R extends AnyType ? Infer<R> : null, IsPosted<P>>;
+
+  /**
+   * One transaction that makes the object, from the fields that the handler returns.
+   * With `from: "owner"`, a member may use only ids that end in `@` and its own name.
+   */
+  create<Name extends string, A extends ValueShape = None, P extends Posted = false>(
+    name: Name,
+    options: Options<"owner" | "members", A, P>,
+    handler: (id: Id<K>, args: Outs<A>) => Ins<F>,
+  ): Message<K, Name, Ins<A>, null, IsPosted<P>>;
+
+  /**
+   * Runs at one cut, and leaves no record. Changing or sending anything is refused as `read_only`.
+   * `from` guards only `self`, so return nothing of other objects that the caller should not see.
+   */
+  query<Name extends string, R extends ValueType, A extends ValueShape = None>(
+    name: Name,
+    options: {
+      /** Which members may ask it. Operators and auditors always may. */
+      from?: "owner" | "readers" | "members";
+      args?: A;
+      returns: R;
+    },
+    handler: (self: Frozen<StoredWith<K, F>>, args: Outs<A>) => NoInfer<Given<R>>,
+  ): Query<K, Name, Ins<A>, Infer<R>>;
+}
+
+/** @internal What a `Message` really is. */
+export class DeclaredMessage {
+  constructor(
+    /** The engine's. */
+    readonly number: number,
+    /** As the module's schema has it. */
+    readonly schema: { name: string; posted: boolean },
+  ) {}
+}
+
+type AnyOptions = Options<string, object, Posted> & { returns?: unknown };
+
+const kinds: { schema: object; messages: DeclaredMessage[]; queries: DeclaredMessage[] }[] = [];
+
+function policyOf(posted: Posted): object | undefined {
+  if (typeof posted === "boolean") return undefined;
+  const { every, times } = posted.retry;
+  const unit = /[a-z]*$/.exec(every)?.[0] as keyof typeof MILLISECONDS;
+  return { every_ms: Math.round(parseFloat(every) * MILLISECONDS[unit]), times };
+}
+
+function declareMessage(
+  of: number,
+  creates: boolean,
+  name: string,
+  options: AnyOptions,
+  handler: unknown,
+): DeclaredMessage {
+  const { from: senders = "operators", args = {}, returns, posted = false } = options;
+  const result = returns === undefined ? undefined : declared(returns, "returns");
+  const number = engine.declareMessage({
+    name,
+    kind: of,
+    creates,
+    parameters: record(args).layout,
+    result: result?.layout,
+    handler,
+  });
+  const parameters = schemaOf(membersOf(args));
+  const schema = {
+    name,
+    creates,
+    parameters,
+    result: result?.schema,
+    senders,
+    posted: Boolean(posted),
+    retry: policyOf(posted),
+  };
+  return new DeclaredMessage(number, schema);
+}
+
+/** @internal */
+export function declareKind(name: string, { fields, indexes, watched }: Kind): object {
+  const members = membersOf(fields);
+  const named = (role: string): string[] =>
+    members.filter(([, type]) => type.role === role).map(([field]) => field);
+  if ("id" in fields)
+    throw new TypeError(`${name} cannot have a field named id, as every object has`);
+  if (named("owner").length > 1) throw new TypeError(`${name} has more than one t.owner`);
+  const number = engine.declareKind(name, record(fields).layout);
+  const schema = {
+    name,
+    fields: schemaOf(members),
+    renamed: members.flatMap(([field, type]) => type.earlierNames.map((was) => ({ field, was }))),
+    indexes: schemaOfIndexes(indexes, fields),
+    watched,
+    owner: named("owner")[0],
+    shared: named("shared"),
+  };
+  const messages: DeclaredMessage[] = [];
+  const queries: DeclaredMessage[] = [];
+  kinds.push({ schema, messages, queries });
+  const declarer =
+    (list: DeclaredMessage[], creates = false) =>
+    (called: string, options: AnyOptions, handler: unknown): DeclaredMessage => {
+      const message = declareMessage(number, creates, called, options, handler);
+      list.push(message);
+      return message;
+    };
+  return {
+    message: declarer(messages),
+    create: declarer(messages, true),
+    query: declarer(queries),
+  };
+}
+
+/** @internal The build calls this, after all of the program's files have run. */
+export function declareProgram(name: string): void {
+  const described = kinds.map(({ schema, messages, queries }) => ({
+    ...schema,
+    messages: messages.map((message) => message.schema),
+    queries: queries.map((query) => query.schema),
+  }));
+  const numbers = kinds
+    .flatMap(({ messages, queries }) => [...messages, ...queries])
+    .map((handler) => handler.number);
+  engine.declareProgram(JSON.stringify({ name, kinds: described }), numbers);
+}

@@ -1,0 +1,237 @@
+// The types of fields, arguments and results. Each is a value, from which TypeScript's type follows.
+
+import { type Layout, SORTS } from "./engine.js";
+
+/** An id is a plain string, so `===`, `Map` and JSON work on it. */
+export type Id<Kind extends string = string> = `${Kind}:${string}`;
+
+/** It is read as `Out`, and may be given as `In`. `Key` is what an index holds of it, if one can. */
+export interface Type<Out, In = Out, Needed extends boolean = true, Key = unknown> {
+  /** Exists only for the compiler. */
+  readonly "~": { out: Out; in: In; needed: Needed; key: Key };
+  /** For when it is left out, and for objects that were written before the field was added. */
+  default(value: In): Type<Out, In, false, Key>;
+  /** Renames a field of a kind. Every later version must keep this. */
+  was(name: string): this;
+}
+
+type Sortable<T> = Type<T, T, true, T>;
+
+/** One that only a field of a kind can have. */
+export interface FieldType<Out, In = Out, Needed extends boolean = true, Key = unknown> {
+  readonly "~": { out: Out; in: In; needed: Needed; key: Key; onlyForFields: true };
+  /** For when it is left out, and for objects that were written before the field was added. */
+  default(value: In): FieldType<Out, In, false, Key>;
+  /** Renames a field of a kind. Every later version must keep this. */
+  was(name: string): this;
+}
+
+/** A 64-bit sum to which many transactions can add at once. It starts at 0, unless it is given. */
+export interface Tally {
+  /** Prefer `tryAdd`, after which the transaction depends only on the answer. */
+  readonly value: bigint;
+  /** Refused with `overflow` if the sum does not fit in 64 bits. */
+  add(delta: bigint): void;
+  /** Adds if the sum is within the bounds, and says whether it was. */
+  tryAdd(delta: bigint, bounds: { min?: bigint; max?: bigint }): boolean;
+}
+
+/** An object that cannot be changed. */
+export type Frozen<T> = T extends Tally
+  ? { readonly value: bigint }
+  : T extends string | number | bigint | boolean | null | Date
+    ? T
+    : T extends Map<string, infer Value>
+      ? ReadonlyMap<string, Frozen<Value>>
+      : { readonly [N in keyof T]: Frozen<T[N]> };
+
+export interface TallyType extends Pick<FieldType<Tally, bigint, false>, "~"> {
+  /** Renames a field of a kind. Every later version must keep this. */
+  was(name: string): this;
+}
+
+export type AnyType = {
+  readonly "~": { out: unknown; in: unknown; needed: boolean; key: unknown };
+};
+export type ValueType = { readonly "~": AnyType["~"] & { onlyForFields?: never } };
+export type Shape = Record<string, AnyType>;
+export type ValueShape = Record<string, ValueType>;
+
+/** TypeScript's type for one of Hopwire's. */
+export type Infer<T extends AnyType> = T["~"]["out"];
+export type Given<T extends AnyType> = T["~"]["in"];
+export type Flat<T> = { [Name in keyof T]: T[Name] } & {};
+type NeededIn<S extends Shape> = {
+  [N in keyof S]: S[N]["~"]["needed"] extends true ? N : never;
+}[keyof S];
+export type Outs<S extends Shape> = Flat<{ -readonly [N in keyof S]: Infer<S[N]> }>;
+export type Ins<S extends Shape> = Flat<
+  { [N in NeededIn<S>]: Given<S[N]> } & {
+    [N in Exclude<keyof S, NeededIn<S>>]?: Given<S[N]> | undefined;
+  }
+>;
+
+interface Types {
+  bool: Sortable<boolean>;
+  /** A whole `number` of 32 bits. */
+  i32: Sortable<number>;
+  i64: Sortable<bigint>;
+  /** In JSON it is a string. */
+  i128: Type<bigint>;
+  string: Sortable<string>;
+  /** A string of up to 38 digits, with no exponent. `"1.50"` is stored as `"1.5"`. */
+  decimal: Type<string>;
+  /** In JSON it is RFC 3339, as `"2027-01-08T10:15:00.000Z"`. */
+  time: Sortable<Date>;
+  enum<const Words extends readonly [string, ...string[]]>(
+    ...words: Words
+  ): Sortable<Words[number]>;
+  /** The id of an object of this kind, which need not exist. */
+  id<Kind extends string>(kind: Kind): Sortable<Id<Kind>>;
+  /** It may be null or left out, and is then read as null. */
+  optional<T extends ValueType>(
+    type: T,
+  ): Type<Infer<T> | null, Given<T> | null, false, T["~"]["key"] | null>;
+  array<T extends ValueType>(element: T): Type<Infer<T>[], readonly Given<T>[]>;
+  /** It is stored, and so read back, in the order of its keys. In JSON it is an object. */
+  map<T extends ValueType>(value: T): Type<Map<string, Infer<T>>, ReadonlyMap<string, Given<T>>>;
+  record<S extends ValueShape>(members: S): Type<Outs<S>, Ins<S>>;
+
+  /** A member's transaction may call `tryAdd` on it only if that member may read the object. */
+  tally: TallyType;
+  /** Any member's transaction may call `tryAdd` on it, and so can find out its value. */
+  sharedTally: TallyType;
+  /** The member that owns the object, and may read it. At most one in a kind. */
+  owner: FieldType<string, string, true, string>;
+  /** Up to 16 members that may also read the object. `"*"` is every member. At most one in a kind. */
+  readers: FieldType<string[], readonly string[], true, string>;
+}
+
+/** @internal What every one of `t` really is. */
+export class Declared {
+  constructor(
+    /** As the module's schema has it. */
+    readonly schema: unknown,
+    readonly layout: Layout,
+    /** Makes JSON of a default, which the engine has checked by then. */
+    readonly toJson: (value: never) => unknown = (value) => value,
+    readonly role?: "owner" | "shared",
+    readonly fallback?: unknown,
+    readonly earlierNames: readonly string[] = [],
+  ) {}
+
+  default(value: unknown): Declared {
+    return new Declared(this.schema, this.layout, this.toJson, this.role, value, this.earlierNames);
+  }
+
+  was(name: string): Declared {
+    const names = [...this.earlierNames, name];
+    return new Declared(this.schema, this.layout, this.toJson, this.role, this.fallback, names);
+  }
+}
+
+/** @internal */
+export function declared(type: unknown, what: string): Declared {
+  if (type instanceof Declared) return type;
+  throw new TypeError(`${what} needs a type from t, such as t.string`);
+}
+
+/** @internal */
+export function membersOf(shape: object): [string, Declared][] {
+  return Object.entries(shape).map(([name, type]) => [name, declared(type, name)]);
+}
+
+/** @internal Fields, parameters or a record's members, as the module's schema has them. */
+export function schemaOf(members: [string, Declared][]): object[] {
+  return members.map(([name, type]) => ({ name, type: type.schema, default: spell(type) }));
+}
+
+/** A 64-bit default is a bare number, as other SDKs write it, so that two versions' compare equal. */
+function spell({ schema, toJson, fallback }: Declared): string | undefined {
+  if (fallback === undefined) return undefined;
+  return schema === "i64" ? String(fallback) : JSON.stringify(toJson(fallback as never));
+}
+
+function layout(sort: (typeof SORTS)[number], expected: string, of?: Layout["of"]): Layout {
+  return { sort: SORTS.indexOf(sort), expected, of };
+}
+
+/** @internal */
+export function record(shape: object): Declared {
+  const members = membersOf(shape);
+  const layouts = members.map(([name, type]) => ({
+    name,
+    layout: type.layout,
+    fallback: type.fallback,
+  }));
+  const toJson = (value: Record<string, never>): object => {
+    const given = members.filter(([name]) => value[name] !== undefined);
+    return Object.fromEntries(
+      given.map(([name, type]) => [name, type.toJson(value[name] as never)]),
+    );
+  };
+  const schema = { toJSON: (): object => ({ record: schemaOf(members) }) };
+  return new Declared(schema, layout("record", "a plain object", layouts), toJson);
+}
+
+function optional(type: unknown): Declared {
+  const inner = declared(type, "t.optional");
+  const kind = (inner.schema as { id?: string }).id;
+  return new Declared(
+    kind === undefined ? { optional: inner.schema } : { ref: kind },
+    layout("optional", inner.layout.expected, inner.layout),
+    (value) => (value === null ? null : inner.toJson(value)),
+    undefined,
+    inner.fallback ?? null,
+    inner.earlierNames,
+  );
+}
+
+function array(type: unknown): Declared {
+  const element = declared(type, "t.array");
+  return new Declared(
+    { array: element.schema },
+    { ...layout("array", "an array", element.layout), most: 0x7fff_ffff },
+    (values: never[]) => values.map((value) => element.toJson(value)),
+  );
+}
+
+function map(type: unknown): Declared {
+  const element = declared(type, "t.map");
+  return new Declared(
+    { map: element.schema },
+    layout("map", "a Map whose keys are strings", element.layout),
+    (entries: Map<string, never>) =>
+      Object.fromEntries([...entries].map(([key, value]) => [key, element.toJson(value)])),
+  );
+}
+
+const text = layout("string", "a string of whole characters");
+const names = { ...layout("array", "an array of up to 16 names", text), most: 16 };
+const tally = layout("tally", "a field of a kind");
+
+/** A value that does not fit its type ends the transaction as `trapped`. Nothing wraps or rounds. */
+export const t = {
+  bool: new Declared("bool", layout("bool", "true or false")),
+  i32: new Declared("i32", layout("i32", "a whole number that fits in 32 bits")),
+  i64: new Declared("i64", layout("i64", "a bigint that fits in 64 bits"), String),
+  i128: new Declared("i128", layout("i128", "a bigint that fits in 128 bits"), String),
+  string: new Declared("string", text),
+  decimal: new Declared(
+    "decimal",
+    layout("decimal", 'a string such as "12.5", of up to 38 digits'),
+  ),
+  time: new Declared("time", layout("time", "a valid Date in the years 0 to 9999")),
+  enum: (...words: string[]) =>
+    new Declared({ enum: words }, layout("enum", `one of "${words.join('", "')}"`, words)),
+  id: (kind: string) =>
+    new Declared({ id: kind }, layout("id", `an id such as "${kind}:name"`, `${kind}:`)),
+  optional,
+  array,
+  map,
+  record,
+  tally: new Declared("tally", tally),
+  sharedTally: new Declared("tally", tally, undefined, "shared"),
+  owner: new Declared("string", text, undefined, "owner"),
+  readers: new Declared("readers", names),
+} satisfies Record<keyof Types, unknown> as unknown as Types;
