@@ -47,8 +47,11 @@ pub enum Refusal {
     /// Too many others wait for changes that are no longer in memory.
     Busy,
     Building,
+    /// The cut is older than any node keeps one.
     Expired,
     TooLarge,
+    /// It built the index after the cut. If the node that had the cut has dropped it, that is the cause.
+    BuiltLater,
     /// Those changes are in the archive, which cannot be read.
     ArchiveUnavailable,
     /// It keeps no shard with exactly these keys.
@@ -62,7 +65,7 @@ pub struct Reply(pub Vec<Result<Part, Refusal>>);
 impl Refusal {
     /// Whether asking that node again within a request's time is in vain.
     pub fn lasts(self) -> bool {
-        matches!(self, Self::Expired | Self::TooLarge | Self::ArchiveUnavailable)
+        matches!(self, Self::Expired | Self::TooLarge | Self::BuiltLater | Self::ArchiveUnavailable)
     }
 }
 

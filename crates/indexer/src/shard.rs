@@ -79,7 +79,7 @@ impl Shard {
                     table.apply(&changed.object, plain, changed.id);
                 }
             }
-            table.forget_before(HistoryId::cut_at(through.time - CUTS_LAST));
+            table.forget_before(oldest_cut(through));
         }
         self.log.extend(changes, through);
         self.through = through;
@@ -105,6 +105,9 @@ impl Shard {
     }
 
     pub fn page(&self, index: Digest, search: &Search, at: HistoryId) -> Result<Vec<Row>, Refusal> {
+        if at < oldest_cut(self.through) {
+            return Err(Refusal::Expired);
+        }
         let table = self.tables.get(&index).ok_or(Refusal::Building)?;
         if at > self.through { Err(Refusal::Behind) } else { table.page(search, at) }
     }
@@ -125,4 +128,8 @@ impl Shard {
         let tables = self.tables.iter().map(|(&id, table)| (id, table.part(keys))).collect();
         Self { keys, tables, log: self.log.part(keys), ..*self }
     }
+}
+
+fn oldest_cut(through: HistoryId) -> HistoryId {
+    HistoryId::cut_at(through.time - CUTS_LAST)
 }

@@ -62,7 +62,7 @@ impl Phase {
         match self {
             Self::Dropped => Err(Refusal::TooLarge),
             Self::Building => Err(Refusal::Building),
-            Self::Ready { earliest_cut } if cut < earliest_cut => Err(Refusal::Expired),
+            Self::Ready { earliest_cut } if cut < earliest_cut => Err(Refusal::BuiltLater),
             Self::Ready { .. } => Ok(()),
         }
     }
@@ -147,10 +147,7 @@ impl Table {
         if self.by_name.capacity() > 8 * self.by_name.len().max(64) {
             self.by_name.shrink_to_fit(|row| xxh3_64_with_seed(row.name(), self.seed));
         }
-        if let Phase::Ready { earliest_cut } = &mut self.phase {
-            *earliest_cut = cut.max(*earliest_cut);
-            self.gaps.retain(|_, phase| phase.serves(cut).is_err());
-        }
+        self.gaps.retain(|_, phase| phase.serves(cut).is_err());
     }
 
     /// While it is being built: the id after which to list objects, at the cut that it has reached.
@@ -182,7 +179,7 @@ impl Table {
         }
     }
 
-    /// It must have applied all up to `cut`.
+    /// It must have applied all up to `cut`, and forgotten nothing after it.
     pub fn page(&self, search: &Search, cut: HistoryId) -> Result<Vec<Row>, Refusal> {
         self.phase.serves(cut)?;
         if search.from >= search.to {

@@ -244,7 +244,7 @@ fn while_one_members_share_is_dropped_and_built_again_the_others_have_every_cut(
                 assert_eq!((page("ab"), page("a").is_ok()), (Err(Refusal::Building), true));
                 world.list_a_page(&mut shards, half, &definition, after);
             }
-            assert_eq!(shards[half].page(index, &of("ab"), dropped), Err(Refusal::Expired));
+            assert_eq!(shards[half].page(index, &of("ab"), dropped), Err(Refusal::BuiltLater));
         }
         let rebuilt = world.step;
         world.advance(&mut shards, 5);
@@ -301,7 +301,7 @@ fn a_cut_is_refused_once_it_is_a_minute_old_and_its_rows_take_no_memory() {
     let mut world = World::new(1);
     let mut shards = [world.build()];
     let (index, all) = (plan().indexes[1].id, search(1, json!([])).unwrap());
-    assert_eq!(shards[0].page(index, &all, cut(0)), Err(Refusal::Expired));
+    assert_eq!(shards[0].page(index, &all, cut(0)), Err(Refusal::BuiltLater));
     world.advance(&mut shards, 50);
     let ([shard], (then, id)) = (&mut shards, (cut(world.step), cut(world.step + 1)));
     assert_eq!(shard.page(index, &all, id), Err(Refusal::Behind));
@@ -415,4 +415,27 @@ fn a_cover_turns_to_other_replicas_and_takes_each_key_once() {
     // As from a node that had yet to hear of a split.
     cover.take((KeyRange::ALL, nodes[0]), Ok(Part::Rows(Vec::new())), at(530));
     assert_eq!((cover.lacking(&placement).len(), cover.into_parts().len()), (0, 1));
+}
+
+/// What a client is told, if these are a controller's replicas and each refuses the page.
+fn told_by(replicas: &[Shard], at: HistoryId) -> (Refusal, bool) {
+    let (index, wanted) = (plan().indexes[0].id, search(0, json!(["ab"])).unwrap());
+    let (mut cover, nodes) = (Cover::new(KeyRange::ALL), [0, 1].map(NodeId));
+    for (node, replica) in nodes.into_iter().zip(replicas) {
+        let refusal = replica.page(index, &wanted, at).unwrap_err();
+        cover.take((KeyRange::ALL, node), Err(refusal), Moment(0));
+    }
+    cover.refusal(KeyRange::ALL, &nodes)
+}
+
+#[test]
+fn a_cut_whose_only_replica_has_dropped_the_share_is_not_called_expired_before_its_time() {
+    let mut world = World::new(1);
+    let (mut first_built, at) = (world.build(), cut(world.step));
+    let prefix = row::Prefix(search(0, json!(["ab"])).unwrap().from.into());
+    first_built.adopt(&plan().without([Share { index: plan().indexes[0].id, prefix }].into()));
+    let mut replicas = [first_built, world.build()];
+    assert_eq!(told_by(&replicas, at), (Refusal::TooLarge, true));
+    replicas.iter_mut().for_each(|replica| replica.apply(&[], cut(world.step + 60_001)));
+    assert_eq!(told_by(&replicas, at), (Refusal::Expired, true));
 }

@@ -100,7 +100,9 @@ async fn page(mut reading: Reading, kind: &str, wanted: &PageWanted) -> Reply {
         let question = Wanted::Page { index: index.id, search: search.clone(), at };
         match indexers.ask(keys, question, reading.time_left()).await {
             // The index was finished while this waited, and so lacks the cut that was fresh.
-            Err(Uncovered(controller, Refusal::Expired)) if given.is_none() => {
+            Err(Uncovered(controller, Refusal::Expired | Refusal::BuiltLater))
+                if given.is_none() =>
+            {
                 if reading.time_left().is_zero() {
                     return Err(Uncovered(controller, Refusal::Building).into());
                 }
@@ -278,7 +280,7 @@ impl From<Uncovered> for Problem {
                 "this part of the index does not fit in the nodes' memory; have fewer objects in it, \
                  or the operator must raise --index-memory, or deploy it with a narrower `only`",
             ),
-            Refusal::Expired => {
+            Refusal::Expired | Refusal::BuiltLater => {
                 return Code::CutExpired.because(format_args!(
                     "an index keeps a cut for {} seconds, and none from before it was built; go on \
                      with the same `after`, and without `at`",
