@@ -48,9 +48,12 @@ impl Keeper {
     }
 
     /// The first to a question that left after `request` came, from when it had applied those moves.
-    pub fn reply_after(&self, request: u64, moves: u64) -> Option<&(u64, Word)> {
+    /// And then the latest such, for a seat that was silent in the first.
+    pub fn replies_after(&self, request: u64, moves: u64) -> impl Iterator<Item = &(u64, Word)> {
         let first = self.replies.partition_point(|&(question, _)| question <= request);
-        self.replies.range(first..).find(|(_, word)| word.testimony.moves == moves)
+        let mut replies =
+            self.replies.range(first..).filter(|(_, word)| word.testimony.moves == moves);
+        [replies.next(), replies.next_back()].into_iter().flatten()
     }
 
     pub fn want_date(&mut self, request: u64, most_moves: Option<u64>, now: Moment) {

@@ -105,3 +105,26 @@ fn a_seat_that_its_keeper_does_not_answer_for_says_nothing() {
         assert_eq!(said.version(), CatalogVersion(expected));
     }
 }
+
+#[test]
+fn a_seat_that_was_silent_in_the_first_reply_counts_once_it_speaks() {
+    let mut register = asked();
+    let keeps = [true, false, false, true, false];
+    let testimony = Testimony { moves: 0, keeps, shown: [Some(Time(100)), None, None, None, None] };
+    let from = *register.keepers.keys().next().unwrap();
+    register.hear(from, 11, Word { testimony, version: CatalogVersion(100) }, NOW);
+    hear(&mut register, 1, 11, 100);
+    assert_eq!(ask(&mut register, 12, NOW + Duration::from_millis(100)), SEATS);
+    testify(&mut register, 0, &[0, 3], (12, 0, 200));
+    assert_eq!(date(&register, 10).0, Some(200));
+}
+
+#[test]
+fn a_request_whose_date_has_gone_with_a_keeper_is_asked_for_again() {
+    let mut register = asked();
+    (0..3).for_each(|seat| hear(&mut register, seat, 11, 100));
+    (3..SEATS).for_each(|keeper| testify(&mut register, keeper, &[], (11, 0, 100)));
+    register.keepers.pop_first();
+    assert!(register.date(10).is_none());
+    assert_eq!(ask(&mut register, 12, NOW + Duration::from_millis(100)), SEATS - 1);
+}
