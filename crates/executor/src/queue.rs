@@ -83,18 +83,20 @@ impl<T> Queue<T> {
         }
     }
 
-    /// A job that finds no room is dropped, as if lost on the way.
-    pub fn push(&mut self, payer: &Caller, job: T, now: Moment) {
+    /// Returns the job if it finds no room.
+    pub fn push(&mut self, payer: &Caller, job: T, now: Moment) -> Option<T> {
         let place = self.place_of(payer, now);
         let account = &mut self.accounts[place];
         if account.waiting.is_empty() {
             account.tag = account.tag.max(self.virtual_time);
             self.order.insert((account.tag, place));
         }
-        if account.waiting.len() < self.capacity {
-            account.waiting.push_back((now, job));
-            self.waiting += 1;
+        if account.waiting.len() >= self.capacity {
+            return Some(job);
         }
+        account.waiting.push_back((now, job));
+        self.waiting += 1;
+        None
     }
 
     pub fn pop(&mut self, catalog: &Catalog, now: Moment) -> Option<(Turn<T>, Slot)> {

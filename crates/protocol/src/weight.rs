@@ -65,6 +65,11 @@ impl Job {
             }
         }
     }
+
+    /// Whether its program can go on without the answer.
+    pub fn is_hint(&self) -> bool {
+        matches!(self, Self::Fetch(fetch) if !fetch.is_awaited)
+    }
 }
 
 impl LeaderRequest {

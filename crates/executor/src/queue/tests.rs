@@ -16,7 +16,7 @@ fn member(name: &str) -> Caller {
 }
 
 fn push(queue: &mut Costed, caller: &'static str, fuel: u64, count: usize) {
-    (0..count).for_each(|_| queue.push(&member(caller), (caller, fuel), NOW));
+    (0..count).for_each(|_| _ = queue.push(&member(caller), (caller, fuel), NOW));
 }
 
 /// Runs so many, one after the other, and returns their callers.

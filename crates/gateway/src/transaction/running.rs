@@ -20,6 +20,8 @@ use crate::leasing::forgo_if_outlasted;
 pub struct Running {
     first_launch: u16,
     since: Moment,
+    /// How many of its launches have come home with nothing done.
+    stopped: u16,
     pub relaunch_at: Moment,
 }
 
@@ -37,7 +39,12 @@ impl Running {
     }
 
     /// For a run that it [`awaits`](Self::awaits).
-    pub fn handle_result(self, result: RunResult, request: &mut Request, turn: &mut Turn) -> Phase {
+    pub fn handle_result(
+        mut self,
+        result: RunResult,
+        request: &mut Request,
+        turn: &mut Turn,
+    ) -> Phase {
         if request.times.is_guessing() && !matches!(result.ending, Ending::Finished { .. }) {
             return Phase::Undated(Undated::Home(self, result.into()));
         }
@@ -52,6 +59,11 @@ impl Running {
         if let Ending::Finished { ahead: None, .. } = ending {
             forgo_if_outlasted(&mut journey.leasing, request.trip, turn.view);
         }
+        let is_stopped = matches!(ending, Ending::Stopped(_) | Ending::TurnedAway(_));
+        self.stopped = self.stopped.saturating_add(is_stopped.into());
+        let gathering_lasts = turn.view.timing.resend_after + turn.view.timing.run_patience;
+        let may_another_gather =
+            self.stopped <= request.launches - self.first_launch && request.trip < gathering_lasts;
         match ending {
             Ending::Finished { invocation, finished, ahead } => {
                 request.times.note_run(invocation.time, finished.not_after);
@@ -63,6 +75,11 @@ impl Running {
             Ending::Scouted(_) => Phase::Running(self),
             // A later launch may yet find a way.
             Ending::Stopped(_) if journey.launch < request.launches => Phase::Running(self),
+            // So may an earlier one, which may have the very place that this one lacked.
+            Ending::Stopped(failure @ Failure::Overloaded(_)) if may_another_gather => {
+                request.patience.obstacle = failure;
+                Phase::Running(self)
+            }
             Ending::Stopped(
                 failure @ (Failure::Unreachable(_) | Failure::ArchiveUnavailable(_)),
             ) => request.rest_long(failure, turn),
@@ -148,7 +165,8 @@ impl Request {
         };
         turn.out.send(first_stop, Message::Job(Job::Run(Box::new(run))));
         let relaunch_at = view.now + view.timing.relaunch_after * (1 << times_lost.min(4));
-        Phase::Running(Running { first_launch, since, relaunch_at })
+        let stopped = earlier.map_or(0, |it| it.stopped);
+        Phase::Running(Running { first_launch, since, stopped, relaunch_at })
     }
 
     fn put_off(

@@ -2,11 +2,11 @@
 
 use hopwire_check::probe;
 use hopwire_model::encoding::decode;
-use hopwire_model::{ControllerId, HistoryId};
-use hopwire_node::Limits;
+use hopwire_model::{ControllerId, HistoryId, Layout, NodeId};
+use hopwire_node::{Limits, Request};
 use hopwire_protocol::{Answer, Counter, Failure};
 use hopwire_sim::world::{Death, Notice, World, request_in};
-use hopwire_sim::{Plan, await_drained};
+use hopwire_sim::{Cluster, Plan, await_drained};
 use serde_json::json;
 
 use crate::auction::call;
@@ -137,4 +137,47 @@ fn a_lone_large_program_is_not_crowded_out_by_its_own_second_launch() {
     let answer = world.ask(GATEWAY, by("firm", &held, "look", large, "large"));
     assert!(is_committed(&answer), "{answer:?}");
     assert_eq!(world.coverage().times(Counter::RunRelaunched), 1);
+}
+
+/// Nodes that have two places for a caller's jobs, and two for gatherings. Returns one of them, and
+/// a program that begins there and then gathers a page of each controller that it lacks.
+fn stage_few_places(mut plan: Plan) -> (World, NodeId, Request) {
+    plan.limits.waiters = 2;
+    let mut world = stage_planned(plan);
+    world.deploy(INTERPRETER);
+    world.run_for(ms(1_000));
+    let (map, node) = (world.placement(), leader(&world, 0));
+    let page = |controller: ControllerId| owned(&world, controller.0, "gen_page").next().unwrap();
+    let far =
+        Vec::from_iter(map.controllers().filter(|&it| !map.replicas(it).hosts(node)).map(page));
+    let home = page(ControllerId(0));
+    let cut = settled(world.ask(node, send(&home, probe::OPEN, &[], "open")));
+    for page in &far {
+        world.ask(node, get(page));
+    }
+    let hints = far.iter().map(|page| format!("fetch {page} {cut}"));
+    let steps =
+        Vec::from_iter(hints.chain(far.iter().map(|page| format!("past {page} a x {cut}"))));
+    (world, node, send(&home, probe::RUN, &[format!("do {}", steps.join("; "))], "gather"))
+}
+
+#[test]
+fn no_program_waits_for_a_hint_that_a_full_queue_has_dropped() {
+    let cluster = Cluster { nodes: 6, regions: 3, controllers: 8, layout: Layout::Spread };
+    let (mut world, node, gather) = stage_few_places(Plan { cluster, ..Plan::ordinary(1, 8) });
+    assert!(is_committed(&world.ask(node, gather)));
+    assert!(world.coverage().times(Counter::Gathered) > 0);
+    assert_eq!(world.coverage().times(Counter::FetchResent), 0);
+}
+
+#[test]
+fn a_lone_program_is_not_turned_away_for_the_places_of_its_own_earlier_launches() {
+    let cluster = Cluster::apart(3, Layout::Homed);
+    let mut plan = Plan { cluster, ..Plan::ordinary(1, 3) };
+    (plan.timing.relaunch_after, plan.timing.give_up_after) = (ms(25), ms(176));
+    let (mut world, node, gather) = stage_few_places(plan);
+    world.throttle(&[node], &world.replicas(ControllerId(1)), ms(400));
+    let answer = world.ask(node, gather);
+    assert!(is_committed(&answer), "{answer:?}");
+    assert!(world.coverage().times(Counter::RunRelaunched) >= 2);
 }
