@@ -109,7 +109,7 @@ Pings and pongs were 87% of them, and those through bearers 56%. A silent peer w
 
 | Option | Against | |
 |---|---|---|
-| Leave what a cut holds out of the simulator's count | It loosens a limit of the test | Not built |
+| Leave what a cut holds out of the simulator's count | It loosens a limit of the test | [Built later](bug-held-messages-trip-the-simulator.md) |
 | **Count the 100 rounds from the last pong** | After 10 s, a way to a deaf peer is tried in every fourth round, as to a silent one. The link itself is still tried in each | Built |
 
 A peer that speaks after a silence is sought in every round again, as before. With the fix the seed has the same cut, 0.3 s earlier, and passes its audit.
@@ -205,4 +205,3 @@ A profile is flat: copying takes 6%, allocating about as much, and no other func
 ## What is left
 - A replica with a gap gives up a peer's checkpoint after 2 s without progress, and that does not double.
 - Nothing cancels the reads of a transfer that was given up.
-- What a cut holds still counts towards the million waiting events. So minutes of such a cut, over more links than in 142594558077, could fail a seed though nothing multiplies.

@@ -8,6 +8,7 @@ mod clocks;
 mod commits;
 mod durability;
 mod harm;
+mod held;
 mod hints;
 mod io;
 mod machine;
@@ -63,6 +64,8 @@ pub const FOUNDER: Digest = Digest([0; 32]);
 const TRACE_LINE_MAX: usize = 3_000;
 /// Messages that multiply would fill the memory before they had used up a plan's steps.
 const EVENTS_WAITING_MAX: usize = 1_000_000;
+/// Of those that are due to a cut which holds its messages, and are counted apart.
+const EVENTS_HELD_MAX: usize = 10_000_000;
 
 pub struct World {
     plan: Plan,
@@ -74,6 +77,7 @@ pub struct World {
     /// Events at the same time happen in the order in which they were scheduled.
     events: BTreeMap<(Duration, u64), (NodeId, Event)>,
     events_scheduled: u64,
+    held: held::Held,
     machines: Vec<Machine>,
     pub network: Network,
     /// Counted while it is `Some`.
@@ -136,6 +140,7 @@ impl World {
             random: plan.random(Stream::World),
             events: BTreeMap::new(),
             events_scheduled: 0,
+            held: held::Held::default(),
             machines: placement.nodes().map(founding).collect(),
             network: Network::new(placement.clone(), plan.link_delay),
             traffic: None,
@@ -407,9 +412,10 @@ impl World {
         self.events_scheduled += 1;
         self.events.insert((time, self.events_scheduled), (node, event));
         let (now, steps, waiting) = (self.now, self.events_scheduled, self.events.len());
+        let held = self.held.events(now).min(EVENTS_HELD_MAX);
         assert!(
-            steps <= self.plan.steps_max && waiting <= EVENTS_WAITING_MAX,
-            "it does not end: {steps} steps by {now:?}, of which {waiting} are waiting"
+            steps <= self.plan.steps_max && waiting <= EVENTS_WAITING_MAX + held,
+            "it does not end: {steps} steps by {now:?}, of which {waiting} are waiting, {held} for a cut"
         );
     }
 

@@ -115,6 +115,11 @@ impl Network {
         departure(self.detour_cuts.get(&(from, to)), now)
     }
 
+    /// The same, for their own link.
+    pub(super) fn link_opens(&self, from: NodeId, to: NodeId, now: Duration) -> Option<Duration> {
+        departure(self.cuts.get(&(from, to)), now)
+    }
+
     pub fn has_cuts(&self, now: Duration) -> bool {
         self.cuts.values().any(|cut| now < cut.until)
     }
@@ -141,7 +146,7 @@ impl Network {
         now: Duration,
         random: &mut impl Rng,
     ) -> [Option<Duration>; 2] {
-        let Some(departure) = departure(self.cuts.get(&(from, to)), now) else { return [None; 2] };
+        let Some(departure) = self.link_opens(from, to, now) else { return [None; 2] };
         let is_lost =
             |sign| self.deaf_to.contains(&(to, sign)) || self.muted.contains(&(from, sign));
         if sign.is_some_and(is_lost) {

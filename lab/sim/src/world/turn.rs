@@ -237,8 +237,12 @@ impl World {
         let Some(departure) = departure else { return };
         let to = self.network.route(from, to);
         let arrivals = self.network.arrivals((from, to), sign, departure, &mut self.random);
+        let held_until = self.network.link_opens(from, to, departure).filter(|&it| it > self.now);
         let from = self.network.identity(from);
         for arrival in arrivals.into_iter().flatten() {
+            if let Some(until) = held_until {
+                self.held.add(until, self.now);
+            }
             self.last_arrival = self.last_arrival.max(arrival);
             self.schedule(arrival, to, Event::Arrival { from, bytes: bytes.clone() });
         }

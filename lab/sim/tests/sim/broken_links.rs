@@ -865,3 +865,17 @@ fn a_replica_that_takes_no_part_in_its_group_is_not_ready() {
         assert!(world.status(follower).unwrap().ready);
     }
 }
+
+/// They are more than the simulator lets wait for any other reason.
+#[test]
+fn the_pings_that_a_cut_has_held_for_minutes_do_no_harm() {
+    let mut plan = Plan::ordinary(1, 3);
+    plan.timing.ping_every = ms(30);
+    let mut world = stage_planned(plan);
+    let (cells, side) = (open_cells(&mut world), region(&world, 0));
+    let cut = Cut { until: world.now() + ms(230_000), holds_messages: true };
+    world.isolate(&side, cut);
+    world.run_for(ms(240_000));
+    let all = world.others(&[]);
+    demand_work(&mut world, &all, &cells, "after the cut");
+}
