@@ -52,6 +52,12 @@ needs no luck: sixty programs cross the detour six times each, miss their time, 
 They are told `contended` though they share no object, since a vote that is refused for its version counts as contention.
 `a_deployment_on_a_detour_fails_no_plain_send` is expected to fail as well: with syncs of about 100 ms, sends that never call `now()` fail only if there is a deployment.
 
+Those two showed their bugs by luck, so an unrelated change could fail them. Of nine sync times only 140 ms showed the second, and deploying every 2 s did not help: 2 failures in eight runs.
+Each now begins with a scene that needs none, and keeps its old search after that. Sixty programs make six round trips over the detour. All settle, but none does if it calls `now()`,
+and a deployment fails 26 of them. With four round trips, `now()` fails 21 and a deployment 3.
+
+That search also showed busy cells collapsing with **no** deployment: of 900 sends, 871 failed with syncs of 70 ms, 710 with 150 ms and 57 with 160 ms, but none at the eight other times from 60 to 140 ms. It is not traced.
+
 **Cost.** A lane's reply has one more reason, so the protocol changed. On links of 100 ms a request may be told `contended` only
 after 3 s, or 6 s beside a detour, and never later than its timeout. A dead node beyond a detour is suspected 300 ms later.
 There, a program that has missed its time also waits a round trip longer for its commit.

@@ -213,33 +213,40 @@ fn a_long_wait_for_a_lane_grows_by_only_so_much_on_a_detour() {
     }
 }
 
-/// Open: see journal/bug-hot-objects-on-long-links.md.
-#[test]
-#[should_panic(expected = "Failed(Unknown)")]
-fn a_program_that_calls_now_and_crosses_every_region_settles_in_time() {
-    // Which seeds show it changes with every message that is added.
-    (2..30).for_each(|seed| all_settle_on_a_detour(Layout::Homed, 2, seed));
+/// How each of sixty programs goes to and fro over the detour.
+#[derive(Clone, Copy)]
+struct Crossings {
+    round_trips: usize,
+    calls_now: bool,
 }
 
-/// Sixty programs that share no object. Each calls `now()`, and then goes to and fro over the detour,
-/// while others' reads raise the floors. Returns the answers of those that did not commit.
-fn cross_every_region(is_redeployed: bool) -> Vec<Answer> {
+/// The programs share no object, and others' reads raise the floors meanwhile. Returns the answers
+/// of those that did not commit.
+fn cross_every_region(
+    Crossings { round_trips, calls_now }: Crossings,
+    is_redeployed: bool,
+) -> Vec<Answer> {
     let mut world = stage_far(Layout::Homed, 100);
-    let cells = open(&mut world, 0, 182);
-    let cell = |controller: usize, number: usize| &cells[182 * controller + number];
+    let own = 60 * round_trips;
+    let cells = open(&mut world, 0, own + 2);
+    let cell = |controller: usize, number: usize| &cells[(own + 2) * controller + number];
     cut_two_regions_apart(&mut world, 2);
     let (mut tickets, mut answers) = (Vec::new(), Vec::new());
     for round in 0..180_usize {
         let key = round.to_string();
         for it in 0..3 {
-            world.request(DIRECTORY[it], append(&[cell(it, 180)], &key));
-            world.request(DIRECTORY[(it + 1) % 3], get(cell(it, 181)));
+            world.request(DIRECTORY[it], append(&[cell(it, own)], &key));
+            world.request(DIRECTORY[(it + 1) % 3], get(cell(it, own + 1)));
         }
         if let Some(number @ 0..60) = round.checked_sub(60) {
-            let first = cell(1, 3 * number);
-            let mut steps = vec![format!("post {first} 3600000 read {first}")];
-            for (controller, nth) in [(0, 0), (1, 1), (0, 1), (1, 2), (0, 2), (2, 0)] {
-                steps.push(format!("append {}", cell(controller, 3 * number + nth)));
+            let first = cell(1, round_trips * number);
+            let mut steps = vec![match calls_now {
+                true => format!("post {first} 3600000 read {first}"),
+                false => format!("append {first}"),
+            }];
+            let to_and_fro = (0..round_trips).flat_map(|nth| [(1, nth), (0, nth)]).skip(1);
+            for (controller, nth) in to_and_fro.chain([(2, 0)]) {
+                steps.push(format!("append {}", cell(controller, round_trips * number + nth)));
             }
             let request = send(first, probe::RUN, &steps, &key);
             tickets.extend(world.request(DIRECTORY[0], request));
@@ -258,15 +265,31 @@ fn cross_every_region(is_redeployed: bool) -> Vec<Answer> {
     answers
 }
 
+/// Open: see journal/bug-hot-objects-on-long-links.md. Each misses its time, and has none for a second run.
+#[test]
+#[should_panic(expected = "`now()` cost")]
+fn a_program_that_calls_now_and_crosses_every_region_settles_in_time() {
+    let failed = cross_every_region(Crossings { round_trips: 6, calls_now: false }, false);
+    assert!(failed.is_empty(), "they fail even without it: {failed:?}");
+    let failed = cross_every_region(Crossings { round_trips: 6, calls_now: true }, false);
+    assert!(failed.is_empty(), "`now()` cost {} requests: {failed:?}", failed.len());
+    // In a mix of shorter programs, about one seed of these shows it.
+    (2..30).for_each(|seed| all_settle_on_a_detour(Layout::Homed, 2, seed));
+}
+
+fn demand_that_a_deployment_fails_none(crossings: Crossings) {
+    let failed = cross_every_region(crossings, false);
+    assert!(failed.is_empty(), "they fail even without one: {failed:?}");
+    let failed = cross_every_region(crossings, true);
+    assert!(failed.is_empty(), "a deployment cost {} requests: {failed:?}", failed.len());
+}
+
 /// Open: see journal/bug-hot-objects-on-long-links.md. Each misses its time, and so is run twice. A
 /// deployment has those that are under way run a third time, for which none has the time.
 #[test]
 #[should_panic(expected = "a deployment cost")]
 fn a_deployment_fails_no_program_that_calls_now_and_crosses_every_region() {
-    let failed = cross_every_region(false);
-    assert!(failed.is_empty(), "they fail even without one: {failed:?}");
-    let failed = cross_every_region(true);
-    assert!(failed.is_empty(), "a deployment cost {} requests: {failed:?}", failed.len());
+    demand_that_a_deployment_fails_none(Crossings { round_trips: 3, calls_now: true });
 }
 
 /// Fifty sends a second to busy cells, none of which calls `now()`. Returns those that failed.
@@ -295,7 +318,8 @@ fn plain_sends_on_a_detour(sync_ms: u64, jitter_ms: u64, is_redeployed: bool) ->
 #[test]
 #[should_panic(expected = "a deployment cost")]
 fn a_deployment_on_a_detour_fails_no_plain_send() {
-    // Which of them shows it changes with every message that is added.
+    demand_that_a_deployment_fails_none(Crossings { round_trips: 6, calls_now: false });
+    // Short sends to busy cells show it at about one of these.
     for sync_ms in (60..=140).step_by(10) {
         let failed = plain_sends_on_a_detour(sync_ms, 0, true);
         let is_to_blame =
