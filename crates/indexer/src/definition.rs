@@ -44,6 +44,11 @@ impl Definition {
         Some(Self { id, kind: kind.name.clone(), is_by_member, on, only })
     }
 
+    /// The positions of the fields that it sorts by. A row has one place in all indexes that share them.
+    pub fn order(&self) -> Vec<usize> {
+        self.on.iter().map(|column| column.position).collect()
+    }
+
     /// In order. An index on the readers has one for each, and any other has one at most.
     pub fn rows(&self, object: &ObjectId, plain: &[u8]) -> Vec<Row> {
         let holds = |(column, wanted): &(Column, Vec<u8>)| {

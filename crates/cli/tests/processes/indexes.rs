@@ -413,3 +413,19 @@ async fn a_member_that_overfills_an_index_spoils_it_for_no_other() {
     assert_eq!(ids(&bolt, "own", &is("bolt")).await.unwrap().0, ["deal:1@bolt", "deal:2@bolt"]);
     assert_eq!(code(ids(&cluster.client, "own", &Search::default()).await), "index_too_large");
 }
+
+#[tokio::test]
+async fn a_cursor_is_refused_once_its_index_has_another_order() {
+    let cluster = start(packed(1), DECLARED).await;
+    cluster.commit("note:a@acme", "many", json!({"count": 3, "memo": 1})).await;
+    let (client, own) = (&cluster.client, is("acme"));
+    let first = Cursor { limit: Some(1), ..Cursor::default() };
+    let next = client.page("deal", "own", &own, first).await.unwrap().next;
+    let rest = Cursor { after: next.as_deref(), ..Cursor::default() };
+
+    let narrower = DECLARED.replace("'memo'] }", "'memo'], only: { open: false } }");
+    client.deploy(desk(&narrower)).await.unwrap();
+    assert_eq!(client.page("deal", "own", &own, rest).await.unwrap().objects.len(), 2);
+    client.deploy(desk(&DECLARED.replace("'firm', 'memo'", "'firm', 'rank'"))).await.unwrap();
+    assert_eq!(code(client.page("deal", "own", &own, rest).await), "invalid_parameter");
+}

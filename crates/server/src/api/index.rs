@@ -128,7 +128,7 @@ async fn page(mut reading: Reading, kind: &str, wanted: &PageWanted) -> Reply {
             return Err(disagreement());
         }
     }
-    let scope = cursor_scope(kind, wanted);
+    let scope = cursor_scope(&index, wanted);
     let next = move |count: usize| (count < rows.len()).then(|| cursor(&scope, &rows[count - 1]));
     scan::render_list(&reading, catalog, (ids, entries), at, next).await
 }
@@ -176,10 +176,11 @@ fn search(
         Search::new(kind, index, &terms).map_err(|why| Code::InvalidParameter.because(why))?;
     search.is_descending = wanted.order == Some(Order::Desc);
     search.home.clone_from(&wanted.home);
+    let index = Definition::of(kind, index).ok_or_else(disagreement)?;
     if let Some(after) = &wanted.after {
-        search.resume_after(&row_in(&cursor_scope(&kind.name, wanted), after)?);
+        search.resume_after(&row_in(&cursor_scope(&index, wanted), after)?);
     }
-    Ok((Definition::of(kind, index).ok_or_else(disagreement)?, search))
+    Ok((index, search))
 }
 
 fn declared<'a>(
@@ -205,9 +206,9 @@ fn terms(wanted: &PageWanted) -> Result<Terms, Problem> {
     Ok(Terms { is, from: wanted.from.as_ref().map(bound), to: wanted.to.as_ref().map(bound) })
 }
 
-/// What a cursor is good for. In another index it would name some place, and skip objects unnoticed.
-fn cursor_scope(kind: &str, wanted: &PageWanted) -> String {
-    format!("{kind} {} ", wanted.index)
+/// What a cursor is good for. In another index or order it would name some place, and skip objects unnoticed.
+fn cursor_scope(index: &Definition, wanted: &PageWanted) -> String {
+    format!("{} {} {:?} ", index.kind, wanted.index, index.order())
 }
 
 fn checksum(scope: &str, row: &[u8]) -> [u8; 4] {
@@ -222,10 +223,10 @@ fn row_in(scope: &str, cursor: &str) -> Result<Vec<u8>, Problem> {
     let bytes = URL_SAFE_NO_PAD.decode(cursor).unwrap_or_default();
     match bytes.split_last_chunk() {
         Some((row, sum)) if *sum == checksum(scope, row) => Ok(row.to_vec()),
-        _ => {
-            Err(Code::InvalidParameter
-                .because("`after` must be the `next` of a page of this index"))
-        }
+        _ => Err(Code::InvalidParameter.because(
+            "`after` must be the `next` of a page of this index; if a deployment has since changed \
+             its `on`, start again without `after`",
+        )),
     }
 }
 
