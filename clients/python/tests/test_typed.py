@@ -3,7 +3,7 @@
 import asyncio
 import signal
 from collections.abc import Iterator
-from dataclasses import replace
+from dataclasses import dataclass, replace
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 from itertools import islice
@@ -81,6 +81,20 @@ def test_an_answer_of_another_type_than_was_generated_is_not_passed_on(cluster: 
         client.send("odd_one:b", "get")
         with pytest.raises(typed.OutOfDate, match="firm is missing"):
             typed.Handle(client, "odd_one:b", Deal).get()
+
+
+def test_the_default_of_a_field_that_was_renamed_is_not_passed_off_as_its_value() -> None:
+    @dataclass
+    class Account:
+        frozen: bool = False
+
+    with pytest.raises(typed.OutOfDate, match="frozen is missing"):
+        typed._decoded(Account, {"is_frozen": True}, None)
+
+
+@pytest.mark.xfail(strict=True, raises=typed.OutOfDate, reason="journal/bug-year-0-in-python.md")
+def test_a_time_in_the_year_0_is_not_blamed_on_the_generated_types() -> None:
+    typed._decoded(datetime, "0000-12-31T23:00:00.000Z", None)
 
 
 @pytest.mark.parametrize("text", ["007", "1_000", " 7"])

@@ -109,6 +109,12 @@ export class Cluster {
       const node = this.#bestNode();
       const response = await node.gatherer.exchange(signed, this.#timeoutMs + GRACE_MS);
       this.#dates.hear(response.time);
+      if (request.stream?.failure) {
+        const { failure } = request.stream;
+        request.stream.failure = undefined;
+        node.noteFailure();
+        throw failure;
+      }
       if (response.status < 500 && response.status !== 429) this.#budget.earn();
       // A node in trouble speaks only for itself. Overload and contention are everywhere.
       if (response.status < 500 || this.#bestNode().standingFailure > -Infinity) {

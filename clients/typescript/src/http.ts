@@ -27,6 +27,8 @@ export interface Stream {
   drained(): Promise<void>;
   /** If so, it must not be asked for again from the same place. */
   hasAdvanced(): boolean;
+  /** Why the node has ended it, if it said so. */
+  failure?: HopwireError | undefined;
 }
 
 export interface Names {
@@ -67,24 +69,23 @@ export function success({ status, body }: Response, { members = [], names = {} }
     const stray = new Unknown("no_answer", `HTTP ${status}, and not about this object and key`);
     throw Object.assign(stray, { status });
   }
-  const {
-    outcome,
-    code,
-    message = "",
-    object,
-    controller,
-    limit,
-    at,
-    historyId = at,
-  }: Problem = found ?? {};
+  const problem: Problem = found ?? {};
   const isWhole = found && members.every((name) => name in found);
-  if (status === 200 && isWhole && (outcome ?? "committed") === "committed") return found;
+  if (status === 200 && isWhole && (problem.outcome ?? "committed") === "committed") return found;
   // Only a node's own word proves that nothing was applied: a proxy's 503 does not.
   const failure =
-    status !== 200 && outcome && code
-      ? new (FAILURES.get(outcome) ?? Unknown)(code, message)
-      : new Unknown("no_answer", `HTTP ${status}, and not from a Hopwire node`);
-  throw Object.assign(failure, { status, object, controller, limit }, historyId && { historyId });
+    (status !== 200 && failureOf(problem)) ||
+    new Unknown("no_answer", `HTTP ${status}, and not from a Hopwire node`);
+  throw Object.assign(failure, { status });
+}
+
+/** Nothing, unless the problem is a node's. */
+export function failureOf(problem: Problem): HopwireError | undefined {
+  const { outcome, code, message = "", object, controller, limit, at, historyId = at } = problem;
+  if (!outcome || !code) return undefined;
+  const failure = new (FAILURES.get(outcome) ?? Unknown)(code, message);
+  Object.assign(failure, { object, controller, limit }, historyId && { historyId });
+  return failure;
 }
 
 export function path(segments: string[], query: Record<string, unknown> = {}): string {

@@ -25,6 +25,9 @@ function forJson(name: string, value: unknown): unknown {
 }
 
 function refuseInexact(name: string, value: unknown): unknown {
+  if (value instanceof Date && Number.isNaN(value.getTime())) {
+    throw new RangeError(`"${name}" is an invalid date`);
+  }
   if (typeof value !== "number") return value;
   const size = Math.abs(value);
   if (!Number.isFinite(value)) throw new RangeError(`"${name}" is ${value}, which JSON lacks`);

@@ -2,7 +2,7 @@
 
 import type { Cut, Event } from "./answers.js";
 import type { Cluster } from "./cluster.js";
-import { path } from "./http.js";
+import { failureOf, path, type Stream } from "./http.js";
 import { decode } from "./json.js";
 
 export interface Watching {
@@ -38,14 +38,16 @@ async function* untilItBreaks(
   let wakeConnection: (() => void) | undefined;
   const onLine = (line: string): void => {
     if (!line.startsWith("data:")) isError = line === "event: error";
-    else if (!isError) {
+    else if (isError) stream.failure = failureOf(decode(line.slice("data:".length)) as object);
+    else {
       const event = decode(line.slice("data:".length)) as Event;
       if (!event.historyId || !event.entries) throw new TypeError("not an event");
       if (event.historyId !== after) hasAdvanced = events.push(event) > 0;
+      after = event.historyId;
     }
     wakeReader?.();
   };
-  const stream = {
+  const stream: Stream = {
     signal: abort.signal,
     hasAdvanced: () => hasAdvanced,
     drained: () => new Promise<void>((resolve) => (wakeConnection = resolve)),

@@ -195,3 +195,31 @@ test("a Map is sent as an object, and a Date as its time", async () => {
   await new Client({ urls, token }).send("a:b", "m", given as never);
   assert.equal(sent, '{"fees":{"levy":5},"due":"1970-01-01T00:00:00.000Z"}');
 });
+
+/** Watches a node whose every stream says one place twice, and then that a controller is away. */
+async function watchStalled(seen: string[]): Promise<void> {
+  const event = 'data: {"history_id":"0a","time":"2027-01-08T00:00:00Z","entries":[]}\n\n';
+  const error = 'event: error\ndata: {"outcome":"aborted","code":"unreachable","controller":2}\n\n';
+  const { url } = await serve([[200, event + event + error]]);
+  const client = new Client({ urls: url, token, patienceMs: 0 });
+  for await (const { historyId } of client.watch(["deal"])) seen.push(historyId);
+}
+
+test("a stream fails with its node's own reason", async () => {
+  await assert.rejects(watchStalled([]), { name: "Aborted", code: "unreachable", controller: 2 });
+});
+
+test("a place that a stalled stream repeats is given once", async () => {
+  const seen: string[] = [];
+  await assert.rejects(watchStalled(seen));
+  assert.deepEqual(seen, ["0a"]);
+});
+
+test("an invalid date is not sent as null", async () => {
+  const { url, keys } = await serve([COMMITTED]);
+  const client = new Client({ urls: url, token });
+  for (const expires of [new Date(NaN), [new Date(NaN)], new Map([["a", new Date(NaN)]])]) {
+    await assert.rejects(client.send("a:b", "m", { expires } as never), RangeError);
+  }
+  assert.deepEqual(keys, []);
+});

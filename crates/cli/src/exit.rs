@@ -46,7 +46,8 @@ pub fn for_outcome(outcome: &Outcome) -> ExitCode {
 pub fn for_failed_read(error: &anyhow::Error) -> ExitCode {
     match of_client(error) {
         Some(Error::NoAnswer { .. }) => ABORTED.into(),
-        Some(Error::Answered(problem)) if matches!(problem.status, Some(502 | 504)) => {
+        // A stream's own error has no status. One that lasts is said again with one, by the next node.
+        Some(Error::Answered(problem)) if matches!(problem.status, None | Some(502 | 504)) => {
             ABORTED.into()
         }
         _ if for_error(error) == UNKNOWN.into() => ExitCode::FAILURE,
@@ -75,5 +76,18 @@ fn of_client(error: &anyhow::Error) -> Option<&Error> {
         (Some(hopwire_audit::Error::Cluster(error)), _)
         | (_, Some(hopwire_local::LocalError::Client(error))) => Some(error),
         _ => error.downcast_ref(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_client::Problem;
+
+    use super::*;
+
+    #[test]
+    fn a_stream_that_ends_for_an_unreachable_controller_may_be_tried_again() {
+        let problem = Problem { code: "unreachable".into(), ..Problem::default() };
+        assert_eq!(for_failed_read(&Error::Answered(problem.into()).into()), ABORTED.into());
     }
 }

@@ -6,7 +6,7 @@ import os
 import random
 import ssl
 from collections.abc import AsyncIterator, Coroutine, Iterable
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 from dataclasses import replace
 from time import monotonic
 from typing import Any, TypedDict
@@ -151,6 +151,10 @@ class Cluster:
             ask = self._ask_alone if request.message is None else self._send
             node, response = await ask(request, tries, deadline)
             self._dates.hear(response.time)
+            if request.stream and (ending := request.stream.failure):
+                request.stream.failure = None
+                node.note_failure()
+                raise ending
             if response.status < 500 and response.status != 429:
                 self._budget.earn()
             # A node in trouble speaks only for itself. Overload and contention are everywhere.
@@ -178,7 +182,8 @@ class Cluster:
     async def _ask_alone(
         self, request: Request, tries: Tries, deadline: float
     ) -> tuple[Node, Response]:
-        async with self._place(deadline):
+        # A stream would keep its place for good.
+        async with nullcontext() if request.stream else self._place(deadline):
             session = self._open_session()
             node = self._choose_node(session)
             if request.message is not None:

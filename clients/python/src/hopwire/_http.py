@@ -39,6 +39,8 @@ class Request:
 class Stream(Protocol):
     #: If so, it must not be asked for again from the same place.
     has_advanced: bool
+    #: Why the node has ended it, if it said so.
+    failure: HopwireError | None
 
     def take(self, line: bytes) -> Awaitable[None]:
         """No more is read until this has ended."""
@@ -69,19 +71,23 @@ class Response:
         raise self._failure(body)
 
     def _failure(self, body: Any) -> HopwireError:
-        failure: HopwireError
         # Only a node's own word proves that nothing was applied: a proxy's 503 does not.
         if self.status != 200 and _is_problem(body):
-            sort = _FAILURES.get(str(body["outcome"]), Unknown)
-            failure = sort(body["code"], body.get("message", ""))
-            failure.object, failure.controller = body.get("object"), body.get("controller")
-            failure.limit = body.get("limit")
-            if isinstance(failure, Refused):
-                failure.history_id = body.get("history_id") or body["at"]
+            failure = failure_of(body)
         else:
             failure = Unknown("no_answer", f"HTTP {self.status}, and not from a Hopwire node")
         failure.status = self.status
         return failure
+
+
+def failure_of(problem: dict[str, Any]) -> HopwireError:
+    sort = _FAILURES.get(str(problem["outcome"]), Unknown)
+    failure = sort(problem["code"], problem.get("message", ""))
+    failure.object, failure.controller = problem.get("object"), problem.get("controller")
+    failure.limit = problem.get("limit")
+    if isinstance(failure, Refused):
+        failure.history_id = problem.get("history_id") or problem["at"]
+    return failure
 
 
 def _answers(body: dict[str, Any], request: Request) -> bool:

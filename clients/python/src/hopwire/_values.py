@@ -72,10 +72,10 @@ def decode(annotation: Any, value: Any) -> Any:
 
 def _members(record: Any, value: dict[str, Any]) -> Iterator[tuple[str, Any]]:
     for member in dataclasses.fields(record):
-        if _name(member) in value:
-            yield member.name, decode(member.type, value[_name(member)])
-        elif member.default is member.default_factory is dataclasses.MISSING:
+        # A node writes every member. Defaults are only for making arguments.
+        if _name(member) not in value:
             raise ValueError(f"{_name(member)} is missing")
+        yield member.name, decode(member.type, value[_name(member)])
 
 
 def _name(member: dataclasses.Field[Any]) -> str:

@@ -6,8 +6,8 @@ from collections.abc import AsyncIterator
 
 from ._answers import Change, Cut, Event, build
 from ._cluster import Cluster
-from ._errors import Unknown
-from ._http import Request, path
+from ._errors import HopwireError, Unknown
+from ._http import Request, failure_of, path
 
 _EVENTS_READ_AHEAD = 64
 
@@ -38,6 +38,7 @@ class _Stream:
         #: Last comes None, or else why no progress could be made.
         self.events = asyncio.Queue[Event | Exception | None]()
         self.has_advanced = False
+        self.failure: HopwireError | None = None
         self._after, self._is_error = after, False
 
     async def read(self, cluster: Cluster, wanted: str) -> None:
@@ -52,16 +53,20 @@ class _Stream:
     async def take(self, line: bytes) -> None:
         if not line.startswith(b"data:"):
             self._is_error = line == b"event: error"
-        elif not self._is_error and (event := _parse(line)).history_id != self._after:
-            self.has_advanced = True
+        elif isinstance(event := _parse(line, self._is_error), HopwireError):
+            self.failure = event
+        elif event.history_id != self._after:
+            self.has_advanced, self._after = True, event.history_id
             self.events.put_nowait(event)
             if self.events.qsize() >= _EVENTS_READ_AHEAD:
                 await self.events.join()
 
 
-def _parse(line: bytes) -> Event:
+def _parse(line: bytes, is_error: bool) -> Event | HopwireError:
     try:
         body = json.loads(line.removeprefix(b"data:"))
+        if is_error:
+            return failure_of(body)
         return build(Event, body, entries=tuple(build(Change, it) for it in body["entries"]))
     except (ValueError, TypeError, KeyError) as error:
         raise Unknown("no_answer", "a stream's events are not a Hopwire node's") from error

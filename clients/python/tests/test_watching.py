@@ -1,0 +1,58 @@
+"""Streams from scripted servers."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from hopwire import Aborted, AsyncClient
+
+UNREACHABLE = {"outcome": "aborted", "code": "unreachable", "controller": 2}
+
+
+@asynccontextmanager
+async def stream_of(*places: str) -> AsyncIterator[AsyncClient]:
+    """A client whose every stream has an empty event at each place after its own, then fails."""
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        later = (it for it in places if it >= request.query.get("after", ""))
+        events = ({"history_id": it, "time": "2027-01-08T00:00:00Z", "entries": []} for it in later)
+        text = "".join(f"data: {json.dumps(event)}\n\n" for event in events)
+        return web.Response(text=f"{text}event: error\ndata: {json.dumps(UNREACHABLE)}\n\n")
+
+    async with (
+        RawTestServer(answer) as server,
+        AsyncClient(str(server.make_url("/")), "t", patience=0) as client,
+    ):
+        yield client
+
+
+async def watch_until_it_fails(*places: str) -> tuple[list[str], Aborted]:
+    seen: list[str] = []
+
+    async def watch() -> None:
+        async with stream_of(*places) as client:
+            async for event in client.watch("deal"):
+                seen.append(event.history_id)
+
+    with pytest.raises(Aborted) as failure:
+        await watch()
+    return seen, failure.value
+
+
+def test_a_stream_fails_with_its_nodes_own_reason() -> None:
+    _, failure = asyncio.run(watch_until_it_fails("0a"))
+    assert (failure.code, failure.controller) == ("unreachable", 2)
+
+
+def test_a_place_that_a_stalled_stream_repeats_is_given_once() -> None:
+    assert asyncio.run(watch_until_it_fails("0a", "0b", "0b"))[0] == ["0a", "0b"]
+
+
+def test_a_stream_takes_no_place_of_a_request(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("hopwire._cluster._OPEN_REQUESTS_MAX", 0)
+    assert asyncio.run(watch_until_it_fails("0a"))[0] == ["0a"]
