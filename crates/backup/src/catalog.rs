@@ -86,6 +86,7 @@ pub struct Quota {
 
 /// The part of a cluster's history that follows one restore.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredEra")]
 pub struct Era {
     /// Where the restore cut the era before.
     pub after: Id,
@@ -93,6 +94,20 @@ pub struct Era {
     pub tag: u64,
     /// The transactions up to here ran before the restore. It is never below `after`.
     pub kept_through: Id,
+}
+
+#[derive(Deserialize)]
+struct StoredEra {
+    after: Id,
+    tag: u64,
+    /// `FORMAT` 16 left it out, since its restores kept nothing above their cuts.
+    kept_through: Option<Id>,
+}
+
+impl From<StoredEra> for Era {
+    fn from(StoredEra { after, tag, kept_through }: StoredEra) -> Self {
+        Self { after, tag, kept_through: kept_through.unwrap_or(after) }
+    }
 }
 
 impl Catalog {

@@ -41,7 +41,7 @@ pub struct Args {
     // because a copy cannot show that its cluster did not go on. Turn it on when you stopped the
     // cluster and then copied them. See journal/bug-restore-from-disks-of-different-ages.md.
     /// Your word that every node had stopped before any of the disks was copied, and none ran again.
-    /// Folders of FORMAT 12 are proven whole only with it
+    /// Folders of an earlier format are proven whole only with it
     #[arg(long, requires = "disks")]
     stopped: bool,
     // Gains a restore that replays only what came after the last `hopwire prepare`. Off because the new

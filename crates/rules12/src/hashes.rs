@@ -32,8 +32,6 @@ pub fn link(chain: Digest, transaction: Digest) -> Digest {
 /// The root of a cluster's digest.
 pub fn cut(at: HistoryId, transactions: u64, chain: Digest, eras: &Eras) -> Digest {
     let record = ("hopwire cluster digest 1", at, transactions, chain);
-    match eras.up_to(at) {
-        eras if eras.is_empty() => of(&record),
-        eras => of(&(record, eras)),
-    }
+    let eras = Vec::from_iter(eras.up_to(at).iter().map(|era| (era.after, era.tag)));
+    if eras.is_empty() { of(&record) } else { of(&(record, eras)) }
 }

@@ -1,7 +1,7 @@
-//! The folders that the release of `FORMAT` 12 wrote open whole. See `fixtures/format12`.
+//! The folders that the releases of `FORMAT` 12 and 16 wrote open whole. See `fixtures`.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
 use hopwire_client::Method;
@@ -13,7 +13,7 @@ use crate::harness::{TestCluster, eventually, hopwire, run};
 use crate::prepared::Places;
 use crate::restoring::{Restored, disks_in, lines_of, restore};
 
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format12");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 
 /// A copy of one archive.
 pub struct Frozen {
@@ -23,7 +23,12 @@ pub struct Frozen {
 
 impl Frozen {
     pub fn unpack(name: &str) -> Self {
-        let (dir, archive) = (tempfile::tempdir().unwrap(), format!("{FIXTURES}/{name}.tar.gz"));
+        Self::of_format(12, name)
+    }
+
+    fn of_format(format: u32, name: &str) -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let archive = format!("{FIXTURES}/format{format}/{name}.tar.gz");
         run(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(dir.path())).expect_code(0);
         Self { path: dir.path().join(name), _dir: dir }
     }
@@ -31,8 +36,12 @@ impl Frozen {
 
 /// What that cluster's clients were told.
 pub fn told(name: &str) -> Value {
-    serde_json::from_slice(&fs::read(Path::new(FIXTURES).join(format!("{name}.json"))).unwrap())
-        .unwrap()
+    told_in_format(12, name)
+}
+
+fn told_in_format(format: u32, name: &str) -> Value {
+    let path = format!("{FIXTURES}/format{format}/{name}.json");
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
 
 pub fn assert_has_digest(cluster: &TestCluster, told: &Value) {
@@ -78,9 +87,41 @@ async fn the_crashed_folder_opens_with_its_digest_receipts_tokens_and_letters() 
 async fn a_migrated_cluster_comes_whole_through_a_prepared_restore() {
     let (frozen, places) = (Frozen::unpack("crashed"), Places::new());
     let migrated = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
-    places.back_up(&TestCluster::start_restored(migrated.dir).await);
+    let (migrated, mut told) = (TestCluster::start_restored(migrated.dir).await, told("crashed"));
+    told["eras"] = eras_of(&migrated).await.into();
+    places.back_up(&migrated);
+    drop(migrated);
     places.prepare(&[]).expect_code(0);
-    assert_is_the_crashed_cluster(restore(&[], &places.flags()), told("crashed")).await;
+    assert_is_the_crashed_cluster(restore(&[], &places.flags()), told).await;
+}
+
+#[tokio::test]
+async fn the_crashed_folder_of_format_16_opens_whole() {
+    assert_opens_whole_from_format_16("crashed").await;
+}
+
+#[tokio::test]
+async fn the_folder_of_a_cluster_that_format_16_restored_opens_whole() {
+    assert_opens_whole_from_format_16("restored").await;
+}
+
+async fn assert_opens_whole_from_format_16(name: &str) {
+    let frozen = Frozen::of_format(16, name);
+    let restored = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
+    assert_eq!(restored.report["whole"], true, "{}", restored.report);
+    assert_is_the_crashed_cluster(restored, told_in_format(16, name)).await;
+}
+
+#[tokio::test]
+async fn the_backup_of_a_cluster_that_format_16_restored_opens_whole() {
+    let backup = Frozen::of_format(16, "restored-backup");
+    let restored = restore(&[], &["--from", backup.path.to_str().unwrap()]);
+    assert_is_the_crashed_cluster(restored, told_in_format(16, "restored")).await;
+}
+
+async fn eras_of(cluster: &TestCluster) -> Vec<Value> {
+    let eras = cluster.client.eras().await.unwrap();
+    eras.iter().map(|it| json!({"after": it.after, "tag": it.tag})).collect()
 }
 
 async fn assert_is_the_crashed_cluster(restored: Restored, told: Value) {
@@ -89,6 +130,9 @@ async fn assert_is_the_crashed_cluster(restored: Restored, told: Value) {
     assert_eq!(restored.report["build_again"], json!(["keepsake", "tallyhall"]));
     assert_eq!(cluster.client.placement().await.unwrap().directory.replicas.len(), 5);
     assert_has_digest(&cluster, &told);
+    let mut eras = eras_of(&cluster).await;
+    assert_eq!(eras.pop().unwrap()["after"], restored.report["cut"]);
+    assert_eq!(eras, told["eras"].as_array().cloned().unwrap_or_default());
     let sums = told["sums"].as_object().unwrap().iter();
     let sums = Vec::from_iter(sums.map(|(field, sum)| format!("--sum={field}={sum}")));
     let sums = Vec::from_iter(sums.iter().map(String::as_str));
@@ -228,11 +272,19 @@ fn the_old_configuration_names_the_restore_and_beside_the_disks_it_keeps_tls_on(
 }
 
 #[test]
-fn the_export_passes_the_audit_against_its_digest() {
-    let (frozen, told) = (Frozen::unpack("export"), told("crashed"));
-    let digest = told["digest"].as_str().unwrap();
-    let mut audit = hopwire(["audit", "--json", "--against", digest, "--export"]);
-    let report = run(audit.arg(&frozen.path)).expect_code(0).json();
-    assert_eq!(report["digest"], digest);
-    assert_eq!(report["replayed"], report["transactions"]);
+fn each_export_passes_the_audit_against_its_digest() {
+    let saved = format!("{FIXTURES}/format16/restored-digest.json");
+    for (format, export, cluster, file) in [
+        (12, "export", "crashed", None),
+        (16, "export", "crashed", None),
+        (16, "restored-export", "restored", Some(saved.as_str())),
+    ] {
+        let (frozen, told) = (Frozen::of_format(format, export), told_in_format(format, cluster));
+        let digest = told["digest"].as_str().unwrap();
+        let against = file.unwrap_or(digest);
+        let mut audit = hopwire(["audit", "--json", "--against", against, "--export"]);
+        let report = run(audit.arg(&frozen.path)).expect_code(0).json();
+        assert_eq!(report["digest"], digest);
+        assert_eq!(report["replayed"], report["transactions"]);
+    }
 }
