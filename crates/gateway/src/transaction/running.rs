@@ -126,7 +126,7 @@ impl Request {
             // It may be meant for a version that was just deployed through another node.
             Err(_) if !self.is_catalog_fresh => return self.refresh(turn),
             // An earlier send may have fitted an earlier version, so its key must be looked up.
-            Err(misfit) if catalog.was_redeployed(self.call.object.kind()) => {
+            Err(misfit) if catalog.had_another_version(self.call.object.kind()) => {
                 (Digest::default(), Some(Box::new(misfit)))
             }
             Err(misfit) => return self.fail(Failure::Misfit(Box::new(misfit))),

@@ -1,11 +1,13 @@
 //! A deployment comes between a request and its resend, or between two runs of one request.
 
 use hopwire_check::probe;
+use hopwire_directory::Command;
 use hopwire_model::encoding::encode;
 use hopwire_model::{Caller, ControllerId, Digest, NodeId, Role, letter};
 use hopwire_node::{NamedCall, Priority, Request};
 use hopwire_protocol::{Answer, Counter, Failure, Job, Message, Ticket};
-use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
+use hopwire_sim::world::{Cut, Death, FOUNDER, Notice, Sign, World};
+use hopwire_sim::{Plan, await_drained};
 
 use crate::stage::*;
 
@@ -16,6 +18,20 @@ pub fn renamed() -> &'static [u8] {
     let mut module = probe::MODULE.to_vec();
     module[start.expect("the schema is JSON") + before.len()] = b'u';
     module.leak()
+}
+
+/// The probe, with `text` and then a kind `stub` in place of the end of its schema, from `cut` on.
+fn with_a_stub(cut: &str, text: &str) -> Vec<u8> {
+    let mut module = probe::MODULE.to_vec();
+    let find = |text: &str| module.windows(text.len()).position(|it| it == text.as_bytes());
+    let last = r#""posted":true}]}"#;
+    let place = find(cut).unwrap()..find(last).unwrap() + last.len();
+    let export = find("cell.receive").unwrap();
+    module[export..][..4].copy_from_slice(b"stub");
+    let open = r#"{"name":"receive","creates":true,"parameters":[]}"#;
+    let text = format!(r#"{text}{{"name":"stub","fields":[],"messages":[{open}]}}"#);
+    module[place.clone()].copy_from_slice(format!("{text:0$}", place.len()).as_bytes());
+    module
 }
 
 /// A gateway that is neither a participant nor needed for a deployment.
@@ -198,4 +214,21 @@ fn a_letter_is_not_delivered_by_the_version_that_its_sender_replaced() {
         deliveries.filter_map(|it| world.settlement(letter::delivery(it, 0).receipt_key()));
     let versions = Vec::from_iter(deliveries.map(|delivery| delivery.first.record.program));
     assert_eq!(versions, [receipt.record.program]);
+}
+
+#[test]
+fn a_resend_gets_its_answer_after_a_rollback_to_a_version_without_its_kind() {
+    let mut world = World::new(Plan::ordinary(1, 3));
+    let first = with_a_stub(r#"{"name":"cell""#, "");
+    await_drained(&mut world);
+    world.deploy(first.clone());
+    world.deploy(with_a_stub(r#",{"name":"receive""#, "]},"));
+    world.run_for(ms(1_000));
+    let open = |key| send("cell:new", probe::OPEN, &[], key);
+    let id = settled(world.ask(GATEWAY, open("sent")));
+    let back = Command::RollBack { to: Digest::of(&first), past_tallies: false };
+    let answer = world.ask(GATEWAY, Request::Command(back, FOUNDER));
+    assert!(matches!(answer, Answer::Directory(Ok(()))), "{answer:?}");
+    assert_eq!(settled(world.ask(OTHER_GATEWAY, open("sent"))), id);
+    assert!(is_rejected(&world.ask(OTHER_GATEWAY, open("never sent"))));
 }
