@@ -44,13 +44,16 @@ pub struct Call {
 }
 
 impl Call {
+    /// No program declares a longer name.
+    pub const MESSAGE_BYTES_MAX: usize = 64;
+
     pub fn receipt_key(&self) -> ReceiptKey {
         ReceiptKey::new(&self.object, &self.caller, &self.key)
     }
 
     /// Where its receipt is if format 12 was sent the key in quotes. See [`crate::request_key`].
-    pub fn quoted_receipt_key(&self) -> ReceiptKey {
-        ReceiptKey::new(&self.object, &self.caller, &crate::request_key::quoted(&self.key))
+    pub fn quoted_receipt_key(&self) -> Option<ReceiptKey> {
+        other_spelling(&self.key).map(|key| ReceiptKey::new(&self.object, &self.caller, &key))
     }
 
     /// Puts their hash in the place of long arguments, for a record that has no need of them.

@@ -5,12 +5,12 @@ use std::ops::RangeInclusive;
 
 use hopwire_model::schema::{Field, Kind, Message, Renamed, Retry, Senders, Type};
 use hopwire_model::value::DEPTH_MAX;
-use hopwire_model::{ObjectId, Schema, letter};
+use hopwire_model::{Call, ObjectId, Schema, letter};
 
 use crate::InvalidModule;
 use crate::limits::TALLIES_MAX;
 
-const NAME_BYTES_MAX: usize = 64;
+const NAME_BYTES_MAX: usize = Call::MESSAGE_BYTES_MAX;
 /// Of kinds in a program, and of fields, messages or parameters in one place.
 const MEMBERS_MAX: usize = 128;
 /// From a second to a year. Each try is a transaction, which is kept for ever.

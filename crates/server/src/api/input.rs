@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query};
 use hopwire_directory::CatalogVersion;
 use hopwire_model::json::{self, Misshapen};
-use hopwire_model::{GivenCut, ObjectId, RequestKey, Sent, Time, request_key};
+use hopwire_model::{Call, GivenCut, ObjectId, RequestKey, Sent, Time, request_key};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
 use http_body_util::BodyExt;
@@ -65,6 +65,15 @@ impl<T: DeserializeOwned> FromRequestParts<Arc<Api>> for InQuery<T> {
 
 pub fn object_id(text: &str) -> Result<ObjectId, Problem> {
     text.parse().map_err(|error| Code::InvalidId.because(error))
+}
+
+/// Of a message or a query. Its name is kept in traces and crosses links, and no share counts it.
+pub fn check_name(name: &str, unknown: Code) -> Result<(), Problem> {
+    let most = Call::MESSAGE_BYTES_MAX;
+    if name.len() <= most {
+        return Ok(());
+    }
+    Err(unknown.because(format_args!("no name has over {most} bytes; `/v1/programs` lists them")))
 }
 
 pub fn cut(text: Option<&str>) -> Result<Option<GivenCut>, Problem> {

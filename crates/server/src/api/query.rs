@@ -12,7 +12,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::input::{self, InPath, InQuery};
-use super::problem::Problem;
+use super::problem::{Code, Problem};
 use super::read::At;
 use super::reading::Reading;
 use super::{Reply, json_response, privacy, render};
@@ -77,6 +77,7 @@ pub async fn query(
     // A rejection that leaves the body unread would cost the client its stream or connection.
     let body = Bytes::from(input::body(body, input::JSON_BYTES_MAX, Some(&memory)).await?);
     let (object, InQuery(At { at })) = (input::object_id(&id)?, at?);
+    input::check_name(&name, Code::UnknownQuery)?;
     let mut named = NamedCall::query(object, &name, body.clone(), reading.caller.clone());
     let call = Call::clone(&named);
     named.encode_ahead(&input::parse_any_json(&body)?, &api.node.catalog());

@@ -82,6 +82,18 @@ async fn answers_are_in_the_order_of_the_sends_and_a_bad_send_spoils_only_itself
     );
 }
 
+/// A node would keep it in traces, and send it over links, where nothing counts it.
+#[tokio::test(start_paused = true)]
+async fn a_name_that_is_longer_than_any_messages_never_reaches_the_node() {
+    let mut node = Node::new();
+    let sends = [64, 65, 500_000].map(|bytes| with(send(bytes), "message", "m".repeat(bytes)));
+    let response = node.post("member", &[], body(sends)).await;
+    let [longest] = node.all_asked().await.try_into().ok().expect("only one is asked");
+    commit(longest);
+    let codes = json!([null, "unknown_message", "unknown_message"]);
+    assert_eq!(column(&json_of(response).await, "code"), codes);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slow_send_holds_up_no_other_line() {
     let mut node = Node::new();
