@@ -164,7 +164,7 @@ fn receipt_of(
     match replica.receipt(call.receipt_key(), time, view, out)? {
         // Only a restore brings such a receipt, so neither a vote nor a lane need look for one.
         None if !view.catalog().eras().is_empty() => {
-            replica.receipt(call.quoted_receipt_key(), time, view, out)
+            call.quoted_receipt_key().map_or(Ok(None), |key| replica.receipt(key, time, view, out))
         }
         found => Ok(found),
     }

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
+use crate::request_key::other_spelling;
 use crate::{AttemptId, Digest, ObjectId, Seq, Time, hashed};
 
 /// No encoded value begins with this byte.
@@ -74,7 +75,7 @@ impl Call {
     /// A [`ReceiptKey`] is only a hash of these, so whoever finds a receipt by one checks them.
     pub fn is_under_key(&self, object: &ObjectId, caller: &Caller, key: &str) -> bool {
         (&self.object, &self.caller) == (object, caller)
-            && (self.key == key || self.key == crate::request_key::quoted(key))
+            && (self.key == key || other_spelling(key).as_ref() == Some(&self.key))
     }
 }
 
@@ -151,4 +152,23 @@ pub struct Record {
     pub attempt: AttemptId,
     pub attempts: u16,
     pub hops: u16,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_is_under_no_key_but_its_own() {
+        let (object, arguments) = ("cell:a".parse().unwrap(), Bytes::new());
+        let caller = Caller { role: Role::Member, name: "acme".into() };
+        let mut call = Call { object, message: "pay".into(), arguments, caller, key: "".into() };
+        let spellings = ["a", r#""a""#, r#""\"a\"""#, r#"" a""#, r#""\" a\"""#];
+        for (stored, sent) in spellings.into_iter().flat_map(|it| spellings.map(|to| (it, to))) {
+            call.key = stored.into();
+            let [own, key] = [stored, sent].map(crate::request_key::bare);
+            let is_found = call.is_under_key(&call.object, &call.caller, &key);
+            assert_eq!(is_found, own == key, "{stored} under {sent}");
+        }
+    }
 }

@@ -1,12 +1,17 @@
 //! The two spellings of an idempotency key: bare, and in quotes as the IETF draft writes it.
 //!
 //! A new receipt is always stored under the bare key. Format 12 stored the quotes too, so whoever
-//! finds no receipt under a key must also look under [`quoted`].
+//! finds no receipt under a key must also look under its [`other_spelling`].
 
 use crate::RequestKey;
 
+/// `key` in quotes, unless that is another key, as it is if `key` has kept quotes of its own.
+pub fn other_spelling(key: &str) -> Option<RequestKey> {
+    Some(quoted(key)).filter(|text| bare(text) == key)
+}
+
 /// As a string of RFC 8941.
-pub fn quoted(key: &str) -> RequestKey {
+fn quoted(key: &str) -> RequestKey {
     let mut text = RequestKey::const_new("\"");
     for character in key.chars() {
         if matches!(character, '"' | '\\') {

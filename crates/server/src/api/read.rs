@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use hopwire_directory::Catalog;
-use hopwire_model::request_key::quoted;
+use hopwire_model::request_key::other_spelling;
 use hopwire_model::schema::Named;
 use hopwire_model::{Change, Entry, HistoryId, ObjectId, ReceiptKey, Rfc3339, Role, Seq};
 use hopwire_protocol::{Found, Query, entry_bytes};
@@ -241,9 +241,9 @@ pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, St
         let Found::Receipt(receipt) = found else { unreachable!("a receipt was asked for") };
         Ok::<_, Problem>((at, receipt))
     };
-    let receipt = match look_under(&bare, None).await? {
-        (at, None) => look_under(&quoted(&bare), Some(at)).await?.1,
-        (_, found) => found,
+    let receipt = match (look_under(&bare, None).await?, other_spelling(&bare)) {
+        ((at, None), Some(quoted)) => look_under(&quoted, Some(at)).await?.1,
+        ((_, found), _) => found,
     };
     let receipt = receipt.filter(|found| found.record.call.is_under_key(&object, &caller, &bare));
     let unsettled = "no request with this key has settled; one that ended `unknown` still may";
