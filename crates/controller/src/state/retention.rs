@@ -17,6 +17,8 @@ const PARTS: u32 = 64;
 /// What a leader has counted and not logged is lost with it. An idle one logs only once a part,
 /// since every entry wakes its group and calls for a checkpoint.
 const LOG_EVERY_MAX: Duration = Duration::from_secs(10);
+/// Two polls of the witnesses.
+const SILENCE_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Retention {
@@ -105,7 +107,9 @@ impl Stopwatch {
         let before = if self.passed == Time(0) { closed } else { self.passed };
         self.passed = view.passed_time()?.max(before);
         let elapsed = view.now.since(last).min(self.passed.since(before));
-        self.counted += elapsed.min(2 * view.timing.forget_every);
+        if are_resends_served(self.passed, view) {
+            self.counted += elapsed.min(2 * view.timing.forget_every);
+        }
         let part = view.timing.receipt_retention / PARTS;
         self.is_stopped = self.counted >= if self.is_idle { part } else { part.min(LOG_EVERY_MAX) };
         let retention = view.timing.receipt_retention;
@@ -120,6 +124,14 @@ impl Stopwatch {
     pub fn note_activity(&mut self) {
         self.is_idle = false;
     }
+}
+
+/// A resend needs an open cluster, and a date from most witnesses. This node's clock runs on for
+/// some seconds without them, in which it would not hear of a halt either.
+fn are_resends_served(passed: Time, view: &View) -> bool {
+    passed.since(view.said_time()) <= SILENCE_MAX
+        && view.time_if_current().is_some()
+        && !view.catalog().is_closed()
 }
 
 #[cfg(test)]

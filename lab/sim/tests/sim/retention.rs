@@ -74,6 +74,32 @@ fn neither_a_leap_nor_an_outage_expires_a_key() {
 }
 
 #[test]
+fn a_key_does_not_age_while_the_cluster_is_closed() {
+    let (mut world, cells) = stage_with_short_retention();
+    assert_eq!(pay(&mut world, &cells), 1);
+    set_closed(&mut world, true);
+    world.run_for(3 * RETENTION);
+    set_closed(&mut world, false);
+    pass(&mut world, RETENTION - ms(2_000));
+    assert_eq!(pay(&mut world, &cells), 1);
+    pass(&mut world, SLACK);
+    assert_eq!(pay(&mut world, &cells), 2, "it never expires");
+}
+
+/// Each loss is too short for the controller to lose the time, and long enough to fail every send.
+#[test]
+fn nor_while_the_directory_keeps_losing_its_majority() {
+    let (mut world, cells) = stage_with_short_retention();
+    assert_eq!(pay(&mut world, &cells), 1);
+    for _ in 0..10 {
+        let cut = Cut { until: world.now() + ms(3_500), holds_messages: false };
+        DIRECTORY.into_iter().for_each(|node| world.isolate(&[node], cut));
+        world.run_for(ms(5_000));
+    }
+    assert_eq!(pay(&mut world, &cells), 1);
+}
+
+#[test]
 fn a_payment_that_was_long_in_doubt_is_remembered_from_when_it_was_resolved() {
     let (mut world, cells) = stage_with_short_retention();
     world.lose_all(Sign::Referral);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use hopwire_check::{Call, probe};
 use hopwire_consensus::Tuning;
+use hopwire_directory::Command;
 use hopwire_model::encoding::encode;
 use hopwire_model::{Caller, ControllerId, HistoryId, NodeId, RegionId, Role, Verdict};
 use hopwire_node::{NamedCall, Priority, Request};
@@ -13,7 +14,7 @@ use hopwire_protocol::{
     ToGateway, ToReplica,
 };
 use hopwire_sim::interface::JUST_SENT;
-use hopwire_sim::world::{Cut, Death, Notice, Sign, World, request_in};
+use hopwire_sim::world::{Cut, Death, FOUNDER, Notice, Sign, World, request_in};
 use hopwire_sim::{Plan, await_drained, interface};
 use serde_json::json;
 
@@ -282,4 +283,10 @@ pub fn forge_request(world: &mut World, sender: Address, controller: u16, reques
 
 pub fn gateway_on(node: NodeId) -> Address {
     Address { node, task: Task::Gateway(0) }
+}
+
+/// Returns once the operator has its answer.
+pub fn set_closed(world: &mut World, is_closed: bool) {
+    let answer = world.ask(GATEWAY, Request::Command(Command::SetClosed(is_closed), FOUNDER));
+    assert!(matches!(answer, Answer::Directory(Ok(()))), "{answer:?}");
 }
