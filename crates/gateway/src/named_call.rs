@@ -114,16 +114,6 @@ impl NamedCall {
         }
     }
 
-    /// A delivery needs no date, since it destroys its letter.
-    pub(crate) fn is_undated(&self) -> bool {
-        self.sent.is_none() && self.json.is_some()
-    }
-
-    /// A client's date can only make its send older than it is by the time when it `came`.
-    pub(crate) fn sent_no_later_than(&self, came: Time) -> Sent {
-        self.sent.map_or(Sent::first(came), |sent| Sent { after: sent.after.min(came), ..sent })
-    }
-
     fn encoded_as(&self, message: &Message) -> Option<Option<Bytes>> {
         let found = self.as_resend.iter().find(|(parameters, _)| *parameters == message.parameters);
         found.map(|(_, arguments)| arguments.clone())

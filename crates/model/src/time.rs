@@ -27,6 +27,9 @@ pub struct Sent {
 }
 
 impl Sent {
+    /// For a caller in the node's own process, whose send cannot have been held up on its way.
+    pub const JUST_NOW: Self = Self { after: Time::MAX, doubt_after: None };
+
     pub fn first(after: Time) -> Self {
         Self { after, doubt_after: None }
     }

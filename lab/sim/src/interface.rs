@@ -7,7 +7,7 @@ use std::time::Duration;
 use hopwire_check::{Call, Reply, probe};
 use hopwire_model::schema::Kind;
 use hopwire_model::{
-    Caller, Entry, HistoryId, ObjectId, ReceiptKey, Role, Schema, Sent, Seq, Time, Verdict,
+    Caller, Entry, HistoryId, ObjectId, ReceiptKey, Role, Schema, Sent, Seq, Verdict,
 };
 use hopwire_node::{NamedCall, Priority, Request};
 use hopwire_protocol::{Answer, Failure, Found, Misfit, Query, Receipt};
@@ -30,8 +30,8 @@ pub fn operator() -> Caller {
     Caller { role: Role::Operator, name: "operator".into() }
 }
 
-/// The date of a send that reaches its gateway at once. A gateway takes the earlier of the two times.
-pub const JUST_SENT: Sent = Sent { after: Time::MAX, doubt_after: None };
+/// The date of a send that reaches its gateway at once.
+pub const JUST_SENT: Sent = Sent::JUST_NOW;
 
 pub fn request(call: &Call, priority: Priority, timeout: Duration) -> Request {
     request_as(operator(), call, priority, timeout)

@@ -139,11 +139,12 @@ impl Request {
         self.launches += 1;
         let launch = self.launches;
         self.trace(turn, || Event::Launched(launch));
+        let (sent, is_undated) = self.times.sent(&self.call);
         let journey = Journey {
             marks: self.requester.is_traced().then(Vec::new),
             lead: self.dating.lead(&self.call, &turn.memory.leads, view),
-            sent: self.call.sent_no_later_than(transaction.began),
-            is_undated: self.call.is_undated(),
+            sent,
+            is_undated,
             leasing: self.leases.for_a_run(),
             deployment: catalog.last_deployment(),
             doomed_by: self.contention.object.clone(),

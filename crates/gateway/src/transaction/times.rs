@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Moment, Time};
+use hopwire_model::{Moment, Sent, Time};
 use hopwire_protocol::{Counter, Journey, TransactionId};
 use hopwire_task::View;
 use hopwire_task::timing::TICK;
@@ -11,6 +11,9 @@ use hopwire_task::timing::TICK;
 use super::Turn;
 use crate::NamedCall;
 use crate::arrival::{Arrival, likely_date};
+
+/// A date that is no further ahead can hide only so much of a delay, which the grace covers.
+const DATE_SLACK: Duration = Duration::from_secs(5);
 
 pub struct Times {
     serial: u64,
@@ -114,6 +117,7 @@ impl Times {
         if let Some(likely) = likely_date(&memory.witnesses, view)
             && let time = likely + memory.guess_lead.get(view.crossing())
             && admit(call, time, view).is_ok()
+            && !is_dated_beyond(call, time)
             && (view.deployment_in_force() == deployment
                 || memory.witnesses.has_said_version(deployment))
             && call.encode(catalog).is_ok()
@@ -219,6 +223,22 @@ impl Times {
         (TransactionId { began, serial: self.serial }, time, now.max(time.next()))
     }
 
+    /// For a run that has been stamped: from when its send's age counts, and whether it is undated.
+    ///
+    /// Invariant: a client's date is judged only by the request's own time, which is above every
+    /// true date. One that is far beyond that is another cluster's or a wrong clock's, and counts as none.
+    pub fn sent(&self, call: &NamedCall) -> (Sent, bool) {
+        let (time, came) = self.time.zip(self.began).expect("it has been stamped");
+        // A delivery needs no date, since it destroys its letter.
+        let given = call.sent.or(call.is_delivery().then_some(Sent::JUST_NOW));
+        let believed = given.and_then(|Sent { after, .. }| match after == Sent::JUST_NOW.after {
+            true => Some(came),
+            false => (!is_dated_beyond(call, time)).then_some(after.min(time)),
+        });
+        let doubt_after = given.and_then(|sent| sent.doubt_after);
+        (Sent { after: believed.unwrap_or(came), doubt_after }, believed.is_none())
+    }
+
     /// A run has finished, at this time.
     pub fn note_run(&mut self, time: Time, not_after: Option<Time>) {
         (self.time, self.not_after) = (Some(time), not_after);
@@ -239,6 +259,10 @@ impl Times {
     fn gain(&self, from: Time, to: Time, view: &View) -> Duration {
         to.since(from).saturating_sub(view.now.since(self.came_at))
     }
+}
+
+fn is_dated_beyond(call: &NamedCall, time: Time) -> bool {
+    call.sent.is_some_and(|it| it.after != Sent::JUST_NOW.after && it.after > time + DATE_SLACK)
 }
 
 fn admit(call: &NamedCall, date: Time, view: &View) -> Result<(), Hindrance> {

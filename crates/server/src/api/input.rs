@@ -22,9 +22,6 @@ pub const JSON_BYTES_MAX: usize = json::BODY_BYTES_MAX;
 pub const KEY_HEADER: &str = "idempotency-key";
 pub const BLANKS: [char; 2] = [' ', '\t'];
 const KEY_BYTES_MAX: usize = 128;
-/// Another node may have told a client a time that this one has yet to hear. It is far less than
-/// the shortest retention.
-const DATE_SLACK: Duration = Duration::from_secs(5);
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that is cut off while it still sends sees a reset instead of the 413, so this much of
 /// an oversized body is read and thrown away first.
@@ -135,16 +132,14 @@ pub struct SentAfter;
 pub struct DoubtAfter;
 pub struct Seen;
 
-/// `None` for a send with no date that can be believed, whose receipt is then kept for good. A date
-/// that is far from having come may be another cluster's, or a wrong clock's.
+/// No date is judged here: this node may have stood still, and its gateway will ask the witnesses.
 ///
 /// A resend is in time only for as long as the receipt of its earlier try must be kept.
 pub fn sent(api: &Api, headers: &HeaderMap) -> Result<Option<Sent>, Problem> {
-    let (said, doubt_after) = (api.node.said_time(), time(headers, "hopwire-doubt-after")?);
-    let given = time(headers, "hopwire-sent-after")?.filter(|&time| time <= said + DATE_SLACK);
+    let doubt_after = time(headers, "hopwire-doubt-after")?;
     let due = doubt_after.map(|time| time + api.config.receipt_retention);
-    let after = given.or(doubt_after.and(Some(said))).map(|after| after.min(due.unwrap_or(after)));
-    Ok(after.map(|after| Sent { after, doubt_after }))
+    let after = time(headers, "hopwire-sent-after")?.into_iter().chain(due).min();
+    Ok(after.filter(|&it| it != Sent::JUST_NOW.after).map(|after| Sent { after, doubt_after }))
 }
 
 /// Its client says that it has never been told the time.

@@ -86,6 +86,36 @@ fn so_does_one_without_a_date() {
     assert_eq!(history(&mut world, &cells[0]), ["open", "pay"], "it paid twice");
 }
 
+/// The sends lie in its sockets, and it reads some before it has learnt the time and some after.
+#[test]
+fn a_node_that_wakes_with_its_clock_behind_heeds_the_dates_of_the_sends_that_waited_for_it() {
+    let (mut world, cells) = stage_with_short_retention();
+    let (gateway, wakes) = (world.replicas(ControllerId(2))[1], world.now() + 3 * RETENTION);
+    world.freeze(gateway, 3 * RETENTION);
+    pass(&mut world, ms(8_000));
+    let held = dated(append(&[&cells[0], &cells[1]], "pay"), world.cluster_time());
+    assert_eq!(pay(&mut world, &cells), 1);
+    pass(&mut world, RETENTION + SLACK);
+    world.run_for(wakes - world.now());
+    for _ in 0..40 {
+        world.request(gateway, held.clone());
+        world.run_for(ms(50));
+    }
+    world.run_for(ms(6_000));
+    assert_eq!(history(&mut world, &cells[0]), ["open", "pay"]);
+}
+
+/// A client's own clock gave the date, so a copy that is held until then seems new.
+#[test]
+fn a_date_that_has_yet_to_come_does_not_hide_a_pause() {
+    let (mut world, cells) = stage_with_short_retention();
+    let ahead = RETENTION + 2 * SLACK;
+    let held = dated(append(&[&cells[0], &cells[1]], "pay"), world.cluster_time() + ahead);
+    let first = settled(world.ask(GATEWAY, held.clone()));
+    pass(&mut world, ahead);
+    assert_eq!(settled(world.ask(GATEWAY, held)), first);
+}
+
 /// The gateway takes the resend in time, and then stands still until the receipt has expired.
 #[test]
 fn a_held_resend_that_no_longer_fits_is_not_rejected_once_its_receipt_may_have_expired() {
@@ -165,4 +195,16 @@ fn a_new_send_is_not_too_old_after_the_witnesses_have_stood_still() {
     world.run_for(ms(4_500));
     let answer = world.ask(GATEWAY, append(&[&cell], "new"));
     assert!(!matches!(answer, Answer::Failed(Failure::TooOld)), "a new send was called too old");
+}
+
+/// The last time that its gateway had heard of when it came is long past.
+#[test]
+fn a_new_send_is_not_too_old_at_a_node_that_has_just_returned() {
+    let (mut world, [cell, ..]) = stage_with_short_retention();
+    let gateway = world.replicas(ControllerId(2))[1];
+    let cut = Cut { until: world.now() + RETENTION + SLACK, holds_messages: false };
+    world.isolate(&[gateway], cut);
+    pass(&mut world, RETENTION + SLACK);
+    let new = dated(append(&[&cell], "new"), world.cluster_time() - ms(300));
+    settled(world.ask(gateway, new));
 }

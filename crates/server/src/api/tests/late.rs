@@ -49,18 +49,29 @@ async fn a_send_has_the_date_that_its_client_gives_and_otherwise_none() {
     }
 }
 
+/// The node may have stood still. Its gateway judges the date, once it has asked the witnesses.
 #[tokio::test]
-async fn a_date_that_has_yet_to_come_does_not_hide_a_pause() {
-    assert_eq!(sent(Some(NOW + Duration::from_secs(6)), None).await, None);
+async fn a_date_that_this_node_has_yet_to_hear_of_is_not_dropped() {
+    for given in [6, 86_400].map(|ahead| NOW + Duration::from_secs(ahead)) {
+        assert_eq!(sent(Some(given), None).await, Some(Sent::first(given)));
+    }
+}
+
+#[tokio::test]
+async fn no_header_says_that_a_send_was_made_just_now() {
+    for header in ["hopwire-sent-after", "hopwire-doubt-after"] {
+        let Asked::Send { call, .. } = asked(SEND, &[(header, u64::MAX)]).await else { panic!() };
+        assert_eq!(call.sent, None);
+    }
 }
 
 #[tokio::test]
 async fn a_resend_is_dated_no_later_than_the_retention_after_the_try_that_is_in_doubt() {
     let (long_ago, lately) = (Time(0), NOW - Duration::from_secs(1));
-    for (first, date) in [(long_ago, long_ago + example().receipt_retention), (lately, NOW)] {
-        for given in [Some(NOW), None] {
-            assert_eq!(sent(given, Some(first)).await.unwrap().after, date);
-        }
+    let retention = example().receipt_retention;
+    for (first, date) in [(long_ago, long_ago + retention), (lately, NOW)] {
+        assert_eq!(sent(Some(NOW), Some(first)).await.unwrap().after, date);
+        assert_eq!(sent(None, Some(first)).await.unwrap().after, first + retention);
     }
 }
 
