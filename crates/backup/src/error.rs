@@ -21,6 +21,10 @@ pub enum Error {
     LaterVersion { path: PathBuf, found: u32 },
     #[error("another `hopwire backup` is writing to {0}; stop that one, or give another folder")]
     InUse(PathBuf),
+    #[error(
+        "{0} was moved, deleted or unmounted while it was being written; put it back or give another folder, and run this again"
+    )]
+    Moved(PathBuf),
     #[error("another `hopwire backup` has taken over {0}; run only one for each prefix")]
     TakenOver(PathBuf),
     #[error(

@@ -32,11 +32,12 @@ pub fn open_to_write(path: &Path) -> Result<File> {
     OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path).at(path)
 }
 
-/// With the folders above it that are missing.
-pub fn create_folder(path: &Path) -> Result<()> {
-    if !path.is_dir() {
-        create_folder(parent(path))?;
-        DirBuilder::new().mode(0o700).recursive(true).create(path).at(path)?;
+/// With the folders above it that are missing, but never `root`.
+pub fn create_folder_within(root: &Path, path: &Path) -> Result<()> {
+    if path != root && !path.is_dir() {
+        create_folder_within(root, parent(path))?;
+        let made = DirBuilder::new().mode(0o700).create(path);
+        made.or_else(|error| path.is_dir().then_some(()).ok_or(error)).at(path)?;
         sync_name(path)?;
     }
     Ok(())
@@ -59,6 +60,6 @@ pub fn replace(path: &Path, contents: &[u8]) -> Result<()> {
     sync_name(path)
 }
 
-fn parent(path: &Path) -> &Path {
+pub fn parent(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

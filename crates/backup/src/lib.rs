@@ -5,7 +5,7 @@
 //! catalog                     the newest programs, tokens, quotas and eras
 //! modules/HASH.wasm           every version of every program
 //! history/FIRST-LAST/NUMBER   one range's entries and records, in identifier order
-//! lock                        held by the one writer
+//! lock                        held by the one writer, as the folder itself is
 //! ```
 //!
 //! History is only ever appended to. The manifest is replaced atomically, after all that it names
@@ -22,8 +22,10 @@ mod catalog;
 mod document;
 mod error;
 mod files;
+mod folder;
 mod history;
 mod ids;
+mod inventory;
 mod manifest;
 mod page;
 mod place;

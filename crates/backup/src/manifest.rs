@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
+use crate::place::if_found;
 use crate::uploader::Claim;
 use crate::{ClusterId, Error, Hash, Id, KeyRange, KeySpace, Place, Result, document, files};
 
@@ -17,6 +18,9 @@ pub(crate) struct Manifest {
     /// Only a backup that was written to a bucket has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub claim: Option<Claim>,
+    /// See [`crate::Writer::mark_as_suspect`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_suspect: bool,
 }
 
 /// Whose backup it is.
@@ -88,15 +92,15 @@ impl Range {
 
 impl Manifest {
     pub fn empty(identity: Identity) -> Self {
-        Self { identity, catalog_version: None, ranges: Vec::new(), claim: None }
+        Self { identity, catalog_version: None, ranges: Vec::new(), claim: None, is_suspect: false }
     }
 
     /// `None` if the place has none.
     pub fn read(place: &Place) -> Result<Option<Self>> {
         let folder = place.path();
         let path = folder.join(files::MANIFEST);
-        if place.has(&path).at(&path)? {
-            return document::read(place, &path).map(Some);
+        if let Some(bytes) = if_found(place.read(&path)).at(&path)? {
+            return document::decode(&path, &bytes).map(Some);
         }
         // A writer saves a manifest before anything else.
         match place.is_folder()

@@ -14,6 +14,9 @@ pub trait Bucket: Send + Sync {
     /// Stores them concurrently, and answers in order. A condition that fails is `AlreadyExists`.
     fn put_all(&self, puts: &[Put]) -> Vec<io::Result<ETag>>;
 
+    /// Gives `each` every object under `folder`, in any order: its name within that, and its size.
+    fn list(&self, folder: &str, each: &mut dyn FnMut(&str, u64)) -> io::Result<()>;
+
     fn is_empty(&self) -> io::Result<bool>;
 }
 

@@ -10,6 +10,7 @@ use crate::error::At;
 use crate::manifest::Manifest;
 use crate::{
     Catalog, Error, Hash, Id, Identity, Pages, Place, Range, Result, Row, document, files,
+    inventory,
 };
 
 /// A backup as it was when it was opened.
@@ -32,6 +33,13 @@ impl Backup {
         // In this order, a writer can only make the catalog newer than the manifest demands.
         let catalog = read_catalog(place, &manifest)?;
         Ok(Self { place: place.clone(), manifest, catalog })
+    }
+
+    /// Checks every module, and that no file of history is missing or has changed in size. In a
+    /// bucket that takes a request for every thousand objects.
+    pub fn check_inventory(&self) -> Result<()> {
+        inventory::check(&self.place, &self.manifest)?;
+        self.catalog.programs.iter().try_for_each(|it| self.module(it.hash).map(drop))
     }
 
     pub fn identity(&self) -> Identity {

@@ -1,27 +1,21 @@
 //! Writing a backup. Nothing counts until it is committed.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
-use std::fs::{self, File, Permissions, TryLockError};
-use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::thread;
 
 use bytes::Bytes;
 
 use crate::error::At;
+use crate::folder::Folder;
 use crate::manifest::{End, Manifest};
 use crate::reader::{read_catalog, read_module};
 use crate::uploader::{Claim, Uploader};
 use crate::{
     Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Page, Place, Range, Result, document,
-    files, history,
+    files, history, inventory,
 };
 
 /// A file that has reached this size is never written again.
 const FILE_BYTES: u64 = 64 << 20;
-/// A disk takes several syncs in the time of one.
-const SYNCING_THREADS: usize = 8;
 /// So many of a bucket's objects are in memory while they are checked.
 const CHECKED_AT_ONCE: usize = 32;
 
@@ -37,7 +31,7 @@ pub struct Writer {
 }
 
 enum Output {
-    Folder { _lock: File, unsynced: BTreeMap<PathBuf, File> },
+    Folder(Folder),
     Bucket(Uploader),
 }
 
@@ -51,7 +45,7 @@ impl Writer {
     pub fn open_at(place: &Place, identity: Identity) -> Result<Self> {
         let output = match &place.bucket {
             Some(bucket) => Output::Bucket(Uploader::new(place, bucket.clone())),
-            None => Output::Folder { _lock: lock(place, identity)?, unsynced: BTreeMap::new() },
+            None => Output::Folder(Folder::lock(place, identity)?),
         };
         let mut writer = Self {
             place: place.clone(),
@@ -74,25 +68,34 @@ impl Writer {
     /// Forgets all that was not committed, and checks that the rest is there to build on.
     pub fn roll_back(&mut self) -> Result<()> {
         let (place, offered) = (&self.place, self.draft.identity);
-        let manifest = match &mut self.output {
-            Output::Folder { unsynced, .. } => {
-                let folder = place.path();
-                let manifest = Manifest::read(place)?.ok_or(Error::NoBackup(folder.into()))?;
-                check_identity(folder, manifest.identity, offered)?;
-                manifest.ranges.iter().try_for_each(|range| check_files(folder, range))?;
-                unsynced.clear();
+        let mut manifest = match &mut self.output {
+            Output::Folder(folder) => {
+                folder.roll_back()?;
+                let manifest = Manifest::read(place)?.ok_or(Error::NoBackup(place.path().into()))?;
+                check_identity(place.path(), manifest.identity, offered)?;
                 manifest
             }
-            Output::Bucket(uploader) => {
-                let manifest = uploader.claim(offered)?;
-                check_last_objects(place, &manifest.ranges)?;
-                manifest
-            }
+            Output::Bucket(uploader) => uploader.claim(offered)?,
         };
+        match place.is_folder() || std::mem::take(&mut manifest.is_suspect) {
+            true => inventory::check(place, &manifest)?,
+            false => check_last_objects(place, &manifest.ranges)?,
+        }
         let catalog = manifest.catalog_version.map(|_| read_catalog(place, &manifest));
         self.catalog = catalog.transpose()?;
         (self.committed, self.draft) = (manifest.clone(), manifest);
         Ok(())
+    }
+
+    /// For when [`crate::Backup::check_inventory`] has found damage. The next writer of a bucket then
+    /// checks every object before it goes on, as that of a folder always does.
+    pub fn mark_as_suspect(&mut self) -> Result<()> {
+        let Output::Bucket(uploader) = &mut self.output else { return Ok(()) };
+        uploader.commit(&Manifest { is_suspect: true, ..self.committed.clone() })
+    }
+
+    pub fn place(&self) -> &Place {
+        &self.place
     }
 
     /// Fails unless this is a backup of that cluster.
@@ -120,16 +123,13 @@ impl Writer {
     }
 
     pub fn add_module(&mut self, module: &[u8]) -> Result<()> {
-        if self.place.is_folder() {
-            files::create_folder(&self.place.path().join(files::MODULES))?;
-        }
         let path = files::module(self.place.path(), Hash::of(module));
         self.replace(path, Bytes::copy_from_slice(module))
     }
 
-    fn replace(&self, path: PathBuf, contents: Bytes) -> Result<()> {
-        match &self.output {
-            Output::Folder { .. } => files::replace(&path, &contents),
+    fn replace(&mut self, path: PathBuf, contents: Bytes) -> Result<()> {
+        match &mut self.output {
+            Output::Folder(folder) => folder.replace(&path, &contents),
             Output::Bucket(uploader) => uploader.store(vec![(path, contents)]),
         }
     }
@@ -202,7 +202,7 @@ impl Writer {
         let range = &mut self.draft.ranges[place];
         let (folder, keys) = (self.place.path(), range.keys);
         let is_closed = |end: End| match &self.output {
-            Output::Folder { .. } => false,
+            Output::Folder(_) => false,
             Output::Bucket(uploader) => !uploader.is_open(&files::history(folder, keys, end.file)),
         };
         let (number, offset) = match range.end {
@@ -216,23 +216,7 @@ impl Writer {
         let head = history::head(self.draft.identity.cluster, &frame);
         match &mut self.output {
             Output::Bucket(uploader) => uploader.append(path, [&head, &frame.rows]),
-            Output::Folder { unsynced, .. } => {
-                let file = match unsynced.entry(path.clone()) {
-                    Entry::Occupied(open) => open.into_mut(),
-                    Entry::Vacant(closed) => {
-                        files::create_folder(&files::range(folder, keys))?;
-                        let file = files::open_to_write(&path)?;
-                        // An interrupted writer may have left more than its manifest names.
-                        file.set_len(offset).at(&path)?;
-                        if offset == 0 {
-                            files::sync_name(&path)?;
-                        }
-                        closed.insert(file)
-                    }
-                };
-                file.write_all_at(&head, offset).at(&path)?;
-                file.write_all_at(&frame.rows, offset + head.len() as u64).at(&path)?;
-            }
+            Output::Folder(folder) => folder.append(path, offset, [&head, &frame.rows])?,
         }
         let bytes = (head.len() + frame.rows.len()) as u64;
         range.bytes += bytes;
@@ -248,11 +232,7 @@ impl Writer {
         if self.draft != self.committed {
             match &mut self.output {
                 Output::Bucket(uploader) => uploader.commit(&self.draft)?,
-                Output::Folder { unsynced, .. } => {
-                    sync_all(&Vec::from_iter(std::mem::take(unsynced)))?;
-                    let path = self.place.path().join(files::MANIFEST);
-                    files::replace(&path, &document::encode(&self.draft))?;
-                }
+                Output::Folder(folder) => folder.commit(&self.draft, self.catalog.as_ref())?,
             }
             self.committed = self.draft.clone();
         }
@@ -260,57 +240,10 @@ impl Writer {
     }
 }
 
-/// Locks a folder, and gives it a manifest if it is new.
-fn lock(place: &Place, identity: Identity) -> Result<File> {
-    let folder = place.path();
-    files::create_folder(folder)?;
-    match Manifest::read(place)? {
-        None => {
-            check_is_empty(folder)?;
-            fs::set_permissions(folder, Permissions::from_mode(0o700)).at(folder)?;
-        }
-        Some(Manifest { claim: Some(_), .. }) => return Err(Error::Copied(folder.into())),
-        Some(_) => {}
-    }
-    let lock = files::open_to_write(&folder.join(files::LOCK))?;
-    match lock.try_lock() {
-        Err(TryLockError::WouldBlock) => return Err(Error::InUse(folder.into())),
-        locked => locked.map_err(Into::into).at(folder)?,
-    }
-    if Manifest::read(place)?.is_none() {
-        let empty = document::encode(&Manifest::empty(identity));
-        files::replace(&folder.join(files::MANIFEST), &empty)?;
-    }
-    Ok(lock)
-}
-
-fn sync_all(files: &[(PathBuf, File)]) -> Result<()> {
-    let sync = |share: &[(PathBuf, File)]| {
-        share.iter().try_for_each(|(path, file)| file.sync_data().at(path))
-    };
-    thread::scope(|scope| {
-        let shares = files.chunks(files.len().div_ceil(SYNCING_THREADS).max(1));
-        let threads = Vec::from_iter(shares.map(|share| scope.spawn(move || sync(share))));
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a sync does not panic"))
-    })
-}
-
 pub(crate) fn check_identity(folder: &Path, kept: Identity, offered: Identity) -> Result<()> {
     let (path, is_same) = (folder.into(), kept == offered);
     let (kept, offered) = (kept.cluster, offered.cluster);
     is_same.then_some(()).ok_or(Error::OtherCluster { path, kept, offered })
-}
-
-/// It may have what a writer leaves that dies before its first manifest, and what a new disk has.
-fn check_is_empty(folder: &Path) -> Result<()> {
-    let draft = Path::new(files::MANIFEST).with_extension(files::DRAFT);
-    for entry in fs::read_dir(folder).at(folder)? {
-        let name = entry.at(folder)?.file_name();
-        if name != files::LOCK && name != draft && name != "lost+found" {
-            return Err(Error::NotEmpty(folder.into()));
-        }
-    }
-    Ok(())
 }
 
 /// A range has too many objects to ask after each. Nothing is saved meanwhile, so they go together.
@@ -328,17 +261,4 @@ fn check_last_objects(place: &Place, ranges: &[Range]) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Only that the range's files add up. To read them all would make each backup a full one.
-fn check_files(folder: &Path, range: &Range) -> Result<()> {
-    let Some(end) = range.end else { return Ok(()) };
-    let mut bytes = 0;
-    for number in 0..=end.file {
-        let path = files::history(folder, range.keys, number);
-        let length = fs::metadata(&path).promised_at(&path)?.len();
-        bytes += if number == end.file { length.min(end.length) } else { length };
-    }
-    let path = files::range(folder, range.keys);
-    (bytes == range.bytes).then_some(()).ok_or(Error::damaged(&path, "a file has changed in size"))
 }

@@ -207,6 +207,72 @@ fn a_writer_does_not_build_on_a_backup_that_lacks_a_file() {
 }
 
 #[test]
+fn a_writer_does_not_build_on_a_file_of_zeros() {
+    let folder = filled();
+    let path = folder.path().join(format!("history/{LOW}/00000000"));
+    fs::write(&path, vec![0; fs::read(&path).unwrap().len()]).unwrap();
+    assert!(matches!(Writer::open(folder.path(), IDENTITY), Err(Error::Damaged { .. })));
+}
+
+/// Harms a backup that is complete through 2, before and after its next page is written.
+fn assert_stops_after(harm: impl Fn(&Path), is_expected: fn(&Error) -> bool) {
+    for is_amid_a_commit in [false, true] {
+        let scratch = TempDir::new().unwrap();
+        let folder = scratch.path().join("backup");
+        let mut writer = begin(&folder).with_files_of(1 << 20);
+        copy(&mut writer, LOW, &[1], 2).unwrap();
+        copy(&mut writer, HIGH, &[2], 9).unwrap();
+        writer.commit().unwrap();
+        if is_amid_a_commit {
+            copy(&mut writer, LOW, &[1, 3], 3).unwrap();
+        }
+        harm(&folder);
+        let left = paths_under(scratch.path());
+        let went_on = copy(&mut writer, LOW, &[1, 3, 4], 4).and_then(|_| writer.commit());
+        assert!(went_on.as_ref().is_err_and(is_expected), "{went_on:?}");
+        assert_eq!((writer.cut(), paths_under(scratch.path())), (Some(id(2)), left));
+    }
+}
+
+#[test]
+fn a_writer_whose_folder_is_moved_or_unmounted_stops_and_makes_nothing() {
+    for leaves_mount_point in [false, true] {
+        let harm = |folder: &Path| {
+            fs::rename(folder, folder.with_extension("monday")).unwrap();
+            if leaves_mount_point {
+                fs::create_dir(folder).unwrap();
+            }
+        };
+        assert_stops_after(harm, |error| error.to_string().contains("was moved"));
+    }
+}
+
+#[test]
+fn a_writer_commits_nothing_once_a_file_is_deleted_or_emptied() {
+    let [busy, idle] = [LOW, HIGH].map(|keys| format!("history/{keys}/00000000"));
+    for name in [busy, idle, "catalog".into(), format!("modules/{}.wasm", Hash::of(MODULE))] {
+        let is_damage = |error: &Error| matches!(error, Error::Damaged { .. });
+        assert_stops_after(|folder| fs::remove_file(folder.join(&name)).unwrap(), is_damage);
+        assert_stops_after(|folder| fs::write(folder.join(&name), []).unwrap(), is_damage);
+    }
+}
+
+#[test]
+fn a_deleted_lock_admits_no_second_writer() {
+    let folder = filled();
+    let (mut first, lock) = (begin(folder.path()), folder.path().join("lock"));
+    fs::remove_file(&lock).unwrap();
+    assert!(matches!(Writer::open(folder.path(), IDENTITY), Err(Error::InUse(_))));
+    copy(&mut first, LOW, &[9, 13], 13).and_then(|_| first.commit()).unwrap();
+
+    // A writer on another machine, or of an earlier release, sees only the file.
+    fs::remove_file(&lock).unwrap();
+    let other = fs::File::create(&lock).unwrap();
+    other.lock().unwrap();
+    assert!(matches!(copy(&mut first, LOW, &[13, 14], 14), Err(Error::InUse(_))));
+}
+
+#[test]
 fn a_folder_in_use_of_another_cluster_or_with_other_files_is_refused() {
     let folder = filled();
     let writer = begin(folder.path());

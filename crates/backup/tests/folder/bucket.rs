@@ -49,6 +49,14 @@ impl Bucket for Memory {
         puts.iter().map(|put| self.0.lock().unwrap().put(put)).collect()
     }
 
+    /// It leaves out the last, as a listing that lags would.
+    fn list(&self, folder: &str, each: &mut dyn FnMut(&str, u64)) -> io::Result<()> {
+        let (objects, prefix) = (&self.0.lock().unwrap().objects, format!("{folder}/"));
+        let found = objects.iter().filter_map(|(name, it)| Some((name.strip_prefix(&prefix)?, it)));
+        found.rev().skip(1).for_each(|(name, (bytes, _))| each(name, bytes.len() as u64));
+        Ok(())
+    }
+
     fn is_empty(&self) -> io::Result<bool> {
         Ok(self.0.lock().unwrap().objects.is_empty())
     }
@@ -139,5 +147,29 @@ fn a_write_that_timed_out_and_arrives_later_changes_nothing_committed() {
         let held = std::mem::take(&mut bucket.0.lock().unwrap().held);
         bucket.put_all(&held);
         assert_whole_through(&place, 8);
+    }
+}
+
+#[test]
+fn an_old_object_that_is_lost_or_short_is_found_and_stops_later_writers_until_it_is_back() {
+    for is_lost in [true, false] {
+        let (bucket, place, mut writer) = begin();
+        (3..=40).for_each(|through| advance(&mut writer, through).unwrap());
+        let inspect = || Backup::open_at(&place).unwrap().check_inventory();
+        inspect().unwrap();
+        let name = format!("history/{LOW}/00000009");
+        let (whole, tag) = bucket.0.lock().unwrap().objects.remove(&name).unwrap();
+        let put = |it| bucket.0.lock().unwrap().objects.insert(name.clone(), (it, tag.clone()));
+        if !is_lost {
+            put(whole.slice(1..));
+        }
+        assert!(matches!(inspect(), Err(Error::Damaged { .. })));
+        writer.mark_as_suspect().unwrap();
+        for _ in 0..2 {
+            assert!(matches!(Writer::open_at(&place, IDENTITY), Err(Error::Damaged { .. })));
+        }
+        put(whole);
+        advance(&mut Writer::open_at(&place, IDENTITY).unwrap(), 41).unwrap();
+        assert_whole_through(&place, 41);
     }
 }

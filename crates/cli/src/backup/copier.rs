@@ -5,6 +5,7 @@
 //! program of every transaction in it.
 
 use std::collections::BTreeMap;
+use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
@@ -15,6 +16,7 @@ use hopwire_client::{Client, Error};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
+use super::inspector;
 use super::progress::{Progress, Subject};
 use super::reporter::Reporter;
 use super::source::{Source, may_pass};
@@ -29,6 +31,8 @@ pub struct Copier {
     follows: bool,
     progress: Progress,
     reporter: Reporter,
+    /// From a follower's inspector, once there is a backup to inspect.
+    verdicts: Option<Receiver<hopwire_backup::Result<()>>>,
 }
 
 /// One range's next request.
@@ -62,7 +66,7 @@ impl Copier {
             }
         };
         let writer = Writer::open_at(place, offer.identity)?;
-        Ok(Self { given, writer, follows, progress, reporter: Reporter::new(client) })
+        Ok(Self { given, writer, follows, progress, reporter: Reporter::new(client), verdicts: None })
     }
 
     pub async fn run(mut self) -> Result<()> {
@@ -87,6 +91,9 @@ impl Copier {
         *nodes = self.given.preferring(offer.ranges.iter().flat_map(|range| &range.urls))?;
         self.copy_catalog(&offer, nodes, true).await?;
         self.writer.commit()?;
+        if self.follows && self.verdicts.is_none() {
+            self.verdicts = Some(inspector::start(self.writer.place().clone()));
+        }
         let mut fetches = Fetches::new();
         for range in &offer.ranges {
             let (keys, source) = (range.keys, self.given.preferring(&range.urls)?);
@@ -124,7 +131,11 @@ impl Copier {
             self.copy_catalog(&latest, nodes, false).await?;
             self.writer.commit()?;
             self.progress.recovered(Subject::All);
+            while let Some(verdict) = self.verdicts.as_ref().and_then(|it| it.try_recv().ok()) {
+                self.heed(verdict)?;
+            }
             if fetches.is_empty() {
+                self.heed(inspector::inspect(self.writer.place()))?;
                 return self.finish(given_up).map(|()| true);
             }
             self.progress.advanced(&self.writer, self.follows)?;
@@ -136,6 +147,24 @@ impl Copier {
                 return Ok(false);
             }
         }
+    }
+
+    /// A backup that cannot be restored reports no more cuts.
+    fn heed(&mut self, verdict: hopwire_backup::Result<()>) -> Result<()> {
+        match verdict {
+            Ok(()) => self.progress.recovered(Subject::Inspection),
+            Err(error @ hopwire_backup::Error::Io { .. }) if self.follows => {
+                self.progress.failed(Subject::Inspection, &error);
+            }
+            Err(error) => {
+                if matches!(error, hopwire_backup::Error::Damaged { .. }) {
+                    // If this fails, the next run finds the damage as this one did.
+                    let _ = self.writer.mark_as_suspect();
+                }
+                return Err(error.into());
+            }
+        }
+        Ok(())
     }
 
     /// Gives the range's next request, unless it is done.

@@ -84,6 +84,20 @@ impl Bucket for S3 {
         self.wait(stream::iter(puts).map(|put| self.put(put)).buffered(REQUESTS_AT_ONCE).collect())
     }
 
+    fn list(&self, folder: &str, each: &mut dyn FnMut(&str, u64)) -> io::Result<()> {
+        let folder = self.key(folder);
+        let prefix = format!("{folder}/");
+        self.wait(async {
+            let mut objects = self.store.list(Some(&folder));
+            while let Some(object) = request(0, objects.try_next()).await? {
+                if let Some(name) = object.location.as_ref().strip_prefix(&prefix) {
+                    each(name, object.size);
+                }
+            }
+            Ok(())
+        })
+    }
+
     fn is_empty(&self) -> io::Result<bool> {
         self.wait(async {
             // A console marks a new "folder" with an object of no bytes.

@@ -34,6 +34,7 @@ pub struct Progress {
 pub enum Subject {
     All,
     Keys(KeyRange),
+    Inspection,
 }
 
 #[derive(Serialize)]
@@ -130,6 +131,7 @@ impl Display for Subject {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         match self {
             Self::All => f.write_str("the backup"),
+            Self::Inspection => f.write_str("the check of the backup's files"),
             Self::Keys(keys) => write!(f, "the copying of keys {keys}"),
         }
     }

@@ -63,3 +63,28 @@ async fn a_backup_in_s3_outlives_an_outage_and_restores_every_payment() {
     restore(URL, &never).expect_code(1).expect_text("00000000 is damaged: it is missing");
     assert!(!never.exists());
 }
+
+#[tokio::test]
+async fn a_backup_in_s3_that_has_lost_an_old_object_stops() {
+    let (s3, cluster) = (S3::new().await, TestCluster::start_small().await);
+    for (prefix, flags) in [("once", &[][..]), ("followed", &["--follow"])] {
+        let url = format!("s3://bucket/{prefix}");
+        let backup =
+            || s3.serve(cluster.hopwire(["backup", "--json", "--patience=90s", "--to", &url]));
+        for run_number in 0..2 {
+            cluster.open_account(0, &format!("{prefix}{run_number}"), 1).await;
+            run(&mut backup()).expect_code(0);
+        }
+        for range in fs::read_dir(s3.bucket().join(prefix).join("history")).unwrap() {
+            let range = range.unwrap().path();
+            if range.join("00000001").exists() {
+                fs::remove_file(range.join("00000000")).unwrap();
+            }
+        }
+        let mut next = Background::start(backup().args(flags));
+        assert_eq!(eventually("its end", async || next.0.try_wait().unwrap()).await.code(), Some(1));
+        // A supervisor's restart must not report a cut before it too has listed the bucket.
+        let again = run(backup().arg("--follow")).expect_code(1).expect_text("it is missing");
+        assert!(!again.stdout.contains("\"cut\""), "{}", again.stdout);
+    }
+}

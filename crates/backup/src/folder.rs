@@ -1,0 +1,163 @@
+//! Writing to a folder, which may be moved, unmounted or robbed of a file meanwhile.
+//!
+//! Neither the folder nor a file that has history is ever made again: what was in it would be missing.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::fs::{self, File, Metadata, Permissions, TryLockError};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::thread;
+
+use crate::error::At;
+use crate::manifest::Manifest;
+use crate::place::if_found;
+use crate::{Catalog, Error, Identity, Place, Result, document, files};
+
+/// A disk takes several syncs in the time of one.
+const SYNCING_THREADS: usize = 8;
+
+pub(crate) struct Folder {
+    path: PathBuf,
+    /// The folder itself. Its lock cannot be deleted, but NFS shows it to no other machine.
+    held: File,
+    lock: File,
+    unsynced: BTreeMap<PathBuf, File>,
+}
+
+impl Folder {
+    /// Locks a folder, and gives it a manifest if it is new.
+    pub fn lock(place: &Place, identity: Identity) -> Result<Self> {
+        let path = place.path();
+        files::create_folder_within(Path::new(""), path)?;
+        let held = File::open(path).at(path)?;
+        if Manifest::read(place)?.is_none() {
+            check_is_empty(path)?;
+            fs::set_permissions(path, Permissions::from_mode(0o700)).at(path)?;
+        }
+        if let Err(TryLockError::WouldBlock) = held.try_lock() {
+            return Err(Error::InUse(path.into()));
+        }
+        if Manifest::read(place)?.is_some_and(|manifest| manifest.claim.is_some()) {
+            return Err(Error::Copied(path.into()));
+        }
+        let mut folder =
+            Self { path: path.into(), held, lock: take_lock(path)?, unsynced: BTreeMap::new() };
+        if Manifest::read(place)?.is_none() {
+            folder.commit(&Manifest::empty(identity), None)?;
+        }
+        Ok(folder)
+    }
+
+    /// Fails unless the path still leads to the folder that was locked, and no other writer has it.
+    fn check_is_held(&mut self) -> Result<()> {
+        if !is_at(&self.held, &self.path)? {
+            return Err(Error::Moved(self.path.clone()));
+        }
+        if !is_at(&self.lock, &self.path.join(files::LOCK))? {
+            self.lock = take_lock(&self.path)?;
+        }
+        Ok(())
+    }
+
+    pub fn roll_back(&mut self) -> Result<()> {
+        self.unsynced.clear();
+        self.check_is_held()
+    }
+
+    pub fn replace(&mut self, path: &Path, contents: &[u8]) -> Result<()> {
+        self.check_is_held()?;
+        files::create_folder_within(&self.path, files::parent(path))?;
+        files::replace(path, contents)?;
+        self.check_is_held()
+    }
+
+    /// `offset` is where the file's history ends.
+    pub fn append(&mut self, path: PathBuf, offset: u64, [head, rows]: [&[u8]; 2]) -> Result<()> {
+        self.check_is_held()?;
+        let file = match self.unsynced.entry(path.clone()) {
+            Entry::Occupied(open) => open.into_mut(),
+            Entry::Vacant(closed) if offset == 0 => {
+                files::create_folder_within(&self.path, files::parent(&path))?;
+                let file = files::open_to_write(&path)?;
+                files::sync_name(&path)?;
+                closed.insert(file)
+            }
+            Entry::Vacant(closed) => {
+                closed.insert(File::options().write(true).open(&path).promised_at(&path)?)
+            }
+        };
+        // An interrupted writer may have left more than its manifest names.
+        if check_reaches(&path, offset)? > offset {
+            file.set_len(offset).at(&path)?;
+        }
+        file.write_all_at(head, offset).at(&path)?;
+        file.write_all_at(rows, offset + head.len() as u64).at(&path)
+    }
+
+    /// Saves `manifest`, if the catalog, its modules and each range's last file are still there.
+    pub fn commit(&mut self, manifest: &Manifest, catalog: Option<&Catalog>) -> Result<()> {
+        let written = Vec::from_iter(std::mem::take(&mut self.unsynced));
+        sync_all(&written)?;
+        self.check_is_held()?;
+        for (path, file) in &written {
+            if !is_at(file, path)? {
+                return Err(Error::damaged(path, "it was taken away while it was written"));
+            }
+        }
+        for range in &manifest.ranges {
+            if let Some(end) = range.end {
+                check_reaches(&files::history(&self.path, range.keys, end.file), end.length)?;
+            }
+        }
+        if let Some(catalog) = catalog {
+            let modules = catalog.programs.iter().map(|it| files::module(&self.path, it.hash));
+            for path in modules.chain([self.path.join(files::CATALOG)]) {
+                check_reaches(&path, 1)?;
+            }
+        }
+        self.replace(&self.path.join(files::MANIFEST), &document::encode(manifest))
+    }
+}
+
+fn is_at(file: &File, path: &Path) -> Result<bool> {
+    let id = |it: Metadata| (it.dev(), it.ino());
+    Ok(if_found(fs::metadata(path)).at(path)?.map(id) == Some(id(file.metadata().at(path)?)))
+}
+
+/// Returns the file's size, which must be at least `length`.
+fn check_reaches(path: &Path, length: u64) -> Result<u64> {
+    let size = fs::metadata(path).promised_at(path)?.len();
+    (size >= length).then_some(size).ok_or_else(|| Error::damaged(path, "it is cut short"))
+}
+
+fn take_lock(folder: &Path) -> Result<File> {
+    let lock = files::open_to_write(&folder.join(files::LOCK))?;
+    match lock.try_lock() {
+        Err(TryLockError::WouldBlock) => Err(Error::InUse(folder.into())),
+        locked => locked.map(|()| lock).map_err(Into::into).at(folder),
+    }
+}
+
+fn sync_all(files: &[(PathBuf, File)]) -> Result<()> {
+    let sync = |share: &[(PathBuf, File)]| {
+        share.iter().try_for_each(|(path, file)| file.sync_data().at(path))
+    };
+    thread::scope(|scope| {
+        let shares = files.chunks(files.len().div_ceil(SYNCING_THREADS).max(1));
+        let threads = Vec::from_iter(shares.map(|share| scope.spawn(move || sync(share))));
+        threads.into_iter().try_for_each(|thread| thread.join().expect("a sync does not panic"))
+    })
+}
+
+/// It may have what a writer leaves that dies before its first manifest, and what a new disk has.
+fn check_is_empty(folder: &Path) -> Result<()> {
+    let draft = Path::new(files::MANIFEST).with_extension(files::DRAFT);
+    for entry in fs::read_dir(folder).at(folder)? {
+        let name = entry.at(folder)?.file_name();
+        if name != files::LOCK && name != draft && name != "lost+found" {
+            return Err(Error::NotEmpty(folder.into()));
+        }
+    }
+    Ok(())
+}
