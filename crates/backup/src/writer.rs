@@ -163,6 +163,28 @@ impl Writer {
         end.map_or(reach, |end| end.last.previous())
     }
 
+    /// For keys that were split off, and have no transaction of their own here yet: the keys that had
+    /// the last one, and where a page of those must begin for [`Self::check_past`].
+    pub fn inherited_past(&self, keys: KeyRange) -> Option<(KeyRange, Id)> {
+        let ranges = self.draft.ranges.iter().filter(|it| it.keys.overlaps(keys));
+        let (last, holder) = ranges.filter_map(|it| Some((it.end?.last, it.keys))).max()?;
+        (holder != keys).then_some((holder, last.previous()))
+    }
+
+    /// Fails unless the page has the last transaction that is kept here for its keys, and no other
+    /// between that and where those are complete.
+    pub fn check_past(&self, page: &Page) -> Result<()> {
+        let range = self.draft.ranges.iter().find(|it| it.keys == page.keys);
+        let Some(&Range { keys, complete_through: reach, end, .. }) = range else { return Ok(()) };
+        let kept = end.map(|end| (end.last, end.fingerprint));
+        let expected = kept.filter(|&(last, _)| page.after < last && last <= page.through);
+        if page.split_at(reach).0.last_transaction() != expected {
+            let what = format!("the history of keys {keys} up to {reach}");
+            return Err(Error::WentBack { path: self.place.path().into(), what });
+        }
+        Ok(())
+    }
+
     /// Takes a page that begins where its keys are complete, or anywhere from
     /// [`Self::resume_after`] to there. Returns where the next should begin.
     pub fn append(&mut self, page: &Page, expiry: Expiry) -> Result<Id> {
@@ -180,21 +202,16 @@ impl Writer {
             self.draft.ranges.push(range);
             self.draft.ranges.len() - 1
         });
-        let (known, new) = page.split_at(reach);
-        let kept = self.draft.ranges[place].end.map(|end| (end.last, end.fingerprint));
-        let expected = kept.filter(|&(last, _)| after < last && last <= page.through);
-        if known.last_transaction() != expected {
-            let what = format!("the history of keys {keys} up to {reach}");
-            return Err(Error::WentBack { path: self.place.path().into(), what });
-        }
+        self.check_past(page)?;
+        // A transaction that fills a page by itself would else be all that any page holds.
+        let is_stuck = self.draft.ranges[place].end.is_some_and(|end| end.last == page.through);
+        let (_, new) = page.split_at(reach);
         if let Some((last, fingerprint)) = new.last_transaction() {
             self.write_frame(place, new, last, fingerprint)?;
         }
         let range = &mut self.draft.ranges[place];
         range.complete_through = reach.max(page.through);
         range.note_expiry(expiry);
-        // A transaction that fills a page by itself would else be all that any page holds.
-        let is_stuck = expected.is_some_and(|(last, _)| last == page.through);
         Ok(if is_stuck { page.through } else { self.resume_after(keys) })
     }
 

@@ -44,6 +44,16 @@ struct Fetch {
     cut: Option<Id>,
     /// When it may ask for that.
     fresh_cut_at: Instant,
+    past: Past,
+}
+
+/// A range's pages show whether the cluster has gone back in time, by repeating its last transaction.
+/// Half of a split has none at first. So its parent's is fetched: at the start, and before its first rows count.
+#[derive(Clone, Copy, PartialEq)]
+enum Past {
+    ToCheck((KeyRange, Id)),
+    JustChecked,
+    Unchecked,
 }
 
 type Fetches = JoinSet<(Fetch, Result<Delivery, Error>)>;
@@ -98,8 +108,9 @@ impl Copier {
         for range in &offer.ranges {
             let (keys, source) = (range.keys, self.given.preferring(&range.urls)?);
             let after = self.writer.resume_after(keys);
+            let past = self.writer.inherited_past(keys).map_or(Past::Unchecked, Past::ToCheck);
             fetches.spawn(
-                Fetch { keys, source, after, cut: None, fresh_cut_at: Instant::now() }.run(),
+                Fetch { keys, source, after, cut: None, fresh_cut_at: Instant::now(), past }.run(),
             );
         }
         let mut given_up = BTreeMap::new();
@@ -171,10 +182,22 @@ impl Copier {
     fn take(&mut self, fetch: Fetch, delivery: Delivery) -> Result<Option<Fetch>> {
         let Delivery { identity, cut, expiry, page } = delivery;
         self.writer.check_is_of(identity)?;
+        if let Past::ToCheck(_) = fetch.past {
+            self.writer.check_past(&page)?;
+            let (past, fresh_cut_at) = (Past::JustChecked, Instant::now());
+            return Ok(Some(Fetch { past, fresh_cut_at, ..fetch }));
+        }
+        if fetch.past == Past::Unchecked
+            && page.bytes() > 0
+            && let Some(inherited) = self.writer.inherited_past(fetch.keys)
+        {
+            let (past, fresh_cut_at) = (Past::ToCheck(inherited), Instant::now());
+            return Ok(Some(Fetch { past, fresh_cut_at, ..fetch }));
+        }
         let after = self.writer.append(&page, expiry)?;
         self.progress.fetched(fetch.keys, cut);
         let cut = Some(cut).filter(|&cut| page.through < cut);
-        Ok((self.follows || cut.is_some()).then_some(Fetch { after, cut, ..fetch }))
+        Ok((self.follows || cut.is_some()).then_some(Fetch { after, cut, past: Past::Unchecked, ..fetch }))
     }
 
     /// `afresh` fetches it even if its version is the backup's, and mends a damaged module.
@@ -224,7 +247,10 @@ impl Fetch {
             sleep_until(self.fresh_cut_at).await;
             self.fresh_cut_at = Instant::now() + FRESH_CUT_EVERY;
         }
-        let (KeyRange { first, last }, after) = (self.keys, self.after);
+        let (KeyRange { first, last }, after) = match self.past {
+            Past::ToCheck(inherited) => inherited,
+            Past::JustChecked | Past::Unchecked => (self.keys, self.after),
+        };
         let at = self.cut.map(|cut| format!("&at={cut}")).unwrap_or_default();
         let path = &format!("/history?first={first}&last={last}&after={after}{at}");
         let request = |client: Client| async move {

@@ -12,7 +12,7 @@ use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
 use crate::drill::{Drill, Loses, Sources};
-use crate::harness::{Background, TestCluster, apart, eventually, run};
+use crate::harness::{Background, TestCluster, apart, copy_dir, eventually, packed, run};
 use crate::ledger::Ledger;
 use crate::letters::time_of;
 
@@ -270,6 +270,36 @@ async fn a_backup_has_each_row_once_though_controllers_split() {
         assert_eq!(rows.chunk_by(|a, b| a.id == b.id).count(), digest["transactions"]);
         assert!(rows.array_windows().all(|[a, b]| a != b), "a row is there twice");
     }
+}
+
+#[tokio::test]
+async fn a_split_does_not_hide_from_a_backup_that_its_cluster_went_back_in_time() {
+    let (cluster, dir) = (TestCluster::start_shaped(packed(1)).await, tempfile::tempdir().unwrap());
+    let folder = dir.path().join("backup");
+    let restart_after = async |change: &dyn Fn(&Path, &Path)| {
+        cluster.kill_all();
+        for name in cluster.names() {
+            change(&cluster.folder().data_dir(&name), &dir.path().join(&name));
+        }
+        cluster.names().iter().for_each(|name| cluster.restart(name).unwrap());
+        cluster.wait_ready().await.unwrap();
+    };
+    cluster.open_account(0, "kept", 1).await;
+    restart_after(&copy_dir).await;
+    cluster.open_account(0, "forgotten", 1).await;
+    run(backup(&cluster, &folder).arg("--patience=90s")).expect_code(0);
+    let before = Backup::open(&folder).unwrap().ranges().to_vec();
+
+    restart_after(&|disk, snapshot| {
+        fs::remove_dir_all(disk).unwrap();
+        copy_dir(snapshot, disk);
+    })
+    .await;
+    let order = cluster.client.split(0, None).await.unwrap();
+    cluster.client.await_split(order).await.unwrap().expect("it gave up");
+    let refused = run(backup(&cluster, &folder).arg("--patience=90s"));
+    refused.expect_code(1).expect_text("gone back in time");
+    assert_eq!(Backup::open(&folder).unwrap().ranges(), before);
 }
 
 /// Strikes amid the benchmark, which the restored cluster must then settle again.
