@@ -19,6 +19,7 @@
 //!
 //! The log's files and the manifests name their owner too, so lost stamps cost nothing.
 
+mod anchor;
 mod offline;
 mod origin;
 mod protocol;
@@ -28,21 +29,22 @@ mod stamps;
 mod tests;
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder, File, Metadata, Permissions, TryLockError};
+use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hopwire_directory::{Catalog, CatalogVersion, Landmark};
-use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, NodeId, SavedLog};
+use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, NodeId, SavedLog, StoreError};
 use hopwire_node::Found;
-use hopwire_storage::fs::OsFileSystem;
+use hopwire_storage::fs::FileSystem;
 use hopwire_storage::{Options, Owner, Room, Storage, Wal, WalOptions};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tracing::warn;
 
+use self::anchor::Anchor;
 pub use self::offline::{Copies, StoppedDir, open_archive};
 pub(crate) use self::protocol::check_not_outdated;
 pub use self::set_aside::SetAside;
@@ -62,7 +64,7 @@ const LOG: &str = "log";
 /// Locked for as long as this exists.
 pub struct DataDir {
     path: PathBuf,
-    lock: Mutex<File>,
+    anchor: Arc<Anchor>,
     stamps: Stamps,
     /// The last catalog that this process has saved.
     cached: Mutex<Option<CatalogVersion>>,
@@ -97,17 +99,27 @@ impl DataDir {
 
     /// Creates the directory if it is missing, and changes nothing in it.
     pub fn lock(path: &Path, config: &ClusterConfig, node: NodeId) -> Result<Self, NodeError> {
-        let lock = Mutex::new(make_and_lock(path)?);
-        let stamps = Stamps::new(Arc::new(OsFileSystem), path, config, node);
+        let anchor = Arc::new(Anchor::lock(path)?);
+        let stamps = Stamps::new(anchor.clone(), path, config, node);
         stamps.count()?;
         protocol::saved(path)?.map_or(Ok(()), protocol::check_spoken)?;
         check_not_outdated(config.founding_protocol)?;
-        Ok(Self { path: path.into(), lock, stamps, cached: Mutex::default() })
+        Ok(Self { path: path.into(), anchor, stamps, cached: Mutex::default() })
+    }
+
+    /// What the log and the stores must reach this directory through.
+    pub fn file_system(&self) -> Arc<dyn FileSystem> {
+        self.anchor.clone()
+    }
+
+    /// Why that fails, if it is because the directory was moved.
+    pub fn moved(&self) -> Option<NodeError> {
+        self.anchor.moved()
     }
 
     /// From then on, no build that is older than `version` can lock it.
     pub fn require_protocol(&self, version: u32) -> Result<(), NodeError> {
-        protocol::save(&self.path, version).map_err(|cause| self.unusable(cause))
+        protocol::save(&*self.anchor, &self.path, version).map_err(|cause| self.unusable(cause))
     }
 
     pub fn requires_protocol(&self, version: u32) -> bool {
@@ -123,7 +135,7 @@ impl DataDir {
     /// Nothing is changed if any part is another's.
     pub fn open_log(&self, room: Room) -> Result<(Wal, BTreeMap<GroupId, SavedLog>), NodeError> {
         let (fs, owner, stamps) =
-            (Arc::new(OsFileSystem), Some(self.owner()), self.stamps.count()?);
+            (self.file_system(), Some(self.owner()), self.stamps.count()?);
         let stores =
             Storage::new(fs.clone(), Options { owner, memory_bytes: 0, ..Options::default() });
         self.stores()?
@@ -226,7 +238,11 @@ impl DataDir {
 
     /// Returns whether it is safe on the disk. A power cut leaves the old one or the new.
     fn cache(&self, name: &str, value: &impl Serialize) -> bool {
-        let save = || write_privately(&self.path.join(name), &frame::encode_file(value)?);
+        let save = || {
+            self.anchor.check()?;
+            write_privately(&self.path.join(name), &frame::encode_file(value)?)?;
+            self.anchor.check()
+        };
         save()
             .inspect_err(|error| warn!(%error, "cannot cache the {name}; carrying on without"))
             .is_ok()
@@ -235,11 +251,11 @@ impl DataDir {
     /// For a directory whose log has been opened, and which is therefore known to be this node's. It is
     /// made and locked again if it has gone. An error of the store's means that the disk has failed.
     pub fn mend_stamps(&self) -> Result<(), NodeError> {
-        let (mut lock, id) = (self.lock.lock(), |it: Metadata| (it.dev(), it.ino()));
-        let locked = lock.metadata().map_err(|cause| self.unusable(cause))?;
-        if fs::metadata(&self.path).map(id).ok() != Some(id(locked)) {
-            warn!("found damage: the data directory is gone; making it again");
-            *lock = make_and_lock(&self.path)?;
+        self.anchor.check().map_err(|cause| match self.moved() {
+            Some(_) => StoreError::Failed(cause.to_string()).into(),
+            None => self.unusable(cause),
+        })?;
+        if !self.path.join(CATALOG).exists() {
             *self.cached.lock() = None;
         }
         if self.stamps.count()? < 2 {
@@ -276,17 +292,6 @@ impl DataDir {
     fn unusable(&self, cause: io::Error) -> NodeError {
         NodeError::Directory { path: self.path.clone(), cause }
     }
-}
-
-fn make_and_lock(path: &Path) -> Result<File, NodeError> {
-    let unusable = |cause| NodeError::Directory { path: path.into(), cause };
-    let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
-    let lock = made.and_then(|()| File::open(path)).map_err(unusable)?;
-    lock.try_lock().map_err(|error| match error {
-        TryLockError::WouldBlock => NodeError::DirectoryInUse(path.into()),
-        TryLockError::Error(cause) => unusable(cause),
-    })?;
-    Ok(lock)
 }
 
 /// The group whose store's name `path` begins with.

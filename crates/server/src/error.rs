@@ -53,6 +53,10 @@ pub enum NodeError {
     NoCatalog,
     #[error("cannot use {path} ({cause}); check its permissions and the disk's free space")]
     Directory { path: PathBuf, cause: io::Error },
+    #[error(
+        "{0} was moved, unmounted or mounted over while this node ran, and has all that the node saved; put it back, or start the node where it is now"
+    )]
+    DirectoryMoved(PathBuf),
     #[error("cannot set up the archive ({0}); check its `url`, and the AWS_ variables")]
     Archive(io::Error),
     #[error(transparent)]

@@ -14,8 +14,7 @@ use hopwire_directory::{Catalog, SPOKEN};
 use hopwire_model::{NodeId, StoreError, StoreResult};
 use hopwire_node::{LeaseLimits, Limits, Node, Settings, Timing};
 use hopwire_protocol::Build;
-use hopwire_storage::fs::OsFileSystem;
-use hopwire_storage::{Owner, Room, Storage};
+use hopwire_storage::{Room, Storage};
 use rustix::process::{Signal, setpriority_process};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
@@ -109,7 +108,7 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
         };
         let peers = running.host.peers.clone();
         tokio::select! {
-            error = running.watch() => Err(error.into()),
+            error = running.watch() => Err(running.directory.moved().unwrap_or(error.into())),
             () = peers.await_retirement() => running.retire().await,
             required = peers.await_outdating() => Err(NodeError::BuildTooOld(required)),
             () = stop => {
@@ -196,7 +195,7 @@ impl Running {
         let settings =
             Settings { remembered, log_memory_bytes, timing, limits, balancing, gone, ..usual };
         let storage =
-            open_storage(options, memory_bytes - log_memory_bytes, directory.owner(), room)?;
+            open_storage(options, memory_bytes - log_memory_bytes, &directory, room)?;
 
         let (metrics, poller) = (Arc::new(Metrics::default()), Arc::new(Poller::new()?));
         let cadence = Arc::new(Cadence::new(metrics.peer_writes.clone()));
@@ -380,14 +379,14 @@ fn room(waits: Arc<AtomicBool>) -> Room {
 fn open_storage(
     options: &NodeOptions,
     memory_bytes: u64,
-    owner: Owner,
+    directory: &DataDir,
     room: Room,
 ) -> Result<Storage, NodeError> {
     let NodeOptions { config, config_folder, .. } = options;
     let mut storage = hopwire_storage::Options {
         // Fewer cost under a second in all, even if each is read by itself.
         warm_from_rows: Some(50_000),
-        owner: Some(owner),
+        owner: Some(directory.owner()),
         room,
         seed: rand::random(),
         memory_bytes: memory_bytes as usize,
@@ -403,7 +402,7 @@ fn open_storage(
         storage.seal_every = archive.seal_every;
         storage.close_index_every = archive.close_index_every;
     }
-    Ok(Storage::new(Arc::new(OsFileSystem), storage))
+    Ok(Storage::new(directory.file_system(), storage))
 }
 
 /// Nothing on disk changes unless both ports are free. An existing directory is checked first,

@@ -6,7 +6,7 @@ use std::io;
 use std::path::Path;
 
 use hopwire_directory::SPOKEN;
-use hopwire_storage::fs::{FileSystem, OsFileSystem};
+use hopwire_storage::fs::FileSystem;
 
 use crate::NodeError;
 
@@ -20,9 +20,9 @@ pub fn saved(dir: &Path) -> Result<Option<u32>, NodeError> {
     Ok(entries.iter().filter_map(version).max())
 }
 
-pub fn save(dir: &Path, version: u32) -> io::Result<()> {
-    OsFileSystem.create(&dir.join(format!("{PREFIX}{version}")))?;
-    OsFileSystem.sync_path(dir)
+pub fn save(fs: &dyn FileSystem, dir: &Path, version: u32) -> io::Result<()> {
+    fs.create(&dir.join(format!("{PREFIX}{version}")))?;
+    fs.sync_path(dir)
 }
 
 /// A cluster may have been upgraded many times since it was at `once_required`, but never went back.

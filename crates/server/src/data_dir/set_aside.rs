@@ -4,14 +4,13 @@
 //! copy may be the last. So a copy is only moved to `set-aside`. It is deleted once three other nodes
 //! each report a replica that is at least as far. A retired node's are left to the operator.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::ErrorKind;
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use hopwire_model::{GroupId, LogWrite, REPLICAS, SavedLog, StoreError, StoreResult};
 use hopwire_protocol::Status;
-use hopwire_storage::fs::{FileSystem, OsFileSystem};
+use hopwire_storage::fs::FileSystem;
 use hopwire_storage::{Storage, Wal, WalOptions, folder_name};
 
 use super::{DATA, DataDir, LOG, RETIRED, group_of, unused_name};
@@ -67,7 +66,7 @@ impl DataDir {
                 },
             )
         };
-        let mut wal = Wal::open(Arc::new(OsFileSystem), &folder.join(LOG), options)?.0;
+        let mut wal = Wal::open(self.file_system(), &folder.join(LOG), options)?.0;
         wal.write(&Vec::from_iter(fragments.into_iter().map(write)))?;
         storage.move_into(&store, &folder).map(|()| folder)
     }
@@ -86,11 +85,15 @@ impl DataDir {
     /// its copies are.
     pub fn retire(&self) -> Result<PathBuf, NodeError> {
         let (aside, unusable) = (self.path.join(SET_ASIDE), |cause| self.unusable(cause));
+        // The anchor takes the move below like any other.
+        if Self::is_retired(&self.path) && !self.path.join(DATA).exists() {
+            return Ok(aside);
+        }
         // By the catalog that it has, it might otherwise make the directory's again, from nothing.
-        File::create(self.path.join(RETIRED)).map_err(unusable)?;
+        self.anchor.create(&self.path.join(RETIRED)).map_err(unusable)?;
         let failed = |cause| StoreError::Failed(format!("{}: {cause}", self.path.display()));
-        OsFileSystem.sync_dir(&self.path).map_err(failed)?;
-        OsFileSystem.create_dir(&aside).map_err(unusable)?;
+        self.anchor.sync_dir(&self.path).map_err(failed)?;
+        self.anchor.create_dir(&aside).map_err(unusable)?;
         match fs::rename(self.path.join(DATA), unused_name(&aside, "retired.")) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(aside),
             renamed => renamed.map(|()| aside).map_err(unusable),

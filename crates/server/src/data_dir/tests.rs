@@ -3,7 +3,7 @@ use std::os::unix::fs::symlink;
 use hopwire_disk::{Disk, Fault};
 use hopwire_model::encoding::FORMAT;
 use hopwire_model::{Checkpoint, Checkpoints, LogPosition, StoreError};
-use hopwire_storage::fs::FileSystem;
+use hopwire_storage::fs::OsFileSystem;
 
 use super::*;
 use crate::config::tests::example;
@@ -202,7 +202,7 @@ fn all_stamps_and_the_lock_come_back_if_the_whole_directory_goes_under_a_running
     let (folder, config) = (tempfile::tempdir().unwrap(), example());
     let path = folder.path().join("disk");
     let (directory, _) = start(&path, &config, NODE).unwrap();
-    fs::rename(&path, folder.path().join("gone")).unwrap();
+    fs::remove_dir_all(&path).unwrap();
     directory.mend_stamps().unwrap();
     assert_eq!(directory.stamps.count().unwrap(), 2);
     assert!(matches!(DataDir::lock(&path, &config, NODE), Err(NodeError::DirectoryInUse(_))));
@@ -318,4 +318,31 @@ fn a_gone_is_not_taken_for_new_because_the_note_of_it_cannot_be_read() {
     assert_eq!(directory.newly_gone(&names, true).len(), 1);
     fs::create_dir(folder.path().join(GONE)).unwrap();
     assert!(directory.newly_gone(&names, true).is_empty());
+}
+
+#[test]
+fn a_folder_that_is_moved_under_a_running_node_gets_every_write_that_succeeds() {
+    let folders = ["disk", "disk/data", "disk/data/log"];
+    for (name, leaves_mount_point) in folders.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (folder, config) = (tempfile::tempdir().unwrap(), example());
+        let [path, moved, away] = ["disk", name, "away"].map(|it| folder.path().join(it));
+        let directory = DataDir::lock(&path, &config, NODE).unwrap();
+        let (mut wal, _) = directory.open_log(Room::default()).unwrap();
+        let write = [(GROUP, hopwire_consensus::founding_log(config.placement().replicas(GROUP).into()))];
+        wal.write(&write).unwrap();
+        fs::rename(&moved, &away).unwrap();
+        if leaves_mount_point {
+            fs::create_dir(&moved).unwrap();
+        }
+
+        let went_on = wal.check_names().and_then(|()| wal.scrub(1 << 20)).and_then(|()| wal.write(&write));
+        assert!(went_on.unwrap_err().to_string().contains("was moved"));
+        assert!(matches!(directory.mend_stamps(), Err(NodeError::Store(StoreError::Failed(_)))));
+        assert!(!directory.cache_catalog(&config.founding_catalog()));
+        assert_eq!(fs::read_dir(&moved).ok().map(Iterator::count), leaves_mount_point.then_some(0));
+
+        drop((wal, directory));
+        fs::rename(&away, &moved).unwrap();
+        assert!(start(&path, &config, NODE).unwrap().1[&GROUP].has_its_end());
+    }
 }
