@@ -490,8 +490,7 @@ The self-test has 14 more lies, and catches all 39.
 ### A deleted `origin` is not written again
 
 Seed 930304 deleted `origin` under a running node, which had not written it again two minutes later. That breaks D5. Only a start writes that file, and by the code the same goes for `gone`.
-Nothing is lost: without `origin` a restore takes the disk for a copy, which is the safe side. It is open, with the case `storage/a_deleted_origin_is_not_written_again`.
-The witness reports it as D6 whenever `delete_under_running_node` draws one of the two.
+Nothing is lost: without `origin` a restore takes the disk for a copy, which is the safe side. [Both are now written again](bug-notes-of-a-start-are-lost.md).
 
 ### The runs
 

@@ -59,6 +59,7 @@ pub fn keep_disk(
                 Ok(()) if cached.is_some() => _ = directory.cache_catalog(&catalog),
                 Ok(()) => {}
             }
+            directory.mend_notes();
             require_protocol(host, directory, &mut build);
         }
         storage.tick(clock::now());

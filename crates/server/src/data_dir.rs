@@ -33,7 +33,7 @@ use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use hopwire_directory::{Catalog, CatalogVersion, Landmark};
 use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, NodeId, SavedLog, StoreError};
@@ -68,6 +68,8 @@ pub struct DataDir {
     stamps: Stamps,
     /// The last catalog that this process has saved.
     cached: Mutex<Option<CatalogVersion>>,
+    /// What `--gone` said at this start.
+    gone: OnceLock<Vec<String>>,
 }
 
 /// Writes the disk of one founding member. Nothing else founds a cluster: a node that finds its
@@ -104,7 +106,13 @@ impl DataDir {
         stamps.count()?;
         protocol::saved(path)?.map_or(Ok(()), protocol::check_spoken)?;
         check_not_outdated(config.founding_protocol)?;
-        Ok(Self { path: path.into(), anchor, stamps, cached: Mutex::default() })
+        Ok(Self {
+            path: path.into(),
+            anchor,
+            stamps,
+            cached: Mutex::default(),
+            gone: OnceLock::new(),
+        })
     }
 
     /// What the log and the stores must reach this directory through.
@@ -134,8 +142,7 @@ impl DataDir {
     /// Stamps the directory if it is new. A group that has written nothing is not among the logs.
     /// Nothing is changed if any part is another's.
     pub fn open_log(&self, room: Room) -> Result<(Wal, BTreeMap<GroupId, SavedLog>), NodeError> {
-        let (fs, owner, stamps) =
-            (self.file_system(), Some(self.owner()), self.stamps.count()?);
+        let (fs, owner, stamps) = (self.file_system(), Some(self.owner()), self.stamps.count()?);
         let stores =
             Storage::new(fs.clone(), Options { owner, memory_bytes: 0, ..Options::default() });
         self.stores()?
@@ -222,8 +229,24 @@ impl DataDir {
         new
     }
 
-    pub fn note_gone(&self, names: &[String]) {
+    /// A flag that `is_obeyed` must be noted first, or the next start would obey it again.
+    pub fn note_gone(&self, names: &[String], is_obeyed: bool) -> Result<(), NodeError> {
+        self.gone.get_or_init(|| names.to_vec());
+        if is_obeyed {
+            return self.save(GONE, &names).map_err(|cause| self.unusable(cause));
+        }
         self.cache(GONE, &names);
+        Ok(())
+    }
+
+    /// For a running node: keeps up the two files that its start wrote.
+    pub fn mend_notes(&self) {
+        if let Some(names) = self.gone.get().filter(|_| !self.path.join(GONE).exists()) {
+            self.cache(GONE, names);
+        }
+        if let Err(error) = origin::keep(&self.path) {
+            warn!(%error, "cannot bring the file `origin` up to date");
+        }
     }
 
     pub fn cached_certificate(&self) -> Option<Chain> {
@@ -238,14 +261,15 @@ impl DataDir {
 
     /// Returns whether it is safe on the disk. A power cut leaves the old one or the new.
     fn cache(&self, name: &str, value: &impl Serialize) -> bool {
-        let save = || {
-            self.anchor.check()?;
-            write_privately(&self.path.join(name), &frame::encode_file(value)?)?;
-            self.anchor.check()
-        };
-        save()
+        self.save(name, value)
             .inspect_err(|error| warn!(%error, "cannot cache the {name}; carrying on without"))
             .is_ok()
+    }
+
+    fn save(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        self.anchor.check()?;
+        write_privately(&self.path.join(name), &frame::encode_file(value)?)?;
+        self.anchor.check()
     }
 
     /// For a directory whose log has been opened, and which is therefore known to be this node's. It is

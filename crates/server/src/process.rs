@@ -194,8 +194,8 @@ impl Running {
         let remembered = directory.cached_landmark().unwrap_or_default();
         let settings =
             Settings { remembered, log_memory_bytes, timing, limits, balancing, gone, ..usual };
-        let storage =
-            open_storage(options, memory_bytes - log_memory_bytes, &directory, room)?;
+        let storage = open_storage(options, memory_bytes - log_memory_bytes, &directory, room)?;
+        directory.note_gone(&options.gone, !settings.gone.is_empty())?;
 
         let (metrics, poller) = (Arc::new(Metrics::default()), Arc::new(Poller::new()?));
         let cadence = Arc::new(Cadence::new(metrics.peer_writes.clone()));
@@ -248,7 +248,6 @@ impl Running {
         };
 
         let replicas = Replicas::new(host.clone(), directory.clone(), running.storage.clone());
-        directory.note_gone(&options.gone);
         running.waits_for_room.store(true, Relaxed);
         host.node.note_build(options.describe_build());
         host.pool.start(&host)?;
@@ -441,15 +440,14 @@ mod tests {
     use crate::config::NodeAddress;
     use crate::config::tests::example;
 
-    #[tokio::test]
-    async fn a_stamp_that_is_deleted_under_a_running_node_is_written_again() {
-        let (folder, mut config) = (tempfile::tempdir().unwrap(), example());
+    fn lone_node(folder: &tempfile::TempDir) -> NodeOptions {
+        let mut config = example();
         // Nothing listens where its peers are.
         config.nodes.iter_mut().for_each(|it| it.address = NodeAddress::new("127.0.0.1", 1, 1));
         let free = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
         let [peer, http] = free.map(|it| it.local_addr().unwrap().port());
         config.nodes[0].address = NodeAddress::new("127.0.0.1", peer, http);
-        let options = NodeOptions {
+        NodeOptions {
             config,
             config_folder: folder.path().into(),
             node: NodeId(0),
@@ -464,8 +462,24 @@ mod tests {
             index_memory: None,
             build: String::new(),
             traces: TraceOptions { per_second: 0.0, endpoint: None },
-        };
-        let _running = Running::start(&options).unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_node_does_not_obey_a_gone_that_it_cannot_note() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut options = lone_node(&folder);
+        let valid = ClusterConfig { nodes: example().nodes, ..options.config.clone() };
+        crate::data_dir::found(folder.path(), &valid, options.node).unwrap();
+        options.gone.push(options.config.name(NodeId(1)).into());
+        std::fs::create_dir(folder.path().join("gone.new")).unwrap();
+        assert!(matches!(Running::start(&options), Err(NodeError::Directory { .. })));
+    }
+
+    #[tokio::test]
+    async fn a_stamp_that_is_deleted_under_a_running_node_is_written_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let _running = Running::start(&lone_node(&folder)).unwrap();
         let stamp = folder.path().join("stamp");
         let written = std::fs::read(&stamp).unwrap();
         std::fs::remove_file(&stamp).unwrap();

@@ -18,6 +18,18 @@ pub fn note(dir: &Path) -> io::Result<()> {
     write_privately(&dir.join(ORIGIN), identity(dir)?.as_bytes())
 }
 
+/// Writes a deleted note again. One that no longer fits is emptied, since it would fit again if the files
+/// that the node has left were put back.
+pub fn keep(dir: &Path) -> io::Result<()> {
+    let Ok(own) = identity(dir) else { return Ok(()) };
+    match fs::read(dir.join(ORIGIN)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => note(dir),
+        Ok(noted) if noted.is_empty() || noted == own.as_bytes() => Ok(()),
+        Ok(_) => write_privately(&dir.join(ORIGIN), &[]),
+        Err(error) => Err(error),
+    }
+}
+
 pub fn is_original(dir: &Path) -> bool {
     identity(dir).is_ok_and(|own| fs::read_to_string(dir.join(ORIGIN)).is_ok_and(|it| it == own))
 }

@@ -100,9 +100,9 @@ fn a_build_that_does_not_speak_a_directorys_protocol_leaves_it_as_it_is() {
     let hopwire_directory::Protocols { oldest, newest } = crate::SPOKEN;
     let (folder, config) = founded();
     let refusal = || assert_refused_and_unchanged(folder.path(), &config, NODE);
-    protocol::save(folder.path(), oldest - 1).unwrap();
+    protocol::save(&OsFileSystem, folder.path(), oldest - 1).unwrap();
     assert!(refusal().contains("one protocol at a time"));
-    protocol::save(folder.path(), oldest).unwrap();
+    protocol::save(&OsFileSystem, folder.path(), oldest).unwrap();
     start(folder.path(), &config, NODE).unwrap().0.require_protocol(newest + 1).unwrap();
     assert!(refusal().contains("start this node with the newer build"));
     assert!(StoppedDir::lock(folder.path()).is_err(), "a restore would misread it");
@@ -328,14 +328,16 @@ fn a_folder_that_is_moved_under_a_running_node_gets_every_write_that_succeeds() 
         let [path, moved, away] = ["disk", name, "away"].map(|it| folder.path().join(it));
         let directory = DataDir::lock(&path, &config, NODE).unwrap();
         let (mut wal, _) = directory.open_log(Room::default()).unwrap();
-        let write = [(GROUP, hopwire_consensus::founding_log(config.placement().replicas(GROUP).into()))];
+        let write =
+            [(GROUP, hopwire_consensus::founding_log(config.placement().replicas(GROUP).into()))];
         wal.write(&write).unwrap();
         fs::rename(&moved, &away).unwrap();
         if leaves_mount_point {
             fs::create_dir(&moved).unwrap();
         }
 
-        let went_on = wal.check_names().and_then(|()| wal.scrub(1 << 20)).and_then(|()| wal.write(&write));
+        let went_on =
+            wal.check_names().and_then(|()| wal.scrub(1 << 20)).and_then(|()| wal.write(&write));
         assert!(went_on.unwrap_err().to_string().contains("was moved"));
         assert!(matches!(directory.mend_stamps(), Err(NodeError::Store(StoreError::Failed(_)))));
         assert!(!directory.cache_catalog(&config.founding_catalog()));
@@ -345,4 +347,31 @@ fn a_folder_that_is_moved_under_a_running_node_gets_every_write_that_succeeds() 
         fs::rename(&away, &moved).unwrap();
         assert!(start(&path, &config, NODE).unwrap().1[&GROUP].has_its_end());
     }
+}
+
+#[test]
+fn the_notes_of_a_start_are_written_again_if_they_are_deleted() {
+    let ((folder, config), names) = (founded(), ["east-1".to_owned()]);
+    let (directory, _) = start(folder.path(), &config, NODE).unwrap();
+    directory.mark_as_original();
+    directory.note_gone(&names, true).unwrap();
+    for name in [GONE, "origin"] {
+        fs::remove_file(folder.path().join(name)).unwrap();
+    }
+    directory.mend_notes();
+    assert!(origin::is_original(folder.path()));
+    assert!(directory.newly_gone(&names, true).is_empty());
+}
+
+#[test]
+fn a_file_that_the_node_has_left_is_not_original_once_it_is_put_back() {
+    let (folder, config) = founded();
+    let (directory, _) = start(folder.path(), &config, NODE).unwrap();
+    directory.mark_as_original();
+    let [end, away] = ["data/log.end", "away"].map(|name| folder.path().join(name));
+    fs::rename(&end, &away).unwrap();
+    fs::copy(&away, &end).unwrap();
+    directory.mend_notes();
+    fs::rename(&away, &end).unwrap();
+    assert!(!origin::is_original(folder.path()));
 }
