@@ -44,10 +44,41 @@ pub struct ObjectArchive {
     folder: Option<PathBuf>,
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
-    /// A circuit breaker. While the last request to end has timed out or used up its retries, only the
-    /// one that holds the `probe` is made. The rest fail at once, and so do not queue for the archive's threads.
+    /// A request has succeeded, so the cluster's folder has been there.
+    has_answered: AtomicBool,
+    /// They are apart, since an archive that takes no uploads may still be read.
+    reads: Breaker,
+    uploads: Breaker,
+}
+
+/// A circuit breaker. While the last request to end has timed out or used up its retries, only the
+/// one that holds the `probe` is made. The rest fail at once, and so do not queue for the archive's threads.
+struct Breaker {
+    patience: Duration,
     is_silent: AtomicBool,
     probe: Semaphore,
+}
+
+impl Breaker {
+    fn new(patience: Duration) -> Self {
+        Self { patience, is_silent: AtomicBool::new(false), probe: Semaphore::new(1) }
+    }
+
+    async fn request<T>(
+        &self,
+        bytes: u64,
+        request: impl Future<Output = object_store::Result<T>>,
+    ) -> io::Result<T> {
+        let silence = || io::Error::new(io::ErrorKind::TimedOut, "the archive does not answer");
+        let probe = self.is_silent.load(Relaxed).then(|| self.probe.try_acquire());
+        let _probe = probe.transpose().map_err(|_| silence())?;
+        let patience = self.patience + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
+        let began = Instant::now();
+        let answer = tokio::time::timeout(patience, request).await;
+        let has_failed = matches!(answer, Err(_) | Ok(Err(object_store::Error::Generic { .. })));
+        self.is_silent.store(has_failed && began.elapsed() >= RETRY_PAUSE_MIN * RETRIES, Relaxed);
+        Ok(answer.map_err(|_| silence())??)
+    }
 }
 
 impl ObjectArchive {
@@ -71,10 +102,20 @@ impl ObjectArchive {
         }
     }
 
-    /// The library makes files by the umask, so the cluster's folder is what keeps other users out.
-    fn close_to_others(&self) -> io::Result<()> {
+    /// A folder that has gone may only be moved or unmounted. Were it made again, nodes would drop history
+    /// for copies that its return then hides.
+    fn prepare_folder(&self) -> io::Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
-        OsFileSystem.create_dir(folder)?;
+        if !self.has_answered.load(Relaxed) {
+            OsFileSystem.create_dir(folder)?;
+            self.has_answered.store(true, Relaxed);
+        } else if !folder.try_exists()? {
+            return Err(io::Error::other(format!(
+                "{} has gone; mount it or move it back, or if it is lost, make it again as an empty folder",
+                folder.display()
+            )));
+        }
+        // The library makes files by the umask, so this folder is what keeps other users out.
         match folder.metadata()?.permissions().mode() & 0o077 {
             0 => Ok(()),
             _ => fs::set_permissions(folder, Permissions::from_mode(0o700)),
@@ -87,8 +128,15 @@ impl ObjectArchive {
             .thread_name("archive")
             .enable_all()
             .build();
-        let (is_silent, probe) = (AtomicBool::new(false), Semaphore::new(1));
-        Ok(Self { store, prefix, folder: None, runtime: Some(runtime?), is_silent, probe })
+        Ok(Self {
+            store,
+            prefix,
+            folder: None,
+            runtime: Some(runtime?),
+            has_answered: AtomicBool::new(false),
+            reads: Breaker::new(GET_PATIENCE),
+            uploads: Breaker::new(PUT_PATIENCE),
+        })
     }
 
     /// A name that begins with a slash has a cluster's id of its own. That is how a restored cluster
@@ -105,25 +153,10 @@ impl ObjectArchive {
         self.runtime.as_ref().expect("it is not dropped").block_on(work)
     }
 
-    async fn request<T>(
-        &self,
-        (patience, bytes): (Duration, u64),
-        request: impl Future<Output = object_store::Result<T>>,
-    ) -> io::Result<T> {
-        let silence = || io::Error::new(io::ErrorKind::TimedOut, "the archive does not answer");
-        let probe = self.is_silent.load(Relaxed).then(|| self.probe.try_acquire());
-        let _probe = probe.transpose().map_err(|_| silence())?;
-        let patience = patience + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
-        let began = Instant::now();
-        let answer = tokio::time::timeout(patience, request).await;
-        let has_failed = matches!(answer, Err(_) | Ok(Err(object_store::Error::Generic { .. })));
-        self.is_silent.store(has_failed && began.elapsed() >= RETRY_PAUSE_MIN * RETRIES, Relaxed);
-        Ok(answer.map_err(|_| silence())??)
-    }
-
     async fn fetch(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let (key, bytes) = (self.key(name), range.end - range.start);
-        self.request((GET_PATIENCE, bytes), self.store.get_range(&key, range)).await
+        let read = self.reads.request(bytes, self.store.get_range(&key, range)).await;
+        read.inspect(|_| self.has_answered.store(true, Relaxed))
     }
 
     async fn put_parts(
@@ -135,11 +168,11 @@ impl ObjectArchive {
         for part in parts {
             let part = part?;
             let bytes = part.len() as u64;
-            self.request((PUT_PATIENCE, bytes), upload.put_part(part.into())).await?;
+            self.uploads.request(bytes, upload.put_part(part.into())).await?;
             total += bytes;
         }
         // Some servers copy all the parts at this point, though faster than they take them.
-        self.request((PUT_PATIENCE, total / 64), upload.complete()).await.map(drop)
+        self.uploads.request(total / 64, upload.complete()).await.map(drop)
     }
 }
 
@@ -187,20 +220,23 @@ impl Bucket for ObjectArchive {
         name: &str,
         parts: &mut dyn Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<()> {
-        self.close_to_others()?;
+        self.prepare_folder()?;
         let (key, first) = (self.key(name), parts.next().transpose()?.unwrap_or_default());
         self.wait(async {
             let Some(second) = parts.next() else {
-                let size = (PUT_PATIENCE, first.len() as u64);
-                return self.request(size, self.store.put(&key, first.into())).await.map(drop);
+                let size = first.len() as u64;
+                return self
+                    .uploads
+                    .request(size, self.store.put(&key, first.into()))
+                    .await
+                    .map(drop);
             };
-            let mut upload =
-                self.request((PUT_PATIENCE, 0), self.store.put_multipart(&key)).await?;
+            let mut upload = self.uploads.request(0, self.store.put_multipart(&key)).await?;
             let put =
                 self.put_parts(&mut *upload, [Ok(first), second].into_iter().chain(parts)).await;
             if put.is_err() {
                 // If this fails too, the parts take up room, and no more.
-                let _ = self.request((PUT_PATIENCE, 0), upload.abort()).await;
+                let _ = self.uploads.request(0, upload.abort()).await;
             }
             put
         })
@@ -264,6 +300,21 @@ mod tests {
     }
 
     #[test]
+    fn a_folder_that_is_moved_away_takes_no_upload_until_it_is_back() {
+        let base = tempfile::tempdir().unwrap();
+        let [uploader, reader] = [(); 2].map(|()| in_folder(base.path()));
+        uploader.put("first", &mut parts(&["whole"])).unwrap();
+        reader.get("first", 0..1).unwrap();
+        let [folder, away] = ["a folder", "away"].map(|name| base.path().join(name));
+        fs::rename(&folder, &away).unwrap();
+        for archive in [&uploader, &reader] {
+            assert!(archive.put("second", &mut parts(&["whole"])).is_err() && !folder.exists());
+        }
+        fs::rename(&away, &folder).unwrap();
+        reader.put("second", &mut parts(&["whole"])).unwrap();
+    }
+
+    #[test]
     fn uploads_bear_a_checksum_and_plain_http_needs_no_authorities() {
         let given = |url| AmazonS3Builder::new().with_endpoint(url).with_access_key_id("key");
         let no_roots = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
@@ -294,15 +345,17 @@ mod tests {
         ObjectArchive::over(Box::new(store.build().unwrap()), Key::default()).unwrap()
     }
 
-    /// From its first request, it is throttled for so long. Then every object is `x`.
+    /// From its first request, it is throttled for so long. Then every object is `x`, but uploads stay throttled.
     fn throttled_for(span: Duration) -> ObjectArchive {
         let server = TcpListener::bind("127.0.0.1:0").unwrap();
         let (archive, mut began) = (served_by(&server), None);
         std::thread::spawn(move || {
             for mut stream in server.incoming().flatten() {
-                let head = BufReader::new(&stream).lines().map_while(Result::ok);
+                let mut head = BufReader::new(&stream).lines().map_while(Result::ok);
+                let is_upload = head.next().is_some_and(|line| line.starts_with("PUT"));
                 head.take_while(|line| !line.is_empty()).for_each(drop);
-                let status = match began.get_or_insert_with(Instant::now).elapsed() < span {
+                let is_early = began.get_or_insert_with(Instant::now).elapsed() < span;
+                let status = match is_early || is_upload {
                     true => "503 Slow Down",
                     false => "206 Partial Content\r\ncontent-range: bytes 0-0/1",
                 };
@@ -317,9 +370,19 @@ mod tests {
     fn a_read_outlasts_half_a_second_of_throttling() {
         let archive = throttled_for(Duration::from_millis(500));
         // With more patience than a read has, since this machine may stall.
-        let key = archive.key("name");
-        let read = archive.request((10 * PUT_PATIENCE, 1), archive.store.get_range(&key, 0..1));
+        let (key, patient) = (archive.key("name"), Breaker::new(10 * PUT_PATIENCE));
+        let read = patient.request(1, archive.store.get_range(&key, 0..1));
         assert_eq!(archive.wait(read).unwrap(), "x");
+    }
+
+    #[test]
+    fn uploads_that_fail_slowly_fail_no_read() {
+        let mut archive = throttled_for(Duration::ZERO);
+        archive.reads.patience = 10 * PUT_PATIENCE;
+        assert!(archive.put("name", &mut parts(&[""])).is_err());
+        for read in archive.get_all(&[("one", 0..1), ("other", 0..1)]) {
+            assert_eq!(read.unwrap(), "x");
+        }
     }
 
     #[test]
