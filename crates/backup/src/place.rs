@@ -6,6 +6,9 @@ use std::{fs, io};
 
 use bytes::Bytes;
 
+/// So many of a bucket's objects are in memory while they are checked.
+const READ_AT_ONCE: usize = 32;
+
 /// An object store, such as S3. Names are relative to the backup's prefix, and every call blocks.
 pub trait Bucket: Send + Sync {
     /// Fetches them concurrently, and answers in order. A missing object is `NotFound`.
@@ -67,6 +70,20 @@ impl Place {
             Some(bucket) => Ok(bucket.get_all(&[self.name_of(path)]).remove(0)?.0),
             None => fs::read(path).map(Bytes::from),
         }
+    }
+
+    /// In order. A bucket is asked for many at once, since each request waits a round trip.
+    pub(crate) fn read_all(
+        &self,
+        mut paths: impl Iterator<Item = PathBuf>,
+    ) -> impl Iterator<Item = io::Result<Bytes>> {
+        let next_batch = move || {
+            let Some(bucket) = &self.bucket else { return Some(vec![self.read(&paths.next()?)]) };
+            let names = Vec::from_iter((&mut paths).take(READ_AT_ONCE).map(|it| self.name_of(&it)));
+            let fetch = || bucket.get_all(&names).into_iter().map(|got| Ok(got?.0)).collect();
+            (!names.is_empty()).then(fetch)
+        };
+        std::iter::from_fn(next_batch).flatten()
     }
 
     pub(crate) fn has(&self, path: &Path) -> io::Result<bool> {

@@ -100,17 +100,25 @@ impl Uploader {
             contents: contents.clone(),
             replaces: None,
         }));
-        for ((path, contents), created) in objects.into_iter().zip(self.bucket.put_all(&puts)) {
+        // A writer that was killed leaves one in every busy range, so those are replaced together.
+        let mut leftovers = Vec::new();
+        for (put, created) in puts.iter().zip(self.bucket.put_all(&puts)) {
             match created {
                 Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                    let (_, old) = self.get(&path).at(&path)?;
-                    self.check_claim()?;
-                    self.swap(&path, contents, Some(old))?
+                    leftovers.push(put.clone())
                 }
-                other => other.at(&path)?,
-            };
+                other => drop(other.at(&self.path_of(put))?),
+            }
         }
-        Ok(())
+        if leftovers.is_empty() {
+            return Ok(());
+        }
+        let names = Vec::from_iter(leftovers.iter().map(|put| put.name.clone()));
+        for (put, old) in leftovers.iter_mut().zip(self.bucket.get_all(&names)) {
+            put.replaces = Some(old.at(&self.path_of(put))?.1);
+        }
+        self.check_claim()?;
+        self.swap_all(&leftovers).map(drop)
     }
 
     fn check_claim(&self) -> Result<()> {
@@ -120,14 +128,23 @@ impl Uploader {
 
     fn swap(&self, path: &Path, contents: Bytes, replaces: Option<ETag>) -> Result<ETag> {
         let put = Put { name: self.place.name_of(path), contents, replaces };
-        match self.bucket.put_all(&[put]).remove(0) {
+        Ok(self.swap_all(&[put])?.remove(0))
+    }
+
+    fn swap_all(&self, puts: &[Put]) -> Result<Vec<ETag>> {
+        let explain = |error: io::Error| match error.kind() {
             // The other write may be this writer's own, sent twice. The next claim tells which.
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
-                Err(io::Error::other("it has changed, perhaps by another `hopwire backup`"))
+            io::ErrorKind::AlreadyExists => {
+                io::Error::other("it has changed, perhaps by another `hopwire backup`")
             }
-            other => other,
-        }
-        .at(path)
+            _ => error,
+        };
+        let swapped = puts.iter().zip(self.bucket.put_all(puts));
+        swapped.map(|(put, tag)| tag.map_err(explain).at(&self.path_of(put))).collect()
+    }
+
+    fn path_of(&self, put: &Put) -> PathBuf {
+        self.place.path().join(&put.name)
     }
 
     fn get(&self, path: &Path) -> io::Result<(Bytes, ETag)> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use crate::error::At;
 use crate::folder::Folder;
 use crate::manifest::{End, Manifest};
-use crate::reader::{read_catalog, read_module};
+use crate::reader::read_catalog;
 use crate::uploader::{Claim, Uploader};
 use crate::{
     Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Page, Place, Range, Result, document,
@@ -16,8 +16,6 @@ use crate::{
 
 /// A file that has reached this size is never written again.
 const FILE_BYTES: u64 = 64 << 20;
-/// So many of a bucket's objects are in memory while they are checked.
-const CHECKED_AT_ONCE: usize = 32;
 
 /// After an [`Error::Io`], what was written cannot be trusted to reach the disk. Call
 /// [`Self::roll_back`] before anything else.
@@ -71,7 +69,8 @@ impl Writer {
         let mut manifest = match &mut self.output {
             Output::Folder(folder) => {
                 folder.roll_back()?;
-                let manifest = Manifest::read(place)?.ok_or(Error::NoBackup(place.path().into()))?;
+                let manifest =
+                    Manifest::read(place)?.ok_or(Error::NoBackup(place.path().into()))?;
                 check_identity(place.path(), manifest.identity, offered)?;
                 manifest
             }
@@ -117,9 +116,11 @@ impl Writer {
         self.catalog.as_ref()
     }
 
-    /// Whether it is there and undamaged.
-    pub fn has_module(&self, hash: Hash) -> bool {
-        read_module(&self.place, hash).is_ok()
+    /// Those of `hashes` that are missing or damaged.
+    pub fn lacking_modules(&self, hashes: &[Hash]) -> Vec<Hash> {
+        let paths = hashes.iter().map(|&hash| files::module(self.place.path(), hash));
+        let found = self.place.read_all(paths).map(|module| module.ok().map(|it| Hash::of(&it)));
+        hashes.iter().zip(found).filter(|&(&hash, it)| it != Some(hash)).map(|it| *it.0).collect()
     }
 
     pub fn add_module(&mut self, module: &[u8]) -> Result<()> {
@@ -265,16 +266,13 @@ pub(crate) fn check_identity(folder: &Path, kept: Identity, offered: Identity) -
 
 /// A range has too many objects to ask after each. Nothing is saved meanwhile, so they go together.
 fn check_last_objects(place: &Place, ranges: &[Range]) -> Result<()> {
-    let bucket = place.bucket.as_ref().expect("only a bucket has objects");
     let last_of = |range: &Range| {
         range.end.map(|end| (files::history(place.path(), range.keys, end.file), end.length))
     };
-    for lasts in Vec::from_iter(ranges.iter().filter_map(last_of)).chunks(CHECKED_AT_ONCE) {
-        let names = Vec::from_iter(lasts.iter().map(|(path, _)| place.name_of(path)));
-        for ((path, length), found) in lasts.iter().zip(bucket.get_all(&names)) {
-            if found.promised_at(path)?.0.len() as u64 != Claim::BYTES + length {
-                return Err(Error::damaged(path, "it has changed in size"));
-            }
+    let lasts = ranges.iter().filter_map(last_of);
+    for ((path, length), found) in lasts.clone().zip(place.read_all(lasts.map(|it| it.0))) {
+        if found.promised_at(&path)?.len() as u64 != Claim::BYTES + length {
+            return Err(Error::damaged(&path, "it has changed in size"));
         }
     }
     Ok(())

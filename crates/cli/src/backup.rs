@@ -6,6 +6,7 @@ mod location;
 mod progress;
 mod reporter;
 mod source;
+mod watchdog;
 
 use std::process::ExitCode;
 

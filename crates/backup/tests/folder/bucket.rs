@@ -20,6 +20,7 @@ struct State {
     puts_left: Option<usize>,
     held: Vec<Put>,
     rounds_of_gets: usize,
+    rounds_of_puts: usize,
 }
 
 impl State {
@@ -46,6 +47,7 @@ impl Bucket for Memory {
     }
 
     fn put_all(&self, puts: &[Put]) -> Vec<io::Result<ETag>> {
+        self.0.lock().unwrap().rounds_of_puts += usize::from(!puts.is_empty());
         puts.iter().map(|put| self.0.lock().unwrap().put(put)).collect()
     }
 
@@ -172,4 +174,42 @@ fn an_old_object_that_is_lost_or_short_is_found_and_stops_later_writers_until_it
         advance(&mut Writer::open_at(&place, IDENTITY).unwrap(), 41).unwrap();
         assert_whole_through(&place, 41);
     }
+}
+
+/// Commits a row at time 3 in each of 16 ranges. Returns how many round trips that waited for.
+fn commit_busy_ranges(bucket: &Memory, writer: &mut Writer) -> Result<usize> {
+    let rounds = || {
+        let state = bucket.0.lock().unwrap();
+        state.rounds_of_gets + state.rounds_of_puts
+    };
+    let before = rounds();
+    for key in 1..=16 {
+        copy(writer, KeyRange { first: key, last: key }, &[3], 3)?;
+    }
+    writer.commit().map(|()| rounds() - before)
+}
+
+#[test]
+fn what_a_killed_writer_left_in_many_ranges_is_replaced_in_a_few_round_trips() {
+    let (bucket, place, mut killed) = begin();
+    bucket.0.lock().unwrap().puts_left = Some(16);
+    assert!(commit_busy_ranges(&bucket, &mut killed).is_err());
+    bucket.0.lock().unwrap().puts_left = None;
+    let mut next = Writer::open_at(&place, IDENTITY).unwrap();
+    assert_eq!(commit_busy_ranges(&bucket, &mut next).unwrap(), 5);
+    assert_eq!(
+        Backup::open_at(&place).unwrap().rows(Id::default()).map(Result::unwrap).count(),
+        18
+    );
+}
+
+/// See journal/bug-slow-bucket-leaves-a-backup-behind.md.
+#[test]
+#[should_panic(expected = "the cut gets 8 s old")]
+fn a_backup_stays_within_five_seconds_if_each_request_takes_two() {
+    let (bucket, _, mut writer) = begin();
+    let commit_seconds = 2 * commit_busy_ranges(&bucket, &mut writer).unwrap();
+    // A cut is fetched before its commit, and stands until the next commit has ended.
+    let age = 2 * commit_seconds;
+    assert!(age <= 5, "the cut gets {age} s old");
 }

@@ -4,6 +4,7 @@
 //! catalog is brought up to date, and only then are the pages committed. So the backup has the
 //! program of every transaction in it.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
@@ -67,22 +68,34 @@ impl Copier {
         mut progress: Progress,
     ) -> Result<Self> {
         let mut given = Source::new(&client, patience);
+        if follows {
+            progress.warn_when_behind();
+        }
         // A follower that resumes waits for its cluster. A new one may have been given a wrong URL.
-        let resumes = follows && Backup::open_at(place).is_ok();
+        let resumes = LazyCell::new(|| follows && Backup::open_at(place).is_ok());
         let offer = loop {
             match offer_of(&mut given).await {
-                Err(error) if resumes && may_pass(&error) => progress.failed(Subject::All, &error),
+                Err(error) if may_pass(&error) && *resumes => progress.failed(Subject::All, &error),
                 offer => break offer?,
             }
         };
         let writer = Writer::open_at(place, offer.identity)?;
-        Ok(Self { given, writer, follows, progress, reporter: Reporter::new(client), verdicts: None })
+        Ok(Self {
+            given,
+            writer,
+            follows,
+            progress,
+            reporter: Reporter::new(client),
+            verdicts: None,
+        })
     }
 
     pub async fn run(mut self) -> Result<()> {
-        let mut nodes = self.given.clone();
+        let (mut nodes, mut has_failed) = (self.given.clone(), false);
         loop {
-            match self.copy(&mut nodes).await {
+            let copied = self.copy(&mut nodes, has_failed).await;
+            has_failed = copied.is_err();
+            match copied {
                 Ok(true) => return Ok(()),
                 Ok(false) => {}
                 Err(error) if self.follows && is_passing(&error) => {
@@ -95,8 +108,10 @@ impl Copier {
     }
 
     /// Goes on from what is committed. Says whether it is done: if not, the ranges have moved.
-    async fn copy(&mut self, nodes: &mut Source) -> Result<bool> {
-        self.writer.roll_back()?;
+    async fn copy(&mut self, nodes: &mut Source, after_failure: bool) -> Result<bool> {
+        if after_failure {
+            self.writer.roll_back()?;
+        }
         let offer = offer_of(nodes).await?;
         *nodes = self.given.preferring(offer.ranges.iter().flat_map(|range| &range.urls))?;
         self.copy_catalog(&offer, nodes, true).await?;
@@ -195,9 +210,14 @@ impl Copier {
             return Ok(Some(Fetch { past, fresh_cut_at, ..fetch }));
         }
         let after = self.writer.append(&page, expiry)?;
-        self.progress.fetched(fetch.keys, cut);
+        self.progress.fetched(fetch.keys, cut, (fetch.fresh_cut_at - FRESH_CUT_EVERY).into_std());
         let cut = Some(cut).filter(|&cut| page.through < cut);
-        Ok((self.follows || cut.is_some()).then_some(Fetch { after, cut, past: Past::Unchecked, ..fetch }))
+        Ok((self.follows || cut.is_some()).then_some(Fetch {
+            after,
+            cut,
+            past: Past::Unchecked,
+            ..fetch
+        }))
     }
 
     /// `afresh` fetches it even if its version is the backup's, and mends a damaged module.
@@ -216,13 +236,12 @@ impl Copier {
         let (identity, catalog): (Identity, Catalog) =
             nodes.ask(|client| async move { client.backup_part("/catalog").await?.json() }).await?;
         self.writer.check_is_of(identity)?;
-        for program in &catalog.programs {
-            let is_known = self.writer.catalog().is_some_and(|it| it.programs.contains(program));
-            if (afresh || !is_known) && !self.writer.has_module(program.hash) {
-                let hash = &program.hash.to_string();
-                let module = nodes.ask(|client| async move { client.module(hash).await }).await?;
-                self.writer.add_module(&module)?;
-            }
+        let known = self.writer.catalog().filter(|_| !afresh).map_or(&[][..], |it| &it.programs);
+        let new = catalog.programs.iter().filter(|it| !known.contains(it));
+        for hash in self.writer.lacking_modules(&Vec::from_iter(new.map(|it| it.hash))) {
+            let hash = &hash.to_string();
+            let module = nodes.ask(|client| async move { client.module(hash).await }).await?;
+            self.writer.add_module(&module)?;
         }
         if self.writer.catalog() != Some(&catalog) {
             self.writer.set_catalog(catalog)?;

@@ -13,9 +13,10 @@ use hopwire_model::Time;
 use hopwire_restore::{eras_of, history_id};
 use serde::Serialize;
 
+use super::watchdog::Watchdog;
 use crate::output::say_json;
 
-const BEHIND_MAX: Duration = Duration::from_secs(5);
+pub const BEHIND_MAX: Duration = Duration::from_secs(5);
 const SAY_EVERY_WHILE_BEHIND: Duration = Duration::from_secs(5);
 const SAY_EVERY: Duration = Duration::from_secs(60);
 
@@ -25,6 +26,9 @@ pub struct Progress {
     troubled: BTreeSet<Subject>,
     /// The latest cut that the cluster has told.
     newest: Id,
+    /// When that was asked for.
+    newest_at: Instant,
+    watchdog: Option<Watchdog>,
     said_at: Instant,
     said_cut: Option<Id>,
     was_behind: bool,
@@ -58,10 +62,16 @@ impl Progress {
             json,
             troubled,
             newest: Id::default(),
+            newest_at: said_at,
+            watchdog: None,
             said_at,
             said_cut: None,
             was_behind: true,
         }
+    }
+
+    pub fn warn_when_behind(&mut self) {
+        self.watchdog = Some(Watchdog::start());
     }
 
     pub fn failed(&mut self, subject: Subject, error: &dyn Display) {
@@ -76,14 +86,19 @@ impl Progress {
         }
     }
 
-    pub fn fetched(&mut self, keys: KeyRange, cut: Id) {
-        self.newest = self.newest.max(cut);
+    pub fn fetched(&mut self, keys: KeyRange, cut: Id, asked_at: Instant) {
+        if cut > self.newest {
+            (self.newest, self.newest_at) = (cut, asked_at);
+        }
         self.recovered(Subject::Keys(keys));
     }
 
     /// After each commit.
     pub fn advanced(&mut self, writer: &Writer, follows: bool) -> Result<()> {
         let behind = writer.cut().map(|cut| Time(self.newest.time()).since(Time(cut.time())));
+        if let Some((watchdog, behind)) = self.watchdog.as_ref().zip(behind) {
+            watchdog.note_age_of_cut(behind + self.newest_at.elapsed());
+        }
         let is_behind = behind.is_none_or(|behind| behind > BEHIND_MAX);
         let standing = Standing::of(writer, behind);
         if follows && self.json {
@@ -138,6 +153,6 @@ impl Display for Subject {
 }
 
 /// Its log may be on the disk that has just filled up, and that must not end the backup.
-fn note(line: std::fmt::Arguments) {
+pub fn note(line: std::fmt::Arguments) {
     let _ = writeln!(io::stderr(), "{line}");
 }

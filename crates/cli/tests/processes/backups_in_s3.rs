@@ -40,11 +40,13 @@ async fn a_backup_in_s3_outlives_an_outage_and_restores_every_payment() {
     until_backed_up(&cluster, &objects).await;
     s3.signal("STOP");
     until_logged("S3 does not answer").await;
+    until_logged("warning: the backup is over 5s behind").await;
     s3.signal("CONT");
     ledger.wait_for_commits(20).await;
     traffic.stop().await;
     let kept = digest(&cluster, &[]);
     until_backed_up(&cluster, &objects).await;
+    until_logged("the backup has caught up").await;
     drop(follower);
 
     let restore = |from: &str, dir: &Path| {
@@ -82,7 +84,10 @@ async fn a_backup_in_s3_that_has_lost_an_old_object_stops() {
             }
         }
         let mut next = Background::start(backup().args(flags));
-        assert_eq!(eventually("its end", async || next.0.try_wait().unwrap()).await.code(), Some(1));
+        assert_eq!(
+            eventually("its end", async || next.0.try_wait().unwrap()).await.code(),
+            Some(1)
+        );
         // A supervisor's restart must not report a cut before it too has listed the bucket.
         let again = run(backup().arg("--follow")).expect_code(1).expect_text("it is missing");
         assert!(!again.stdout.contains("\"cut\""), "{}", again.stdout);
