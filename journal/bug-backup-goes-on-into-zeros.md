@@ -1,0 +1,41 @@
+# A backup went on into zeros
+
+**A backup now stops when its folder is moved or unmounted, or when a file of it is missing or has changed in size. That holds in a folder and in S3.**
+
+## How it showed
+
+A tester of the surroundings renamed the folder under `backup --follow`, unmounted it, and deleted one file of history. Each time the backup printed new cuts that nothing could restore.
+After the deletion a later backup exited with 0. Reading the code for the same mistake, we found that a backup in S3 looked only for each range's last object, and so never missed an older one.
+
+## The cause
+
+The writer made a missing folder or file again, and `set_len` padded the file with zeros up to where it was to append. The check of sizes at the next start then passed.
+
+## The fix
+
+- `backup/src/folder.rs` holds the folder open. Before each write, and after each manifest, the path must still lead to it. It creates only a file that has no history yet.
+- Before a manifest is saved, each range's last file, the catalog and the modules must be there.
+- `backup/src/inventory.rs` checks every file's size, by a listing in a bucket. A single backup does that before it says that it is complete. A follower does it again and again, on a thread.
+  In a folder it also refuses a file that begins with zeros, as those do that an earlier release padded.
+- A writer that finds a bucket damaged says so in the manifest. The next then lists everything before it goes on, and clears the mark if the object is back.
+
+| Option | Verdict |
+|---|---|
+| Follow the folder, by `openat` | No. After an unmount nobody can reach what it writes, and the path that the operator would restore from has nothing |
+| List the whole bucket at every start | No. A follower makes up to 10 million objects a day, and would save nothing for hours |
+| List beside the copying, and only stop | No. Under a supervisor, each restart would report cuts until its own listing had ended. Hence the mark |
+| Read all history again | Not built. Each backup would cost as much as a full one |
+
+## What it costs
+
+A few `stat` calls for each page, and one for each range and module at each commit. In S3, a request for every 1,000 objects, for at most a tenth of a follower's time. We did not measure either.
+The manifest gains an optional field. A backup whose disk is mounted again under another device number stops, and must be started again.
+
+## Tests
+
+In `backup/tests/folder.rs`: `a_writer_whose_folder_is_moved_or_unmounted_stops_and_makes_nothing`, `a_writer_commits_nothing_once_a_file_is_deleted_or_emptied`,
+`a_writer_does_not_build_on_a_file_of_zeros` and `an_old_object_that_is_lost_or_short_is_found_and_stops_later_writers_until_it_is_back`. On real processes, `a_backup_in_s3_that_has_lost_an_old_object_stops`.
+
+## What is left
+
+A follower reports cuts until its next check has found an older file gone. Damage that keeps a file's size shows only in a restore.
