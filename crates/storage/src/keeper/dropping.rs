@@ -74,25 +74,30 @@ impl Keeper {
             self.dropping.ticks_to_rest = 2u32.saturating_pow(failures).min(REST_TICKS_MAX);
         } else if let Some((file, _)) = next_due(&self.catalog).filter(|(_, due)| *due == copy) {
             let dropped = Stored::archived(file.description.clone(), &self.folder);
-            match copy.file.kind {
-                // A closed index lists it, so the manifest need not.
-                FileKind::Segment => self.catalog.retain(copy.file.kind, |it| it.id() != copy.file),
-                _ => self.catalog.put(dropped),
+            match listed_segment(&self.catalog).is_some_and(|it| it.id() == copy.file) {
+                true => self.catalog.retain(copy.file.kind, |it| it.id() != copy.file),
+                false => self.catalog.put(dropped),
             }
             self.is_rearranged = true;
         }
     }
 }
 
-/// Every closed index but the last is due, and so are the segments that those list. Segments go in
-/// order, since the catalog's must have no gap.
+/// The oldest segment, if a closed index other than the last lists it, so that the manifest need not.
+/// They leave it in order, since its segments must have no gap.
+fn listed_segment(catalog: &Catalog) -> Option<&Arc<Stored>> {
+    catalog.within(FileKind::Segment, 0..catalog.first_recent_segment()).first()
+}
+
+/// Every closed index but the last is due, and so are the segments of their periods. One that was archived
+/// late is not listed yet, and may never be: a controller whose disks are full closes no more indexes.
 fn next_due(catalog: &Catalog) -> Option<(&Arc<Stored>, &Archived)> {
-    let (_, older) = catalog.of(FileKind::Index).split_last()?;
-    let segment = catalog.within(FileKind::Segment, 0..catalog.first_recent_segment()).first();
+    let (last, older) = catalog.of(FileKind::Index).split_last()?;
     let is_archived_here =
         |it: &&Arc<Stored>| it.local.is_some() && it.description.archived.is_some();
-    let index = older.iter().find(is_archived_here);
-    let file = segment.into_iter().chain(index).min_by_key(|file| file.id().end)?;
+    let segments = catalog.within(FileKind::Segment, 0..last.id().first);
+    let oldest = [segments, older].into_iter().filter_map(|it| it.iter().find(is_archived_here));
+    let file = listed_segment(catalog).into_iter().chain(oldest).min_by_key(|it| it.id().end)?;
     Some((file, file.description.archived.as_ref()?))
 }
 
@@ -100,7 +105,7 @@ fn next_due(catalog: &Catalog) -> Option<(&Arc<Stored>, &Archived)> {
 /// new one has the same contents, so a write that arrives late does no harm.
 fn check(file: &Stored, copy: &Archived, may_replace: bool) -> StoreResult<()> {
     if file.local.is_none() {
-        // It came with an image, and only the manifest's line for it is dropped.
+        // It came with an image or left the disk earlier, and only the manifest's line for it is dropped.
         return Ok(());
     }
     let read_back = || fetch(file, copy, |_, _| Ok(()));

@@ -97,6 +97,29 @@ fn nothing_is_dropped_until_its_copy_reads_back() {
 }
 
 #[test]
+fn what_piled_up_while_the_archive_was_away_is_dropped_with_no_new_history() {
+    let bucket = Arc::<MemoryBucket>::default();
+    let (mut replica, mut last_period_from) = (Replica::with(bucket.options(), 0, 0), 0);
+    for _ in 0..6 {
+        last_period_from = replica.store.open_segment();
+        replica.apply(150);
+        close_index(&mut replica.store).unwrap();
+        replica.fill(0);
+    }
+    archive_all(&mut [&mut replica]).unwrap();
+    rest(&mut replica);
+    let old = Vec::from_iter((0..last_period_from).map(|number| format!("segment-{number}.")));
+    assert!(old.len() > 10);
+    assert_eq!(still_here(&replica, &old), [""; 0]);
+
+    let (mut replica, mut follower) = (replica.restarted(), Replica::with(bucket.options(), 0, 1));
+    follower.catch_up(&mut replica).unwrap();
+    follower.check();
+    age(&mut replica, 3, 150);
+    replica.restarted().check();
+}
+
+#[test]
 fn a_replica_that_has_moved_can_still_replace_a_lost_copy() {
     let bucket = Arc::<MemoryBucket>::default();
     let (mut former, files) = just_archived(&bucket);
