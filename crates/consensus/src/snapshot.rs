@@ -173,7 +173,8 @@ impl Import {
             self.has_skipped |= next > self.taken + 1;
             (self.taken, self.early) = (next, self.early.split_off(&next));
             if chunk.is_last {
-                return Ok(true);
+                // To the sender, a store that starts again is a follower that has restarted.
+                return Ok(next > 0);
             }
         }
         Ok(false)

@@ -67,6 +67,17 @@ fn a_checkpoint_that_cannot_be_sent_is_replaced_without_waiting_for_any_timer() 
     assert_eq!(world.status(0).counters.snapshots_abandoned, 1);
 }
 
+#[test]
+fn a_follower_that_has_lost_part_of_a_transfer_is_sent_another() {
+    let mut world = World::controller(1);
+    world.commit(1);
+    world.run(30_000);
+    world.restart_with(2, Disk::default());
+    world.machine(2).process.as_mut().unwrap().store.loses_import = true;
+    world.run_until(40_000, |world| world.applied(2) == 1).expect("it is never filled");
+    assert_eq!(world.status(0).counters.snapshots_begun, 2);
+}
+
 /// Node 2 starts again, cannot apply, and learns much later that it never will.
 fn strand(world: &mut World) {
     world.restart(2);

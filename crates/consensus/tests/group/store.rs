@@ -20,6 +20,8 @@ pub struct MemoryStore {
     pub is_reading: bool,
     /// The checkpoint that cannot be sent.
     pub spoiled: Option<LogPosition>,
+    /// The next import finds at its end that some of it has been deleted.
+    pub loses_import: bool,
     /// Stands in for the bulk of an archive.
     padding_chunks: usize,
     exports: BTreeMap<ReplicaId, Vec<Chunk>>,
@@ -98,6 +100,10 @@ impl Checkpoints for MemoryStore {
             assert_eq!(number as usize, self.imported.len() + self.skipped, "chunks out of order");
         }
         self.imported.push(chunk.clone());
+        if chunk.is_last && std::mem::take(&mut self.loses_import) {
+            self.imported.clear();
+            return Ok(0);
+        }
         Ok((self.imported.len() + self.skipped) as u64)
     }
 

@@ -1,6 +1,7 @@
 //! The keeper's part in taking a peer's checkpoint: it stages the files, and then adopts them all
 //! with one manifest.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -31,12 +32,24 @@ impl Keeper {
     ) -> StoreResult<()> {
         self.ensure_manifest()?;
         let file = self.folder.open_or_create(path)?;
+        // Its beginning has been deleted. It stays unfinished, and so is taken again.
+        if self.folder.or_fail(file.size())? < offset {
+            return Ok(());
+        }
         self.folder.write(&*file, bytes, offset)?;
         self.folder.sync(&*file)?;
         if let Some(whole) = finishes {
-            self.folder.change(|fs| fs.rename(path, whole))?;
+            self.rename_staged(path, whole)?;
         }
         if offset == 0 { self.folder.sync_names() } else { Ok(()) }
+    }
+
+    /// A file that has just been deleted is missed under its new name. The disk has not failed.
+    fn rename_staged(&self, from: &Path, to: &Path) -> StoreResult<()> {
+        self.folder.change(|fs| match fs.rename(from, to) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            renamed => renamed,
+        })
     }
 
     pub(super) fn delete_staged_except(&self, kept: &[PathBuf]) -> StoreResult<()> {
@@ -65,7 +78,7 @@ impl Keeper {
                 Source::Staged { path, has_hole } => {
                     with_holes.extend(has_hole.then_some(description.id));
                     let name = self.folder.fresh_name(description.id);
-                    self.folder.change(|fs| fs.rename(&path, &name.path))?;
+                    self.rename_staged(&path, &name.path)?;
                     Some(Local { name, contents: on_disk.and_then(|it| it.contents), held: None })
                 }
             });

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use hopwire_model::encoding::{FORMAT, decode, encode};
 use hopwire_model::{Chunk, FileKind, LogPosition, Part, StoreError, StoreResult, decode_stored};
+use tracing::warn;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::transfer::{Label, Payload, Stream, refused, stream_of};
@@ -56,6 +57,9 @@ impl Import {
                 Some(Plan::new(label, &std::mem::take(&mut import.encoded), own, shared)?);
         }
         import.next = import.plan.as_ref().map_or(number + 1, |plan| plan.lacking(number + 1));
+        if chunk.is_last && import.plan.as_ref().is_some_and(|plan| plan.has_lost_a_file(shared)) {
+            import.next = 0;
+        }
         Ok(import.next)
     }
 
@@ -146,6 +150,18 @@ impl Plan {
             let finishes = (number + 1 == stream.chunks.end).then(|| path.clone());
             shared.post_or_help(Task::Stage { path: unfinished(path), offset, bytes, finishes });
         }
+    }
+
+    fn has_lost_a_file(&self, shared: &Arc<Shared>) -> bool {
+        shared.finish_tasks();
+        // A keeper that has failed has staged nothing since, and the adoption reports why.
+        !shared.is_stopped() && self.sources.iter().any(|source| match source {
+            Source::Staged { path, .. } if !shared.folder.node.fs.exists(path).unwrap_or(true) => {
+                warn!(file = %path.display(), "a file of a transfer is gone, and will be taken again");
+                true
+            }
+            _ => false,
+        })
     }
 
     fn lacking(&self, mut from: u64) -> u64 {

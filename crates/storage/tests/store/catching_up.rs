@@ -1,6 +1,7 @@
 //! One replica's checkpoint, carried to another that lags.
 
 use hopwire_model::*;
+use hopwire_storage::fs::FileSystem;
 use rand::Rng;
 
 use crate::reference::add_record;
@@ -78,6 +79,36 @@ fn it_asks_for_no_part_of_the_files_that_had_arrived_whole() {
     let files = follower.files_named("incoming").len();
     let rest = follower.restarted().catch_up(&mut sender).unwrap();
     assert!(files > 40 && rest < files / 2, "{rest} chunks, with {files} files here");
+}
+
+#[test]
+fn files_that_are_deleted_amid_a_transfer_are_taken_again() {
+    let mut sender = Replica::filled(1, 0, 100);
+    let all = Replica::new(1, 8).catch_up(&mut sender).unwrap() as u64;
+    let mut repeats = 0;
+    for moment in 0..all {
+        let (mut follower, mut next, mut deleted) = (Replica::new(1, 9), 0, Vec::new());
+        sender.store.begin_export(PEER).unwrap();
+        for number in 0..all {
+            if number == moment {
+                follower.settle().unwrap();
+                // The file that is under way, or else a finished one.
+                let files = follower.files_named("incoming").into_iter();
+                deleted.extend(files.max_by_key(|it| it.to_string_lossy().ends_with("-part")));
+                deleted.iter().for_each(|path| follower.disk.remove(path).unwrap());
+            }
+            next = follower.store.import(number, &sender.chunk(number).unwrap()).unwrap();
+        }
+        if next == 0 {
+            repeats += 1;
+            assert!(!deleted.is_empty() && follower.catch_up(&mut sender).unwrap() < all as usize);
+        } else {
+            follower.store.finish_import().unwrap();
+        }
+        follower.settle().unwrap();
+        assert!(follower.contents() == sender.contents(), "{deleted:?}");
+    }
+    assert!(repeats > all / 2);
 }
 
 #[test]

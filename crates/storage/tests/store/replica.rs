@@ -226,7 +226,7 @@ impl Replica {
             next = self.store.import(next, &chunk)?;
             while self.luck.random_ratio(1, 2) && self.run_a_job() {}
             if chunk.is_last {
-                return Ok((count, true));
+                return Ok((count, next > 0));
             }
         }
         Ok((limit, false))
