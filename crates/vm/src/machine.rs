@@ -9,7 +9,7 @@ use crate::engine::{Instance, OUT_OF_STACK};
 use crate::guest::Guest;
 use crate::program::Entry;
 use crate::refusal::Refusal;
-use crate::run::{Ending, Run};
+use crate::run::{Ending, Phase, Run};
 use crate::transaction::{Transaction, admit, check_ending};
 use crate::{
     Compiler, Continuation, Finished, InvalidContinuation, InvalidModule, Invocation, Need,
@@ -31,6 +31,27 @@ struct Turn<'a> {
     guest: &'a mut Guest,
     fuel_burnt: &'a mut u64,
     world: &'a mut dyn World,
+    /// All that the program had read, if it has outgrown the native stack and must start again.
+    to_replay: &'a mut Option<Reads>,
+}
+
+type Reads = BTreeMap<Need, Version>;
+
+/// The world of a second start, which asks for all that the first did. A world notes its reads, as
+/// of leases, so it must see only one run.
+struct Replay<'a> {
+    reads: Reads,
+    world: &'a mut dyn World,
+}
+
+impl World for Replay<'_> {
+    fn read(&mut self, need: &Need) -> Option<Version> {
+        self.reads.remove(need).or_else(|| self.world.read(need))
+    }
+
+    fn log(&mut self, line: &[u8]) {
+        self.world.log(line);
+    }
 }
 
 impl Machine {
@@ -77,27 +98,23 @@ impl Machine {
         revision: Revision,
         world: &mut impl World,
     ) -> Step {
-        match self.start_once(invocation, revision, world) {
-            Step::Failed(failure) if failure.0 == OUT_OF_STACK => {
-                self.start_once(invocation, revision, world)
-            }
-            step => step,
-        }
+        let mut to_replay = None;
+        let turn = self.turn(invocation, world, &mut to_replay).expect("the program is installed");
+        let step = turn.start(Transaction::new(invocation, revision));
+        to_replay.map_or(step, |reads| self.start_again(invocation, revision, reads, world))
     }
 
-    fn start_once(
+    /// In the interpreter, after the native stack has run out.
+    fn start_again(
         &mut self,
         invocation: &Invocation,
         revision: Revision,
+        reads: Reads,
         world: &mut dyn World,
     ) -> Step {
-        let turn = self.turn(invocation, world).expect("the program is installed");
-        let need = Need { object: invocation.call.object.clone(), at: None };
-        let transaction = Transaction::new(invocation, revision);
-        match turn.world.read(&need) {
-            Some(version) => turn.begin(transaction, need, version),
-            None => transaction.suspend(need, None),
-        }
+        let (mut world, mut unused) = (Replay { reads, world }, None);
+        let turn = self.turn(invocation, &mut world, &mut unused).expect("it has just run");
+        turn.start(Transaction::new(invocation, revision))
     }
 
     /// Asks `world` for the same need again. If it is still not met, the continuation comes back
@@ -109,7 +126,8 @@ impl Machine {
         revision: Revision,
         world: &mut impl World,
     ) -> Result<Step, InvalidContinuation> {
-        let turn = (self.turn(invocation, world))
+        let mut to_replay = None;
+        let turn = (self.turn(invocation, world, &mut to_replay))
             .ok_or(InvalidContinuation::ProgramNotLoaded(invocation.program))?;
         if !continuation.could_come_from(invocation) {
             return Err(InvalidContinuation::Damaged);
@@ -118,20 +136,30 @@ impl Machine {
             return Ok(Step::Suspended { need: continuation.need.clone(), continuation });
         };
         let step = turn.carry_on(Transaction::new(invocation, revision), continuation, version);
-        step.ok_or(InvalidContinuation::Damaged)
+        let step = step.ok_or(InvalidContinuation::Damaged)?;
+        Ok(to_replay.map_or(step, |reads| self.start_again(invocation, revision, reads, world)))
     }
 
     fn turn<'a>(
         &'a mut self,
         invocation: &Invocation,
         world: &'a mut dyn World,
+        to_replay: &'a mut Option<Reads>,
     ) -> Option<Turn<'a>> {
         let (program, guest) = self.programs.get_mut(&invocation.program)?;
-        Some(Turn { program, guest, fuel_burnt: &mut self.fuel_burnt, world })
+        Some(Turn { program, guest, fuel_burnt: &mut self.fuel_burnt, world, to_replay })
     }
 }
 
 impl<'a> Turn<'a> {
+    fn start(self, transaction: Transaction<'a>) -> Step {
+        let need = Need { object: transaction.invocation.call.object.clone(), at: None };
+        match self.world.read(&need) {
+            Some(version) => self.begin(transaction, need, version),
+            None => transaction.suspend(need, None),
+        }
+    }
+
     fn begin(self, mut transaction: Transaction<'a>, need: Need, version: Version) -> Step {
         let inserted = transaction.footprint.insert(need, version).map(drop);
         if !transaction.invocation.call.object.is_letter() {
@@ -204,11 +232,11 @@ impl<'a> Turn<'a> {
         entry: Entry,
         go: impl FnOnce(&mut Run, &mut dyn Instance) -> Option<Ending>,
     ) -> Option<Step> {
-        let Self { program, guest, fuel_burnt, world } = self;
+        let Self { program, guest, fuel_burnt, world, to_replay } = self;
         let mut run = Run::new(program, transaction, world);
         let ending = guest.take_turn(program, fuel_burnt, |instance| go(&mut run, instance));
         *fuel_burnt += run.fuel_burnt;
-        let transaction = run.transaction;
+        let Run { transaction, phase, .. } = run;
         Some(match ending.unwrap_or_else(|failure| Some(Ending::Failed(failure)))? {
             Ending::Finished(ending) => {
                 let ending = ending.and_then(|()| check_ending(entry, &transaction));
@@ -219,6 +247,13 @@ impl<'a> Turn<'a> {
                 if failure.0 == OUT_OF_STACK {
                     program.interpret_from_now_on();
                     *guest = Guest::default();
+                    let reads = to_replay.insert(Reads::new());
+                    for (need, version) in transaction.footprint.reads() {
+                        reads.insert(need.clone(), version.clone());
+                    }
+                    if let Phase::Rewinding { need, version, .. } = phase {
+                        reads.insert(need, version);
+                    }
                 }
                 Step::Failed(failure)
             }

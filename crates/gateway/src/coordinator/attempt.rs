@@ -73,7 +73,7 @@ impl Attempt {
     /// share is ever sent elsewhere, whatever splits. Seals and recovery count these participants.
     ///
     /// It has a part on each of its `sources`, even where it claims nothing, so that they too can refuse
-    /// a replaced version. Gives back the claims that need no vote, since the record names them as leased.
+    /// a replaced version. Gives back the claims that need no vote: mere reads, which the record names as leased.
     pub fn push(
         &mut self,
         submission: Submission,
@@ -87,13 +87,24 @@ impl Attempt {
         self.part(owners[0], &submission).receipt = Some(receipt);
         let mut leased = Vec::new();
         for (claim, &owner) in claims.into_iter().zip(&owners[1..]) {
-            match record.leased.binary_search_by(|read| read.object.cmp(&claim.object)) {
-                Ok(_) => leased.push(claim),
-                Err(_) => self.part(owner, &submission).claims.push(claim),
+            let is_leased =
+                record.leased.binary_search_by(|read| read.object.cmp(&claim.object)).is_ok();
+            match is_leased && !claim.appends() {
+                true => leased.push(claim),
+                false => self.part(owner, &submission).claims.push(claim),
             }
         }
+        // No voter could notice: each sees only its own share.
+        assert_eq!(self.appends_of_the_next(), record.appended.len(), "every append is in a vote");
         self.transactions += 1;
         leased
+    }
+
+    /// How many are in the shares, of the transaction that is being pushed.
+    fn appends_of_the_next(&self) -> usize {
+        let parts = self.shares.iter().filter_map(|(_, parts)| parts.last());
+        let own = parts.filter(|part| part.place == self.transactions);
+        own.flat_map(|part| &part.claims).filter(|claim| claim.appends()).count()
     }
 
     fn part(&mut self, controller: ControllerId, submission: &Submission) -> &mut Part {
@@ -157,4 +168,63 @@ impl Attempt {
 pub fn owners(record: &Record, claims: &[Claim], placement: &Placement) -> Owners {
     let objects = [&record.call.object].into_iter().chain(claims.iter().map(|it| &it.object));
     objects.map(|object| placement.owner(object)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Call, Caller, LeasedRead, Revision, Role, Seq, TallyClaim, Verdict};
+
+    use super::*;
+
+    /// Pushes a transaction that adds to an object which its record also names as leased.
+    fn push_an_add(owners: &[ControllerId]) -> (Attempt, Vec<Claim>) {
+        let add = Claim {
+            object: "purse:payee".parse().unwrap(),
+            revision: Revision::new(Time(1), 1),
+            tallies: [TallyClaim { index: 0, min: 0, max: 100, delta: 10 }].into(),
+            write: None,
+        };
+        let caller = Caller { role: Role::Operator, name: "olga".into() };
+        let record = Record {
+            call: Call {
+                object: "purse:payer".parse().unwrap(),
+                message: "pay".into(),
+                arguments: Default::default(),
+                caller: caller.clone(),
+                key: "key".into(),
+            },
+            send: Default::default(),
+            program: Default::default(),
+            time: Time(2),
+            verdict: Verdict::Returned(Default::default()),
+            appended: vec![add.object.clone()],
+            leased: vec![LeasedRead { object: add.object.clone(), seq: Seq(1) }],
+            attempt: AttemptId { time: Time(3), serial: 1 },
+            attempts: 1,
+            hops: 0,
+        };
+        let submission = Submission {
+            record: &record,
+            charge: None,
+            payer: Payer { caller, holds_up_others: false },
+            sent: Sent::first(record.time),
+            deployment: CatalogVersion(1),
+        };
+        let mut attempt = Attempt::new(record.attempt, Origin::Gateway, None);
+        let unvoted = attempt.push(submission, (vec![add], owners), []);
+        (attempt, unvoted)
+    }
+
+    #[test]
+    fn no_lease_spares_an_append_its_vote() {
+        let (mut attempt, unvoted) = push_an_add(&[ControllerId(0), ControllerId(1)]);
+        assert_eq!(unvoted, []);
+        assert!(attempt.enlist(ControllerId(1))[0].claims[0].appends());
+    }
+
+    #[test]
+    #[should_panic(expected = "every append is in a vote")]
+    fn a_transaction_with_an_append_in_no_share_is_never_put_to_the_vote() {
+        push_an_add(&[ControllerId(0)]);
+    }
 }

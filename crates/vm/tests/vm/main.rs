@@ -8,3 +8,4 @@ mod limits;
 mod metering;
 mod objects;
 mod private_tallies;
+mod second_start;

@@ -136,12 +136,16 @@ fn work_is_counted_even_if_it_ends_in_a_trap() {
 }
 
 /// The compiler keeps each product to use again, so a frame with one local takes kilobytes.
-#[test]
-fn the_engines_own_overflow_is_no_verdict_and_leaves_the_machine_working() {
+pub fn dive_in_large_frames() -> String {
     let store = |n| format!("(i32.store (i32.const 0) (i32.mul (local.get 0) (i32.const {n})))");
     let products = String::from_iter((1001..3000).step_by(2).map(store));
     let deeper = "(if (local.get 0) (then (call $dive (i32.sub (local.get 0) (i32.const 1)))))";
-    let dive = format!("(func $dive (param i32) {products} {deeper} {products})");
+    format!("(func $dive (param i32) {products} {deeper} {products})")
+}
+
+#[test]
+fn the_engines_own_overflow_is_no_verdict_and_leaves_the_machine_working() {
+    let dive = dive_in_large_frames();
     // The counted stack has room for 400 of these frames, and the native one has not.
     let [shallow, deep, endless] = [1, 400, -1].map(|depth| {
         let body = format!("(call $dive (i32.const {depth}))");
