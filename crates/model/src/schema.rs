@@ -193,13 +193,16 @@ impl Kind {
             || self.readers_in(plain).any(|reader| reader == member || reader == EVERY_READER)
     }
 
-    /// Whether the room in this tally, of an object with these plain fields, is kept from `member`.
-    /// An object that names no owner and no reader belongs to no firm, and keeps nothing.
-    pub fn keeps_tally_from(&self, index: usize, plain: &[u8], member: &str) -> bool {
+    /// Whether the room in this tally is kept from a member, in an object that is [another's](Self::is_anothers).
+    pub fn is_private_tally(&self, index: usize) -> bool {
         let tally = self.fields.iter().filter(|field| field.r#type == Type::Tally).nth(index);
-        let is_private = |(tally, shared): (&Field, &Vec<_>)| !shared.contains(&tally.name);
-        tally.zip(self.shared.as_ref()).is_some_and(is_private)
-            && !self.is_readable_by(plain, member)
+        tally.zip(self.shared.as_ref()).is_some_and(|(tally, shared)| !shared.contains(&tally.name))
+    }
+
+    /// Whether an object with these plain fields belongs to some firm, and `member` may not read it.
+    /// One that names no owner and no reader belongs to no firm.
+    pub fn is_anothers(&self, plain: &[u8], member: &str) -> bool {
+        !self.is_readable_by(plain, member)
             && self
                 .owner_in(plain)
                 .into_iter()

@@ -53,6 +53,12 @@ pub(crate) struct Touched {
     destroyed: bool,
     /// The program asked whether its id was ever used, which only creating it does.
     checked_unused: bool,
+    // Each of these takes a walk through the fields as read, for which no fuel is charged. So it is
+    // worked out once, when it is first needed.
+    /// [`Kind::is_anothers`], for the member that called.
+    is_anothers: Option<bool>,
+    /// It has passed [`Self::check_is_understood`].
+    is_understood: bool,
 }
 
 impl Footprint {
@@ -122,6 +128,8 @@ impl Footprint {
             written: None,
             destroyed: false,
             checked_unused: false,
+            is_anothers: None,
+            is_understood: false,
         });
         self.count(bytes)?;
         Ok((self.objects.len() - 1) as Handle)
@@ -350,26 +358,35 @@ impl Touched {
         Ok(Tally { claim: &mut self.tallies[place], start: self.version.tally(index) })
     }
 
-    /// Whether an amount fits is a free question about a tally's value. Invariant: this looks at
-    /// neither, and comes before the tally is claimed. So nothing that follows from the refusal, such
-    /// as its holds or its time, depends on them.
-    pub fn check_may_ask(&self, index: u32, member: &str, schema: &Schema) -> Result<(), Refusal> {
-        let Some(plain) = self.plain_as_read() else { return Ok(()) };
-        match self.kind(schema)?.keeps_tally_from(index as usize, plain, member) {
-            true => Err(Refusal::PrivateTally(self.id().clone())),
-            false => Ok(()),
-        }
+    /// Whether `member` must learn nothing of this tally. Invariant: this does not look at the tally,
+    /// and comes before it is claimed. So nothing that follows from the answer, such as a refusal's
+    /// holds or its time, depends on its value.
+    pub fn keeps_tally_from(
+        &mut self,
+        index: u32,
+        member: &str,
+        schema: &Schema,
+    ) -> Result<bool, Refusal> {
+        let Some(state) = &self.version.state else { return Ok(false) };
+        let kind = self.kind(schema)?;
+        Ok(kind.is_private_tally(index as usize)
+            && *self.is_anothers.get_or_insert_with(|| kind.is_anothers(&state.plain, member)))
     }
 
     /// No vote covers a pinned read. So a version that is just being replaced can find there what its
     /// successor has stored in a widened field, and would cut that short.
-    pub fn check_is_understood(&self, schema: &Schema) -> Result<(), Refusal> {
-        match self.need.at.and(self.plain_as_read()).filter(|_| !self.id().is_letter()) {
-            Some(plain) if !are_fields_of(self.kind(schema)?, plain) => Err(Refusal::Trapped(
-                format!("a later version has stored in {} what this one cannot hold", self.id()),
-            )),
-            _ => Ok(()),
+    pub fn check_is_understood(&mut self, schema: &Schema) -> Result<(), Refusal> {
+        let is_due = self.need.at.is_some() && !self.is_understood && !self.id().is_letter();
+        if let Some(plain) = self.plain_as_read().filter(|_| is_due)
+            && !are_fields_of(self.kind(schema)?, plain)
+        {
+            return Err(Refusal::Trapped(format!(
+                "a later version has stored in {} what this one cannot hold",
+                self.id()
+            )));
         }
+        self.is_understood = true;
+        Ok(())
     }
 
     pub fn check_exists(&self) -> Result<(), Refusal> {

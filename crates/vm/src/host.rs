@@ -298,7 +298,9 @@ fn change_tally<T>(
         let member = (is_bounded && sender.role == Role::Member).then(|| sender.name.clone());
         let touched = transaction.footprint.get(handle)?;
         touched.check_unpinned()?;
-        member.map_or(Ok(()), |member| touched.check_may_ask(index, &member, schema))?;
+        if member.map_or(Ok(false), |member| touched.keeps_tally_from(index, &member, schema))? {
+            return Err(Refusal::PrivateTally(touched.id().clone()));
+        }
         let answer = change(&mut touched.tally(index, schema)?);
         answer.map_err(|Overflow| Refusal::Overflow(touched.id().clone()))
     })

@@ -1,6 +1,7 @@
 //! Runs real modules: the fixture, built by the AssemblyScript SDK, and hostile ones written by hand.
 
 mod hops;
+mod host_work;
 mod hostile;
 mod ledger;
 mod letters;
