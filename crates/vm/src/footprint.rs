@@ -13,7 +13,7 @@ use crate::index::Index;
 use crate::limits::{FOOTPRINT_BYTES_MAX, OBJECT_BYTES_MAX, OBJECTS_MAX};
 use crate::read_ahead::rest_of_list;
 use crate::refusal::Refusal;
-use crate::tally::{self, Tally};
+use crate::tally::{self, Overflow, Tally};
 use crate::{Finished, Invocation, Need};
 
 /// A program's name for an object that it has read: its place in the footprint.
@@ -252,6 +252,18 @@ impl Footprint {
         claims.find(Claim::appends).map(|claim| claim.object)
     }
 
+    /// For a transaction that would otherwise commit: whether all that it [added unseen](Tally::add_unseen) fits.
+    pub fn check_sums_fit(&mut self) -> Result<(), Refusal> {
+        let is_due = |it: &&mut Touched| it.is_anothers == Some(true) && !it.destroyed;
+        for Touched { need, version, tallies, .. } in self.objects.iter_mut().filter(is_due) {
+            for claim in tallies {
+                let mut tally = Tally { start: version.tally(claim.index), claim };
+                tally.check_fits().map_err(|Overflow| Refusal::Overflow(need.object.clone()))?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn finish(self, verdict: Verdict, revision: Revision) -> Finished {
         let commits = matches!(verdict, Verdict::Returned(_));
         let mut claims = Vec::with_capacity(self.len());
@@ -421,7 +433,14 @@ impl Touched {
         };
         could_live
             && self.tallies.is_sorted_by(|a, b| a.index < b.index)
-            && self.tallies.iter().all(|t| tally::is_consistent(t, self.version.tally(t.index)))
+            && self.tallies.iter().all(|&claim| {
+                // What is added to another's is not judged until the end.
+                let delta = if self.is_anothers == Some(true) { 0 } else { claim.delta };
+                tally::is_consistent(
+                    &TallyClaim { delta, ..claim },
+                    self.version.tally(claim.index),
+                )
+            })
     }
 
     fn claim(&self, commits: bool, revision: Revision) -> Claim {

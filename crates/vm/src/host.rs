@@ -287,27 +287,34 @@ pub fn destroy(caller: Caller, handle: Handle) -> Answer<()> {
     serve(caller, |transaction, _, _| transaction.footprint.get(handle)?.destroy())
 }
 
+/// `change` is also told whether the tally is kept from the caller.
 fn change_tally<T>(
     caller: Caller,
     handle: Handle,
     (index, is_bounded): (u32, bool),
-    change: impl FnOnce(&mut Tally) -> Result<T, Overflow>,
+    change: impl FnOnce(&mut Tally, bool) -> Result<T, Overflow>,
 ) -> Answer<T> {
     serve(caller, |transaction, _, schema| {
         let sender = &transaction.call().caller;
-        let member = (is_bounded && sender.role == Role::Member).then(|| sender.name.clone());
+        let member = (sender.role == Role::Member).then(|| sender.name.clone());
         let touched = transaction.footprint.get(handle)?;
         touched.check_unpinned()?;
-        if member.map_or(Ok(false), |member| touched.keeps_tally_from(index, &member, schema))? {
+        let is_kept =
+            member.map_or(Ok(false), |it| touched.keeps_tally_from(index, &it, schema))?;
+        // Whether an amount fits is a free question about the tally's value.
+        if is_kept && is_bounded {
             return Err(Refusal::PrivateTally(touched.id().clone()));
         }
-        let answer = change(&mut touched.tally(index, schema)?);
+        let answer = change(&mut touched.tally(index, schema)?, is_kept);
         answer.map_err(|Overflow| Refusal::Overflow(touched.id().clone()))
     })
 }
 
 pub fn tally_add(caller: Caller, handle: Handle, index: u32, delta: i64) -> Answer<()> {
-    change_tally(caller, handle, (index, false), |tally| tally.add(delta))
+    change_tally(caller, handle, (index, false), |tally, is_kept| match is_kept {
+        true => tally.add_unseen(delta),
+        false => tally.add(delta),
+    })
 }
 
 pub fn tally_try_add(
@@ -318,13 +325,15 @@ pub fn tally_try_add(
     min: i64,
     max: i64,
 ) -> Answer<u32> {
-    change_tally(caller, handle, (index, true), |tally| tally.try_add(delta, min..=max))
+    change_tally(caller, handle, (index, true), |tally, _| tally.try_add(delta, min..=max))
         .map(u32::from)
 }
 
 pub fn tally_value(caller: Caller, handle: Handle, index: u32) -> Answer<i64> {
     serve(caller, |transaction, _, schema| {
-        Ok(transaction.footprint.get(handle)?.tally(index, schema)?.value())
+        let touched = transaction.footprint.get(handle)?;
+        let value = touched.tally(index, schema)?.value();
+        value.map_err(|Overflow| Refusal::Overflow(touched.id().clone()))
     })
 }
 

@@ -236,10 +236,10 @@ impl<'a> Turn<'a> {
         let mut run = Run::new(program, transaction, world);
         let ending = guest.take_turn(program, fuel_burnt, |instance| go(&mut run, instance));
         *fuel_burnt += run.fuel_burnt;
-        let Run { transaction, phase, .. } = run;
+        let Run { mut transaction, phase, .. } = run;
         Some(match ending.unwrap_or_else(|failure| Some(Ending::Failed(failure)))? {
             Ending::Finished(ending) => {
-                let ending = ending.and_then(|()| check_ending(entry, &transaction));
+                let ending = ending.and_then(|()| check_ending(entry, &mut transaction));
                 Step::Finished(transaction.finish(ending))
             }
             Ending::Suspended(need, frozen) => transaction.suspend(need, Some(frozen)),

@@ -27,9 +27,20 @@ pub(crate) fn is_consistent(claim: &TallyClaim, start: i64) -> bool {
 }
 
 impl Tally<'_> {
-    pub fn value(&mut self) -> i64 {
+    pub fn value(&mut self) -> Result<i64, Overflow> {
+        self.check_fits()?;
         (self.claim.min, self.claim.max) = (self.start, self.start);
-        self.start + self.claim.delta
+        Ok(self.start + self.claim.delta)
+    }
+
+    /// Adds without looking at the value. It may be committed only after [`Self::check_fits`].
+    pub fn add_unseen(&mut self, delta: i64) -> Result<(), Overflow> {
+        self.claim.delta = self.claim.delta.checked_add(delta).ok_or(Overflow)?;
+        Ok(())
+    }
+
+    pub fn check_fits(&mut self) -> Result<(), Overflow> {
+        self.add(0)
     }
 
     pub fn add(&mut self, delta: i64) -> Result<(), Overflow> {

@@ -110,16 +110,17 @@ fn check_sender(
 }
 
 /// For a handler that has returned.
-pub(crate) fn check_ending(entry: Entry, transaction: &Transaction) -> Result<(), Refusal> {
+pub(crate) fn check_ending(entry: Entry, transaction: &mut Transaction) -> Result<(), Refusal> {
     if entry.is_query
         && let Some(object) = transaction.footprint.first_changed()
     {
         return Err(Refusal::ChangedByQuery(object));
     }
-    if are_values_of(&entry.message.result, &transaction.result) {
-        return Ok(());
+    if !are_values_of(&entry.message.result, &transaction.result) {
+        return Err(Refusal::misuse("the result does not match the schema"));
     }
-    Err(Refusal::misuse("the result does not match the schema"))
+    // Last, since it depends on private tallies: the only other answer must be a commit.
+    transaction.footprint.check_sums_fit()
 }
 
 pub(crate) fn are_values_of<'a>(types: impl IntoIterator<Item = &'a Type>, bytes: &[u8]) -> bool {

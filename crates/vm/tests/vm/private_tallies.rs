@@ -1,9 +1,11 @@
 //! Who may ask whether an amount fits in a tally.
 
-use hopwire_model::{Caller, Digest, Role};
+use hopwire_model::value::Token;
+use hopwire_model::{Caller, Digest, Role, State, TallyClaim};
 use hopwire_vm::{Finished, Invocation, Machine, Step, inspect};
 use serde_json::json;
 
+use crate::hostile::module;
 use crate::ledger::{FIXTURE, Ledger, REVISION, invocation, outcome};
 
 /// Runs `module` against a vault of `owner`'s.
@@ -52,4 +54,61 @@ fn a_module_that_declares_nothing_runs_as_it_did_and_is_known_for_that() {
     assert_eq!(outcome(&fill(&old, "acme", RIVAL, "kept", 10)), Ok(json!(true)));
     let is_old = [&old[..], FIXTURE].map(|it| inspect(it).unwrap().predates_private_tallies());
     assert_eq!(is_old, [true, false]);
+}
+
+/// The rival adds `amounts` to a private tally of acme's that holds `balance`, hops, and does `rest`.
+fn add_and_then(balance: i64, amounts: &[i64], rest: &str) -> Finished {
+    let add = |amount| format!("(call $add (i32.const 0) (i32.const 0) (i64.const {amount}))");
+    let body = format!(
+        "(if (i32.eqz (global.get $state)) (then {}))
+         (drop (call $open (i32.const 100) (i32.const 9) (i32.const 0) (i32.const 0)))
+         (br_if 0 (global.get $state)) {rest}",
+        String::from_iter(amounts.iter().map(add))
+    );
+    let value =
+        r#"IMPORTS (import "hopwire" "tally_value" (func $value (param i32 i32) (result i64)))"#;
+    let module = module(&[
+        ("IMPORTS", value),
+        ("BODY", &body),
+        ("'fields'", "'owner': 'firm', 'shared': [], 'fields'"),
+        ("'creates'", "'senders': 'members', 'creates'"),
+    ]);
+    let (mut ledger, mut plain) = (Ledger::with_accounts(), Vec::new());
+    Token::String("acme").write(&mut plain);
+    let state = State { plain: plain.into(), tallies: [balance].as_slice().into() };
+    ledger.version("account:a").state = Some(state);
+    let (mut machine, mut hoard) = (Machine::new(), invocation("account:a", "hoard", json!({})));
+    hoard.program = Digest::of(&module);
+    hoard.call.caller = Caller { role: RIVAL.0, name: RIVAL.1.into() };
+    machine.load(hoard.program, &module).unwrap();
+    let mut step = machine.start(&hoard, REVISION, &mut ledger.visit(1));
+    if let Step::Suspended { continuation, .. } = step {
+        step = machine.resume(&hoard, continuation, REVISION, &mut ledger.visit(1)).unwrap();
+    }
+    let Step::Finished(finished) = step else { panic!("{step:?}") };
+    finished
+}
+
+/// It fits on top of 100, and not of 101.
+const HUGE: i64 = i64::MAX - 100;
+
+#[test]
+fn a_plain_add_that_is_not_kept_tells_nothing_by_its_verdict_or_its_claims() {
+    let refuse = "(call $refuse (i32.const 100) (i32.const 7) (i32.const 0) (i32.const 0))";
+    for (amounts, rest) in [(&[HUGE][..], refuse), (&[HUGE], "unreachable"), (&[HUGE, -HUGE], "")] {
+        let [poorer, richer] = [100, 101].map(|balance| add_and_then(balance, amounts, rest));
+        assert_eq!((poorer.verdict, poorer.claims), (richer.verdict, richer.claims));
+    }
+}
+
+#[test]
+fn a_plain_add_that_would_be_kept_or_seen_must_still_fit() {
+    let claim = |min, max, delta| TallyClaim { index: 0, min, max, delta };
+    let [fits, too_much] = [100, 101].map(|balance| add_and_then(balance, &[HUGE], ""));
+    assert_eq!(fits.claims[0].tallies[..], [claim(i64::MIN, 100, HUGE)]);
+    assert_eq!(too_much.claims[0].tallies[..], [claim(101, i64::MAX, 0)]);
+    let look = "(drop (call $value (i32.const 0) (i32.const 0))) unreachable";
+    for refused in [too_much, add_and_then(101, &[HUGE], look), add_and_then(0, &[HUGE; 2], "")] {
+        assert_eq!(outcome(&refused), Err("overflow"));
+    }
 }
