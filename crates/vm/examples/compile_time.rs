@@ -1,4 +1,4 @@
-//! Looks for the longest that a module which passes `inspect` can take to compile. Each shape of
+//! Looks for the longest that a module which is not interpreted can take to compile. Each shape of
 //! function is made as large as is allowed, in one function and spread over many.
 //!
 //!     cargo run --release -p hopwire-vm --example compile_time [SHAPE]
@@ -6,7 +6,7 @@
 use std::time::Instant;
 
 use hopwire_model::Digest;
-use hopwire_vm::{Compiler, inspect};
+use hopwire_vm::{Compiler, is_compiled};
 
 /// A name, and a function's body, given how often to repeat its middle.
 type Shape = (&'static str, fn(usize) -> String);
@@ -157,7 +157,7 @@ fn module(body: &str, copies: usize) -> Vec<u8> {
 
 /// To within a few percent.
 fn largest(module: impl Fn(usize) -> Vec<u8>) -> usize {
-    let passes = |count: &usize| inspect(&module(*count)).is_ok();
+    let passes = |count: &usize| is_compiled(&module(*count));
     let power = (0..21).map(|power| 1 << power).take_while(passes).last().unwrap_or(1);
     (0..16).map(|step| power + power * step / 16).take_while(passes).last().unwrap_or(1)
 }

@@ -5,10 +5,9 @@ use wasmparser::{
 };
 
 use crate::InvalidModule;
-use crate::limits::{LOCALS_MAX, LOOP_DEPTH_MAX};
+use crate::limits::{FUNCTION_COMPLEXITY_MAX, LOCALS_MAX, LOOP_DEPTH_MAX};
+use crate::meter::Prices;
 
-/// What a frame takes besides its values.
-const FRAME_BYTES: u32 = 64;
 const VALUE_BYTES: u32 = 8;
 
 pub(crate) struct Function<'a> {
@@ -31,6 +30,7 @@ struct Counts {
     /// For each open block, whether it is a loop.
     open: Vec<bool>,
     open_loops: usize,
+    deepest_loops: usize,
 }
 
 impl<'a> Function<'a> {
@@ -52,9 +52,6 @@ impl<'a> Function<'a> {
             let (operator, offset) = operators.read_with_offset()?;
             validator.op(offset, &operator)?;
             counts.add(&operator, validator.operand_stack_height());
-            if counts.open_loops > LOOP_DEPTH_MAX {
-                return Err(InvalidModule::Forbidden("loops nested too deeply"));
-            }
         }
         operators.finish()?;
         Ok(Self { body, type_index, result, locals, counts })
@@ -62,8 +59,14 @@ impl<'a> Function<'a> {
 
     /// What a call to it takes of the stack. That is more than asyncify writes for it, so any stack
     /// that runs can be unwound. One that calls nothing is never unwound, and takes none.
-    pub fn frame_bytes(&self) -> u32 {
-        if self.counts.calls { FRAME_BYTES + VALUE_BYTES * self.values() } else { 0 }
+    pub fn frame_bytes(&self, prices: &Prices) -> u32 {
+        let values =
+            self.locals + self.counts.deepest_operands.saturating_sub(prices.free_operands);
+        if self.counts.calls { prices.frame_bytes + VALUE_BYTES * values } else { 0 }
+    }
+
+    pub fn is_slow_to_compile(&self) -> bool {
+        self.complexity() > FUNCTION_COMPLEXITY_MAX || self.counts.deepest_loops > LOOP_DEPTH_MAX
     }
 
     /// About how many microseconds the worst function of its size takes to compile, as fitted by
@@ -101,6 +104,7 @@ impl Counts {
             Loop { .. } => {
                 self.open.push(true);
                 self.open_loops += 1;
+                self.deepest_loops = self.deepest_loops.max(self.open_loops);
             }
             End => self.open_loops -= usize::from(self.open.pop() == Some(true)),
             _ => {}

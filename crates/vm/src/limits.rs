@@ -11,7 +11,8 @@ const MIB: usize = 1024 * KIB;
 /// every record, tells an auditor which rules to apply. Changing a rule makes a new version.
 pub const ABI_VERSION: u32 = 1;
 
-/// The same for a module that holds a script. It has the rules of version 1, but for the two limits below.
+/// The same for a module that holds a script. It has the rules of version 1, but for some of the
+/// meter's prices and the two limits below.
 pub const SCRIPT_ABI_VERSION: u32 = 2;
 pub const SCRIPT_FUEL_MAX: u64 = 500_000_000;
 pub const SCRIPT_MEMORY_BYTES_MAX: usize = 16 * MIB;
@@ -41,13 +42,14 @@ pub const CONTINUATION_BYTES_MAX: usize = 32 * MIB;
 
 pub(crate) const PAGE_BYTES: usize = 64 * KIB;
 pub(crate) const GLOBALS_MAX: usize = 1024;
-
-// The rest bound the time and memory that compiling takes.
 pub(crate) const TABLE_ELEMENTS_MAX: usize = 10_000;
+pub(crate) const LOCALS_MAX: u32 = 1024;
+
+// The rest bound the time and memory that compiling takes. A module beyond them is interpreted, so
+// they decide no verdict.
 pub(crate) const IMPORTS_MAX: usize = 64;
 pub(crate) const TYPES_MAX: usize = 512;
 pub(crate) const PARAMETERS_MAX: usize = 32;
-pub(crate) const LOCALS_MAX: u32 = 1024;
 /// The time grows with the cube of this.
 pub(crate) const LOOP_DEPTH_MAX: usize = 32;
 /// See [`crate::function::Function::complexity`]. The first bounds memory, and the second time.

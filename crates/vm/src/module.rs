@@ -12,11 +12,11 @@ use wasmparser::{
 
 use crate::function::Function;
 use crate::limits::{
-    ABI_VERSION, COMPLEXITY_MAX, FUNCTION_COMPLEXITY_MAX, GLOBALS_MAX, IMPORTS_MAX,
-    MEMORY_BYTES_MAX, MODULE_BYTES_MAX, PAGE_BYTES, PARAMETERS_MAX, SCRIPT_MEMORY_BYTES_MAX,
-    TABLE_ELEMENTS_MAX, TYPES_MAX,
+    ABI_VERSION, COMPLEXITY_MAX, GLOBALS_MAX, IMPORTS_MAX, MEMORY_BYTES_MAX, MODULE_BYTES_MAX,
+    PAGE_BYTES, PARAMETERS_MAX, SCRIPT_MEMORY_BYTES_MAX, TABLE_ELEMENTS_MAX, TYPES_MAX,
 };
 use crate::memory::{Cell, Image};
+use crate::meter::Prices;
 use crate::{EngineFailure, host};
 
 const FEATURES: WasmFeatures = WasmFeatures::WASM1
@@ -31,8 +31,10 @@ pub(crate) const ABI_SECTION: &str = "hopwire.abi";
 pub enum InvalidModule {
     #[error("the module is larger than {MODULE_BYTES_MAX} bytes; split the program")]
     TooLarge,
-    #[error("the module would take too long to compile; split its longest functions")]
-    TooComplex,
+    #[error(
+        "the module can be neither compiled nor interpreted ({0}); split its longest functions"
+    )]
+    TooComplex(String),
     #[error("not a valid WebAssembly module ({0}); make one with `hopwire build`")]
     Malformed(String),
     #[error("the module is not for version {ABI_VERSION} of the guest interface; upgrade Hopwire")]
@@ -78,6 +80,8 @@ pub(crate) struct Module<'a> {
     pub pages_max: u32,
     /// Each with its initial bits.
     pub globals: Vec<(GlobalType, u64)>,
+    /// Compiling it might take too much time or memory, so it is to be interpreted.
+    pub is_slow_to_compile: bool,
     /// One of this crate's own JavaScript engines, and not something that was deployed.
     is_quickjs: bool,
     table_elements: usize,
@@ -113,11 +117,8 @@ impl<'a> Module<'a> {
             };
             let function = Function::validate(function, body)?;
             complexity += function.complexity();
-            let is_slow =
-                function.complexity() > FUNCTION_COMPLEXITY_MAX || complexity > COMPLEXITY_MAX;
-            if is_slow && !module.is_quickjs {
-                return Err(InvalidModule::TooComplex);
-            }
+            module.is_slow_to_compile |=
+                function.is_slow_to_compile() || complexity > COMPLEXITY_MAX;
             module.functions.push(function);
         }
         if module.custom_sections(ABI_SECTION).any(|named| named != ABI_VERSION.to_le_bytes()) {
@@ -127,6 +128,10 @@ impl<'a> Module<'a> {
             return Err(InvalidModule::MissingExport("memory".into()));
         }
         Ok(module)
+    }
+
+    pub fn prices(&self) -> &'static Prices {
+        if self.is_quickjs { &Prices::SCRIPT } else { &Prices::MODULE }
     }
 
     pub fn custom_sections(&self, name: &str) -> impl Iterator<Item = &'a [u8]> {
@@ -161,9 +166,9 @@ impl<'a> Module<'a> {
         match payload {
             Payload::TypeSection(types) => {
                 self.types = types.into_iter_err_on_gc_types().collect::<Result<_, _>>()?;
-                forbid(self.types.len() > TYPES_MAX, "too many types")?;
                 let is_long = |r#type: &FuncType| r#type.params().len() > PARAMETERS_MAX;
-                forbid(self.types.iter().any(is_long), "a function with too many parameters")?;
+                self.is_slow_to_compile |=
+                    self.types.len() > TYPES_MAX || self.types.iter().any(is_long);
             }
             Payload::ImportSection(imports) => {
                 imports.into_imports().try_for_each(|import| self.visit_import(import?))?;
@@ -219,7 +224,8 @@ impl<'a> Module<'a> {
         match ty {
             TypeRef::Func(index) if offered.as_ref() == self.types.get(index as usize) => {
                 self.imports.push((name, index));
-                forbid(self.imports.len() > IMPORTS_MAX, "too many imports")
+                self.is_slow_to_compile |= self.imports.len() > IMPORTS_MAX;
+                Ok(())
             }
             _ => Err(InvalidModule::UnknownImport(format!("{module:.80}.{name:.80}"))),
         }

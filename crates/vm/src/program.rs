@@ -16,13 +16,24 @@ use crate::{EngineFailure, declaration, limits, meter};
 pub(crate) const SCHEMA_SECTION: &str = "hopwire.schema";
 pub(crate) const ASYNCIFY_STATE: &str = "__asyncify_state";
 
-/// Checks that a module can be compiled and run, and returns what it declares. It neither compiles
-/// nor runs it, and takes time in proportion to its size.
+/// Checks that a module can be compiled and run, and returns what it declares. It makes no native
+/// code and runs none, and takes time in proportion to its size.
 pub fn inspect(module: &[u8]) -> Result<Schema, InvalidModule> {
     if let Some(script) = Script::parse(module)? {
         return Ok(script.schema);
     }
-    Ok(Interface::of(&Module::parse(module)?)?.schema)
+    let module = Module::parse(module)?;
+    let Interface { schema, entries, .. } = Interface::of(&module)?;
+    if module.is_slow_to_compile {
+        let translated = Interpreter.compile(&meter::instrument(&module, &entries)?);
+        translated.map_err(|EngineFailure(reason)| InvalidModule::TooComplex(reason))?;
+    }
+    Ok(schema)
+}
+
+/// Whether this is a valid module of WebAssembly that gets native code. Others are interpreted.
+pub fn is_compiled(module: &[u8]) -> bool {
+    Module::parse(module).is_ok_and(|module| !module.is_slow_to_compile)
 }
 
 /// A compiled module. Machines on any thread may share it.
@@ -70,7 +81,10 @@ impl Program {
         Ok(Self {
             digest,
             schema: Arc::new(schema),
-            code: engine.compile(&metered)?,
+            code: match module.is_slow_to_compile {
+                true => Interpreter.compile(&metered)?,
+                false => engine.compile(&metered)?,
+            },
             interpreted: OnceLock::new(),
             metered,
             image: module.image(),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wasmi::{Caller, Config, Linker, Module, Store, TrapCode};
+use wasmi::{Caller, CompilationMode, Config, Linker, Module, Store, TrapCode};
 
 use super::lent::Lent;
 use super::{Code, Engine, Exit, Instance, Trap};
@@ -24,6 +24,8 @@ impl Engine for Interpreter {
     fn compile(&self, metered: &[u8]) -> Result<Arc<dyn Code>, EngineFailure> {
         let mut config = Config::default();
         config.set_max_recursion_depth(1 << 16).set_max_stack_height(1 << 24);
+        // Otherwise a function that cannot be translated would fail only when it is first called.
+        config.compilation_mode(CompilationMode::Eager);
         Ok(Arc::new(Module::new(&wasmi::Engine::new(&config), metered).map_err(failure)?))
     }
 }

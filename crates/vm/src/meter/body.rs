@@ -19,13 +19,10 @@ use wasm_encoder::{InstructionSink, MemArg, ValType};
 use wasmparser::Operator;
 
 use super::routines::Routine;
-use super::{BASE_PAGES, Fault, Idioms, Rewritten, at};
+use super::{BASE_PAGES, Fault, Idioms, Prices, Rewritten, at};
 use crate::function::Function;
 use crate::memory::{BASE, Cell};
 use crate::module::Module;
-
-/// A copy or a fill costs one more for each so many bytes.
-const BYTES_PER_FUEL: u32 = 8;
 
 /// The locals that are added, after the function's own.
 const ADDED: [(u32, ValType); 4] =
@@ -62,17 +59,18 @@ pub(super) fn rewrite(function: &Function, module: &Module) -> Rewritten<wasm_en
     let operators = function.body.get_operators_reader()?.into_iter();
     let operators = operators.collect::<Result<Vec<_>, _>>()?;
 
-    rewriter.enter(function.frame_bytes(), result.map_or(Empty, BlockType::Result));
+    let prices = module.prices();
+    rewriter.enter(function.frame_bytes(prices), result.map_or(Empty, BlockType::Result));
     let mut is_checked = true;
     for run in operators.split_inclusive(ends_a_run) {
-        rewriter.charge(run.iter().map(price).sum());
+        rewriter.charge(run.iter().map(|operator| price(operator, prices)).sum());
         if is_checked {
             rewriter.check_fuel();
         }
         is_checked = matches!(run.last(), Some(Operator::Loop { .. }));
         run.iter().try_for_each(|operator| rewriter.translate(operator))?;
     }
-    rewriter.leave(function.frame_bytes());
+    rewriter.leave(function.frame_bytes(prices));
     Ok(rewriter.output)
 }
 
@@ -82,12 +80,12 @@ fn ends_a_run(operator: &Operator) -> bool {
     matches!(operator, Operator::Loop { .. } | Operator::If { .. } | Operator::Else | Operator::End)
 }
 
-fn price(operator: &Operator) -> i32 {
+fn price(operator: &Operator, prices: &Prices) -> i32 {
     use Operator::*;
     match operator {
         Nop | Drop | Block { .. } | Loop { .. } | Else | End | Return | Unreachable => 0,
-        MemoryCopy { .. } | MemoryFill { .. } => 10,
-        MemoryGrow { .. } => 50,
+        MemoryCopy { .. } | MemoryFill { .. } => prices.fuel_per_copy,
+        MemoryGrow { .. } => prices.fuel_per_grow,
         _ => 1,
     }
 }
@@ -231,9 +229,10 @@ impl Rewriter<'_> {
     /// First charges for the length, which is on top of the stack.
     fn call_for_bytes(&mut self, routine: Routine) {
         let (fuel, length) = (self.local(Local::Fuel), self.local(Local::I32));
+        let shift = self.module.prices().bytes_per_fuel.ilog2() as i32;
         let mut code = self.code();
         code.local_tee(length).local_get(fuel).local_get(length);
-        code.i32_const(BYTES_PER_FUEL.ilog2() as i32).i32_shr_u().i32_sub().local_set(fuel);
+        code.i32_const(shift).i32_shr_u().i32_sub().local_set(fuel);
         self.check_fuel();
         self.call(routine);
     }

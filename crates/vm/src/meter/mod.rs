@@ -7,6 +7,7 @@
 //! message under its number.
 
 mod body;
+mod prices;
 mod routines;
 
 use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
@@ -15,6 +16,7 @@ use wasm_encoder::{
     InstructionSink, MemArg, MemorySection, MemoryType, RawSection, SectionId, TypeSection,
 };
 
+pub(crate) use self::prices::Prices;
 use self::routines::Routine;
 use crate::host;
 use crate::limits::PAGE_BYTES;

@@ -42,7 +42,7 @@ impl Routine {
                 moved_up(code, TARGET).local_get(SOURCE).local_get(LENGTH).memory_fill(0);
                 mark_target(code);
             }
-            Self::Grow => grow(code, module.pages_max),
+            Self::Grow => grow(code, module),
         }
         function.instruction(&Instruction::End);
         function
@@ -75,9 +75,17 @@ fn mark_target(code: &mut InstructionSink) {
     code.local_get(last_card).i32_le_u().br_if(0).end();
 }
 
-/// It never answers -1: whether an engine has memory to give must decide nothing.
-fn grow(code: &mut InstructionSink, pages_max: u32) {
-    let pages = 0;
+/// The engine's own -1 is never passed on: whether it has memory to give must decide nothing.
+fn grow(code: &mut InstructionSink, module: &Module) {
+    const PAGES_IN_4_GIB: u32 = 1 << 16;
+    let (pages, pages_max) = (0, module.pages_max);
+    // This alone can be repeated without end, and asking the engine is far dearer than its price.
+    code.local_get(pages).i32_eqz().if_(Empty);
+    code.memory_size(0).i32_const(BASE_PAGES as i32).i32_sub().return_().end();
+    if module.prices().grow_may_fail {
+        code.local_get(pages).i32_const((BASE_PAGES + PAGES_IN_4_GIB) as i32);
+        code.memory_size(0).i32_sub().i32_gt_u().if_(Empty).i32_const(-1).return_().end();
+    }
     code.local_get(pages).i32_const((BASE_PAGES + pages_max) as i32).memory_size(0).i32_sub();
     code.i32_gt_u().if_(Empty).fault(Fault::OutOfMemory).end();
     code.local_get(pages).memory_grow(0).local_tee(pages);

@@ -9,4 +9,5 @@ mod limits;
 mod metering;
 mod objects;
 mod private_tallies;
+mod released_rules;
 mod second_start;

@@ -47,9 +47,9 @@ fn each_instruction_has_its_price() {
         // A run is paid for whole, but one that is jumped over is not paid for.
         (format!("(block (br 0) (drop {zero}))"), 2),
         (format!("(block (block (br 1)) (drop {zero}))"), 1),
-        (format!("(drop (memory.grow {zero}))"), 1 + 50),
-        (format!("(memory.fill {zero} {zero} (i32.const 87))"), 3 + 10 + 10),
-        (format!("(memory.copy {zero} {zero} (i32.const 88))"), 3 + 10 + 11),
+        (format!("(drop (memory.grow {zero}))"), 1 + 1),
+        (format!("(memory.fill {zero} {zero} (i32.const 127))"), 3 + 1 + 1),
+        (format!("(memory.copy {zero} {zero} (i32.const 128))"), 3 + 1 + 2),
         (format!("(call $add {zero} {zero} (i64.const 0))"), 4 + 50),
         (format!("(i64.store {zero} (i64.const 0)) (call $reply {zero} {zero})"), 3 + 3 + 50),
         (
@@ -68,14 +68,22 @@ fn each_instruction_has_its_price() {
 }
 
 #[test]
-fn a_frame_takes_64_bytes_and_8_for_each_value() {
-    let dive = "(func $dive (param i32) (local i64 i64 i64 i64 i64)
-                  (if (local.get 0) (then (call $dive (i32.sub (local.get 0) (i32.const 1))))))";
-    let (entry_bytes, dive_bytes) = (64 + 8, 64 + 8 * (6 + 2));
-    let frames = (65_536 - entry_bytes) / dive_bytes;
-    let with = |frames: i32| refusal(dive, &format!("(call $dive (i32.const {}))", frames - 1));
-    assert_eq!(with(frames), None);
-    assert_eq!(with(frames + 1).unwrap(), "stack_overflow: the program's calls nest too deeply");
+fn a_frame_takes_32_bytes_and_8_for_each_local_and_each_operand_beyond_128() {
+    for (operands, counted) in [(2, 0), (128, 0), (129, 1), (1_000, 872)] {
+        let [below, dropped] = ["i32.const 0 i32.load ", "drop "].map(|it| it.repeat(operands - 2));
+        let dive = format!(
+            "(func $dive (param i32) (local i64 i64 i64 i64 i64) {below}
+               (if (local.get 0) (then (call $dive (i32.sub (local.get 0) (i32.const 1))))) {dropped})"
+        );
+        let frames = (65_536 - 32) / (32 + 8 * (6 + counted));
+        let with =
+            |frames: i32| refusal(&dive, &format!("(call $dive (i32.const {}))", frames - 1));
+        assert_eq!(with(frames), None);
+        assert_eq!(
+            with(frames + 1).unwrap(),
+            "stack_overflow: the program's calls nest too deeply"
+        );
+    }
 }
 
 #[test]
@@ -86,6 +94,12 @@ fn the_counted_stack_runs_out_before_the_engines() {
     for body in [
         "(call $entry)".into(),
         "(call_indirect (i32.const 0))".into(),
+        // The most operands that take none of the counted stack, all of them live across the call.
+        format!(
+            "{} (call $entry) {} drop",
+            "i32.const 0 i64.load ".repeat(128),
+            "i64.div_u ".repeat(127)
+        ),
         format!("(local {}) {loads} (call $entry) {stores}", "f64 ".repeat(500)),
     ] {
         let table = ("OTHER", "(table 1 funcref) (elem (i32.const 0) $entry)");

@@ -160,7 +160,7 @@ fn random_modules_compute_the_same_metered_or_not_and_on_either_engine() {
     let mut compared = 0;
     for seed in seeds.clone() {
         let module = generate(seed);
-        // Some have segments out of bounds, or nest their loops too deeply.
+        // Some have segments out of bounds.
         if crate::inspect(&module).is_ok() {
             let checked = std::panic::catch_unwind(|| compare(&module, &MESSAGES));
             compared += checked.unwrap_or_else(|_| panic!("with seed {seed}"));
