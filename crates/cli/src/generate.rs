@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
-use hopwire_model::schema::{Field, Index, Kind};
+use hopwire_model::schema::{Index, Kind};
 use serde::Deserialize;
 use serde_json::Value as Json;
 
@@ -110,9 +110,4 @@ fn quoted(text: impl AsRef<str>) -> String {
 fn property(name: &str) -> String {
     let is_bare = !name.contains('-') && !name.starts_with(|first: char| first.is_ascii_digit());
     if is_bare { name.into() } else { quoted(name) }
-}
-
-/// As the API would show it, so a record has all its members.
-fn default_of(field: &Field) -> Option<Json> {
-    field.r#type.respell(&field.default_json()?)
 }

@@ -270,7 +270,7 @@ impl Serialize for Named<'_> {
                     map.serialize_value(tallies.next().unwrap_or(&0))?
                 }
                 (_, tallies) => match values.value() {
-                    None if tallies.is_some() => map.serialize_value(&field.default_json())?,
+                    None if tallies.is_some() => map.serialize_value(&field.shown_default())?,
                     value => map.serialize_value(
                         &value.map(|value| Shown::new(Some(&field.r#type), value)),
                     )?,
@@ -334,6 +334,11 @@ impl Message {
 impl Field {
     pub fn default_json(&self) -> Option<Json> {
         serde_json::from_str(self.default.as_ref()?).ok()
+    }
+
+    /// The default as the program sees it: with all of a record's members, and each value in its one spelling.
+    pub fn shown_default(&self) -> Option<Json> {
+        self.r#type.respell(&self.default_json()?)
     }
 
     /// Appends the encoding of `given`, or else of the default.
@@ -415,6 +420,24 @@ mod tests {
         let state = State { plain: plain.into(), tallies: [3].as_slice().into() };
         let fields = schema().kinds[0].render_fields(&state);
         assert_eq!(fields, json!({"firm": "acme", "balance": 3, "limit": 7}));
+    }
+
+    #[test]
+    fn a_default_is_shown_as_it_would_be_once_stored() {
+        let terms = json!({"record": [{"name": "fee", "type": "decimal", "default": "\"1.50\""}]});
+        for (r#type, default, shown) in [
+            (terms, json!({}), json!({"fee": "1.5"})),
+            (json!({"map": "i64"}), json!({"usd": "2"}), json!({"usd": 2})),
+            (json!("i64"), json!("7"), json!(7)),
+            (json!("time"), json!("2027-01-08"), json!("2027-01-08T00:00:00.000Z")),
+            (json!({"optional": "i32"}), json!(null), json!(null)),
+            (json!("readers"), json!([]), json!([])),
+        ] {
+            let field = json!({"name": "added", "type": r#type, "default": default.to_string()});
+            let kind =
+                Kind { fields: vec![serde_json::from_value(field).unwrap()], ..Kind::default() };
+            assert_eq!(kind.render_fields(&State::default()), json!({"added": shown}));
+        }
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use hopwire_model::schema::{Condition, Field, Index, Kind, Message, Retry, Senders, Type};
 use serde_json::{Value as Json, json};
 
-use super::{default_of, joined, property, quoted};
+use super::{joined, property, quoted};
 
 pub fn source(kinds: &[Kind]) -> String {
     let handlers = joined(kinds, "", |kind| {
@@ -103,7 +103,7 @@ fn members(fields: &[Field]) -> String {
 
 /// What is optional is null by default already.
 fn default(field: &Field) -> String {
-    let value = default_of(field).filter(|value| !value.is_null());
+    let value = field.shown_default().filter(|value| !value.is_null());
     joined(value, "", |value| format!(".default({})", literal(&field.r#type, &value)))
 }
 

@@ -8,7 +8,7 @@ use heck::{ToSnakeCase, ToUpperCamelCase};
 use hopwire_model::schema::{Field, Index, Kind, Message, Type};
 use serde_json::Value as Json;
 
-use super::{default_of, joined, quoted};
+use super::{joined, quoted};
 
 /// Python's keywords, and what an annotation or a default may name.
 const RESERVED: &str = "and as assert async await break class continue def del elif else except \
@@ -120,7 +120,7 @@ impl Module {
             let annotation =
                 self.annotation(&field.r#type, &format!("{class} {}", field.name), false);
             let default =
-                default_of(field).map(|value| match self.literal(&field.r#type, &value) {
+                field.shown_default().map(|value| match self.literal(&field.r#type, &value) {
                     made if made.ends_with([')', ']', '}']) => {
                         format!("default_factory=lambda: {made}")
                     }
