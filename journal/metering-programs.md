@@ -66,7 +66,8 @@ Deployment only validates, in about a millisecond, so it must predict what Crane
 | Loops 32 deep, and an estimate for the whole module | 15 s, and 3.6 GB for one function |
 | **That, and a sixth of it for any one function** | **8 s, and 850 MB** |
 
-This is a fit to shapes that we thought of, and not a proof. Only operators deploy.
+This is a fit to shapes that we thought of, and not a proof. Only operators deploy. A module beyond these limits
+[is interpreted](bug-old-modules-stop-running.md).
 
 ## Wrong guesses
 
@@ -77,7 +78,7 @@ This is a fit to shapes that we thought of, and not a proof. Only operators depl
 - It also checked only on the way into functions and loops. Thousands of long functions could then return,
   one after another, with no check, and wrap the count.
 - Counted frames do not bound native ones: a function with one local can take kilobytes, since the
-  optimiser keeps values to use again. The engine has four times the counted stack. If that runs out there
-  is no verdict, and a test makes it happen.
+  optimiser keeps values to use again. The engine has four times the counted stack. If that runs out the
+  program [starts again in the interpreter](bug-second-start-loses-an-add.md), and a test makes it happen.
 
 The price is the build: Cranelift adds one to two minutes to a clean one.

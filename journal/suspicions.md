@@ -11,7 +11,6 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | In a lane, a speculating offer that fits joins its book's queue, and a refusal does not. Those behind it may see which, and so learn [the room in a rival's escrow](bug-escrow-room.md) | A tester of the fix for the escrow's room |
 | The override logs no loss, since it is meant to have none. If it does lose [a controller's last two seconds](bug-override-leaves-transactions-half-done.md), that controller later says `Unopposed` of a vote or a doubt that it lost. A seal elsewhere heeds that only after an accepted loss, there or in the directory, and might then commit a half, or what was aborted | [A restored seal](bug-restore-aborts-a-sealed-vote.md), by a tester of its fix |
 | When all three replicas of a controller take 240 ms or more to sync, many sends get `overloaded`. That was seen in the simulator, and its cause was not sought | The fix for a dated send that was held back |
-| In AssemblyScript, a function that a file calls at its top level, in a cycle of imports, may read a literal constant of a file that is yet to run. TypeScript would throw | A tester of the fix for constants in a cycle |
 | In the 6 s in which a leap is only due, a send that had met a conflict may be told `contended` when the directory is lost, and not `unreachable` | A tester of the fix for sends that give up in a leap |
 | A refusal claims the letters that it would have sent, so a firm with its full share of letters may be told `contended` in place of its refusal | A tester of the core |
 | For up to about 2 s after a node returns from a cut, pause or kill of 9 s or more, fresh sends to it get `too_old`, with no leap of time. They apply nothing. That was seen in seeds 12003 and 12008, with a retention of 60 s, and not judged. The promises name only leaps, and machines that stood still | [Checked from outside](../docs/checked-from-outside.md) |

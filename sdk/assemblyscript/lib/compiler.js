@@ -9,13 +9,14 @@ import binaryen from "binaryen";
 import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, LiteralKind, NodeKind, ReportMode, Token, Type, TypeRef, UnaryOp } from "assemblyscript";
 import { checkArithmetic, refuseWideningTooLate } from "./arithmetic.js";
 import { correctClasses } from "./classes.js";
+import { trapEarlyUsesOfConstants } from "./constants.js";
 import { refuseSightOfUnsetFields, trapReadsOfUnsetFields } from "./construction.js";
 import { keepValues } from "./conversions.js";
 import { countEnumsExactly } from "./enums.js";
 import { complain, findTargetsOnce, keepOperandsWhole } from "./expressions.js";
 import { refuseConstantsThatLoseFractions } from "./fractions.js";
 import { correctFunctions } from "./functions.js";
-import { knowLiteralsOfLaterFiles, trapUsesOfUnsetGlobals } from "./globals.js";
+import { trapUsesOfUnsetGlobals } from "./globals.js";
 import { refuseHolesThatLookLikeValues } from "./holes.js";
 import { refuseOtherIdentities } from "./identity.js";
 import { refuseStringsAsObjects, takeTypeofWhenRunning, testInstancesWhenRunning } from "./instances.js";
@@ -56,7 +57,6 @@ export function correctCompiler() {
   giveLazyGlobalsTheirOwnLocals();
   // After that, which looks for the setting of a global at the end of the start function.
   trapUsesOfUnsetGlobals();
-  knowLiteralsOfLaterFiles();
   keepValues();
   // Before `findTargetsOnce`, so that it sees the targets as that has rewritten them.
   checkArithmetic();
@@ -65,6 +65,8 @@ export function correctCompiler() {
   keepOperandsWhole();
   refuseWideningTooLate();
   checkIndexesOfStrings();
+  // Last, so that the others see each use of a constant without its check.
+  trapEarlyUsesOfConstants();
 }
 
 /** The null reference and the null timer are at address zero, which is no mistake. */

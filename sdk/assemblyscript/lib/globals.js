@@ -4,7 +4,7 @@
 // interface or a base class last of all, however early that runs, and the global was zero there.
 
 import binaryen from "binaryen";
-import { BinaryOp, CommonFlags, Compiler, DecoratorFlags, LiteralKind, Module, NodeKind, TypeRef } from "assemblyscript";
+import { BinaryOp, CommonFlags, Compiler, DecoratorFlags, Module, TypeRef } from "assemblyscript";
 import { importsIn, isProgram } from "./sources.js";
 
 /** How many of them are set. They are set in the order in which their initializers finish compiling. */
@@ -51,20 +51,8 @@ function mayBeSeenUnfinished(global) {
   return mayChange && !global.hasDecorator(DecoratorFlags.Lazy) && isInCycle(file);
 }
 
-function isConstant(global) {
+export function isConstant(global) {
   return global.is(CommonFlags.Const) || global.is(CommonFlags.Static | CommonFlags.Readonly);
-}
-
-/** An arrow function's body is compiled where it stands. In a cycle of imports, that may be before the file of a constant that it uses. */
-export function knowLiteralsOfLaterFiles() {
-  const { compileGlobalLazy } = Compiler.prototype;
-  Compiler.prototype.compileGlobalLazy = function (global, node) {
-    const { sourceFunction } = this.currentFlow;
-    const value = global.initializerNode;
-    const isLiteral = value && (value.isNumericLiteral || value.isLiteralKind(LiteralKind.String) || [NodeKind.True, NodeKind.False].includes(value.kind));
-    const isFromOutside = sourceFunction.file !== global.file && sourceFunction !== sourceFunction.file.startFunction;
-    return isLiteral && isFromOutside && isConstant(global) && isProgram(value) ? this.compileGlobal(global) : compileGlobalLazy.call(this, global, node);
-  };
 }
 
 export function isInCycle(file) {
@@ -84,9 +72,14 @@ function guard(compiler, global) {
   const turn = checks.get(module).size + 1;
   compiler.currentBody.push(module.global_set(SET_SO_FAR, module.i32(turn)));
   checks.get(module).set(global.internalName, () => {
-    const { currentType } = compiler;
-    const trap = compiler.makeStaticAbort(compiler.ensureStaticString(`\`${global.name}\` is used before it is set`), global.identifierNode);
-    compiler.currentType = currentType;
+    const trap = trapAsUnset(compiler, global);
     return module.if(module.binary(BinaryOp.LtU32, module.global_get(SET_SO_FAR, TypeRef.I32), module.i32(turn)), trap);
   });
+}
+
+export function trapAsUnset(compiler, global) {
+  const { currentType } = compiler;
+  const trap = compiler.makeStaticAbort(compiler.ensureStaticString(`\`${global.name}\` is used before it is set`), global.identifierNode);
+  compiler.currentType = currentType;
+  return trap;
 }

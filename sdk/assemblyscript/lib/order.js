@@ -36,6 +36,11 @@ export function refuseImportsOfTypesThatRunCode() {
   };
 }
 
+/** Whether what has been compiled so far of a file's top level runs any of the program's code. */
+export function hasActed({ source }) {
+  return acting.has(source) && isProgramFile(source.normalizedPath);
+}
+
 /** A literal, an array of them, or an empty collection of the library's. Making one reads nothing, and changes nothing. */
 function isInert(node, file) {
   if (node.isLiteralKind(LiteralKind.Array)) return node.elementExpressions.every((element) => isInert(element, file));
@@ -49,7 +54,7 @@ function isInert(node, file) {
 
 function compareOrders(compiler, entry) {
   // When a file sets its own globals shows only to another that acts, and only in a cycle.
-  const anyActs = compiler.program.sources.some((source) => acting.has(source) && isProgramFile(source.normalizedPath));
+  const anyActs = [...compiler.program.filesByName.values()].some(hasActed);
   const counts = (file) => acting.has(file.source) || (anyActs && running.has(file.source) && isInCycle(file));
   const dropped = [];
   const here = orderOfRunning(entry, counts, (node, file, runIt) => {

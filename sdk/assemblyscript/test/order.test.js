@@ -142,6 +142,40 @@ test("in a cycle of imports, an arrow function may use a literal constant of a f
   await assert.rejects(asProgram(files("const RATE = 50", `const early = RATE; ${arrow}`)), /before its declaration/);
 });
 
+/** Each declares `fee(due)`, which reads a constant of index.ts only if `due`. */
+const FEES = [
+  "export function fee(due: bool): i32 { if (due) return RATE; else return 0; }",
+  "export const fee = (due: bool): i32 => due ? RATE * 2 : 0;",
+  "const rate = (): i32 => RATE; export function fee(due: bool): i32 { return due ? rate() : 0; }",
+  "export function fee(due: bool): i32 { return due && Plan.RATE > 0 ? 1 : 0; }",
+  "export function fee(due: bool): i32 { return !due || NAME.length == 0 ? 0 : 1; }",
+  "export function fee(due: bool): i32 { let sum = 0; for (; due && sum == 0; sum += RATE) {} return sum; }",
+  "export function fee(due: bool): i32 { do { if (!due) break; } while (RATE < 0); return 1; }",
+  "export function fee(due: bool): i32 { switch (due ? 50 : 0) { case 0: return 0; case RATE: return 1; } return 2; }",
+  "export function fee(due: bool): i32 { if (!due) return 0; const rate = RATE; return [1].map<i32>((n: i32) => n * rate)[0]; }",
+  "class Own { rate: i32 = RATE; } export function fee(due: bool): i32 { return due ? new Own().rate : 0; }",
+  "function own(rate: i32 = RATE): i32 { return rate; } export function fee(due: bool): i32 { return due ? own() : own(0); }",
+  `interface Tariff { fee(): i32; } class Gold implements Tariff { fee(): i32 { return RATE; } }
+    export function fee(due: bool): i32 { const usual: Tariff = new Gold(); return due ? usual.fee() : 0; }`,
+];
+
+for (const fee of FEES) {
+  test(`in a cycle of imports, \`${fee}\` traps only if it reads the constant before its file has run`, async () => {
+    const files = (due) => ({
+      "index.ts": `import { early, fee } from "./plan"; export const RATE = 50, NAME = "gold"; export class Plan { static readonly RATE: i32 = 50; }
+        export function run(): string { return early.toString() + " " + fee(true).toString(); }`,
+      "plan.ts": `import { NAME, Plan, RATE } from "./index"; ${fee} export const early = fee(${due});`,
+    });
+    assert.equal((await asProgram(files(false)))("run"), filesInNode(files(false)));
+    await assert.rejects(asProgram(files(true)), (thrown) => thrown === TRAP);
+  });
+}
+
+test("in a cycle of imports, an arrow function's use of a constant does not let the top level use it", () => assert.rejects(asProgram({
+  "index.ts": 'import "./plan"; export const RATE = 50;',
+  "plan.ts": 'import { RATE } from "./index"; const usual = (): i32 => RATE; const early = RATE;',
+}), /before its declaration/));
+
 for (const rate of ["let RATE = 50", "const RATE = 5 * 10"]) {
   test(`in a cycle of imports, an arrow function may use \`${rate}\` of a file that has yet to run`, { todo: "journal/bug-arrow-function-in-a-cycle.md" }, async () => {
     const program = await asProgram({
