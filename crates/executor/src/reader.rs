@@ -1,7 +1,7 @@
 //! What one program can read on this node. A hop from one of its replicas to another is only a call.
 
 use hopwire_controller::{Halt, Replica, Window};
-use hopwire_model::{ControllerId, Store, Version};
+use hopwire_model::{ControllerId, HistoryId, Store, Version};
 use hopwire_protocol::{Counter, Failure, Journey, ObjectCopy, Pass, Stay, Stop};
 use hopwire_task::{HeldLease, Leased, Obstacle, Outputs, View, fuel};
 use hopwire_vm::{Invocation, Need, World};
@@ -76,6 +76,10 @@ impl<R: Replicas> World for Reader<'_, R> {
             self.visits.journey.doomed_by.get_or_insert_with(|| need.object.clone());
         }
         Some(version)
+    }
+
+    fn cut(&self) -> Option<HistoryId> {
+        self.visits.journey.cut
     }
 }
 

@@ -185,7 +185,7 @@ pub fn open(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) ->
     if let Some(arrived) = run.arrive(&mut memory) {
         return arrived.map_err(|refusal| stop(run, refusal));
     }
-    let cut = Cut { address: at, length: at_length, may_be_a_time: run.program.is_script };
+    let cut = Cut::new(at, at_length, run);
     let caller = Caller { run, memory: Memory(memory.0) };
     let found = serve(caller, |transaction, window, schema| {
         let need = parse_need((id, id_length), cut, transaction, window, schema)?;
@@ -206,7 +206,7 @@ pub fn open(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) ->
 
 /// Only a hint, so whatever `open` would refuse is left for it to refuse.
 pub fn prefetch(caller: Caller, id: u32, id_length: u32, at: u32, at_length: u32) -> Answer<()> {
-    let cut = Cut { address: at, length: at_length, may_be_a_time: caller.run.program.is_script };
+    let cut = Cut::new(at, at_length, caller.run);
     serve(caller, |transaction, window, schema| {
         if let Ok(need) = parse_need((id, id_length), cut, transaction, window, schema) {
             transaction.footprint.prefetch(need);
@@ -221,6 +221,16 @@ struct Cut {
     length: u32,
     /// Not under version 1 of the rules, whose records have `invalid_identifier` for a time.
     may_be_a_time: bool,
+    /// Transactions can share a time, so for a query this is its whole identifier.
+    latest: HistoryId,
+}
+
+impl Cut {
+    fn new(address: u32, length: u32, run: &Run) -> Self {
+        let requested = HistoryId::cut_at(run.transaction.invocation.time);
+        let latest = run.world.cut().map_or(requested, |cut| cut.min(requested));
+        Self { address, length, may_be_a_time: run.program.is_script, latest }
+    }
 }
 
 fn parse_need(
@@ -238,13 +248,13 @@ fn parse_need(
     if cut.length == 0 {
         return Ok(Need { object, at: None });
     }
-    let Invocation { time, eras, .. } = &transaction.invocation;
+    let eras = &transaction.invocation.eras;
     let text = window.read(cut.address, cut.length).ok().and_then(|it| str::from_utf8(it).ok());
     let text = text.unwrap_or_default();
     if let Some(millisecond) = parse_time(text).filter(|_| cut.may_be_a_time) {
         let instant = Time::from_millisecond(millisecond.try_into().unwrap_or(0));
         let at = HistoryId { time: instant, serial: 0 }.previous();
-        if at.time > *time {
+        if at > cut.latest {
             return Err(Refusal::FutureTime(text.into()));
         }
         return Ok(Need { object, at: Some(at) });
@@ -252,7 +262,7 @@ fn parse_need(
     let at: Option<PublicId> = text.parse().ok();
     // Records from before there were eras must be replayed with the verdicts that they got.
     let at = at.filter(|at| !at.has_tag() || !eras.is_empty()).ok_or(Refusal::InvalidIdentifier)?;
-    if at.unchecked().time > *time {
+    if at.unchecked() > cut.latest {
         return Err(Refusal::FutureIdentifier(at));
     }
     let at = eras.resolve(at).map_err(|why| Refusal::AbandonedHistory(Box::new(why)))?;

@@ -86,6 +86,11 @@ pub trait World {
     /// It is called from within the program, on the same stack.
     fn read(&mut self, need: &Need) -> Option<Version>;
 
+    /// For a query: the cut that all its reads are made at. It may pin none to a later one.
+    fn cut(&self) -> Option<HistoryId> {
+        None
+    }
+
     /// A line of UTF-8 from a script's `console`. A node drops it.
     fn log(&mut self, _line: &[u8]) {}
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
-use hopwire_model::{Digest, Revision, Version};
+use hopwire_model::{Digest, HistoryId, Revision, Version};
 
 use crate::engine::{Instance, OUT_OF_STACK};
 use crate::guest::Guest;
@@ -47,6 +47,10 @@ struct Replay<'a> {
 impl World for Replay<'_> {
     fn read(&mut self, need: &Need) -> Option<Version> {
         self.reads.remove(need).or_else(|| self.world.read(need))
+    }
+
+    fn cut(&self) -> Option<HistoryId> {
+        self.world.cut()
     }
 
     fn log(&mut self, line: &[u8]) {

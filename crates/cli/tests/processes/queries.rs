@@ -25,6 +25,7 @@ pot.query('coins', { from: 'owner', args: { rounds: t.i32.default(0), on: t.opti
   while (rounds--);
   return (on ? db.at(on, self.id)! : self).coins.value;
 });
+pot.query('asOf', { args: { cut: t.string }, returns: t.i64 }, (self, { cut }) => db.at(cut, self.id)!.coins.value);
 pot.query('sums', { args: { of: t.array(t.id('pot')), gathers: t.bool }, returns: t.array(t.i64) }, (_, { of, gathers }) => {
   const pots = gathers ? db.getAll(of) : of.map((id) => db.get(id));
   return (['coins', 'gifts'] as const).map((name) => pots.reduce((sum, it) => sum + it[name].value, 0n));
@@ -65,6 +66,18 @@ async fn a_query_at_a_date_can_read_at_that_date_and_no_later() {
     }
 }
 
+/// The transactions of a lane's batch differ only in their serials.
+#[tokio::test]
+async fn a_query_cannot_read_at_a_later_serial_of_its_own_time() {
+    let cluster = start_with_pots().await;
+    let own = cluster.commit("pot:acme", "give", json!({"to": "pot:bolt"})).await.history_id;
+    let later = format!("{}{}", &own[..16], "f".repeat(16));
+    for (cut, expected) in [(&own, json!(99)), (&later, json!("refused future_identifier"))] {
+        let asked = ask(&cluster.client, "pot:acme", "asOf", json!({"cut": cut}), Some(&own));
+        assert_eq!(asked.await, expected, "{cut} at {own}");
+    }
+}
+
 #[tokio::test]
 async fn a_query_is_answered_only_to_those_who_may_ask_and_leaves_no_record() {
     let cluster = start_with_pots().await;
@@ -100,7 +113,7 @@ async fn a_query_is_answered_only_to_those_who_may_ask_and_leaves_no_record() {
     );
     assert_eq!(command(&format!("pot:acme coins --at {before}")).expect_code(0).stdout, "100\n");
     command("pot:none coins").expect_code(3).expect_text("pot:none does not exist");
-    command("pot:acme coin").expect_code(2).expect_text("it has: coins, sums");
+    command("pot:acme coin").expect_code(2).expect_text("it has: coins, asOf, sums");
     assert_eq!(audit(&cluster, &[])["replayed"], 3);
 
     run(&mut cluster.hopwire(["halt"])).expect_code(0);
