@@ -25,6 +25,7 @@ mod memory;
 mod named_call;
 mod queries;
 mod read;
+mod refused_cuts;
 mod requester;
 mod throttle;
 mod transaction;

@@ -92,6 +92,7 @@ impl Runner for Adder {
             Claim { object: object.clone(), revision: version.revision, tallies, write: None };
         Step::Finished(Finished {
             not_after: None,
+            refused_cut: None,
             entry_bytes: 0,
             verdict: Verdict::Returned(Default::default()),
             claims: vec![claim],
@@ -387,4 +388,37 @@ fn a_transaction_whose_request_has_timed_out_is_not_begun() {
     }
     assert_eq!(returned(&mut lane), [(1, Return::Blocked("cell:hot".parse().unwrap()))]);
     assert_eq!(lane.next_batch(at(100), NOW).unwrap().0.transactions.len(), 1);
+}
+
+/// Its program is refused for a read at this time.
+struct Foreseeing(Time);
+
+impl Runner for Foreseeing {
+    fn has_time(&self) -> bool {
+        true
+    }
+
+    fn has_time_for(&self, _: &HandOver) -> bool {
+        true
+    }
+
+    fn run(&mut self, request: &HandOver, world: &mut impl World) -> Step {
+        let Step::Finished(run) = Adder.run(request, world) else { unreachable!() };
+        Step::Finished(Finished { refused_cut: Some(self.0), ..run })
+    }
+}
+
+#[test]
+fn a_cut_is_refused_as_future_only_in_a_batch_that_is_dated_before_it() {
+    let [mut passed, mut future] = [at(50), at(5_000)].map(|cut| {
+        let (mut lane, request) = (lane(), request(1, "firm", "cell:hot", at(1)));
+        let grants = grants_for(&request, 0);
+        lane.handle_hand_over(request, NOW);
+        lane.handle_grants(ControllerId(0), grants, NOW);
+        lane.run(&mut Foreseeing(cut), at(100), NOW);
+        lane
+    });
+    assert_eq!(returned(&mut passed), [(1, Return::Blocked("cell:hot".parse().unwrap()))]);
+    let (batch, _) = future.next_batch(at(100), NOW).unwrap();
+    assert!(batch.now.is_some_and(|now| now < at(5_000)));
 }

@@ -286,6 +286,7 @@ impl Footprint {
             reads,
             called_now: self.called_now,
             not_after: self.not_after,
+            refused_cut: None,
             entry_bytes,
             ignored_arguments: false,
         }

@@ -255,7 +255,7 @@ fn parse_need(
         let instant = Time::from_millisecond(millisecond.try_into().unwrap_or(0));
         let at = HistoryId { time: instant, serial: 0 }.previous();
         if at > cut.latest {
-            return Err(Refusal::FutureTime(text.into()));
+            return Err(Refusal::FutureTime(text.into(), at.time));
         }
         return Ok(Need { object, at: Some(at) });
     }

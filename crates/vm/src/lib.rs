@@ -127,6 +127,9 @@ pub struct Finished {
     pub called_now: bool,
     /// It tried to create dated ids. After this time, a replica may have forgotten that one was used.
     pub not_after: Option<Time>,
+    /// It was refused for a read at a cut of this time, which is later than its request's. That is a
+    /// true answer only at an identifier below the cut.
+    pub refused_cut: Option<Time>,
     /// What its appends add to the histories, as a storage quota counts it.
     pub entry_bytes: u64,
     /// It was refused before the program began, and would have been with any arguments.
@@ -142,6 +145,12 @@ impl Finished {
             call.abridge();
         }
         call
+    }
+
+    /// The latest time that its identifier may have. Beyond that it must run again, as a later request.
+    pub fn valid_until(&self) -> Option<Time> {
+        let before_the_cut = self.refused_cut.map(|cut| Time(cut.0.saturating_sub(1)));
+        self.not_after.into_iter().chain(before_the_cut).min()
     }
 
     /// The objects that it creates, or would have if it had not been refused.

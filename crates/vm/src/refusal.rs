@@ -1,7 +1,7 @@
 //! Every way that a program can end without committing, each with its stable code.
 
 use compact_str::CompactString;
-use hopwire_model::{AbandonedHistory, ObjectId, PublicId, Verdict};
+use hopwire_model::{AbandonedHistory, ObjectId, PublicId, Time, Verdict};
 
 use crate::Invocation;
 use crate::limits::OBJECTS_MAX;
@@ -64,7 +64,7 @@ pub(crate) enum Refusal {
     #[error("the history identifier {0} is later than this transaction")]
     FutureIdentifier(PublicId),
     #[error("the time {0} is later than this transaction")]
-    FutureTime(String),
+    FutureTime(String, Time),
     #[error("{0}")]
     AbandonedHistory(Box<AbandonedHistory>),
     #[error("{0} is another firm's, and a member may make a bounded add only to a shared tally")]
@@ -115,6 +115,15 @@ impl Refusal {
         matches!(self.code(), "trapped" | "out_of_fuel" | "out_of_memory" | "stack_overflow")
     }
 
+    /// The time of the cut that was too late to read at.
+    pub fn refused_cut(&self) -> Option<Time> {
+        match self {
+            Self::FutureIdentifier(at) => Some(at.unchecked().time),
+            Self::FutureTime(_, time) => Some(*time),
+            _ => None,
+        }
+    }
+
     /// For the program's author, where no code is shown beside it.
     pub fn explained(&self) -> String {
         if self.is_crash() { self.to_string() } else { format!("refused {}: {self}", self.code()) }
@@ -149,7 +158,7 @@ impl Refusal {
             Self::ForeignKind(_) => "foreign_kind",
             Self::InvalidId => "invalid_id",
             Self::InvalidIdentifier => "invalid_identifier",
-            Self::FutureIdentifier(_) | Self::FutureTime(_) => "future_identifier",
+            Self::FutureIdentifier(_) | Self::FutureTime(..) => "future_identifier",
             Self::AbandonedHistory(_) => "abandoned_history",
             Self::Overflow(_) => "overflow",
             Self::OutOfFuel => "out_of_fuel",

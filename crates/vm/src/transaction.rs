@@ -48,11 +48,13 @@ impl<'a> Transaction<'a> {
 
     pub fn finish(mut self, ending: Result<(), Refusal>) -> Finished {
         let result = std::mem::take(&mut self.result);
+        let refused_cut = ending.as_ref().err().and_then(Refusal::refused_cut);
         let verdict = ending.map_or_else(Verdict::from, |()| Verdict::Returned(result));
-        match self.is_delivery() {
+        let finished = match self.is_delivery() {
             true => post::finish(self, verdict),
             false => self.footprint.finish(verdict, self.revision),
-        }
+        };
+        Finished { refused_cut, ..finished }
     }
 }
 

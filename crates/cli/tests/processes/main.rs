@@ -59,6 +59,7 @@ mod monitoring;
 mod neighbours;
 mod now;
 mod objects;
+mod past_times;
 mod payments;
 mod payroll;
 mod prepared;

@@ -93,7 +93,7 @@ impl Plan {
     ) -> Coordinator {
         let now_ms = self.finished.called_now.then(|| self.invocation.now.millisecond());
         let mut attempt = Attempt::new(record.attempt, Origin::Gateway, now_ms)
-            .not_after(self.finished.not_after);
+            .not_after(self.finished.valid_until());
         attempt.note_leasing(&self.journey.leasing);
         self.finished.claims = attempt.push(
             self.submission(record),

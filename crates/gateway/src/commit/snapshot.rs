@@ -34,7 +34,7 @@ pub enum Snapshot {
     Closing { resend_at: Moment },
     /// With what stopped the run at the cut, if anything did.
     Withdrawn(Option<Failure>),
-    /// At the cut, the program wanted to write after all.
+    /// At the cut, the program wanted to write after all, or to read at what its request is too old for.
     NoQuery,
 }
 
@@ -102,7 +102,8 @@ impl Commit {
         }
         match ending {
             Ending::Finished { invocation, finished, .. }
-                if !finished.claims.iter().any(Claim::appends) =>
+                if !finished.claims.iter().any(Claim::appends)
+                    && finished.refused_cut.is_none_or(|it| it > invocation.now) =>
             {
                 self.record.call = finished.call_to_keep(&invocation);
                 (self.record.verdict, self.record.hops) = (finished.verdict, journey.hops());

@@ -32,7 +32,7 @@ pub struct Times {
     /// The request's own time, once it has a date or a guess.
     time: Option<Time>,
     guess: Option<Guess>,
-    /// When the window closes of a dated id that the last run tried to create.
+    /// The last run's [`valid_until`](hopwire_vm::Finished::valid_until).
     not_after: Option<Time>,
 }
 
