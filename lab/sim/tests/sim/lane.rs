@@ -1,5 +1,7 @@
 //! Transactions that meet a conflict, on a calm cluster.
 
+use std::collections::BTreeMap;
+
 use hopwire_check::probe;
 use hopwire_model::Layout;
 use hopwire_node::Request;
@@ -110,13 +112,22 @@ fn a_flood_on_one_cell_is_shed_and_another_hot_cell_is_not() {
     plan.limits.lane.capacity = 2_000_000;
     let mut world = stage_planned(plan);
     let [flooded, other, _] = open_cells(&mut world);
-    let mut notices = Vec::new();
-    for number in 0..2_000 {
-        let cell = if number % 50 == 0 { &other } else { &flooded };
-        world.request(DIRECTORY[number % 3], append(&[cell], &number.to_string()));
-        notices.extend(world.run_for(ms(1) / 5));
+    let (mut notices, mut deadlines) = (Vec::new(), BTreeMap::new());
+    let mut numbers = 0..2_000;
+    while !(numbers.is_empty() && deadlines.is_empty()) {
+        if let Some(number) = numbers.next() {
+            let cell = if number % 50 == 0 { &other } else { &flooded };
+            let ticket = world.request(DIRECTORY[number % 3], append(&[cell], &number.to_string()));
+            deadlines.insert(ticket.unwrap(), world.now() + ms(700));
+        }
+        for notice in world.run_for(ms(1) / 5) {
+            if let Notice::Answered(ticket, _) = &notice {
+                deadlines.remove(ticket);
+            }
+            notices.push(notice);
+        }
+        assert!(deadlines.values().all(|&due| world.now() < due), "a send has waited for 700 ms");
     }
-    notices.extend(world.run_for(ms(500)));
     let shed = notices.iter().filter(|notice| match notice {
         Notice::Answered(_, Answer::Failed(Failure::Contended(cell))) => cell.as_str() == flooded,
         _ => false,
