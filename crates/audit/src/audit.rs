@@ -8,7 +8,7 @@ use hopwire_model::{Eras, HistoryId, PublicId, Record, Transaction};
 use rayon::prelude::*;
 
 use crate::digest::Fingerprint;
-use crate::past::{Before, Past};
+use crate::past::{Before, Past, Reach};
 use crate::replay::Case;
 use crate::source::Pass;
 use crate::workspace::{Progress, Workspace};
@@ -21,6 +21,9 @@ use crate::{
 const FINDINGS_MAX: usize = 100;
 /// The most that a core takes on at a time.
 const SHARE_TRANSACTIONS: usize = 8;
+const BEYOND_THE_CUT: &str = "it is already beyond the cut";
+const OF_ANOTHER_RECORD: &str =
+    "it was made from another record, or this record has changed or been restored since";
 
 pub struct Audit {
     /// Transactions up to here are not run again. They are still read and otherwise checked,
@@ -32,8 +35,6 @@ pub struct Audit {
     pub allows_later: bool,
     /// A key that is used again sooner than this is a finding.
     pub receipt_retention: Duration,
-    /// How far from its date a dated id could be created.
-    pub dated_id_window: Duration,
     /// Where it keeps its place, and goes on from if it has been there before.
     pub workspace: PathBuf,
     /// The workspace will be deleted afterwards, so nothing in it needs to be durable.
@@ -77,10 +78,11 @@ impl Audit {
         let mut progress = match saved {
             Some(saved) => self.resume(saved, source, watcher)?,
             None => {
-                let digest = ClusterDigest::empty(source.programs().migration);
+                let digest = ClusterDigest::default().under(source.programs());
                 Progress { from: self.from, digest, totals: self.zeros(), ..Progress::default() }
             }
         };
+        check_what_is_ahead(workspace.past.furthest(), &progress.digest, source, watcher)?;
         progress.receipt_retention = self.receipt_retention;
         progress.eras = eras.clone();
         let mut pass = Pass::new(end, watcher);
@@ -160,15 +162,13 @@ impl Audit {
         } else if saved.reuses.count > 0 && saved.receipt_retention != self.receipt_retention {
             "it has judged reused keys by another retention"
         } else if saved.digest.at > source.end() {
-            "it is already beyond the cut"
+            BEYOND_THE_CUT
         } else if self.unchecked_digest(&saved).is_some_and(|kept| kept.at < saved.digest.at) {
             "it is already beyond the kept digest"
         } else if !is_same_record(&saved, source, watcher)? {
-            "it was made from another record, or this record has changed since"
+            OF_ANOTHER_RECORD
         } else {
-            // An export that ends before the migration does not say how much later that was.
-            saved.digest.migration = source.programs().migration;
-            return Ok(saved);
+            return Ok(Progress { digest: saved.digest.under(source.programs()), ..saved });
         };
         Err(Error::CannotResume(reason))
     }
@@ -263,11 +263,10 @@ impl Audit {
         }
         for ((object, entry), before) in entries.iter().zip(before) {
             findings.extend(chain::check(object, before.get(), entry, programs.migration));
-            findings.extend(chain::check_birth(object, entry, self.dated_id_window));
+            findings.extend(chain::check_birth(object, entry, programs.dated_id_window));
         }
         let entry_at = &|object: &_, cut| past.entry_at(object, cut);
-        let case =
-            Case { transaction, before, entry_at, programs, dated_id_window: self.dated_id_window };
+        let case = Case { transaction, before, entry_at, programs };
         case.check_whole(&mut findings);
         case.check_nothing_is_missing(&mut findings)?;
         if *id > self.from {
@@ -307,18 +306,43 @@ fn unvouched_cut(cut: PublicId) -> Finding {
     ))
 }
 
-/// A cluster is known again by its last transaction. An export has to be read again.
+/// A cluster is known again by its eras and its last transaction, since only a restore can take out an
+/// earlier one. An export has to be read again.
 fn is_same_record(saved: &Progress, source: &mut dyn Source, watcher: Watcher) -> Result<bool> {
+    let (digest, migration) =
+        (saved.digest.clone().under(source.programs()), source.programs().migration);
+    if digest.root(&source.programs().eras) != saved.digest.root(&saved.eras) {
+        return Ok(false);
+    }
     if source.is_export() {
         let opening = saved.opening.clone().filter(|opening| opening.at == source.start());
-        let again = opening.unwrap_or_default().continued(source, saved.digest.at, watcher)?;
-        let shares_past = source.programs().eras.up_to(again.at) == saved.eras.up_to(again.at);
-        return Ok(shares_past && again.is_of_the_same_record_as(&saved.digest));
+        return Ok(opening.unwrap_or_default().continued(source, digest.at, watcher)? == digest);
     }
-    let Some((id, hash)) = saved.last else { return Ok(true) };
-    let window = source.read(id.previous(), id)?;
-    let migration = source.programs().migration;
-    Ok(window.transactions.first().is_some_and(|last| migration.transaction_hash(last) == hash))
+    let mut after = saved.last.map(|(id, _)| id.previous()).unwrap_or_default();
+    let mut found = Vec::new();
+    while after < digest.at && found.len() <= 1 {
+        let window = source.read(after, digest.at)?;
+        found.extend(window.transactions.iter().map(|it| (it.id, migration.transaction_hash(it))));
+        after = window.through;
+    }
+    Ok(found == saved.last.as_slice())
+}
+
+/// After a crash the past has entries that the audit has yet to come to. It will use them in place of
+/// the source's, so they must be the same.
+fn check_what_is_ahead(
+    ahead: Reach,
+    audited: &ClusterDigest,
+    source: &mut dyn Source,
+    watcher: Watcher,
+) -> Result<()> {
+    if ahead.cut <= audited.at {
+        return Ok(());
+    } else if ahead.cut > source.end() {
+        return Err(Error::CannotResume(BEYOND_THE_CUT));
+    }
+    let root = audited.clone().continued(source, ahead.cut, watcher)?.root(&source.programs().eras);
+    if root == ahead.root { Ok(()) } else { Err(Error::CannotResume(OF_ANOTHER_RECORD)) }
 }
 
 /// A request's time names its letters and limits what it may read at a cut, so a replay takes it

@@ -21,7 +21,6 @@ pub struct Cluster {
     end: HistoryId,
     programs: Programs,
     receipt_retention: Duration,
-    dated_id_window: Duration,
     origins: Vec<Origin>,
     /// Where the last window ended, and each controller's stream from there.
     streams: Option<(HistoryId, Vec<Stream>)>,
@@ -41,26 +40,18 @@ impl Cluster {
             Some(end) => end,
             None => runtime.block_on(client.now())?.parse().map_err(malformed)?,
         };
-        let programs = runtime.block_on(fetch_programs(client))?;
-        let end = end.resolve(&programs.eras)?;
         let Controllers { controllers, receipt_retention_ms, dated_id_window_ms } =
             runtime.block_on(client.controllers())?;
         let receipt_retention = Duration::from_millis(receipt_retention_ms);
         let dated_id_window = Duration::from_millis(dated_id_window_ms);
+        let programs = runtime.block_on(fetch_programs(client, dated_id_window))?;
+        let end = end.resolve(&programs.eras)?;
         let origins = controllers.into_iter().map(|it| Origin::new(it, client, replica));
         let origins = origins.collect::<Result<Vec<_>>>()?;
         if !cover_every_key_once(origins.iter().map(|origin| origin.keys).collect()) {
             return Err(malformed("controllers whose ranges leave a gap, or overlap"));
         }
-        Ok(Self {
-            runtime,
-            end,
-            programs,
-            receipt_retention,
-            dated_id_window,
-            origins,
-            streams: None,
-        })
+        Ok(Self { runtime, end, programs, receipt_retention, origins, streams: None })
     }
 
     /// Each fetches its share of a window ahead, so the next window is there when it is wanted.
@@ -82,7 +73,7 @@ fn cover_every_key_once(mut ranges: Vec<KeyRange>) -> bool {
     next == Some(1 << 64)
 }
 
-async fn fetch_programs(client: &Client) -> Result<Programs> {
+async fn fetch_programs(client: &Client, dated_id_window: Duration) -> Result<Programs> {
     let eras = client.eras().await?;
     let eras = eras.iter().map(|era| {
         Era::parse(&era.after, &era.tag, era.kept_through.as_deref()).map_err(malformed)
@@ -92,7 +83,7 @@ async fn fetch_programs(client: &Client) -> Result<Programs> {
         Some(cut) => eras.resolve(cut.parse().map_err(malformed)?)?,
         None => HistoryId::default(),
     };
-    let mut programs = Programs::new(eras, Migration { cut });
+    let mut programs = Programs::new(eras, Migration { cut }, dated_id_window);
     for hash in client.modules().await? {
         programs.add(hash.parse().map_err(malformed)?, client.module(&hash).await?)?;
     }
@@ -110,10 +101,6 @@ impl Source for Cluster {
 
     fn receipt_retention(&self) -> Option<Duration> {
         Some(self.receipt_retention)
-    }
-
-    fn dated_id_window(&self) -> Option<Duration> {
-        Some(self.dated_id_window)
     }
 
     fn read(&mut self, after: HistoryId, through: HistoryId) -> Result<Window> {

@@ -7,15 +7,19 @@
 
 use std::fs;
 use std::path::Path;
+use std::time::Duration;
 
-use hopwire_model::{Digest, Eras, HistoryId, ObjectId, PublicId, Transaction, encoding};
+use hopwire_model::{
+    DATED_ID_WINDOW_DEFAULT, Digest, Eras, HistoryId, ObjectId, PublicId, Transaction, encoding,
+};
+use hopwire_storage::fs::{FileSystem, OsFileSystem};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::error::At;
 use crate::source::Pass;
-use crate::{Check, Finding, Migration, Result, Source, Watcher};
+use crate::{Check, Finding, Migration, Programs, Result, Source, Watcher};
 
 const LANDMARKS_MAX: usize = 8192;
 const BUCKETS: usize = 8192;
@@ -25,7 +29,8 @@ const SUSPECTS_MAX: usize = 20;
 pub struct ClusterDigest {
     pub at: HistoryId,
     pub transactions: u64,
-    pub(crate) migration: Migration,
+    migration: Migration,
+    dated_id_window: Duration,
     chain: Digest,
     signposts: Signposts,
 }
@@ -77,24 +82,23 @@ impl Fingerprint {
 
 impl Default for ClusterDigest {
     fn default() -> Self {
-        Self::empty(Migration::default())
+        let signposts = Signposts { spacing: 1, landmarks: Vec::new(), buckets: vec![0; BUCKETS] };
+        let ((at, migration, chain), dated_id_window) =
+            (Default::default(), DATED_ID_WINDOW_DEFAULT);
+        Self { at, transactions: 0, migration, dated_id_window, chain, signposts }
     }
 }
 
 impl ClusterDigest {
-    pub(crate) fn empty(migration: Migration) -> Self {
-        let signposts = Signposts { spacing: 1, landmarks: Vec::new(), buckets: vec![0; BUCKETS] };
-        let (at, chain) = Default::default();
-        Self { at, transactions: 0, migration, chain, signposts }
-    }
-
-    pub(crate) fn is_of_the_same_record_as(&self, other: &Self) -> bool {
-        *self == Self { migration: self.migration, ..other.clone() }
+    /// For going on in another source. An export that ends before a migration says neither how much
+    /// later that was, nor which window followed.
+    pub(crate) fn under(self, programs: &Programs) -> Self {
+        Self { migration: programs.migration, dated_id_window: programs.dated_id_window, ..self }
     }
 
     /// Reads everything up to `end`, and checks only its form.
     pub fn of(source: &mut dyn Source, end: HistoryId, watcher: Watcher) -> Result<Self> {
-        Self::empty(source.programs().migration).continued(source, end, watcher)
+        Self::default().continued(source, end, watcher)
     }
 
     /// The same, from this one's cut on.
@@ -105,7 +109,7 @@ impl ClusterDigest {
         watcher: Watcher,
     ) -> Result<Self> {
         let migration = source.programs().migration;
-        let mut digest = Self { migration, ..self };
+        let mut digest = self.under(source.programs());
         Pass::new(end, watcher).read_well_formed(source, (digest.at, end), |window| {
             let prints: Vec<_> = window
                 .transactions
@@ -135,8 +139,8 @@ impl ClusterDigest {
         }
     }
 
-    fn root(&self, eras: &Eras) -> Digest {
-        self.migration.root(self.at, self.transactions, self.chain, eras)
+    pub(crate) fn root(&self, eras: &Eras) -> Digest {
+        self.migration.root(self.at, self.transactions, self.chain, eras, self.dated_id_window)
     }
 
     /// `CUT:ROOT`, short enough to print, sign or publish.
@@ -153,6 +157,7 @@ impl ClusterDigest {
         let text = serde_json::to_string_pretty(&content).at(path)? + "\n";
         std::io::Write::write_all(&mut file, text.as_bytes())
             .and_then(|()| file.sync_all())
+            .and_then(|()| OsFileSystem.sync_path(&std::path::absolute(path)?.with_file_name("")))
             .at(path)
     }
 }

@@ -9,12 +9,13 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
-    Archive, Checkpoint, Checkpoints, Entry, HistoryId, LogPosition, ObjectId, RequestKey, Seq,
-    Transaction,
+    Archive, Checkpoint, Checkpoints, Digest, Entry, HistoryId, LogPosition, ObjectId, RequestKey,
+    Seq, Transaction,
 };
 use hopwire_storage::fs::OsFileSystem;
 use hopwire_storage::{FileStore, Options, Storage};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result};
 
@@ -39,10 +40,18 @@ pub(crate) type Before = OnceLock<Entry>;
 /// An entry for a shard, and where to put the one before it.
 type Dealt<'a> = (&'a (ObjectId, Entry), &'a Before);
 
+/// How much of which record a shard has saved.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Reach {
+    pub cut: HistoryId,
+    /// Of the record's digest at that cut.
+    pub root: Digest,
+}
+
 struct Shard {
     store: FileStore,
     /// Shards are saved one by one, so after a crash some are ahead of the audit as a whole.
-    saved_through: HistoryId,
+    saved: Reach,
     /// Of the last checkpoint that was begun.
     position: LogPosition,
     /// Of the states that were added since it was opened.
@@ -68,7 +77,12 @@ impl Past {
 
     /// Whether it has everything up to `cut`.
     pub fn reaches(&self, cut: HistoryId) -> bool {
-        (0..SHARDS).all(|number| self.shard(number).saved_through >= cut)
+        (0..SHARDS).all(|number| self.shard(number).saved.cut >= cut)
+    }
+
+    pub fn furthest(&self) -> Reach {
+        let reaches = (0..SHARDS).map(|number| self.shard(number).saved);
+        reaches.max_by_key(|reach| reach.cut).unwrap_or_default()
     }
 
     /// The last entry at or below `cut`, numbered as the auditor counted it.
@@ -96,7 +110,7 @@ impl Past {
     }
 
     /// Starts making one shard durable. It has had everything up to `through`, and is not being saved already.
-    pub fn begin_save(&self, number: usize, through: HistoryId) -> Result<()> {
+    pub fn begin_save(&self, number: usize, through: Reach) -> Result<()> {
         self.shard(number).begin_save(through)
     }
 
@@ -129,8 +143,8 @@ impl Shard {
         let (store, checkpoint) = storage.open(dir, || {}).map_err(|error| unusable(&error))?;
         let position = checkpoint.as_ref().map(|saved| saved.position).unwrap_or_default();
         let saved = checkpoint.map(|checkpoint| decode(&checkpoint.memory)).transpose();
-        let saved_through = saved.map_err(|error| unusable(&error))?.unwrap_or_default();
-        Ok(Self { store, saved_through, position, state_bytes: 0 })
+        let saved = saved.map_err(|error| unusable(&error))?.unwrap_or_default();
+        Ok(Self { store, saved, position, state_bytes: 0 })
     }
 
     fn add(&mut self, ((object, entry), before): Dealt) -> Result<()> {
@@ -144,7 +158,7 @@ impl Shard {
         if let Some(last) = last {
             before.set(last).expect("each entry is dealt once");
         }
-        if entry.history_id > self.saved_through {
+        if entry.history_id > self.saved.cut {
             let (request, version) = (RequestKey::default(), entry.version.clone());
             self.state_bytes += version.state.as_ref().map_or(0, |state| state.plain.len() as u64);
             self.store.append(object, Entry { seq, request, version, ..*entry })?;
@@ -152,10 +166,12 @@ impl Shard {
         Ok(())
     }
 
-    fn begin_save(&mut self, through: HistoryId) -> Result<()> {
-        self.saved_through = self.saved_through.max(through);
+    fn begin_save(&mut self, through: Reach) -> Result<()> {
+        if through.cut > self.saved.cut {
+            self.saved = through;
+        }
         self.position.index += 1;
-        let memory = encode(&self.saved_through).into();
+        let memory = encode(&self.saved).into();
         Ok(self.store.begin_checkpoint(Checkpoint {
             position: self.position,
             memory,

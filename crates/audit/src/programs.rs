@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_model::schema::Kind;
@@ -12,13 +13,15 @@ use serde_json::Value;
 
 use crate::{Error, Migration, Result};
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Programs {
     versions: BTreeMap<Digest, Arc<Module>>,
     /// Each kind as its objects are shown.
     widest: BTreeMap<String, Kind>,
     pub eras: Eras,
     pub migration: Migration,
+    /// How far from its date a dated id could be created. No restore changes it.
+    pub dated_id_window: Duration,
 }
 
 struct Module {
@@ -29,8 +32,14 @@ struct Module {
 }
 
 impl Programs {
-    pub fn new(eras: Eras, migration: Migration) -> Self {
-        Self { versions: BTreeMap::new(), widest: BTreeMap::new(), eras, migration }
+    pub fn new(eras: Eras, migration: Migration, dated_id_window: Duration) -> Self {
+        Self {
+            versions: BTreeMap::new(),
+            widest: BTreeMap::new(),
+            eras,
+            migration,
+            dated_id_window,
+        }
     }
 
     pub fn add(&mut self, hash: Digest, module: Bytes) -> Result<()> {

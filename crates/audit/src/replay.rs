@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::fmt::Display;
-use std::time::Duration;
 
 use hopwire_model::{
     Change, Claim, Entry, HistoryId, LeasedRead, ObjectId, Record, Revision, Transaction, Verdict,
@@ -27,13 +26,12 @@ pub fn replays_as_recorded(
     transaction: &Transaction,
     entry_at: EntryAt,
     programs: &Programs,
-    dated_id_window: Duration,
 ) -> Result<bool> {
     let before = transaction.entries.iter().map(|(object, _)| {
         Ok(entry_at(object, transaction.id.previous())?.map(Before::from).unwrap_or_default())
     });
     let (before, mut findings) = (&before.collect::<Result<Vec<_>>>()?, Vec::new());
-    let case = Case { transaction, before, entry_at, programs, dated_id_window };
+    let case = Case { transaction, before, entry_at, programs };
     case.check_leased_reads(&mut findings)?;
     case.replay(&mut findings).map(|()| findings.is_empty())
 }
@@ -45,7 +43,6 @@ pub(crate) struct Case<'a> {
     pub before: &'a [Before],
     pub entry_at: EntryAt<'a>,
     pub programs: &'a Programs,
-    pub dated_id_window: Duration,
 }
 
 impl Case<'_> {
@@ -136,7 +133,7 @@ impl Case<'_> {
             program: *program,
             time: *time,
             now,
-            dated_id_window: self.dated_id_window,
+            dated_id_window: self.programs.dated_id_window,
             eras: self.programs.eras.as_of(*time),
         };
         let mut world = JustBefore { case: self, failure: None };

@@ -1,7 +1,10 @@
 //! Which rules a transaction is held to: today's, or those that it ran under before a migration.
 
+use std::time::Duration;
+
 use hopwire_model::{
-    Digest, Entry, Eras, HistoryId, Item, ObjectId, Record, SendId, Transaction, encoding, hashed,
+    DATED_ID_WINDOW_DEFAULT, Digest, Entry, Eras, HistoryId, Item, ObjectId, Record, SendId,
+    Transaction, encoding, hashed,
 };
 use hopwire_rules12::{hashes, item};
 use serde::{Deserialize, Serialize};
@@ -45,20 +48,32 @@ impl Migration {
         link(chain, transaction)
     }
 
-    /// A later export shows where the migration was, so a later root covers that.
+    /// The seconds of the window of dated ids, if an export and a digest at `cut` name it. They leave
+    /// out the default, and there were no dated ids before a migration.
+    pub(crate) fn named_window(self, cut: HistoryId, window: Duration) -> Option<u32> {
+        let is_named = window != DATED_ID_WINDOW_DEFAULT && !self.covers(cut);
+        is_named.then(|| window.as_secs().try_into().unwrap_or(u32::MAX))
+    }
+
+    /// A later export shows where the migration was, and the window, so a later root covers those.
     pub(crate) fn root(
         self,
         at: HistoryId,
         transactions: u64,
         chain: Digest,
         eras: &Eras,
+        dated_id_window: Duration,
     ) -> Digest {
         if self.covers(at) {
             return hashes::cut(at, transactions, chain, eras);
         }
         let root = hashed::cut(at, transactions, chain, eras);
         let mark = hashed::cut(self.cut, 0, Digest::default(), &Eras::default());
-        if self == Self::default() { root } else { hashed::link(root, mark) }
+        let root = if self == Self::default() { root } else { hashed::link(root, mark) };
+        match self.named_window(at, dated_id_window) {
+            Some(seconds) => hashed::link(root, Digest::of(&u64::from(seconds).to_le_bytes())),
+            None => root,
+        }
     }
 
     /// An export has each item in the encoding of its own day.

@@ -52,11 +52,6 @@ pub trait Source: Send {
     fn receipt_retention(&self) -> Option<Duration> {
         None
     }
-
-    /// Nor is this, though whether an id could be created depends on it.
-    fn dated_id_window(&self) -> Option<Duration> {
-        None
-    }
 }
 
 pub struct Window {

@@ -4,17 +4,19 @@
 //! nor others who share the disk wait for it. The progress noted when a round of saving began is
 //! written when the round ends. So the past is never behind it.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use hopwire_model::{Digest, Eras, HistoryId, encoding};
+use hopwire_storage::fs::{FileSystem, OsFileSystem};
+use same_file::Handle;
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
-use crate::past::{Past, SHARDS, SYNCING_AT_ONCE};
+use crate::past::{Past, Reach, SHARDS, SYNCING_AT_ONCE};
 use crate::{ClusterDigest, Error, Finding, Result, Reuses, Total};
 
 const SAVE_EVERY: Duration = Duration::from_secs(30);
@@ -52,6 +54,9 @@ impl Progress {
 }
 
 pub(crate) struct Workspace {
+    dir: PathBuf,
+    /// What `dir` named at the start. It is locked.
+    folder: Handle,
     path: PathBuf,
     pub past: Past,
     is_temporary: bool,
@@ -77,6 +82,11 @@ impl Workspace {
         memory_bytes: usize,
         is_temporary: bool,
     ) -> Result<(Self, Option<Progress>)> {
+        let folder = OsFileSystem.create_dir(dir).and_then(|()| Handle::from_path(dir)).at(dir)?;
+        folder.as_file().try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => Error::CannotResume("another audit is using it"),
+            TryLockError::Error(cause) => Error::Workspace(cause.to_string()),
+        })?;
         let (path, past) = (dir.join("standing"), Past::open(dir, memory_bytes, is_temporary)?);
         let progress = match fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
@@ -85,6 +95,8 @@ impl Workspace {
         let progress = progress.map(|saved| saved.ok_or(Error::CannotResume("it is damaged")));
         let progress = progress.transpose()?;
         let workspace = Self {
+            dir: dir.into(),
+            folder,
             path,
             past,
             is_temporary,
@@ -110,6 +122,15 @@ impl Workspace {
         }
     }
 
+    /// The stores go by their paths, where another audit may have begun since a move.
+    fn check_is_in_place(&self) -> Result<()> {
+        let moved = || Error::Workspace(format!("{} was moved or deleted", self.dir.display()));
+        Handle::from_path(&self.dir)
+            .is_ok_and(|it| it == self.folder)
+            .then_some(())
+            .ok_or_else(moved)
+    }
+
     /// Saves all of `progress`, if anyone will come back for it.
     pub fn leave(&mut self, progress: &Progress) -> Result<()> {
         if self.is_temporary {
@@ -129,11 +150,13 @@ impl Workspace {
     }
 
     fn advance_round(&mut self, now: &Progress, at_once: usize) -> Result<()> {
+        self.check_is_in_place()?;
         let Some(round) = &mut self.round else { return Ok(()) };
         let saving = self.past.saving()?;
         let is_done = saving == 0 && round.shards_begun == SHARDS;
         for number in (round.shards_begun..SHARDS).take(at_once.saturating_sub(saving)) {
-            self.past.begin_save(number, now.digest.at)?;
+            let through = Reach { cut: now.digest.at, root: now.digest.root(&now.eras) };
+            self.past.begin_save(number, through)?;
             round.shards_begun += 1;
         }
         if let Some(round) = self.round.take_if(|_| is_done) {
@@ -153,7 +176,8 @@ impl Workspace {
             .open(&draft)
             .at(&draft)?;
         file.write_all(&[&Digest::of(body).0[..], body].concat()).at(&draft)?;
-        file.sync_all().and_then(|()| fs::rename(&draft, &self.path)).at(&draft)
+        file.sync_all().and_then(|()| fs::rename(&draft, &self.path)).at(&draft)?;
+        self.folder.as_file().sync_all().at(&self.dir)
     }
 }
 

@@ -40,10 +40,6 @@ pub struct Args {
     /// the cluster says; 24h for an export]
     #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
     retention: Option<Duration>,
-    /// How far from its date a dated id could be created [default: what the cluster says; 1h for
-    /// an export]
-    #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
-    dated_id_window: Option<Duration>,
     /// If the record is sound, write its digest at the cut to this new file
     #[arg(long, value_name = "FILE")]
     save_digest: Option<PathBuf>,
@@ -95,8 +91,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
         allows_later: args.allow_later,
         receipt_retention: (args.retention.or(source.receipt_retention()))
             .unwrap_or(RECEIPT_RETENTION_DEFAULT),
-        dated_id_window: (args.dated_id_window.or(source.dated_id_window()))
-            .unwrap_or(hopwire_model::DATED_ID_WINDOW_DEFAULT),
         workspace: args.work.clone().unwrap_or_else(|| temporary.path().into()),
         is_temporary: args.work.is_none(),
         memory_bytes: (args.cache as usize) << 20,

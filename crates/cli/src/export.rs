@@ -40,14 +40,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         say!("Wrote {transactions} transactions and {entries} entries, up to {at}.");
         let retention = source.receipt_retention().map(humantime::format_duration);
         let retention = retention.map(|span| format!(" --retention '{span}'")).unwrap_or_default();
-        let window =
-            source.dated_id_window().filter(|&it| it != hopwire_model::DATED_ID_WINDOW_DEFAULT);
-        let window = window.map(|it| format!(" --dated-id-window {}s", it.as_secs()));
         let earlier = if after == HistoryId::default() { "" } else { " --export EARLIER" };
-        say!(
-            "  Audit it:  hopwire audit{earlier} --export {dir}{retention}{}",
-            window.unwrap_or_default()
-        );
+        say!("  Audit it:  hopwire audit{earlier} --export {dir}{retention}");
         say!("  Query it:  duckdb -c \"from '{dir}/entries/*.parquet'\"");
     }
     Ok(ExitCode::SUCCESS)

@@ -76,7 +76,8 @@ pub struct Args {
     /// How long an idempotency key is remembered [default: as before]
     #[arg(long, value_parser = hopwire_model::parse_span)]
     receipt_retention: Option<Duration>,
-    /// How far from its date a dated id can be created [default: as before]
+    /// How far from its date a dated id can be created. Only a migration can choose it [default:
+    /// as before, or 1h]
     #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
     dated_id_window: Option<Duration>,
     // Gains faults that strike one replica and no other; there is no figure to measure. Off because
@@ -181,6 +182,13 @@ fn destination(args: &Args, folder: ClusterFolder, sources: &Sources) -> Result<
     }
     config.receipt_retention =
         args.receipt_retention.or(old.receipt_retention).unwrap_or(config.receipt_retention);
+    if let Some((kept, given)) = old.dated_id_window.zip(args.dated_id_window) {
+        anyhow::ensure!(
+            kept == given,
+            "this cluster's record replays only with its window of {}; leave out --dated-id-window",
+            humantime::format_duration(kept)
+        );
+    }
     config.dated_id_window =
         args.dated_id_window.or(old.dated_id_window).unwrap_or(config.dated_id_window);
     // A cluster of `dev` stays one whose links can be cut, but only while it stays on this machine.

@@ -1,7 +1,7 @@
 //! The catalog is never cut back, or a revoked token would return.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopwire_backup::{Backup, Hash, Program, Role, Token};
 use hopwire_format12::Listed;
@@ -31,15 +31,16 @@ pub fn merge(backup: Option<&Backup>, disks: Option<&Disks>) -> Result<(Listed, 
             }
         }
     }
-    let named = disks.and_then(|disks| disks.founding_token);
-    let founding = named.or(backup.map(|backup| backup.catalog().settings.founding_token));
-    let founding = founding.or_else(|| only_founding_token(&tokens));
+    let founding = founding_token_in_force(backup, disks, newest.version, &tokens);
     if let Some(hash) = founding {
         let (role, name) = (Role::Operator, "operator".into());
         let unlisted = Token { hash, role, name, issued: 0, expires: u64::MAX, revoked: false };
-        let token = tokens.entry(hash).or_insert(unlisted);
-        // The new configuration names another, so this one becomes a token like any other.
-        token.issued = token.issued.max(1);
+        tokens.entry(hash).or_insert(unlisted);
+    }
+    // The new configuration names another, so these become tokens like any other.
+    for token in tokens.values_mut().filter(|token| is_founding(token)) {
+        token.issued = 1;
+        token.revoked |= Some(token.hash) != founding;
     }
     newest.tokens = tokens.into_values().collect();
     Ok((newest, founding.is_some()))
@@ -50,10 +51,29 @@ fn is_founding(token: &Token) -> bool {
     token.issued == 0 && token.role == Role::Operator
 }
 
-/// Every node lists the token of its configuration. Of several, some may have been replaced there.
-fn only_founding_token(tokens: &BTreeMap<Hash, Token>) -> Option<Hash> {
-    let mut founding = tokens.values().filter(|token| is_founding(token));
-    founding.next().filter(|_| founding.next().is_none()).map(|token| token.hash)
+/// `None` if the sources leave open whether an edit of the configuration has replaced it. The catalog
+/// lists every token that a node was ever started with, but not which came last.
+fn founding_token_in_force(
+    backup: Option<&Backup>,
+    disks: Option<&Disks>,
+    newest_version: u64,
+    tokens: &BTreeMap<Hash, Token>,
+) -> Option<Hash> {
+    let mut possible: BTreeSet<_> = disks.map(|it| it.founding_tokens.clone()).unwrap_or_default();
+    let nodes_know = disks.is_some_and(|disks| {
+        disks.are_settings_noted
+            && disks.has_whole_directory
+            && disks.catalogs[0].version == newest_version
+    });
+    if !nodes_know {
+        possible.extend(backup.map(|backup| backup.catalog().settings.founding_token));
+    }
+    let named = possible.clone();
+    let listed = tokens.values().filter(|token| is_founding(token)).map(|token| token.hash);
+    possible.extend(listed.filter(|_| !nodes_know));
+    let is_only_one = possible.len() == 1;
+    possible.retain(|hash| is_only_one || tokens.get(hash).is_none_or(|token| !token.revoked));
+    possible.pop_first().filter(|it| possible.is_empty() && (is_only_one || named.contains(it)))
 }
 
 fn listed(backup: &Backup) -> Result<Listed> {

@@ -82,6 +82,10 @@ pub enum Error {
     Archive(String),
     #[error("cannot write a temporary file ({0}); free space, or set TMPDIR to a larger disk")]
     Scratch(String),
+    #[error(
+        "{0} was moved or deleted while the restore ran; restore again, and leave its folder alone"
+    )]
+    Disturbed(PathBuf),
     #[error("interrupted; nothing was made")]
     Interrupted,
     #[error("cannot write {path} ({cause})")]

@@ -7,12 +7,12 @@
 //! ```
 
 use std::collections::BTreeMap;
-use std::fs::{DirBuilder, File};
+use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use hopwire_model::{Caller, ObjectId, PublicId, Record, Role, Verdict};
+use hopwire_storage::fs::{FileSystem, OsFileSystem};
 use serde::Serialize;
 
 use crate::transactions::Transaction;
@@ -60,6 +60,8 @@ pub struct Lists {
     unwritten: BTreeMap<PathBuf, Vec<u8>>,
     unwritten_bytes: usize,
     halves: u64,
+    /// The bytes that each file has been given.
+    lengths: BTreeMap<PathBuf, u64>,
 }
 
 impl Lists {
@@ -67,7 +69,8 @@ impl Lists {
     pub fn new(folder: PathBuf, halves: &str) -> Self {
         let earlier = (!halves.is_empty()).then(|| (folder.join(HALVES), halves.into()));
         let (unwritten, halves) = (BTreeMap::from_iter(earlier), halves.lines().count() as u64);
-        Self { folder, tallies: BTreeMap::new(), unwritten, unwritten_bytes: 0, halves }
+        let (tallies, lengths) = Default::default();
+        Self { folder, tallies, unwritten, unwritten_bytes: 0, halves, lengths }
     }
 
     pub fn add_half(&mut self, id: PublicId, transaction: &Transaction) -> Result<()> {
@@ -104,11 +107,19 @@ impl Lists {
     }
 
     /// Each caller's tally, and the halves if there are any.
-    pub fn finish(mut self) -> Result<(Vec<Tally>, Option<Halves>)> {
+    pub fn finish(&mut self) -> Result<(Vec<Tally>, Option<Halves>)> {
         self.write()?;
         let halves = (self.halves > 0)
             .then(|| Halves { count: self.halves, file: self.folder.join(HALVES) });
-        Ok((self.tallies.into_values().collect(), halves))
+        Ok((std::mem::take(&mut self.tallies).into_values().collect(), halves))
+    }
+
+    /// A list that was deleted between two writes has been made again, without its beginning.
+    pub fn check_are_whole(&self) -> Result<()> {
+        let mut files = self.lengths.iter();
+        let short =
+            files.find(|&(path, &length)| !fs::metadata(path).is_ok_and(|it| it.len() == length));
+        short.map_or(Ok(()), |(path, _)| Err(Error::Disturbed(path.clone())))
     }
 
     fn tally_of(&mut self, caller: Option<&Caller>) -> &mut Tally {
@@ -136,12 +147,17 @@ impl Lists {
     fn write(&mut self) -> Result<()> {
         self.unwritten_bytes = 0;
         let append = |path: &Path, lines: &[u8]| {
-            DirBuilder::new().recursive(true).mode(0o700).create(path.with_file_name(""))?;
+            let folder = path.with_file_name("");
+            OsFileSystem.create_dir(&folder)?;
             let mut file = File::options().create(true).append(true).open(path)?;
-            file.write_all(lines).and_then(|()| file.sync_data())
+            file.write_all(lines).and_then(|()| file.sync_data())?;
+            OsFileSystem.sync_dir(&folder)
         };
-        let mut files = std::mem::take(&mut self.unwritten).into_iter();
-        files.try_for_each(|(path, lines)| append(&path, &lines).map_err(Error::writing(&path)))
+        for (path, lines) in std::mem::take(&mut self.unwritten) {
+            append(&path, &lines).map_err(Error::writing(&path))?;
+            *self.lengths.entry(path).or_default() += lines.len() as u64;
+        }
+        Ok(())
     }
 }
 

@@ -17,17 +17,14 @@ use crate::{Result, Sources};
 pub struct Replayer {
     programs: Programs,
     loaded: HashSet<Digest>,
-    dated_id_window: Duration,
 }
 
 impl Replayer {
-    /// `new_window` stands in for the old cluster's window of dated ids, if no source has that.
-    pub fn new(sources: &Sources, new_window: Duration) -> Self {
+    pub fn new(sources: &Sources, dated_id_window: Duration) -> Self {
         let migration = Migration { cut: history_id(sources.format12_through()) };
         Self {
-            programs: Programs::new(eras_of(&sources.catalog.eras), migration),
+            programs: Programs::new(eras_of(&sources.catalog.eras), migration, dated_id_window),
             loaded: HashSet::default(),
-            dated_id_window: sources.settings().dated_id_window.unwrap_or(new_window),
         }
     }
 
@@ -52,7 +49,6 @@ impl Replayer {
                 }))
             },
             &self.programs,
-            self.dated_id_window,
         );
         failure.into_inner().map_or_else(|| Ok(follows?), Err)
     }

@@ -122,7 +122,7 @@ pub fn restore(
     let [after, kept_through] = [cut.sure_through(), cut.at].map(history_id);
     let eras = cut.eras().followed_by(Era { after, tag: rand::random(), kept_through });
     let Written { letters_waiting, outdated } =
-        writer.finish(programs.finish()?, eras.clone(), resumes_at)?;
+        writer.finish(programs.finish()?, eras.clone(), resumes_at, &lists)?;
     Ok(Restored {
         cut: eras.publish(after),
         is_whole: cut.has_whole_sources && callers.is_empty() && prepared_through.is_none(),

@@ -22,7 +22,7 @@ pub struct Sources {
     pub(crate) shares: Vec<Share>,
     /// The newest, with what every other knows of revocations.
     pub(crate) catalog: Listed,
-    /// Whether the token of the old `cluster.toml` is known, and so works again.
+    /// Whether the token of the old `cluster.toml` is known not to have been replaced, and so carries over.
     pub has_founding_token: bool,
     /// As the operator gave them.
     pub(crate) paths: Vec<PathBuf>,

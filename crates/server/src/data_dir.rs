@@ -7,6 +7,7 @@
 //! landmark           how far the directory had come
 //! certificate        the latest that it was given; losing it is harmless
 //! origin             by which a restore tells this directory from a copy
+//! settings           what a restore needs of the configuration that it last ran with
 //! gone               what `--gone` said at its last start
 //! retired            an empty file: it must never run again
 //! data/
@@ -24,6 +25,7 @@ mod offline;
 mod origin;
 mod protocol;
 mod set_aside;
+mod settings;
 mod stamps;
 #[cfg(test)]
 mod tests;

@@ -163,6 +163,7 @@ impl Running {
         let room = room(waits_for_room.clone());
         let (wal, logs) = directory.open_log(room.clone())?;
         directory.mark_as_original();
+        directory.note_settings(&config);
         let cached = directory.cached_catalog();
         let has_lost_catalog = cached.is_none();
         let catalog = latest_catalog(options, cached)?;

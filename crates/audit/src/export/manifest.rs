@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::error::Error;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use hopwire_model::{Digest, Era, Eras, HistoryId, PublicId, Transaction};
+use hopwire_model::{DATED_ID_WINDOW_DEFAULT, Digest, Era, Eras, HistoryId, PublicId, Transaction};
 use serde::{Deserialize, Serialize};
 
 use super::{MANIFEST, TABLES, module_path, part_path};
@@ -24,6 +25,8 @@ pub struct Manifest {
     pub eras: Eras,
     /// No later than the export's cut.
     pub migration: Migration,
+    /// As [`Migration::named_window`] gives it.
+    pub window_seconds: Option<u32>,
     /// In order. The last ends at the export's cut.
     pub parts: Vec<Part>,
 }
@@ -53,6 +56,8 @@ struct ManifestJson {
     eras: Vec<EraJson>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     format12_through: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    dated_id_window_seconds: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -73,8 +78,16 @@ struct PartJson {
 impl Manifest {
     /// It passes over what no export could say, so only [`Self::encode`] shows whether it was there.
     pub fn decode(bytes: &[u8]) -> Result<Self, Box<dyn Error>> {
-        let ManifestJson { format, after, programs, first_runs, parts, eras, format12_through } =
-            serde_json::from_slice(bytes)?;
+        let ManifestJson {
+            format,
+            after,
+            programs,
+            first_runs,
+            parts,
+            eras,
+            format12_through,
+            dated_id_window_seconds,
+        } = serde_json::from_slice(bytes)?;
         if ![FORMAT, FORMAT_BEFORE_MIGRATION].contains(&format) {
             return Err(format!("it is in format {format}, and this reads {FORMAT}").into());
         }
@@ -103,7 +116,7 @@ impl Manifest {
             FORMAT_BEFORE_MIGRATION => manifest.cut(),
             _ => migrated.map(PublicId::unchecked).unwrap_or_default().min(manifest.cut()),
         };
-        Ok(manifest)
+        Ok(Self { window_seconds: dated_id_window_seconds, ..manifest })
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -118,6 +131,9 @@ impl Manifest {
             format: if is_all_before { FORMAT_BEFORE_MIGRATION } else { FORMAT },
             after: (self.after != HistoryId::default()).then(|| show(&self.after)),
             format12_through: is_partly_before.then(|| show(&self.migration.cut)),
+            dated_id_window_seconds: self
+                .migration
+                .named_window(self.cut(), self.dated_id_window()),
             programs: self.versions.0.iter().map(|(_, hash)| hash.to_string()).collect(),
             first_runs: self.versions.0.iter().map(|(id, _)| show(id)).collect(),
             parts: self.parts.iter().map(spell).collect(),
@@ -128,6 +144,10 @@ impl Manifest {
                 .collect(),
         };
         serde_json::to_vec_pretty(&json).expect("it is only strings and lists")
+    }
+
+    pub fn dated_id_window(&self) -> Duration {
+        self.window_seconds.map_or(DATED_ID_WINDOW_DEFAULT, |it| Duration::from_secs(it.into()))
     }
 
     pub fn cut(&self) -> HistoryId {

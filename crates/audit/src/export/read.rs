@@ -47,7 +47,8 @@ impl Export {
         let unfinished = |error| format!("{error}; this is not an export, or not a finished one");
         let text = read_plain(&path, MANIFEST_BYTES_MAX).map_err(unfinished).at(&path)?;
         let manifest = Manifest::decode(&text).at(&path)?;
-        let mut programs = Programs::new(manifest.eras.clone(), manifest.migration);
+        let mut programs =
+            Programs::new(manifest.eras.clone(), manifest.migration, manifest.dated_id_window());
         for hash in manifest.modules() {
             let path = dir.join(module_path(hash));
             programs.add(hash, read_plain(&path, MODULE_BYTES_MAX).at(&path)?.into())?;

@@ -39,6 +39,7 @@ impl Series {
             // A digest covers only what the last one says of these.
             if own.eras != programs.eras.up_to(cut)
                 || own.migration.cut != programs.migration.cut.min(cut)
+                || (own.dated_id_window != programs.dated_id_window && !own.migration.covers(cut))
             {
                 return Err("the later exports are of a cluster that does not share its past")
                     .at(dir);

@@ -7,6 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use hopwire_model::{Digest, HistoryId, Transaction};
+use hopwire_storage::fs::{FileSystem, OsFileSystem};
 use serde::Serialize;
 
 use super::manifest::{Manifest, Part};
@@ -87,13 +88,31 @@ impl Exporter {
             write(&self.dir.join(module_path(hash)), module)?;
         }
         for folder in FOLDERS {
-            sync_folder(&self.dir.join(folder))?;
+            OsFileSystem.sync_dir(&self.dir.join(folder)).at(&self.dir)?;
         }
+        self.read_back()?;
         self.manifest.eras = self.programs.eras.up_to(cut);
         self.manifest.migration = Migration { cut: self.programs.migration.cut.min(cut) };
+        self.manifest.window_seconds =
+            self.programs.migration.named_window(cut, self.programs.dated_id_window);
         write(&self.dir.join(MANIFEST), &self.manifest.encode())?;
-        sync_folder(&self.dir)?;
+        OsFileSystem.sync_path(&self.dir).at(&self.dir)?;
         Ok(Exported { at: self.programs.eras.publish(cut).to_string(), ..self.exported })
+    }
+
+    /// An export can take hours, in which its folder may be moved or lose files.
+    fn read_back(&self) -> Result<()> {
+        let parts = self.manifest.parts.iter().enumerate().flat_map(|(number, part)| {
+            TABLES.map(|table| part_path(&table, number)).into_iter().zip(part.hashes)
+        });
+        for (file, hash) in parts.chain(self.manifest.modules().map(|it| (module_path(it), it))) {
+            let path = self.dir.join(file);
+            if Digest::of(&fs::read(&path).at(&path)?) != hash {
+                return Err("it has changed since it was written; export to a new folder")
+                    .at(&path);
+            }
+        }
+        Ok(())
     }
 
     fn end_part(&mut self, through: HistoryId) -> Result<()> {
@@ -113,8 +132,4 @@ impl Exporter {
 fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     let mut file = File::options().write(true).create_new(true).mode(0o600).open(path).at(path)?;
     file.write_all(bytes).and_then(|()| file.sync_all()).at(path)
-}
-
-fn sync_folder(dir: &Path) -> Result<()> {
-    File::open(dir).and_then(|dir| dir.sync_all()).at(dir)
 }

@@ -155,7 +155,7 @@ Others may have left no trace, so members must send again all that is above the 
             warnings.push("a controller had heard of a deployment that no source has; deploy your programs again before you open the cluster".into());
         }
         if !self.sources.has_founding_token {
-            warnings.push("the old cluster.toml was not beside the disks, so the operator's token that it named does not work here; use the new one, and check the new cluster.toml's settings".into());
+            warnings.push("the sources do not show which operator's token the old cluster.toml named last, so none that it named works here; use the new one, and check the new cluster.toml's settings".into());
         }
         warnings
     }

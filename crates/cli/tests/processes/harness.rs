@@ -204,13 +204,7 @@ impl TestCluster {
 
     /// The library in `SHIM.c`.
     pub fn compile_shim(&self, shim: &str) -> PathBuf {
-        let library = self.folder().path().join(format!("{shim}.so"));
-        if !library.exists() {
-            let arguments =
-                ["-shared", "-fPIC", &format!("tests/processes/{shim}.c"), "-ldl", "-o"];
-            run(Command::new("cc").args(arguments).arg(&library)).expect_code(0);
-        }
-        library
+        compile_shim_into(self.folder().path(), shim)
     }
 
     /// Starts a node that is down, with the library in `SHIM.c` and that library's `setting`.
@@ -385,6 +379,15 @@ pub fn compile(source: &str) -> Vec<u8> {
     fs::write(dir.path().join("index.ts"), source).unwrap();
     run(hopwire(["build"]).current_dir(&dir)).expect_code(0);
     fs::read(dir.path().join("program.wasm")).unwrap()
+}
+
+pub fn compile_shim_into(dir: &Path, shim: &str) -> PathBuf {
+    let library = dir.join(format!("{shim}.so"));
+    if !library.exists() {
+        let arguments = ["-shared", "-fPIC", &format!("tests/processes/{shim}.c"), "-ldl", "-o"];
+        run(Command::new("cc").args(arguments).arg(&library)).expect_code(0);
+    }
+    library
 }
 
 pub fn copy_dir(from: &Path, to: &Path) {

@@ -40,10 +40,13 @@ pub struct Disks {
     pub accepted_losses_through: Id,
     pub format12_through: Id,
     pub layout: Layout,
-    /// These five are known if `cluster.toml` survives.
-    pub founding_token: Option<Hash>,
+    /// These three are as the nodes last ran with them, or failing that as `cluster.toml` has them.
+    pub founding_tokens: BTreeSet<Hash>,
     pub receipt_retention: Option<Duration>,
     pub dated_id_window: Option<Duration>,
+    /// Whether the nodes themselves say so.
+    pub are_settings_noted: bool,
+    /// These two are known if `cluster.toml` survives.
     pub used_tls: bool,
     pub is_for_rehearsal: bool,
     /// What was done without, in a salvage.

@@ -7,6 +7,7 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use hopwire_local::ClusterFolder;
+use same_file::Handle;
 
 use super::Destination;
 use crate::{Error, Result};
@@ -17,7 +18,7 @@ pub struct Draft {
     folder: ClusterFolder,
     /// What goes when this is dropped, the outermost last: all that is new, until the cluster is whole.
     made: Vec<PathBuf>,
-    _marker: File,
+    marker: Handle,
 }
 
 pub fn report_path(folder: &ClusterFolder) -> PathBuf {
@@ -60,8 +61,8 @@ impl Draft {
         check(folder, &[])?;
         let is_new = !path.exists();
         let marker = fs::create_dir_all(path).and_then(|()| File::create(&marker_path));
-        let marker = marker.map_err(Error::writing(path))?;
-        marker.try_lock().map_err(|error| match error {
+        let marker = marker.and_then(Handle::from_file).map_err(Error::writing(path))?;
+        marker.as_file().try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::AlreadyRestoring(path.into()),
             TryLockError::Error(cause) => Error::writing(&marker_path)(cause),
         })?;
@@ -74,12 +75,19 @@ impl Draft {
         made.iter().for_each(|leftover| remove(leftover));
         made.extend(Some(folder.keys().0).filter(|keys| !keys.exists()));
         made.extend([marker_path].into_iter().chain(is_new.then(|| path.into())));
-        let draft = Self { folder: folder.clone(), made, _marker: marker };
+        let draft = Self { folder: folder.clone(), made, marker };
         folder.begin_founding(config)?;
         Ok(draft)
     }
 
+    fn is_in_place(&self) -> bool {
+        Handle::from_path(self.folder.path().join(MARKER)).is_ok_and(|it| it == self.marker)
+    }
+
     pub fn publish(&mut self, destination: &Destination) -> Result<()> {
+        if !self.is_in_place() {
+            return Err(Error::Disturbed(self.folder.path().into()));
+        }
         self.made.insert(0, self.folder.config_path());
         self.folder.finish_founding(&destination.config, &destination.operator_token)?;
         self.made = vec![self.folder.path().join(MARKER)];
@@ -89,7 +97,10 @@ impl Draft {
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        self.made.iter().for_each(|path| remove(path));
+        // After a move, the path may be another cluster's.
+        if self.is_in_place() {
+            self.made.iter().for_each(|path| remove(path));
+        }
     }
 }
 

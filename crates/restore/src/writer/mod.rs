@@ -26,6 +26,7 @@ pub(crate) use self::filling::Filling;
 use self::group::NewDisks;
 pub(crate) use self::group::{NewStore, store_options};
 use crate::base::Base;
+use crate::lists::Lists;
 use crate::terms::history_id;
 use crate::{Cut, Error, Result};
 
@@ -79,7 +80,13 @@ impl<'a> Writer<'a> {
     }
 
     /// Makes it a cluster, closed, whose time begins at `resumes_at`, in the last of `eras`.
-    pub fn finish(mut self, old: Listed, eras: Eras, resumes_at: SystemTime) -> Result<Written> {
+    pub fn finish(
+        mut self,
+        old: Listed,
+        eras: Eras,
+        resumes_at: SystemTime,
+        lists: &Lists,
+    ) -> Result<Written> {
         let time = Time(0) + resumes_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let map = &self.disks.map;
         let kept_through = eras.iter().next_back().map(|era| era.kept_through).unwrap_or_default();
@@ -96,10 +103,11 @@ impl<'a> Writer<'a> {
         for (node, dir) in map.nodes().zip(&self.disks.dirs) {
             let logs = map.groups_on(node).map(|it| (it, restored_log(map.replicas(it).into()).0));
             dir.open_log(Room::default())?.0.write(&Vec::from_iter(logs))?;
-            if !dir.cache_catalog(&catalog) {
+            if !(dir.cache_catalog(&catalog) && dir.note_settings(&self.destination.config)) {
                 return Err(Error::NewDisk(format!("the catalog of {}", map.name(node))));
             }
         }
+        lists.check_are_whole()?;
         self.draft.publish(self.destination)?;
         let waiting = self.filling.letters.values().filter(|(letter, _)| letter.refusal.is_none());
         Ok(Written { letters_waiting: waiting.count() as u64, outdated })

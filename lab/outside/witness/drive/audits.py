@@ -13,15 +13,14 @@ class Auditor:
     def keep_digest(self, cut):
         return self._run("kept_digest", "digest", "--to", cut).get("digest")
 
-    def audit(self, cut, kept, window=None):
+    def audit(self, cut, kept):
         against = ["--against", kept] if kept else []
         self._run("audit", "audit", "--to", cut, "--sum", "cell.balance", *against)
         for replica in "abc":
             self._run("replica_digest", "digest", "--to", cut, "--replica", replica)
         with tempfile.TemporaryDirectory() as folder:
             self._run("export", "export", f"{folder}/export", "--to", cut)
-            dating = ["--dated-id-window", window] if window else []  # An export does not say what it was.
-            self._run("export_audit", "audit", "--export", f"{folder}/export", *dating)
+            self._run("export_audit", "audit", "--export", f"{folder}/export")
 
     def _run(self, purpose, *arguments):
         cluster = {"HOPWIRE_URL": ",".join(self._stage.urls), "HOPWIRE_TOKEN": self._stage.tokens["auditor"]}

@@ -97,6 +97,6 @@ def drive(options, recorder, urls, token, do_harm):
     stage.urls = client.nodes.urls
     cut = aftermath.collect(stage, client, options.processes)
     if auditor:
-        auditor.audit(cut, kept, f"{stage.window}s" if options.reshape else None)
+        auditor.audit(cut, kept)
     if options.hoard:
         hoard(stage, client)

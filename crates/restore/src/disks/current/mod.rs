@@ -82,6 +82,9 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
     let unborn = map.controller_ids().filter(|&id| is_unborn(id) && !by_id.contains_key(&id));
     let unborn = unborn.filter(|&id| map.parent(id).is_some()).collect();
     let (shares, sources) = shares::divide(&mut by_id, &map, is_unborn);
+    let mut settings = Vec::from_iter(dirs.iter().filter_map(StoppedDir::settings));
+    let are_settings_noted = !settings.is_empty();
+    settings.extend(config.iter().filter(|_| !are_settings_noted).map(|it| it.noted_settings()));
     Ok(Disks {
         identity: Identity { cluster, key_space: KeySpace::Hashed, item_encoding: ENCODING },
         path,
@@ -102,9 +105,10 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
         accepted_losses_through: Id::default(),
         format12_through: newest.map(|it| id_of(it.format12_through())).unwrap_or_default(),
         layout: map.layout(),
-        founding_token: config.as_ref().map(|it| Hash(it.operator_token_hash.0)),
-        receipt_retention: config.as_ref().map(|it| it.receipt_retention),
-        dated_id_window: config.as_ref().map(|it| it.dated_id_window),
+        founding_tokens: settings.iter().map(|it| Hash(it.founding_token.0)).collect(),
+        receipt_retention: settings.iter().map(|it| it.receipt_retention).max(),
+        dated_id_window: settings.first().map(|it| it.dated_id_window),
+        are_settings_noted,
         used_tls: config.as_ref().is_some_and(ClusterConfig::uses_tls),
         is_for_rehearsal: config.as_ref().is_some_and(|it| it.rehearsal),
         damage,

@@ -15,7 +15,7 @@ use tempfile::TempDir;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures/format12");
 
-fn unpacked(name: &str) -> (TempDir, PathBuf) {
+pub fn unpacked(name: &str) -> (TempDir, PathBuf) {
     let dir = TempDir::new().unwrap();
     let mut tar = Command::new("tar");
     tar.arg("-xzf").arg(format!("{FIXTURES}/{name}.tar.gz")).arg("-C").arg(dir.path());
@@ -29,19 +29,22 @@ fn kept_digest() -> String {
     serde_json::from_slice::<serde_json::Value>(&told).unwrap()["digest"].as_str().unwrap().into()
 }
 
-fn audit(source: &mut dyn Source, against: Option<KeptDigest>) -> Report {
-    let workspace = TempDir::new().unwrap();
-    let audit = Audit {
+pub fn audit_in(workspace: &Path) -> Audit {
+    Audit {
         from: HistoryId::default(),
         sums: Vec::new(),
-        against,
+        against: None,
         allows_later: false,
         receipt_retention: Duration::from_secs(86_400),
-        dated_id_window: Duration::from_secs(3_600),
-        workspace: workspace.path().into(),
-        is_temporary: true,
+        workspace: workspace.into(),
+        is_temporary: false,
         memory_bytes: 64 << 20,
-    };
+    }
+}
+
+pub fn audit(source: &mut dyn Source, against: Option<KeptDigest>) -> Report {
+    let workspace = TempDir::new().unwrap();
+    let audit = Audit { against, is_temporary: true, ..audit_in(workspace.path()) };
     audit.run(source, &mut |_| ControlFlow::Continue(())).unwrap()
 }
 
