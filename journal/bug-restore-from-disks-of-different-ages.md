@@ -1,6 +1,6 @@
 # A restore from disks of different ages lacks transactions below its cut
 
-**Status.** Fixed, with [two limits](#what-is-left).
+**Status.** Fixed, with [limits](#what-is-left).
 
 **Found by.** [An independent test of the restore](trying-to-break-the-restore.md), on real processes.
 
@@ -50,10 +50,9 @@ The proof also needs most of the directory now. With one of its disks, the other
 
 ## What is left
 
-- If every node is moved onto a copy, the folders that they left are still originals, until that machine restarts.
-- `--stopped` is believed.
+`--stopped` was believed, and folders that every node had left for a copy passed for originals. [A later entry](bug-proven-on-a-word.md) has what became of both.
 
 **Tests.** `what_old_disks_lack_is_above_the_cut`, `above_the_cut_transactions_are_kept_until_one_has_read_what_is_lost`,
-`copies_are_proven_whole_only_on_the_operators_word_even_where_the_originals_were` and `a_copy_of_the_crashed_folder_is_not_proven_whole_and_yet_all_of_it_is_kept`.
+`copies_are_whole_only_on_the_operators_word_even_where_the_originals_were` and `a_copy_of_the_crashed_folder_is_not_proven_whole_and_yet_all_of_it_is_kept`.
 Tests that restore unpacked or copied folders, and demand the proof, now give `--stopped`. The clients' ledger demands every payment up to `kept_through`, under its new identifier.
 `disks_of_two_pasts_of_one_cluster_never_give_half_a_payment` demanded a cut above an idle controller's end, beside a directory of another past. That is this bug. It now demands that exactly the shared transactions are kept.

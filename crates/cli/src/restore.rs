@@ -37,11 +37,11 @@ pub struct Args {
     /// survive
     #[arg(long, value_name = "FOLDER", num_args = 1.., group = "sources")]
     disks: Vec<PathBuf>,
-    // Gains the proof that nothing is lost, and the last identifiers, where the disks are copies. Off
+    // Gains the verdict `whole` where the disks are copies, and in a migration the last identifiers. Off
     // because a copy cannot show that its cluster did not go on. Turn it on when you stopped the
-    // cluster and then copied them. See journal/bug-restore-from-disks-of-different-ages.md.
+    // cluster and then copied them. See journal/bug-proven-on-a-word.md.
     /// Your word that every node had stopped before any of the disks was copied, and none ran again.
-    /// Folders of an earlier format are proven whole only with it
+    /// A migration keeps every identifier only with it
     #[arg(long, requires = "disks")]
     stopped: bool,
     // Gains a restore that replays only what came after the last `hopwire prepare`. Off because the new
@@ -108,7 +108,7 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
     eprintln!("Checking the sources");
     let mut sources = Sources::open(from.as_ref(), &args.disks, args.salvage)?;
     if args.stopped {
-        sources.take_disks_as_last();
+        sources.take_disks_as_last()?;
     }
     sources.damage().iter().for_each(|damage| eprintln!("warning: {damage}"));
     let mut destination = destination(&args, folder.clone(), &sources)?;

@@ -37,8 +37,10 @@ pub struct Progress {
 pub struct Restored {
     /// Nothing at or below this is missing, and identifiers up to here mean what they did.
     pub cut: PublicId,
-    /// Proven to have lost nothing that was acknowledged.
+    /// It has lost nothing that was acknowledged, by proof or by the operator's word.
     pub is_whole: bool,
+    /// The sources show that by themselves.
+    pub is_proven: bool,
     /// All that was found up to here is kept. It is as the new cluster shows it, and never below the cut.
     pub kept_through: PublicId,
     pub transactions: u64,
@@ -123,9 +125,12 @@ pub fn restore(
     let eras = cut.eras().followed_by(Era { after, tag: rand::random(), kept_through });
     let Written { letters_waiting, outdated } =
         writer.finish(programs.finish()?, eras.clone(), resumes_at, &lists)?;
+    let has_whole_sources = cut.has_whole_sources || cut.sources.word_stands == Some(true);
+    let is_whole = has_whole_sources && callers.is_empty() && prepared_through.is_none();
     Ok(Restored {
         cut: eras.publish(after),
-        is_whole: cut.has_whole_sources && callers.is_empty() && prepared_through.is_none(),
+        is_whole,
+        is_proven: is_whole && cut.sources.possible_copy().is_none(),
         kept_through: eras.publish(kept_through),
         transactions: kept,
         kept_above_cut,

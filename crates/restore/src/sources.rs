@@ -11,7 +11,7 @@ use hopwire_model::{Layout, ObjectId};
 use crate::disks::{Disks, Share};
 use crate::terms::pieces;
 use crate::transactions::ENCODING;
-use crate::{Error, Result, catalog};
+use crate::{Cut, Error, Result, catalog};
 
 /// All of one cluster. No node can start on the disks for as long as this exists.
 pub struct Sources {
@@ -24,6 +24,8 @@ pub struct Sources {
     pub(crate) catalog: Listed,
     /// Whether the token of the old `cluster.toml` is known not to have been replaced, and so carries over.
     pub has_founding_token: bool,
+    /// `None` unless the operator has said that the disks are the last. Then whether the sources agree.
+    pub word_stands: Option<bool>,
     /// As the operator gave them.
     pub(crate) paths: Vec<PathBuf>,
 }
@@ -66,7 +68,16 @@ impl Sources {
             (disks.as_ref().map(|it| (it.identity.key_space, it.shares.clone())))
                 .or_else(|| copied.map(|it| (it.identity().key_space, shares_of(it))))
                 .expect("there is a source");
-        Ok(Self { backup, disks, key_space, shares, catalog, has_founding_token, paths })
+        Ok(Self {
+            backup,
+            disks,
+            key_space,
+            shares,
+            catalog,
+            has_founding_token,
+            word_stands: None,
+            paths,
+        })
     }
 
     pub fn settings(&self) -> Settings {
@@ -97,8 +108,11 @@ impl Sources {
     }
 
     /// The operator's word that every node had stopped before any disk was copied, and none ran again.
-    pub fn take_disks_as_last(&mut self) {
-        self.disks.iter_mut().for_each(|disks| disks.possible_copy = None);
+    /// It counts for nothing if a vote, a landmark or the backup is ahead of any group's disks.
+    pub fn take_disks_as_last(&mut self) -> Result<()> {
+        let is_none_behind = Cut::latest(self)?.reaches().iter().all(|reach| reach.seems_whole);
+        self.word_stands = Some(is_none_behind && self.has_newest_catalog());
+        Ok(())
     }
 
     /// A data directory that may have been copied before its cluster stopped for good.
@@ -108,8 +122,12 @@ impl Sources {
 
     /// Whether a controller's disks that seem whole are so. Only the directory, as it was at the very
     /// end, tells old disks from those of an idle controller.
+    ///
+    /// The operator's word counts here only in a migration, which must keep every identifier, and
+    /// whose originals cannot be told from copies.
     pub(crate) fn show_old_disks(&self) -> bool {
-        self.has_newest_catalog() && self.possible_copy().is_none()
+        let is_vouched_for = self.word_stands == Some(true) && self.format12_through() == Id::MAX;
+        self.has_newest_catalog() && (self.possible_copy().is_none() || is_vouched_for)
     }
 
     /// Whether the catalog is sure to have every revocation and deployment that was acknowledged.

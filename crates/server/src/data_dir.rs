@@ -7,6 +7,7 @@
 //! landmark           how far the directory had come
 //! certificate        the latest that it was given; losing it is harmless
 //! origin             by which a restore tells this directory from a copy
+//! place              the path at which it last ran
 //! settings           what a restore needs of the configuration that it last ran with
 //! gone               what `--gone` said at its last start
 //! retired            an empty file: it must never run again
@@ -21,6 +22,7 @@
 //! The log's files and the manifests name their owner too, so lost stamps cost nothing.
 
 mod anchor;
+mod left;
 mod offline;
 mod origin;
 mod protocol;
@@ -163,6 +165,9 @@ impl DataDir {
 
     /// For a node that has opened its log. A founder's disk is not marked, since it is made to be copied.
     pub fn mark_as_original(&self) {
+        if let Err(error) = left::mark(&self.path) {
+            warn!(%error, "cannot note where this node runs; never restore from a directory that it has left");
+        }
         if let Err(error) = origin::note(&self.path) {
             warn!(%error, "cannot mark the data directory; a restore will take it for a copy");
         }

@@ -78,6 +78,7 @@ Old tokens work. A new operator's is in {}.",
             "cut": cut.to_string(),
             "cut_time": time_of(*cut),
             "whole": is_whole,
+            "proven": self.restored.is_proven,
             "kept_through": self.restored.kept_through.to_string(),
             "kept_above_cut": self.restored.kept_above_cut,
             "prepared_through": self.restored.prepared_through.map(|id| id.to_string()),
@@ -101,8 +102,14 @@ Old tokens work. A new operator's is in {}.",
     }
 
     fn verdict(&self) -> String {
-        if self.restored.is_whole {
+        if self.restored.is_proven {
             return "It is proven whole: nothing that was acknowledged is lost.".into();
+        } else if self.restored.is_whole {
+            return format!(
+                "It is not proven whole, but it is whole if --stopped is true, and no source contradicts that.
+Above the cut, {} transactions are kept under new identifiers.",
+                self.restored.kept_above_cut
+            );
         }
         format!(
             "It is not proven whole. Above the cut, {} transactions are kept under new identifiers, {} are dropped, and {} are in doubt.
@@ -116,12 +123,16 @@ Others may have left no trace, so members must send again all that is above the 
     fn warnings(&self) -> Vec<String> {
         let Restored { halves, unexplained_half, unfounded, .. } = &self.restored;
         let copy = self.sources.possible_copy().filter(|_| self.sources.has_newest_catalog());
+        let copy = copy.filter(|_| self.sources.word_stands.is_none());
         let mut warnings = Vec::from_iter(copy.map(|path| {
             format!(
                 "{} may be a copy, and a copy cannot show that its cluster did not go on; if every node had stopped before any disk was copied, and none ran again, delete this cluster and restore with --stopped",
                 path.display()
             )
         }));
+        if self.sources.word_stands == Some(false) {
+            warnings.push("--stopped was ignored, since some group's disks are missing or behind another source; later disks would lose less".into());
+        }
         warnings.extend(self.restored.prepared_through.map(|id| {
             format!(
                 "history up to {} stays in the old cluster's folder of the archive, and was not read; never delete that folder, and keep the backup until `hopwire audit` has passed",

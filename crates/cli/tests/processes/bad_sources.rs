@@ -112,15 +112,20 @@ async fn damage_to_a_shared_log_or_a_store_is_named_and_a_salvage_does_without_i
     ];
     for (name, (number, harm)) in cluster.names().iter().cycle().zip(harms.iter().enumerate()) {
         let copy = tempfile::tempdir().unwrap();
-        copy_dir(cluster.folder().path(), copy.path());
-        let (given, disk) = ([copy.path().to_owned()], copy.path().join("nodes").join(name));
+        // The originals are harmed, and then mended, since no copy can be proven whole.
+        let (given, disk) = ([cluster.folder().path().to_owned()], cluster.folder().data_dir(name));
+        copy_dir(&disk, copy.path());
         println!("harm {number}");
         harm(&disk);
         assert_refused(&given, &[], &disk, "damaged");
-        let restored = restore(&given, &["--salvage", "--stopped"]);
+        let restored = restore(&given, &["--salvage"]);
         assert!(restored.report["damage"].to_string().contains(name), "{}", restored.report);
-        assert_eq!(restored.report["whole"], true, "{}", restored.report);
+        assert_eq!(restored.report["proven"], true, "{}", restored.report);
         assert!(restored.cut() >= last_paid, "{}", restored.report);
+        for harmed in [STORE, "data/log"] {
+            drop(fs::remove_dir_all(disk.join(harmed)));
+            copy_dir(&copy.path().join(harmed), &disk.join(harmed));
+        }
     }
     let frozen = Frozen::unpack("crashed");
     let (folder, stranger) = (cluster.folder().path().to_owned(), frozen.path.join("nodes/c0-a"));

@@ -63,6 +63,7 @@ mod past_times;
 mod payments;
 mod payroll;
 mod prepared;
+mod proofs;
 mod queries;
 mod quotas;
 mod races;

@@ -239,7 +239,7 @@ async fn above_the_cut_transactions_are_kept_until_one_has_read_what_is_lost() {
 }
 
 #[tokio::test]
-async fn copies_are_proven_whole_only_on_the_operators_word_even_where_the_originals_were() {
+async fn copies_are_whole_only_on_the_operators_word_even_where_the_originals_were() {
     let (cluster, copy) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());
     cluster.commit("account:acme", "open", json!({"balance": 7})).await;
     cluster.kill_all();

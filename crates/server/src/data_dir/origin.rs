@@ -11,7 +11,7 @@ use super::stamps::STAMP;
 use super::{DATA, LOG};
 use crate::config::write_privately;
 
-const ORIGIN: &str = "origin";
+pub(super) const ORIGIN: &str = "origin";
 const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 pub fn note(dir: &Path) -> io::Result<()> {

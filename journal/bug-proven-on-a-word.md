@@ -1,0 +1,31 @@
+# A restore says *proven whole* on the operator's word, or of folders that the nodes have left
+
+**Status.** Fixed, but for [left folders that no node can reach](#what-is-left).
+
+**Found by.** The author of [the restore from disks of different ages](bug-restore-from-disks-of-different-ages.md), who listed both as limits.
+
+**How it showed.** With an untrue `--stopped`, copies of a running cluster were *proven whole*, and the cut was at the latest end of any controller.
+What an earlier copy lacked was then missing below the cut, under identifiers that still resolved. Folders were also *proven whole* after every node had gone on in a copy of them.
+
+**Cause.** The restore treated the operator's word as evidence. And nothing told a folder that its node had left.
+
+| Option | Verdict |
+|---|---|
+| Drop `--stopped` | No. A migration needs it to keep the identifiers above an idle controller's end, and scripts for `89f71486` demand `whole` of copies |
+| Change only the wording | No. The cut would still be false |
+| **The word gives `whole`, never `proven`, and does not raise the cut** | Built. What is above the true cut is kept in the new era, so the guard on identifiers holds whether the word is true or not |
+| **Any source that is ahead of a group's disks voids the word** | Built. Before, it made only that group short, and the others were still believed |
+| **A node that starts in a copy empties the original's `origin`** | Built. It notes its path for that, and touches only a directory whose `origin` is the one that it has a copy of |
+
+**Cost.** After a true `--stopped`, transactions above the earliest end of any controller get the new era's tag. `hopwire halt` and then `hopwire backup` before the stop leave none there.
+A stopped cluster whose copy is started on the same machine, as for a test, loses its proof until it starts again. With `--stopped` the end of history is checked twice.
+
+## What is left
+
+- Folders that were left for copies on other machines, or that were not at their paths when the copies started, are still called *proven whole*, until their machine restarts.
+  No restore from those folders alone can know better: a run in which the copies were started and a run in which they were not leave the same bytes, times and inodes there. A backup that is ahead of them does show it.
+  `nor_are_they_if_no_node_could_reach_them` is expected to fail.
+- In a migration the word still raises the cut, since the released formats promise that every identifier stays. It is not called proven.
+
+**Tests.** `the_operators_word_proves_nothing_and_does_not_raise_the_cut` and `folders_that_every_node_has_left_for_a_copy_are_not_called_whole`.
+`damage_to_a_shared_log_or_a_store_is_named_and_a_salvage_does_without_it` harmed copies, and demanded a cut above the last payment on the word alone. It now harms the originals, and demands that cut with a proof.
