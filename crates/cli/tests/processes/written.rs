@@ -47,11 +47,15 @@ fn the_names_of_a_restores_lists_are_synced() {
 
 #[test]
 fn a_restore_whose_folder_is_moved_or_loses_a_list_makes_no_cluster() {
-    for spoil in ["rm new/cluster/report/halves.jsonl", "mv new old && cp -R old new"] {
+    for spoil in [
+        "rm new/cluster/report/halves.jsonl",
+        "rm new/cluster/restore.unfinished",
+        "mv new old && cp -R old new",
+    ] {
         let frozen = Frozen::unpack("accepted-loss");
         let mut restore = watched(&frozen, RESTORE);
         restore.env("SPOIL", spoil).env("SPOIL_AT", "/catalog");
-        run(&mut restore).expect_code(1).expect_text("moved or deleted");
+        run(&mut restore).expect_code(1).expect_text(" moved");
         assert!(!frozen.path.with_file_name("new/cluster/cluster.toml").exists());
     }
 }
