@@ -14,6 +14,7 @@ mod lists;
 mod preparing;
 mod replaying;
 mod restoring;
+mod seams;
 mod sources;
 mod terms;
 mod transactions;

@@ -11,7 +11,7 @@ use hopwire_model::{Layout, ObjectId};
 use crate::disks::{Disks, Share};
 use crate::terms::pieces;
 use crate::transactions::ENCODING;
-use crate::{Cut, Error, Result, catalog};
+use crate::{Cut, Error, Result, catalog, seams};
 
 /// All of one cluster. No node can start on the disks for as long as this exists.
 pub struct Sources {
@@ -68,7 +68,7 @@ impl Sources {
             (disks.as_ref().map(|it| (it.identity.key_space, it.shares.clone())))
                 .or_else(|| copied.map(|it| (it.identity().key_space, shares_of(it))))
                 .expect("there is a source");
-        Ok(Self {
+        let sources = Self {
             backup,
             disks,
             key_space,
@@ -77,7 +77,8 @@ impl Sources {
             has_founding_token,
             word_stands: None,
             paths,
-        })
+        };
+        seams::check(&sources).map(|()| sources)
     }
 
     pub fn settings(&self) -> Settings {

@@ -4,8 +4,8 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, copy_dir, hopwire, packed, run};
-use crate::restoring::{digest, restore};
+use crate::harness::{TestCluster, copy_dir, eventually, hopwire, packed, run};
+use crate::restoring::{assert_refused, digest, restore, start_again};
 
 /// The copy of an idle controller looks like an earlier copy of a busy one.
 #[tokio::test]
@@ -61,4 +61,34 @@ async fn folders_that_every_node_has_left_for_a_copy_are_not_called_whole() {
 async fn nor_are_they_if_no_node_could_reach_them() {
     let report = restore_what_was_left(false).await;
     assert_eq!(report["whole"], false, "folders that were left are called whole");
+}
+
+/// The two pasts write no object in common, so every history's chain of hashes would hold.
+#[tokio::test]
+async fn a_backup_is_not_joined_to_disks_that_went_on_from_before_its_end() {
+    let cluster = TestCluster::start_shaped(packed(1)).await;
+    let [snapshot, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (disks, backup) = ([cluster.folder().disks_path()], backup.path().to_str().unwrap());
+    cluster.commit("account:shared", "open", json!({"balance": 1})).await;
+    cluster.kill_all();
+    copy_dir(&disks[0], snapshot.path());
+    start_again(&cluster).await;
+    cluster.commit("account:forgotten", "open", json!({"balance": 1})).await;
+    run(&mut cluster.hopwire(["backup", "--patience=90s", "--to", backup])).expect_code(0);
+    let copied_by = cluster.client.now().await.unwrap();
+    cluster.kill_all();
+    assert_eq!(restore(&disks, &["--from", backup]).report["proven"], true);
+
+    fs::remove_dir_all(&disks[0]).unwrap();
+    copy_dir(snapshot.path(), &disks[0]);
+    start_again(&cluster).await;
+    let is_later = async || cluster.client.now().await.ok().filter(|now| *now > copied_by);
+    eventually("the second past to outlast the first", is_later).await;
+    digest(&cluster, &[]);
+    // The second shows the disks that all before it is committed.
+    for later in ["account:later", "account:last"] {
+        cluster.commit(later, "open", json!({"balance": 1})).await;
+    }
+    cluster.kill_all();
+    assert_refused(&disks, &["--from", backup], "account:forgotten".as_ref(), "different pasts");
 }

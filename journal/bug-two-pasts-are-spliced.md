@@ -1,0 +1,22 @@
+# A restore joins a backup to the disks of another past
+
+**Status.** Fixed.
+
+**Found by.** A tester of the operator's tools, on real processes.
+
+**How it showed.** Every node was put back to a snapshot from before the backup's end, and the cluster went on. A restore from the backup and those disks said *proven whole*.
+It had the end of the first past followed by the second, which is no serial history, and its audit exited with 6.
+
+**Cause.** The restore took the backup as far as that reached, and the disks after it, and never compared the two. Only an object that both pasts had written broke a chain of hashes.
+
+| Option | Verdict |
+|---|---|
+| Compare all that both have | Not needed. It would read all of history twice, and two pasts share nothing after they part |
+| Compare the fingerprint in the backup's manifest | No. It is of a whole range, which the disks may have split, and of its very end, which old disks do not reach |
+| **For each piece of the keys, compare the rows from the backup's last transaction up to where both sources are complete** | Built |
+
+**Cost.** With both kinds of source, a restore reads a page or two more of each for each piece, and settles the pending votes once more. That was not timed.
+
+A snapshot from after the backup's last transaction leaves no trace in either source.
+
+**Test.** `a_backup_is_not_joined_to_disks_that_went_on_from_before_its_end`.
