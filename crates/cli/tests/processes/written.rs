@@ -55,7 +55,7 @@ fn a_restore_whose_folder_is_moved_or_loses_a_list_makes_no_cluster() {
         let frozen = Frozen::unpack("accepted-loss");
         let mut restore = watched(&frozen, RESTORE);
         restore.env("SPOIL", spoil).env("SPOIL_AT", "/catalog");
-        run(&mut restore).expect_code(1).expect_text(" moved");
+        run(&mut restore).expect_code(1).expect_text("moved or deleted");
         assert!(!frozen.path.with_file_name("new/cluster/cluster.toml").exists());
     }
 }

@@ -80,14 +80,15 @@ impl Draft {
         Ok(draft)
     }
 
-    fn is_in_place(&self) -> bool {
-        Handle::from_path(self.folder.path().join(MARKER)).is_ok_and(|it| it == self.marker)
+    pub fn check_is_in_place(&self) -> Result<()> {
+        match Handle::from_path(self.folder.path().join(MARKER)) {
+            Ok(found) if found == self.marker => Ok(()),
+            _ => Err(Error::Disturbed(self.folder.path().into())),
+        }
     }
 
     pub fn publish(&mut self, destination: &Destination) -> Result<()> {
-        if !self.is_in_place() {
-            return Err(Error::Disturbed(self.folder.path().into()));
-        }
+        self.check_is_in_place()?;
         self.made.insert(0, self.folder.config_path());
         self.folder.finish_founding(&destination.config, &destination.operator_token)?;
         self.made = vec![self.folder.path().join(MARKER)];
@@ -98,7 +99,7 @@ impl Draft {
 impl Drop for Draft {
     fn drop(&mut self) {
         // After a move, the path may be another cluster's.
-        if self.is_in_place() {
+        if self.check_is_in_place().is_ok() {
             self.made.iter().for_each(|path| remove(path));
         }
     }

@@ -104,6 +104,7 @@ impl<'a> Writer<'a> {
             let logs = map.groups_on(node).map(|it| (it, restored_log(map.replicas(it).into()).0));
             dir.open_log(Room::default())?.0.write(&Vec::from_iter(logs))?;
             if !(dir.cache_catalog(&catalog) && dir.note_settings(&self.destination.config)) {
+                self.draft.check_is_in_place()?;
                 return Err(Error::NewDisk(format!("the catalog of {}", map.name(node))));
             }
         }
