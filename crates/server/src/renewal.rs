@@ -53,24 +53,28 @@ impl Renewal {
         directory: &DataDir,
     ) -> Self {
         // One that is damaged, or was for another key, is only renewed sooner.
-        directory.cached_certificate().into_iter().for_each(|chain| drop(identity.adopt(chain)));
+        directory
+            .cached_certificate()
+            .into_iter()
+            .for_each(|chain| drop(identity.adopt(chain, &[])));
         Self { me, config, keys, identity, authority: Mutex::default() }
     }
 
     pub fn run(&self, host: &Host, directory: &DataDir) {
-        let (mut saved, mut rounds, mut rounds_due) = (self.identity.expires(), 0, 0);
+        let (mut saved, mut rounds, mut rounds_due) = (self.identity.chain(), 0, 0);
         while !host.pool.is_stopping() {
-            if let Err(error) = self.read_folder()
+            if let Err(error) = self.read_folder(host)
                 && rounds % ROUNDS_PER_WARNING == 0
             {
                 warn!(%error, "cannot use a key or a certificate");
             }
             rounds = rounds.wrapping_add(1);
             rounds_due = if self.is_due(host) { self.request(host, rounds_due + 1) } else { 0 };
-            let expires = self.identity.expires();
-            if std::mem::replace(&mut saved, expires) != expires {
+            let (chain, expires) = (self.identity.chain(), self.identity.expires());
+            if chain != saved {
                 info!(until = %clock::as_date(expires), "renewed this node's certificate");
-                directory.cache_certificate(&self.identity.chain());
+                directory.cache_certificate(&chain);
+                saved = chain;
             }
             host.node.note_certificate(CertificateStatus {
                 expires,
@@ -97,12 +101,12 @@ impl Renewal {
                     }
                 }
             }
-            Certification::Grant(certificate) => self.adopt(certificate),
+            Certification::Grant(certificate) => self.adopt(host, certificate),
         }
     }
 
     /// The operator may bring or take away the authority's key, or bring a certificate, at any time.
-    fn read_folder(&self) -> Result<(), KeyError> {
+    fn read_folder(&self, host: &Host) -> Result<(), KeyError> {
         let authority = self.keys.authority_key().exists().then(|| Authority::load(&self.keys));
         match authority.transpose() {
             Ok(authority) => *self.authority.lock() = authority,
@@ -114,16 +118,18 @@ impl Renewal {
         let name = self.config.name(self.me);
         let path = self.keys.certificate(name);
         if path.exists() {
-            let adopted = self.identity.adopt(self.keys.chain(name)?);
+            let adopted = self.identity.adopt(self.keys.chain(name)?, &clocks(host));
             adopted.map_err(|cause| KeyError::Unfit { path, cause })?;
         }
         Ok(())
     }
 
     /// After a third of its life, which leaves twice as long to mend whatever is in the way.
+    /// Also before its life, which shows that a clock that was ahead has signed it.
     fn is_due(&self, host: &Host) -> bool {
         let latest = *times(host).end();
         self.identity.expires().since(latest) < self.config.certificate_lifetime * 2 / 3
+            || host.node.time_if_current(clock::now).is_some_and(|now| now < self.identity.begins())
     }
 
     /// Returns `round`.
@@ -131,7 +137,7 @@ impl Renewal {
         let own = self.config.node(self.me);
         let key = own.key.as_ref().expect("a node starts only with the key that is listed");
         if let Some(certificate) = self.sign(host, &own.name, &own.address, key) {
-            self.adopt(certificate);
+            self.adopt(host, certificate);
         } else if round < EAGER_ROUNDS || round.is_multiple_of(ROUNDS_PER_PATIENT_REQUEST) {
             let (request, now) = (Wire::Certification(Certification::Request), clock::now());
             host.peers.others().for_each(|to| host.peers.send(to, Channel::Main, &request, now));
@@ -160,8 +166,8 @@ impl Renewal {
         Some(signed.ok()?.into_contents())
     }
 
-    fn adopt(&self, certificate: Vec<u8>) {
-        if let Err(error) = self.identity.adopt(vec![certificate.into()]) {
+    fn adopt(&self, host: &Host, certificate: Vec<u8>) {
+        if let Err(error) = self.identity.adopt(vec![certificate.into()], &clocks(host)) {
             warn!(%error, "was given a certificate that does not fit; check ca.pem and ca.key");
         }
     }
@@ -173,4 +179,10 @@ fn times(host: &Host) -> std::ops::RangeInclusive<Time> {
     let wall = clock::wall();
     let cluster = host.node.time_if_current(clock::now).unwrap_or(wall);
     wall.min(cluster)..=wall.max(cluster)
+}
+
+/// Those by which to choose a certificate. The wall clock alone is no reason to give one up.
+fn clocks(host: &Host) -> Vec<Time> {
+    let cluster = host.node.time_if_current(clock::now);
+    cluster.map(|cluster| vec![cluster, clock::wall()]).unwrap_or_default()
 }

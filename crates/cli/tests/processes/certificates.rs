@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use hopwire_client::{Method, Outcome};
 use serde_json::json;
 
+use crate::clock_shim::Shimmed;
 use crate::harness::{Background, TestCluster, copy_dir, eventually, hopwire, run};
 use crate::joining::{NewMachine, invite, secure_cluster};
 use crate::ledger::Ledger;
@@ -108,4 +109,22 @@ async fn without_a_signer_status_warns_and_the_cluster_outlives_every_certificat
     eventually("a renewal", async || is_believed(&cluster, "north-2").await.then_some(())).await;
     traffic.stop().await;
     ledger.audit(&resident).await;
+}
+
+#[tokio::test]
+async fn a_certificate_that_a_wrong_clock_has_dated_in_the_future_is_replaced() {
+    let cluster = secure_cluster().await;
+    let others = Vec::from_iter(cluster.names().into_iter().filter(|name| name != SIGNER));
+    // With no peer to tell it the time, it has only its wall clock to sign by.
+    let sign_alone = async {
+        let _ahead = Shimmed::restart(&cluster, SIGNER, 30 * 24);
+        let folder = cluster.folder().path().join("nodes").join(SIGNER);
+        let is_cached = async || folder.join("certificate").exists().then_some(());
+        eventually("it to keep a new certificate", is_cached).await;
+        cluster.kill(SIGNER).unwrap();
+    };
+    cluster.while_paused(&others, sign_alone).await;
+    cluster.restart(SIGNER).unwrap();
+    eventually("a valid certificate", async || is_believed(&cluster, SIGNER).await.then_some(()))
+        .await;
 }

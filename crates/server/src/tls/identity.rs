@@ -31,8 +31,16 @@ pub struct Identity {
 #[derive(Debug)]
 struct Shown {
     certified: Arc<CertifiedKey>,
+    begins: Time,
     /// Zero for one that is of no use to clients.
     expires: Time,
+}
+
+impl Shown {
+    fn merit(&self, clocks: &[Time]) -> (usize, Time) {
+        let life = self.begins..self.expires;
+        (clocks.iter().filter(|now| life.contains(now)).count(), self.expires)
+    }
 }
 
 impl Identity {
@@ -45,17 +53,22 @@ impl Identity {
         }
         let unfit = |cause| KeyError::Unfit { path: folder.certificate(name), cause };
         let certified = CertifiedKey::from_der(vec![key.self_signed()?], key.der(), &provider());
+        let certified = certified.map_err(unfit)?.into();
         let identity = Self {
             cluster: config.cluster_id,
             name: name.clone(),
             host: address.http_socket().map_err(|_| KeyError::Host(address.url.clone()))?.0,
             roots: folder.roots()?,
-            shown: Shown { certified: certified.map_err(unfit)?.into(), expires: Time(0) }.into(),
+            shown: Shown { certified, begins: Time(0), expires: Time(0) }.into(),
         };
         if folder.certificate(name).exists() {
-            identity.adopt(folder.chain(name)?).map_err(unfit)?;
+            identity.adopt(folder.chain(name)?, &[]).map_err(unfit)?;
         }
         Ok(identity)
+    }
+
+    pub fn begins(&self) -> Time {
+        self.shown.read().begins
     }
 
     pub fn expires(&self) -> Time {
@@ -66,16 +79,18 @@ impl Identity {
         self.shown.read().certified.cert.clone()
     }
 
-    /// Shows it on new connections, unless the present one lasts longer. It may have expired.
-    pub fn adopt(&self, chain: Chain) -> Result<(), Error> {
+    /// Shows it on new connections, unless the present one is valid by more of the `clocks`, or by
+    /// as many and lasts longer. It may have expired.
+    pub fn adopt(&self, chain: Chain, clocks: &[Time]) -> Result<(), Error> {
         let (begins, ends) = validity(&chain)?;
         self.check(&chain, &self.name, clock::wall().max(begins).min(ends))?;
         let expires = if check_name(&chain, &self.host).is_ok() { ends } else { Time(0) };
         let mut shown = self.shown.write();
         let certified = CertifiedKey::new(chain, shown.certified.key.clone());
         certified.keys_match()?;
-        if expires >= shown.expires {
-            *shown = Shown { certified: certified.into(), expires };
+        let offered = Shown { certified: certified.into(), begins, expires };
+        if offered.merit(clocks) >= shown.merit(clocks) {
+            *shown = offered;
         }
         Ok(())
     }

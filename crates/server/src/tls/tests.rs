@@ -77,10 +77,10 @@ fn a_node_does_not_start_with_keys_that_others_would_turn_away() {
 fn a_node_takes_only_a_later_certificate_for_its_own_key() {
     let authority = TestAuthority::new(example());
     let (fresh, lapsed) = (authority.tls(NODE).identity, authority.lapsed(NODE).identity);
-    fresh.adopt(lapsed.chain()).unwrap();
-    assert!(lapsed.adopt(authority.impostor(NODE).identity.chain()).is_err());
+    fresh.adopt(lapsed.chain(), &[]).unwrap();
+    assert!(lapsed.adopt(authority.impostor(NODE).identity.chain(), &[]).is_err());
     assert!(lapsed.expires() < clock::wall() && clock::wall() < fresh.expires());
-    lapsed.adopt(fresh.chain()).unwrap();
+    lapsed.adopt(fresh.chain(), &[]).unwrap();
     assert_eq!(lapsed.chain(), fresh.chain());
 }
 
