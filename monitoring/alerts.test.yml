@@ -11,6 +11,7 @@ tests:
       - {series: 'hopwire_sends_total{job="hopwire", outcome="committed"}', values: '0+1000x119'}
       - {series: 'hopwire_sends_total{job="hopwire", outcome="refused"}', values: '0+100x119'}
       - {series: 'hopwire_sends_total{job="hopwire", outcome="unknown"}', values: '0+1x59 100+50x59'}
+      - {series: 'hopwire_closed{job="hopwire"}', values: '0+0x59 1x59'}
       - {series: 'hopwire_disk_stalled{job="hopwire"}', values: '0+0x59 1x59'}
       - {series: 'hopwire_disk_nearly_full{job="hopwire"}', values: '0+0x59 1x59'}
       - {series: 'hopwire_disk_free_bytes{job="hopwire"}', values: '1000x59 990-10x59'}
@@ -37,6 +38,7 @@ tests:
           - {labels: '{alertname="HopwireGroupLeaderless"}', value: 1}
           - {labels: '{alertname="HopwireReplicaBroken"}', value: 1}
           - {labels: '{alertname="HopwireInDoubt"}', value: 1}
+          - {labels: '{alertname="HopwireClosed"}', value: 1}
           - {labels: '{alertname="HopwireSendsFailing"}', value: 1}
           - {labels: '{alertname="HopwireDiskStalled"}', value: 1}
           - {labels: '{alertname="HopwireDiskNearlyFull"}', value: 1}

@@ -32,6 +32,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A transaction holds its objects until its leader reaches the directory.
+      - alert: HopwireClosed
+        expr: max by (job) (hopwire_closed) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster refuses every send, after a halt or a long outage. Run hopwire status, and then hopwire open.
       - alert: HopwireSendsFailing
         expr: >-
           sum by (job) (rate(hopwire_sends_total{outcome=~"contended|overloaded|unreachable|unknown"}[5m]))

@@ -39,6 +39,9 @@ pub struct Settings {
     /// `None` from a release that had no dated ids.
     #[serde(default)]
     pub dated_id_window: Option<Duration>,
+    /// `false` from a release that did not record it.
+    #[serde(default)]
+    pub tls: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -37,6 +37,7 @@ fn catalog(version: u64, revoked: bool) -> Catalog {
             receipt_retention: Duration::from_secs(60),
             founding_token: Hash::of(b"founder"),
             dated_id_window: None,
+            tls: false,
         },
         programs: vec![Program { name: "bank".into(), hash: Hash::of(MODULE), in_force: true }],
         tokens: vec![Token { hash, role: Role::Member, name, issued: 1, expires: 9, revoked }],

@@ -8,7 +8,6 @@ use anyhow::Result;
 use hopwire_audit::{Audit, Error, Finding, KeptDigest, Report, Reuse, Reuses, Sum, Total};
 use hopwire_model::{Eras, GivenCut};
 use hopwire_server::config::RECEIPT_RETENTION_DEFAULT;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 
@@ -76,7 +75,8 @@ struct View<'a> {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    allow_many_open_files();
+    // The work folder is several hundred files.
+    hopwire_server::allow_many_open_files();
     let started = Instant::now();
     let against = args.against.as_deref().map(KeptDigest::load).transpose()?;
     let mut source = args.reading.open()?;
@@ -181,11 +181,4 @@ fn print_reuses(Reuses { count, listed }: &Reuses, retention: Duration) {
         say!("  {object}, {key:?} from {}: {earlier} and {transaction},", caller.name);
         say!("    {seconds_apart} s apart, {when} the retention");
     }
-}
-
-/// The work folder is several hundred files, and many systems allow only 1024 unless asked.
-fn allow_many_open_files() {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    // If this fails, the limit may still be enough.
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
 }

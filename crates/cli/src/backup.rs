@@ -47,7 +47,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         .worker_threads(FETCHING_THREADS)
         .enable_all()
         .build()?;
-    let place = args.to.open()?;
+    let place = args.to.open(hopwire_server::Downloads::tried_once("S3"))?;
     let progress = Progress::new(place.path(), args.json);
     let finished = runtime.block_on(unless_interrupted(async {
         // With a handler, a write beyond the limit on file size fails as on a full disk.

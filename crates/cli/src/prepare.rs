@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use hopwire_model::GivenCut;
 use hopwire_restore::{Preparation, Sources, Standing};
 use hopwire_server::config::ArchiveUrl;
+use hopwire_server::{Downloads, allow_many_open_files};
 use serde_json::json;
 
 use crate::backup::Location;
@@ -37,7 +38,8 @@ pub struct Args {
 }
 
 pub fn run(Args { from, archive, at, afresh, json }: Args) -> Result<ExitCode> {
-    let from = from.open()?;
+    allow_many_open_files();
+    let from = from.open(Downloads::repeated("S3"))?;
     let sources = Sources::open(Some(&from), &[], false)?;
     let (cut, watcher) = (cut_at(&sources, at)?, watcher()?);
     let mut scratch = tempfile::Builder::new();

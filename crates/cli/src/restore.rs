@@ -13,6 +13,7 @@ use anyhow::{Context, Result};
 use hopwire_local::{ClusterFolder, Shape};
 use hopwire_model::{GivenCut, InvalidCut, Layout};
 use hopwire_restore::{Cut, Destination, Prepared, Progress, Sources};
+use hopwire_server::{Downloads, allow_many_open_files};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -97,8 +98,9 @@ pub fn run(mut args: Args) -> Result<ExitCode> {
     if args.disks.iter().any(|path| path.is_dir()) {
         args.disks.retain(|path| !path.ends_with("cluster.toml"));
     }
+    allow_many_open_files();
     let folder = ClusterFolder::new(&args.dir)?;
-    let from = args.from.as_ref().map(Location::open).transpose()?;
+    let from = args.from.as_ref().map(|it| it.open(Downloads::repeated("S3"))).transpose()?;
     let from_folder = from.as_ref().filter(|it| it.is_folder()).map(|it| it.path().to_owned());
     Destination::check_folder(&folder, &[from_folder.as_slice(), &args.disks].concat())?;
     let read =

@@ -1,13 +1,15 @@
 //! A base is a restore's pass over a backup, stopped at one cut and kept in an archive.
 //!
 //! ```text
-//! CLUSTER_ID/prepared-FORMAT/latest             the hash and the length of the latest base
+//! CLUSTER_ID/prepared-FORMAT/series             which series of bases is in use
+//! CLUSTER_ID/prepared-FORMAT/latest-SERIES      the hash and the length of its latest base
 //! CLUSTER_ID/prepared-FORMAT/base-HASH          a base, which names the one before it
 //! CLUSTER_ID/prepared-FORMAT/controller-N/...   the stores' files, which later bases share
 //! ```
 //!
-//! Only `latest` is ever replaced, and only once all that it names has been read back. Every base
-//! that it can name is sound, so two writers need no lock.
+//! Only the first two are ever replaced, and only once all that they name has been read back. A run
+//! from the beginning of history starts a series, and any other adds to the one that it found. So
+//! no run can bring back what `--afresh` has replaced, and two writers need no lock.
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -28,7 +30,8 @@ use serde::{Deserialize, Serialize};
 use crate::terms::{history_id, id_of};
 use crate::{Cut, Error, Progress, Result};
 
-const LATEST: &str = "latest";
+const SERIES: &str = "series";
+const SERIES_BYTES: u64 = 8;
 const LINK_BYTES: u64 = 40;
 
 /// All that the pass knows at a cut. The default is the beginning of history.
@@ -38,7 +41,7 @@ pub struct Base {
     pub through: HistoryId,
     pub previous: Option<Link>,
     /// Of each of the backup's ranges. They tell this past from another of the same cluster.
-    pub last_transactions: Vec<HistoryId>,
+    pub last_transactions: Vec<LastTransaction>,
     /// The stores have dropped tombstones by it.
     pub dated_id_window: Duration,
     pub progress: Progress,
@@ -57,6 +60,19 @@ pub struct ControllerBase {
     pub state: Bytes,
     pub image: Image,
 }
+
+/// The last that one range of a backup has, up to some cut.
+#[derive(Serialize, Deserialize)]
+pub struct LastTransaction {
+    keys: hopwire_backup::KeyRange,
+    /// Where the range begins.
+    after: HistoryId,
+    id: HistoryId,
+}
+
+/// The bases that descend from one pass over the beginning of history.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Series(u64);
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Link {
@@ -78,6 +94,7 @@ pub struct Prepared {
     pub(crate) bases: Bases,
     pub(crate) base: Base,
     pub(crate) link: Link,
+    pub(crate) series: Series,
 }
 
 impl Base {
@@ -114,26 +131,42 @@ impl Bases {
         let id = hopwire_server::config::ClusterId(cluster.0);
         let archive = ObjectArchive::open(url, Path::new("."), id).map_err(failed)?;
         let folder = format!("/{cluster}/prepared-{FORMAT}");
-        Ok(Self { bucket: Arc::new(archive), folder, url: url.to_string() })
+        Ok(Self { bucket: Arc::new(archive.patient()), folder, url: url.to_string() })
     }
 
     /// The latest at or below `at`. It must be of the past that the backup of `cut` has.
     pub fn find(&self, cut: &Cut, at: Id) -> Result<Option<Prepared>> {
-        let mut next = self.latest()?;
+        let Some(series) = self.series()? else { return Ok(None) };
+        let mut next = Some(self.latest(series)?);
         while let Some(link) = next {
             let base = self.read(link)?;
-            if id_of(base.through) > at {
-                next = base.previous;
-            } else if base.last_transactions == last_transactions(cut, id_of(base.through))? {
-                return Ok(Some(Prepared { bases: self.clone(), base, link }));
-            } else {
-                return Err(self.unusable("it has other transactions than this backup"));
+            if id_of(base.through) <= at {
+                self.check_past(cut, &base)?;
+                return Ok(Some(Prepared { bases: self.clone(), base, link, series }));
             }
+            next = base.previous;
         }
         Ok(None)
     }
 
-    pub fn publish(&self, base: &Base) -> Result<()> {
+    /// Two backups of one past may have other ranges, since each splits a range when it learns of
+    /// the split. But each has the other's last transactions, in some range that covers them.
+    fn check_past(&self, cut: &Cut, base: &Base) -> Result<()> {
+        let copied = last_transactions(cut, id_of(base.through))?;
+        let covers = |ours: &[LastTransaction], theirs: &[LastTransaction]| {
+            theirs.iter().all(|their| ours.iter().any(|our| our.covers(their)))
+        };
+        match covers(&copied, &base.last_transactions) && covers(&base.last_transactions, &copied) {
+            true => Ok(()),
+            false if backup_of(cut).cut() < Some(id_of(base.through)) => {
+                Err(self.unusable("it reaches further than this backup does"))
+            }
+            false => Err(self.unusable("it has other transactions than this backup")),
+        }
+    }
+
+    /// `continued` is the series of the base that this one was built on, if any.
+    pub fn publish(&self, base: &Base, continued: Option<Series>) -> Result<()> {
         let put = |name: &str, bytes: Vec<u8>| {
             let (name, mut parts) = (self.name(name), std::iter::once(Ok(bytes.into())));
             self.bucket.put(&name, &mut parts).map_err(failed)
@@ -142,18 +175,30 @@ impl Bases {
         let link = Link { hash: Hash::of(&bytes).0, length: bytes.len() as u64 };
         put(&link.name(), bytes)?;
         self.read(link)?;
-        put(LATEST, [&link.hash[..], &link.length.to_le_bytes()].concat())
+        let series = continued.unwrap_or_else(|| Series(rand::random()));
+        put(&series.latest(), [&link.hash[..], &link.length.to_le_bytes()].concat())?;
+        match continued {
+            None => put(SERIES, series.0.to_le_bytes().into()),
+            Some(_) if self.series()? == continued => Ok(()),
+            Some(_) => Err(Error::Overtaken(self.url.clone())),
+        }
     }
 
-    fn latest(&self) -> Result<Option<Link>> {
-        let bytes = match self.bucket.get(&self.name(LATEST), 0..LINK_BYTES) {
+    fn series(&self) -> Result<Option<Series>> {
+        let bytes = match self.bucket.get(&self.name(SERIES), 0..SERIES_BYTES) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             other => other.map_err(failed)?,
         };
+        let number = bytes[..].try_into().map_err(|_| self.unusable("`series` is cut short"))?;
+        Ok(Some(Series(u64::from_le_bytes(number))))
+    }
+
+    fn latest(&self, series: Series) -> Result<Link> {
+        let bytes = self.bucket.get(&self.name(&series.latest()), 0..LINK_BYTES).map_err(failed)?;
         let link = bytes.split_first_chunk().and_then(|(&hash, length)| {
             Some(Link { hash, length: u64::from_le_bytes(length.try_into().ok()?) })
         });
-        link.map(Some).ok_or_else(|| self.unusable("`latest` is cut short"))
+        link.ok_or_else(|| self.unusable(&format!("{} is cut short", series.latest())))
     }
 
     fn read(&self, link: Link) -> Result<Base> {
@@ -171,6 +216,18 @@ impl Bases {
     }
 }
 
+impl Series {
+    fn latest(self) -> String {
+        format!("latest-{:016x}", self.0)
+    }
+}
+
+impl LastTransaction {
+    fn covers(&self, other: &Self) -> bool {
+        self.keys.overlaps(other.keys) && self.after < other.id && other.id <= self.id
+    }
+}
+
 impl Link {
     fn name(self) -> String {
         format!("base-{}", Hash(self.hash))
@@ -178,13 +235,14 @@ impl Link {
 }
 
 /// Of each of the backup's ranges, at or below `through`.
-pub fn last_transactions(cut: &Cut, through: Id) -> Result<Vec<HistoryId>> {
+pub fn last_transactions(cut: &Cut, through: Id) -> Result<Vec<LastTransaction>> {
     let backup = backup_of(cut);
-    let lasts = backup.ranges().par_iter().map(|range| backup.last_transaction(range, through));
-    let lasts: Vec<_> = lasts.collect::<hopwire_backup::Result<_>>()?;
-    let mut lasts = Vec::from_iter(lasts.into_iter().flatten().map(history_id));
-    lasts.sort_unstable();
-    Ok(lasts)
+    let last_of = |range: &hopwire_backup::Range| {
+        let (keys, after) = (range.keys, history_id(range.after));
+        let id = backup.last_transaction(range, through)?.map(history_id);
+        Ok(id.map(|id| LastTransaction { keys, after, id }))
+    };
+    backup.ranges().par_iter().map(last_of).filter_map(Result::transpose).collect()
 }
 
 fn backup_of<'a>(cut: &Cut<'a>) -> &'a Backup {

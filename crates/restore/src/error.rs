@@ -76,6 +76,10 @@ pub enum Error {
     )]
     UnusableBase { archive: String, why: String },
     #[error(
+        "another run began afresh in {0} meanwhile, so this one's work is not used; run it again"
+    )]
+    Overtaken(String),
+    #[error(
         "the archive failed ({0}); try again, or if it has lost a file, restore without --prepared \
          or run `hopwire prepare --afresh`"
     )]

@@ -44,6 +44,7 @@ pub fn prepare(
     let dated_id_window = cut.sources.settings().dated_id_window.unwrap_or(DATED_ID_WINDOW_DEFAULT);
     let latest = if afresh { None } else { bases.find(cut, hopwire_backup::Id::MAX)? };
     latest.iter().try_for_each(|it| it.check_window(dated_id_window))?;
+    let series = latest.as_ref().map(|it| it.series);
     let (previous, base) = latest.map(|it| (it.link, it.base)).unzip();
     let mut base = base.unwrap_or_else(|| Base { dated_id_window, ..Base::default() });
     let before = base.progress.transactions;
@@ -53,7 +54,7 @@ pub fn prepare(
             other => other,
         });
         base = Base { previous, ..advanced? };
-        bases.publish(&base)?;
+        bases.publish(&base, series)?;
     }
     Ok(Standing {
         through: cut.publish(id_of(base.through)),

@@ -92,7 +92,7 @@ impl Sources {
                 .max(kept.map(|it| it.receipt_retention)),
             dated_id_window: (disks.and_then(|it| it.dated_id_window))
                 .or(kept.and_then(|it| it.dated_id_window)),
-            tls: disks.is_some_and(|it| it.used_tls),
+            tls: disks.is_some_and(|it| it.used_tls) || kept.is_some_and(|it| it.tls),
             rehearsal: disks.is_some_and(|it| it.is_for_rehearsal),
         }
     }

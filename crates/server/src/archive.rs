@@ -24,6 +24,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
 use crate::config::{ArchiveUrl, ClusterId};
+use crate::downloads::{self, Downloads};
 use crate::tls;
 
 /// Short enough that a client, who waits 5 s by default, is told that the archive is at fault.
@@ -49,6 +50,8 @@ pub struct ObjectArchive {
     /// They are apart, since an archive that takes no uploads may still be read.
     reads: Breaker,
     uploads: Breaker,
+    /// Takes the place of `reads` in an archive that is [`Self::patient`].
+    downloads: Option<Downloads>,
 }
 
 /// A circuit breaker. While the last request to end has timed out or used up its retries, only the
@@ -136,7 +139,15 @@ impl ObjectArchive {
             has_answered: AtomicBool::new(false),
             reads: Breaker::new(GET_PATIENCE),
             uploads: Breaker::new(PUT_PATIENCE),
+            downloads: None,
         })
+    }
+
+    /// For a command that no client waits for, and that ends at its first error.
+    pub fn patient(mut self) -> Self {
+        self.downloads = Some(Downloads::repeated("the archive"));
+        self.uploads.patience = downloads::PATIENCE;
+        self
     }
 
     /// A name that begins with a slash has a cluster's id of its own. That is how a restored cluster
@@ -155,7 +166,10 @@ impl ObjectArchive {
 
     async fn fetch(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let (key, bytes) = (self.key(name), range.end - range.start);
-        let read = self.reads.request(bytes, self.store.get_range(&key, range)).await;
+        let read = match &self.downloads {
+            Some(downloads) => downloads.get(&*self.store, &key, Some(range)).await.map(|it| it.0),
+            None => self.reads.request(bytes, self.store.get_range(&key, range)).await,
+        };
         read.inspect(|_| self.has_answered.store(true, Relaxed))
     }
 

@@ -25,6 +25,7 @@ pub mod console;
 mod data_dir;
 mod descriptors;
 mod disk_space;
+mod downloads;
 mod error;
 mod frame;
 mod handle;
@@ -51,7 +52,9 @@ pub use hopwire_directory::{Protocols, SPOKEN, WallOffset};
 
 pub use api::error_codes;
 pub use archive::{ObjectArchive, open_s3};
-pub use data_dir::{Copies, DataDir, StoppedDir, found, holds_data, open_archive};
+pub use data_dir::{Copies, DataDir, StoppedDir, found, holds_data};
+pub use descriptors::raise_limit as allow_many_open_files;
+pub use downloads::Downloads;
 pub use error::NodeError;
 pub use observe::{OtlpEndpoint, TraceOptions};
 pub use peer::PROTOCOL;

@@ -46,6 +46,7 @@ pub struct Metrics {
     pub indexes_too_large: Gauge,
     pub watch_memory_bytes: Gauge,
     pub watchers: Gauge,
+    pub closed: Gauge,
     /// Left out while no backup has reported, since zero would read as healthy.
     pub backup_lag_ms: Mutex<Option<u64>>,
     sends: Sends,
@@ -81,6 +82,7 @@ impl Default for Metrics {
             indexes_too_large: Gauge::default(),
             watch_memory_bytes: Gauge::default(),
             watchers: Gauge::default(),
+            closed: Gauge::default(),
             backup_lag_ms: Mutex::default(),
             sends: Sends::default(),
         }
@@ -157,6 +159,7 @@ impl Metrics {
             ("indexes_too_large", "Shares dropped for lack of memory", &self.indexes_too_large),
             ("watch_memory_bytes", "Changes that are kept for watchers", &self.watch_memory_bytes),
             ("watchers", "Streams that this node serves", &self.watchers),
+            ("closed", "Whether the cluster refuses every send until it is opened", &self.closed),
         ] {
             registry.register(name, help, gauge.clone());
         }

@@ -8,13 +8,14 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hopwire_backup::{Bucket, ETag, Place, Put};
+use hopwire_server::Downloads;
 use hopwire_server::config::ArchiveUrl;
 use object_store::path::Path as Key;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{ObjectStore, PutMode, UpdateVersion};
 use tokio::runtime::{Builder, Runtime};
 
 const PATIENCE: Duration = Duration::from_secs(10);
-/// A request is also given the time that its bytes take at this rate.
+/// An upload is also given the time that its bytes take at this rate.
 const BYTES_PER_SECOND_MIN: f64 = 64e3;
 const REQUESTS_AT_ONCE: usize = 32;
 
@@ -32,20 +33,22 @@ impl Location {
     }
 
     /// Makes no request. The place owns a runtime, so drop its last clone outside async code.
-    pub fn open(&self) -> Result<Place> {
+    pub fn open(&self, downloads: Downloads) -> Result<Place> {
         let (url, bucket, prefix) = match &self.0 {
             ArchiveUrl::Folder(path) => return Ok(Place::folder(path)),
             url @ ArchiveUrl::S3 { bucket, prefix } => (url.to_string(), bucket, prefix),
         };
         let store = hopwire_server::open_s3(bucket).with_context(|| format!("cannot use {url}"))?;
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        Ok(Place::bucket(&url, Arc::new(S3 { store, prefix: Key::from(&**prefix), runtime })))
+        let prefix = Key::from(&**prefix);
+        Ok(Place::bucket(&url, Arc::new(S3 { store, prefix, downloads, runtime })))
     }
 }
 
 struct S3 {
     store: Box<dyn ObjectStore>,
     prefix: Key,
+    downloads: Downloads,
     runtime: Runtime,
 }
 
@@ -59,9 +62,8 @@ impl S3 {
     }
 
     async fn get(&self, name: &str) -> io::Result<(Bytes, ETag)> {
-        let found = request(0, self.store.get(&self.key(name))).await?;
-        let tag = e_tag(found.meta.e_tag.clone())?;
-        Ok((request(found.meta.size, found.bytes()).await?, tag))
+        let (contents, tag) = self.downloads.get(&*self.store, &self.key(name), None).await?;
+        Ok((contents, e_tag(tag)?))
     }
 
     async fn put(&self, put: &Put) -> io::Result<ETag> {

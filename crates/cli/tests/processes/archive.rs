@@ -71,6 +71,40 @@ impl S3 {
         command
     }
 
+    /// As [`Self::serve`], through a proxy that calls `meet` with each request line before it passes that on.
+    pub fn serve_through(
+        &self,
+        command: Command,
+        meet: impl Fn(&str) + Send + Sync + 'static,
+    ) -> Command {
+        use std::io::{Read, Write};
+        use std::net::{Shutdown, TcpListener, TcpStream};
+        let (proxy, mut command) = (TcpListener::bind("127.0.0.1:0").unwrap(), self.serve(command));
+        command.env("AWS_ENDPOINT", format!("http://{}", proxy.local_addr().unwrap()));
+        let (port, meet) = (self.port, std::sync::Arc::new(meet));
+        let relay = move |from: &TcpStream, to: &TcpStream| {
+            let ([mut from, mut to], meet) =
+                ([from, to].map(|it| it.try_clone().unwrap()), meet.clone());
+            std::thread::spawn(move || {
+                let mut buffer = vec![0; 1 << 16];
+                while let Ok(count @ 1..) = from.read(&mut buffer) {
+                    let text = String::from_utf8_lossy(&buffer[..count]);
+                    text.lines().take(1).filter(|it| it.ends_with(" HTTP/1.1")).for_each(&*meet);
+                    to.write_all(&buffer[..count])?;
+                }
+                to.shutdown(Shutdown::Both)
+            });
+        };
+        std::thread::spawn(move || {
+            for client in proxy.incoming().flatten() {
+                let server = TcpStream::connect(("127.0.0.1", port)).unwrap();
+                relay(&client, &server);
+                relay(&server, &client);
+            }
+        });
+        command
+    }
+
     fn objects(&self) -> Vec<PathBuf> {
         files_below(&self.bucket())
     }

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use hopwire_client::Client;
 use serde_json::Value;
 
 use crate::harness::{Background, TestCluster, copy_dir, eventually, packed, run};
@@ -79,4 +80,34 @@ async fn prometheus_fills_the_dashboard_and_alerts_when_nodes_die() {
         await_series(&format!("ALERTS{{alertname='{alert}', alertstate='firing'}}")).await;
     }
     await_series("hopwire_replica_problem{problem='leaderless'}").await;
+}
+
+async fn await_metric(node: &Client, name: &str, is_wanted: impl Fn(f64) -> bool) {
+    let shows_it = async || {
+        let metrics = node.metrics().await.ok()?;
+        let value = metrics.lines().find_map(|it| it.strip_prefix(name)?.trim().parse().ok());
+        value.filter(|&value| is_wanted(value))
+    };
+    eventually(name, shows_it).await;
+}
+
+#[tokio::test]
+async fn a_metric_shows_whether_the_cluster_is_closed() {
+    let cluster = TestCluster::start_small().await;
+    for (command, is_closed) in [("halt", true), ("open", false)] {
+        run(&mut cluster.hopwire([command, "--patience=90s"])).expect_code(0);
+        await_metric(&cluster.client, "hopwire_closed", |it| (it > 0.0) == is_closed).await;
+    }
+}
+
+#[tokio::test]
+async fn a_dead_backups_lag_grows_on_a_node_that_is_cut_off() {
+    const LAG: &str = "hopwire_backup_lag_seconds";
+    let (cluster, dir) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());
+    let mut follow = cluster.hopwire(["backup", "--follow", "--patience=90s", "--to"]);
+    let (follower, node) = (Background::start(follow.arg(dir.path())), cluster.client_of("west-1"));
+    await_metric(&node, LAG, |lag| lag < 5.0).await;
+    cluster.isolate(&["west-1"]).await;
+    drop(follower);
+    await_metric(&node, LAG, |lag| lag > 10.0).await;
 }

@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use hopwire_check::probe::{MODULE, OPEN, RUN};
 use hopwire_client::Client;
-use hopwire_local::files_under;
+use hopwire_local::{Shape, files_under};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -15,6 +17,9 @@ use crate::harness::{Ran, TestCluster, committed, copy_dir, eventually, hopwire,
 use crate::restoring::{
     assert_refused, digest, disks_in, lines_of, named_apart, restore, rewrite_backup, start_again,
 };
+
+const IN_S3: [&str; 5] =
+    ["--json", "--from", "s3://bucket/backup", "--archive", "s3://bucket/archive"];
 
 /// A backup, and the archive in which it is prepared.
 pub struct Places {
@@ -188,7 +193,7 @@ async fn a_base_that_is_missing_damaged_or_of_another_past_is_refused() {
 #[tokio::test]
 async fn a_backup_in_s3_is_prepared_and_restored_there() {
     let (s3, (cluster, acme)) = (S3::new().await, start().await);
-    let places = ["--json", "--from", "s3://bucket/backup", "--archive", "s3://bucket/archive"];
+    let places = IN_S3;
     for (key, added) in [("first", Some(3)), ("second", Some(1)), ("tail", None)] {
         pay(&acme, key).await;
         let backup = cluster.hopwire(["backup", "--patience=90s", "--to", places[2]]);
@@ -204,4 +209,95 @@ async fn a_backup_in_s3_is_prepared_and_restored_there() {
     let dir = tempfile::tempdir().unwrap();
     let mut restore = s3.serve(hopwire(["restore", "--prepared", "--dir"]));
     assert_eq!(run(restore.arg(dir.path()).args(places)).expect_code(0).json()["transactions"], 5);
+}
+
+/// Three transactions are prepared, and a fourth is only in the backup.
+async fn prepared_in_s3() -> S3 {
+    let (s3, (cluster, acme)) = (S3::new().await, start().await);
+    let first = pay(&acme, "first").await;
+    pay(&acme, "second").await;
+    run(&mut s3.serve(cluster.hopwire(["backup", "--patience=90s", "--to", IN_S3[2]])))
+        .expect_code(0);
+    run(s3.serve(hopwire(["prepare", "--at", &first])).args(IN_S3)).expect_code(0);
+    s3
+}
+
+/// The command's first request whose line has `text` is held up for as long as `meanwhile` runs.
+fn held_up(
+    s3: &S3,
+    command: &str,
+    text: &'static str,
+    meanwhile: impl Fn() + Send + Sync + 'static,
+) -> Command {
+    let has_met = AtomicBool::new(false);
+    s3.serve_through(hopwire([command].iter().chain(&IN_S3)), move |line| {
+        if line.contains(text) && !has_met.swap(true, Ordering::Relaxed) {
+            meanwhile();
+        }
+    })
+}
+
+#[tokio::test]
+async fn a_run_that_ends_after_one_that_began_afresh_does_not_bring_back_the_old_base() {
+    let s3 = prepared_in_s3().await;
+    let mut old = files_under(&s3.bucket().join("archive")).unwrap();
+    old.retain(|path| path.to_string_lossy().contains("/controller-"));
+    let afresh = std::sync::Mutex::new(s3.serve(hopwire(["prepare", "--afresh"])));
+    let overtake = move || drop(run(afresh.lock().unwrap().args(IN_S3)).expect_code(0));
+    run(&mut held_up(&s3, "prepare", "PUT ", overtake)).expect_code(1).expect_text("began afresh");
+
+    assert!(!old.is_empty());
+    old.iter().for_each(|path| fs::remove_file(path).unwrap());
+    let archive = s3.bucket().join("archive");
+    let flags = ["--prepared", "--from", IN_S3[2], "--archive", archive.to_str().unwrap(), "--dir"];
+    let dir = tempfile::tempdir().unwrap();
+    run(s3.serve(hopwire(["restore"])).args(flags).arg(dir.path())).expect_code(0);
+    let restored = TestCluster::start_restored(dir).await;
+    run(&mut restored.hopwire(["audit", "--patience=90s"])).expect_code(0);
+}
+
+#[tokio::test]
+async fn a_restore_asks_again_for_what_the_backup_or_the_archive_leaves_unanswered() {
+    let s3 = prepared_in_s3().await;
+    for object in ["/history/", "/index-"] {
+        let dir = tempfile::tempdir().unwrap();
+        let mut restore = held_up(&s3, "restore", object, || {
+            loop {
+                std::thread::park()
+            }
+        });
+        let ran = run(restore.args(["--prepared", "--dir"]).arg(dir.path())).expect_code(0);
+        assert_eq!(ran.expect_text("trying again").json()["transactions"], 4);
+    }
+}
+
+#[tokio::test]
+async fn a_base_fits_another_backup_that_saw_a_split_at_another_time() {
+    let ((cluster, acme), mut early, mut late) = (start().await, Places::new(), Places::new());
+    early.back_up(&cluster);
+    run(&mut cluster.hopwire(["split", "0", "--patience=90s"])).expect_code(0);
+    pay(&acme, "first").await;
+    for places in [&early, &late] {
+        places.back_up(&cluster);
+        places.prepare(&[]).expect_code(0);
+    }
+    pay(&acme, "tail").await;
+    std::mem::swap(&mut early.archive, &mut late.archive);
+    for places in [&early, &late] {
+        places.back_up(&cluster);
+        assert_eq!(restore(&[], &places.flags()).report["transactions"], 4);
+    }
+}
+
+#[tokio::test]
+async fn a_restore_from_a_backup_alone_keeps_tls_unless_told_not_to() {
+    let cluster = TestCluster::start_shaped(Shape { tls: true, ..packed(1) }).await;
+    let places = Places::new();
+    let mut backup = cluster.hopwire(["backup", "--patience=90s", "--to", &places.backup]);
+    run(backup.env("HOPWIRE_CA", cluster.folder().keys().authority())).expect_code(0);
+    for (flags, has_tls) in [(&[][..], true), (&["--no-tls"], false)] {
+        let restored = restore(&[], &[&["--from", &places.backup], flags].concat());
+        let config = fs::read_to_string(restored.dir.path().join("cluster.toml")).unwrap();
+        assert_eq!(config.contains("https://"), has_tls);
+    }
 }

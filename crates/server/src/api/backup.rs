@@ -2,9 +2,6 @@
 //!
 //! Identifiers here are the bare ones that are stored. Each answer names the cluster instead.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
@@ -13,9 +10,10 @@ use hopwire_backup::{
     Program, Quota, Report, Role, Settings, Token,
 };
 use hopwire_directory::{Catalog, Credential, QuotaSettings};
-use hopwire_model::{self as model, ControllerId, HistoryId, Key, Layout, Rfc3339, Time};
+use hopwire_model::{self as model, ControllerId, HistoryId, Key, Layout, Moment, Rfc3339, Time};
 use hopwire_protocol::{Found, Query, Scan};
 use http::header;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -23,6 +21,7 @@ use super::input::{self, InQuery, Timeout};
 use super::problem::Code;
 use super::reading::Reading;
 use super::{Api, Reply, Shared, catalog, feed, ok};
+use crate::clock;
 
 /// Entries and records have been encoded in the same way since this `FORMAT`.
 const ITEM_ENCODING: u32 = 17;
@@ -43,9 +42,9 @@ pub struct PageWanted {
     at: Option<Id>,
 }
 
-/// The time of the latest cut that a follower has reported to this process, or zero.
+/// The time of the latest cut that a follower has reported to this process, and when it first did.
 #[derive(Default)]
-pub struct Reported(AtomicU64);
+pub struct Reported(Mutex<Option<(Time, Moment)>>);
 
 /// How far the most advanced `hopwire backup --follow` has come.
 #[derive(Serialize, ToSchema)]
@@ -59,9 +58,10 @@ pub struct BackupView {
 
 impl BackupView {
     pub fn of(api: &Api) -> Option<Self> {
-        let time = Time(api.backup.0.load(Relaxed));
-        let lag_ms = api.node.said_time().since(time).as_millis() as u64;
-        (time > Time(0)).then_some(Self { time: Rfc3339(time), lag_ms })
+        let (time, reported_at) = (*api.backup.0.lock())?;
+        // The cluster's time stands still on a node that is cut off, and the lag must not.
+        let lag = api.node.said_time().since(time).max(clock::now().since(reported_at));
+        Some(Self { time: Rfc3339(time), lag_ms: lag.as_millis() as u64 })
     }
 }
 
@@ -100,7 +100,11 @@ pub async fn note_cut(State(api): Shared, body: Body) -> Reply {
         return Err(Code::InvalidArguments.because("that is a backup of another cluster"));
     }
     // A cut in the future would hide a dead backup until then.
-    api.backup.0.fetch_max(report.cut.time().min(api.node.said_time().0), Relaxed);
+    let time = Time(report.cut.time()).min(api.node.said_time());
+    let mut latest = api.backup.0.lock();
+    if time > latest.map_or(Time(0), |(time, _)| time) {
+        *latest = Some((time, clock::now()));
+    }
     ok(&report)
 }
 
@@ -172,6 +176,7 @@ fn settings(api: &Api, catalog: &Catalog) -> Settings {
         receipt_retention: api.config.receipt_retention,
         founding_token: Hash(api.config.operator_token_hash.0),
         dated_id_window: Some(api.config.dated_id_window),
+        tls: api.config.uses_tls(),
     }
 }
 

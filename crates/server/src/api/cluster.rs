@@ -91,6 +91,7 @@ pub async fn metrics(State(api): Shared) -> Reply {
     let over = short.iter().filter(|it| it.stored_bytes >= it.quota_bytes).count();
     metrics.members_short_of_storage.set(short.len() as i64);
     metrics.members_out_of_storage.set(over as i64);
+    metrics.closed.set(catalog.is_closed().into());
     *metrics.backup_lag_ms.lock() = BackupView::of(&api).map(|backup| backup.lag_ms);
     text(OPEN_METRICS, metrics.render(&api.node.status().await, catalog.placement()))
 }

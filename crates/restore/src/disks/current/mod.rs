@@ -10,13 +10,14 @@ mod votes;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use hopwire_backup::{ClusterId, Hash, Id, Identity, KeySpace};
 use hopwire_directory::{Catalog, StoppedDirectory};
 use hopwire_format12::Error::{self as DiskError, Damaged, OtherCluster};
 use hopwire_model::{ControllerId, GroupId, Placement};
 use hopwire_server::config::ClusterConfig;
-use hopwire_server::{StoppedDir, open_archive};
+use hopwire_server::{ObjectArchive, StoppedDir};
 use hopwire_storage::Options;
 use rayon::prelude::*;
 
@@ -122,10 +123,12 @@ fn read_groups(
     salvage: bool,
     damage: &mut Vec<DiskError>,
 ) -> Result<BTreeMap<GroupId, Group>> {
-    let archive =
-        config.map(|(config, folder)| open_archive(config, folder).map_err(unreadable(folder)));
+    let archive = config.and_then(|(config, folder)| {
+        let archive = ObjectArchive::open(&config.archive.as_ref()?.url, folder, config.cluster_id);
+        Some(archive.map_err(unreadable(folder)))
+    });
     let options = Options {
-        bucket: archive.transpose()?.flatten(),
+        bucket: archive.transpose()?.map(|archive| Arc::new(archive.patient()) as _),
         memory_bytes: MEMORY_BYTES,
         open_files: OPEN_FILES,
         reads_block: true,
