@@ -92,6 +92,15 @@ def test_the_default_of_a_field_that_was_renamed_is_not_passed_off_as_its_value(
         typed._decoded(Account, {"is_frozen": True}, None)
 
 
+def test_an_earlier_versions_result_may_lack_a_member_that_has_a_default() -> None:
+    @dataclass
+    class Paid:
+        left: int
+        fee: int | None = None
+
+    assert typed._decoded(Paid, {"left": 90}, None) == Paid(left=90)
+
+
 @pytest.mark.xfail(strict=True, raises=typed.OutOfDate, reason="journal/bug-year-0-in-python.md")
 def test_a_time_in_the_year_0_is_not_blamed_on_the_generated_types() -> None:
     typed._decoded(datetime, "0000-12-31T23:00:00.000Z", None)

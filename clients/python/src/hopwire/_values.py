@@ -71,11 +71,14 @@ def decode(annotation: Any, value: Any) -> Any:
 
 
 def _members(record: Any, value: dict[str, Any]) -> Iterator[tuple[str, Any]]:
-    for member in dataclasses.fields(record):
-        # A node writes every member. Defaults are only for making arguments.
-        if _name(member) not in value:
+    """An earlier version lacks later members. But beside an unknown one, it may be a renaming."""
+    members = dataclasses.fields(record)
+    has_unknown = not value.keys() <= set(map(_name, members))
+    for member in members:
+        if _name(member) in value:
+            yield member.name, decode(member.type, value[_name(member)])
+        elif has_unknown or member.default is member.default_factory is dataclasses.MISSING:
             raise ValueError(f"{_name(member)} is missing")
-        yield member.name, decode(member.type, value[_name(member)])
 
 
 def _name(member: dataclasses.Field[Any]) -> str:
