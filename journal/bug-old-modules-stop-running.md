@@ -41,7 +41,6 @@ recursion with over 128 operands in a frame may be a little less deep than it wa
 
 **Test.** `crates/vm/tests/vm/released_rules.rs`. Its first five failed before, and the last is expected to fail. `metering.rs` pins the new prices to the unit, as it did the old.
 
-`lane::a_flood_on_one_cell_is_shed…` was replaced. A lane's capacity is in fuel, so new prices can change which sends share a batch, and its last three answers came 501 ms after the flood, where it waited 500.
-That wait [was already known](a-transactions-cpu.md) to be shorter than a send that just misses a batch takes. It gave the first send 900 ms and the last 500. Each now has their mean, 700 ms. The longest takes 615.
+A lane's capacity is in fuel, so the new prices moved its batches, and [a test that had passed by chance](bug-lane-drains-late.md) failed.
 
 **Cost.** A module's fuel buys eight times the copying: up to 3.2 GB in a transaction, as in `89f71486`. A very large module now deploys and runs slowly, where it was refused.

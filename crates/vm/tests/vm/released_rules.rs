@@ -66,6 +66,21 @@ fn it_runs_however_long_it_would_take_to_compile() {
     assert_commits(&r#"(import "hopwire" "now" (func (result i64)))"#.repeat(70), "");
 }
 
+#[test]
+fn what_would_take_too_long_never_reaches_the_compiler() {
+    let loops = |depth| format!("{}{}", "loop ".repeat(depth), "end ".repeat(depth));
+    for (place, code, is_quick) in [
+        ("OTHER", "(func)".repeat(60_000), false),
+        ("BODY", "(call $entry)".repeat(60_000), false),
+        ("BODY", loops(33), false),
+        ("BODY", loops(32), true),
+    ] {
+        let module = crate::hostile::module(&[(place, &code)]);
+        hopwire_vm::inspect(&module).unwrap();
+        assert_eq!(hopwire_vm::is_compiled(&module), is_quick, "{code:.40}");
+    }
+}
+
 /// See `journal/bug-old-modules-stop-running.md`.
 #[test]
 #[should_panic(expected = "multi-value")]

@@ -1,6 +1,7 @@
 //! Transactions that meet a conflict, on a calm cluster.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hopwire_check::probe;
 use hopwire_model::Layout;
@@ -106,35 +107,54 @@ fn a_query_that_travels_for_longer_than_a_vote_may_take_still_commits_beside_pay
     assert_eq!(world.coverage().times(Counter::RanAtSnapshot), 1);
 }
 
-#[test]
-fn a_flood_on_one_cell_is_shed_and_another_hot_cell_is_not() {
+/// Five sends a millisecond. Returns how long each had waited, and when it was answered after the flood's end.
+fn flood_one_cell(sends: usize) -> Vec<(Duration, Duration)> {
     let mut plan = Plan::ordinary(1, 3);
     plan.limits.lane.capacity = 2_000_000;
     let mut world = stage_planned(plan);
     let [flooded, other, _] = open_cells(&mut world);
-    let (mut notices, mut deadlines) = (Vec::new(), BTreeMap::new());
-    let mut numbers = 0..2_000;
-    while !(numbers.is_empty() && deadlines.is_empty()) {
-        if let Some(number) = numbers.next() {
+    let end = world.now() + ms(1) / 5 * sends as u32;
+    let (mut sent, mut waits, mut shed) = (BTreeMap::new(), Vec::new(), 0);
+    for number in 0..sends + 5_000 {
+        if number < sends {
             let cell = if number % 50 == 0 { &other } else { &flooded };
             let ticket = world.request(DIRECTORY[number % 3], append(&[cell], &number.to_string()));
-            deadlines.insert(ticket.unwrap(), world.now() + ms(700));
+            sent.insert(ticket.unwrap(), world.now());
         }
         for notice in world.run_for(ms(1) / 5) {
-            if let Notice::Answered(ticket, _) = &notice {
-                deadlines.remove(ticket);
-            }
-            notices.push(notice);
+            let Notice::Answered(ticket, answer) = notice else { panic!("{notice:?}") };
+            let is_shed =
+                matches!(answer, Answer::Failed(Failure::Contended(it)) if it.as_str() == flooded);
+            shed += usize::from(is_shed);
+            waits.push((
+                world.now() - sent.remove(&ticket).unwrap(),
+                world.now().saturating_sub(end),
+            ));
         }
-        assert!(deadlines.values().all(|&due| world.now() < due), "a send has waited for 700 ms");
     }
-    let shed = notices.iter().filter(|notice| match notice {
-        Notice::Answered(_, Answer::Failed(Failure::Contended(cell))) => cell.as_str() == flooded,
-        _ => false,
-    });
-    let (answered, shed) = (notices.len(), shed.count());
-    assert!(answered == 2_000 && (100..1_900).contains(&shed), "{shed} of {answered} were shed");
-    assert_eq!(history(&mut world, &other).len(), 41);
+    assert!(
+        sent.is_empty() && (100..sends - 100).contains(&shed),
+        "{shed} of {} were shed",
+        waits.len()
+    );
+    assert_eq!(history(&mut world, &other).len(), 1 + sends.div_ceil(50));
+    waits
+}
+
+#[test]
+fn a_flood_on_one_cell_is_shed_and_another_hot_cell_is_not() {
+    let longest = flood_one_cell(2_000).into_iter().map(|(wait, _)| wait).max().unwrap();
+    assert!(longest < ms(700), "a send waited for {longest:?}");
+}
+
+/// Open: see journal/bug-lane-drains-late.md. It depends on where among the batches the flood ends.
+#[test]
+#[should_panic(expected = "after the flood")]
+fn a_lane_has_answered_all_within_half_a_second_of_a_floods_end() {
+    for sends in (2_000..3_000).step_by(25) {
+        let last = flood_one_cell(sends).into_iter().map(|(_, after)| after).max().unwrap();
+        assert!(last <= ms(500), "an answer came {last:?} after the flood");
+    }
 }
 
 /// On short links each is answered so soon that the next follows it as closely as in a flood.
