@@ -49,7 +49,7 @@ judged even if the feed never finishes.
 
 ## What it missed, and the second version
 
-The first version passed on commits that [give wrong answers](../docs/known-issues.md#do-not-use-these-commits). Its one
+The first version passed on commits that [give wrong answers](../docs/upgrading.md#do-not-use-these-commits). Its one
 kind of object never returned to an earlier state, its versions differed only in a number, it compared `now()`
 with nothing but a timer, it damaged one stopped replica at a time, and it left monotonic clocks alone. A judge
 can only be as good as what the clients provoke. So a second author, who had not seen the implementation either,

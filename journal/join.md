@@ -56,7 +56,7 @@ and both collapsed, so it compares nothing.
 - [Two transactions that each need the other's object](join-stalls.md) can take about 584 ms, if both lose their first votes. Their test allows 520, and does not meet that case.
 - With fewer than five nodes the directory has three replicas, and [two forgetful disks of those](trying-to-break-the-mends.md) are noticed only by what the nodes remember.
 
-Each entry ends with what is left of its package, and [the known issues](../docs/known-issues.md) list what a user can meet.
+Each entry ends with what is left of its package, and [the known issues](../README.md#known-issues) list what a user can meet.
 
 ## How it ended
 
