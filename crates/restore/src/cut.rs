@@ -158,17 +158,19 @@ impl<'a> Cut<'a> {
         self.sources.disks.as_ref().map_or(0, |disks| disks.time_ceiling)
     }
 
-    /// Which receipts of the objects with these keys had expired at the cut, or fewer.
+    /// Which receipts of the objects with these keys had expired at the cut that users are given, or
+    /// fewer. They resend all that is above it, however long the old cluster worked on.
     pub(crate) fn expiry(&self, keys: KeyRange) -> Expiry {
+        let cut = self.sure_through();
         // Slots say nothing of today's keys, so each new controller has objects of every old one.
         let keys = if self.sources.key_space == KeySpace::Hashed { keys } else { KeyRange::ALL };
         let expiry_of = |share: usize, part: KeyRange| {
             let on_disk = disk(self.sources, share).map(|Holding { expiry, .. }| {
                 // They were kept for that long at least, so no more than this can have gone by the cut.
-                let latest = self.at.time().saturating_sub(expiry.expired_under.as_nanos() as u64);
+                let latest = cut.time().saturating_sub(expiry.expired_under.as_nanos() as u64);
                 Expiry { expired_before: expiry.expired_before.min(latest), ..*expiry }
             });
-            let copied = self.sources.copied(part).map(|range| range.expiry_at(self.at));
+            let copied = self.sources.copied(part).map(|range| range.expiry_at(cut));
             copied.chain(on_disk).max_by_key(|expiry| expiry.expired_before).unwrap_or_default()
         };
         let parts = (0..self.sources.shares.len())

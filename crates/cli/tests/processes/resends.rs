@@ -13,9 +13,9 @@ use hopwire_local::Shape;
 use serde_json::{Value, json};
 
 use crate::audits::audit;
-use crate::harness::{Background, TestCluster, committed, compile, eventually};
+use crate::harness::{Background, TestCluster, committed, compile, copy_dir, eventually, run};
 use crate::members::client_for;
-use crate::restoring::restore;
+use crate::restoring::{digest, disks_in, named_apart, restore, start_again};
 
 const TILL: &str = "till:t";
 const PAY: &str = r#"@message("members") pay(cents: i64, fee: i64 = 0): i64 {
@@ -166,23 +166,59 @@ async fn a_key_is_the_same_in_either_http_and_in_a_path() {
     assert_eq!(cluster.field(&payer, "balance").await, 10);
 }
 
-#[tokio::test]
-async fn a_key_is_kept_for_the_configured_retention_and_not_for_the_default() {
-    let cluster = TestCluster::start_small().await;
+const RETENTION: Duration = Duration::from_secs(60);
+
+async fn shorten_the_retention(cluster: &TestCluster) {
     cluster.kill_all();
     let mut config = cluster.folder().config().unwrap().unwrap();
-    config.receipt_retention = Duration::from_secs(60);
+    config.receipt_retention = RETENTION;
     config.save(&cluster.folder().config_path()).unwrap();
     cluster.names().iter().for_each(|name| cluster.restart(name).unwrap());
     cluster.wait_ready().await.unwrap();
+}
 
+/// `eventually` alone has not the patience.
+async fn await_expiry(client: &Client, object: &str, key: &str) {
+    tokio::time::sleep(RETENTION / 2).await;
+    let is_gone = async || client.receipt(object, key).await.unwrap().is_none().then_some(());
+    eventually("its expiry", is_gone).await;
+}
+
+/// Controller 0's disks end more than a retention before the others', and so does the cut.
+#[tokio::test]
+async fn the_resend_that_a_restore_asks_for_finds_its_receipt_however_old_the_cut() {
+    let (cluster, old) =
+        (TestCluster::start_shaped(named_apart(2)).await, tempfile::tempdir().unwrap());
+    shorten_the_retention(&cluster).await;
+    digest(&cluster, &[]);
+    cluster.kill_all();
+    copy_dir(cluster.folder().path(), old.path());
+    start_again(&cluster).await;
+    let account = cluster.id_on(1, "account:a").await;
+    let open = async |client: &Client| {
+        committed(client.send_with_key(&account, "open", &json!({"balance": 1}), "key").await)
+    };
+    let first = open(&cluster.client).await;
+    await_expiry(&cluster.client, &account, "key").await;
+    cluster.kill_all();
+
+    let mut disks = disks_in(old.path(), |name| name.starts_with("c0"));
+    disks.extend(disks_in(cluster.folder().path(), |name| name.starts_with("c1")));
+    let restored = restore(&disks, &[]);
+    assert!(restored.cut() < first.history_id.as_str(), "{}", restored.report);
+    let new = cluster.start_another(restored.dir).await;
+    run(&mut new.hopwire(["open"])).expect_code(0);
+    assert!(open(&new.client).await.from_receipt);
+}
+
+#[tokio::test]
+async fn a_key_is_kept_for_the_configured_retention_and_not_for_the_default() {
+    let cluster = TestCluster::start_small().await;
+    shorten_the_retention(&cluster).await;
     let (client, sent) = (&cluster.client, Instant::now());
     committed(client.send_with_key("account:a", "open", &json!({"balance": 1}), "key").await);
-    tokio::time::sleep(Duration::from_secs(30)).await;
-    let is_gone =
-        async || client.receipt("account:a", "key").await.unwrap().is_none().then_some(());
-    eventually("its expiry", is_gone).await;
-    assert!(sent.elapsed() >= config.receipt_retention);
+    await_expiry(client, "account:a", "key").await;
+    assert!(sent.elapsed() >= RETENTION);
 
     // History does not show that it has expired, so a backup has to say so.
     let backup = tempfile::tempdir().unwrap();
