@@ -128,6 +128,16 @@ impl<S: Store> Replica<S> {
         Ok(Some(Receipt { history_id, record }))
     }
 
+    /// A time before which no send of this key was applied. `None` if one has been, however long ago.
+    pub fn unused_before(
+        &mut self,
+        key: ReceiptKey,
+        out: &mut Outputs,
+    ) -> Result<Option<Time>, Halt> {
+        let is_used = self.ask_store(out, |it| it.store.has_ever_had_receipt(key))?;
+        Ok((!is_used).then(|| self.state.retention().noted_before()))
+    }
+
     /// Whether a send of that `age`, which finds no receipt, may yet have been applied.
     pub fn may_have_forgotten(&self, sent: Sent, age: Duration, view: &View) -> bool {
         self.state.retention().may_have_forgotten(sent, age, view)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopwire_controller::{Halt, Replica};
 use hopwire_gateway::prepare_ahead;
 use hopwire_lane::Reservation;
-use hopwire_model::{Call, Caller, ControllerId, NodeId, REPLICAS, Role, Store, Time};
+use hopwire_model::{Call, Caller, ControllerId, NodeId, REPLICAS, ReceiptKey, Role, Store, Time};
 use hopwire_protocol::{
     Counter, Ending, Failure, Job, Journey, Message, Receipt, Run, RunResult, Stay,
 };
@@ -154,20 +154,35 @@ fn proceed(
     Err(0)
 }
 
-fn receipt_of(
-    call: &Call,
-    time: Time,
+/// Where the receipt of `call` may be.
+fn receipt_keys(call: &Call, view: &View) -> impl Iterator<Item = ReceiptKey> + Clone + use<> {
+    // Only a restore brings a key with its quotes, so neither a vote nor a lane need look for one.
+    let is_restored = !view.catalog().eras().is_empty();
+    [call.receipt_key()].into_iter().chain(is_restored.then(|| call.quoted_receipt_key()).flatten())
+}
+
+/// For a send: `Some` if its key has been used, so that it must not run.
+fn look_up_key(
+    Run { invocation, journey, .. }: &mut Run,
     replica: &mut Replica<impl Store>,
     view: &View,
     out: &mut Outputs,
-) -> Result<Option<Receipt>, Halt> {
-    match replica.receipt(call.receipt_key(), time, view, out)? {
-        // Only a restore brings such a receipt, so neither a vote nor a lane need look for one.
-        None if !view.catalog().eras().is_empty() => {
-            call.quoted_receipt_key().map_or(Ok(None), |key| replica.receipt(key, time, view, out))
+) -> Result<Option<Start>, Halt> {
+    let keys = receipt_keys(&invocation.call, view);
+    for key in keys.clone() {
+        if let Some(receipt) = replica.receipt(key, invocation.time, view, out)? {
+            return Ok(Some(Start::Settled(Box::new(receipt))));
         }
-        found => Ok(found),
     }
+    // With no date it may be of any age, and a copy of a dated send whose receipt has expired.
+    for key in keys.filter(|_| journey.is_undated) {
+        let Some(time) = replica.unused_before(key, out)? else {
+            return Ok(Some(Start::End(Ending::TurnedAway(Failure::KeyExpired).into())));
+        };
+        // This replica may be far behind. The vote answers for the rest, as for a resend in doubt.
+        journey.sent.doubt_after = Some(journey.sent.doubt_after.map_or(time, |it| it.min(time)));
+    }
+    Ok(None)
 }
 
 fn start(
@@ -189,9 +204,9 @@ fn start(
     }
     // A snapshot transaction is itself the receipt under way.
     if run.journey.cut.is_none()
-        && let Some(receipt) = receipt_of(call, run.invocation.time, replica, view, out)?
+        && let Some(used) = look_up_key(run, replica, view, out)?
     {
-        return Ok(Start::Settled(Box::new(receipt)));
+        return Ok(used);
     }
     // The vote is what keeps an old send out. This spares it one, and leaves every send half of the
     // grace, so that no client can fell a lane's batches by the date that it gives.

@@ -27,10 +27,12 @@ pub enum FileKind {
     Tombstones,
     /// The same, of those with dated ids. It is dropped once none of them could be created.
     DatedTombstones,
+    /// A sorted run of short hashes of the keys in `Receipts`. It is never dropped, and no vote reads it.
+    UsedKeys,
 }
 
 impl FileKind {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Segment,
         Self::Index,
         Self::Heads,
@@ -38,14 +40,16 @@ impl FileKind {
         Self::LastingReceipts,
         Self::Tombstones,
         Self::DatedTombstones,
+        Self::UsedKeys,
     ];
     /// Each sealed segment adds one run of each of these, and runs are merged.
-    pub const RUNS: [Self; 5] = [
+    pub const RUNS: [Self; 6] = [
         Self::Heads,
         Self::Receipts,
         Self::LastingReceipts,
         Self::Tombstones,
         Self::DatedTombstones,
+        Self::UsedKeys,
     ];
 }
 
@@ -78,6 +82,7 @@ impl fmt::Display for FileId {
             FileKind::LastingReceipts => write!(f, "lasting-{first}-{end}"),
             FileKind::Tombstones => write!(f, "tombstones-{first}-{end}"),
             FileKind::DatedTombstones => write!(f, "dated-{first}-{end}"),
+            FileKind::UsedKeys => write!(f, "used-{first}-{end}"),
         }
     }
 }

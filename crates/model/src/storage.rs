@@ -126,6 +126,10 @@ pub trait Archive {
     /// Whether [`Self::receipt`] would find one. This is never pending.
     fn has_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool>;
 
+    /// Whether any record has this key, even one whose receipt has expired. That goes by a short hash,
+    /// so it may err toward true, by one chance in 2^64 for each record. May be pending.
+    fn has_ever_had_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool>;
+
     /// A command for the leader to log, if one is due. It is not offered again for a while.
     fn upkeep_due(&mut self, now: Moment) -> Option<Upkeep>;
 

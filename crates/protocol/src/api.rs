@@ -99,6 +99,11 @@ pub enum Failure {
     Damaged(ControllerId),
     #[error("the cluster is closed until its operator runs `hopwire open`; send again later")]
     Closed,
+    #[error(
+        "this key was used before and its receipt has expired, and a send with no date may be a \
+         late copy; look in the object's history, or choose a new key for a new request"
+    )]
+    KeyExpired,
 }
 
 /// Why the program in force cannot take a call.

@@ -9,6 +9,7 @@
 //!   index-A-B             a closed index: the same, for every object that lived in that period
 //!   receipts-A-B          where the records of those segments lie
 //!   lasting-A-B           the same for sends with no date, which are kept for good
+//!   used-A-B              a short hash of each key in `receipts`, which is kept for good
 //!   tombstones-A-B        the objects that they destroyed
 //!   dated-A-B             the same for dated ids, until their windows have closed
 //!   incoming-*            files of a peer's checkpoint, on their way

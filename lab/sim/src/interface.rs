@@ -145,7 +145,7 @@ fn failed(failure: &Failure) -> (u16, Value) {
             problem(503, "aborted", "unreachable")
         }
         Failure::ArchiveUnavailable(_) => problem(503, "aborted", "archive_unavailable"),
-        Failure::TooOld => problem(429, "aborted", "too_old"),
+        Failure::TooOld | Failure::KeyExpired => problem(429, "aborted", "too_old"),
         Failure::Unknown => problem(504, "unknown", "undecided"),
         Failure::KeyReused => problem(409, "rejected", "key_reused"),
         Failure::Misfit(misfit) if **misfit == Misfit::Forbidden => {

@@ -92,7 +92,8 @@ impl Retention {
         self.noted_before().max(complete_before) > self.expired_before
     }
 
-    fn noted_before(&self) -> Time {
+    /// Every receipt from before this time is here, or has expired.
+    pub fn noted_before(&self) -> Time {
         self.notes.back().map_or(self.expired_before, |&(_, time)| time)
     }
 }

@@ -236,7 +236,7 @@ impl Times {
             false => (!is_dated_beyond(call, time)).then_some(after.min(time)),
         });
         let doubt_after = given.and_then(|sent| sent.doubt_after);
-        (Sent { after: believed.unwrap_or(came), doubt_after }, believed.is_none())
+        (Sent { after: believed.unwrap_or(time), doubt_after }, believed.is_none())
     }
 
     /// A run has finished, at this time.

@@ -266,7 +266,7 @@ impl From<Failure> for Problem {
                 Code::ArchiveUnavailable.because(&failure).at(Some(*controller))
             }
             Failure::NoClock | Failure::OutOfDate => Code::Unreachable.because(failure).at(None),
-            Failure::TooOld => Code::TooOld.because(failure),
+            Failure::TooOld | Failure::KeyExpired => Code::TooOld.because(failure),
             Failure::Overloaded(by) | Failure::OverMemoryShare(by) => {
                 Code::Overloaded.because(&failure).or_at(|| *by)
             }

@@ -96,7 +96,10 @@ impl Stored {
     /// Reads the contents and the filter of a sorted file into memory, as far as they are sound.
     pub fn loaded(mut self, found: &mut Vec<Damage>) -> StoreResult<Self> {
         self.resident = None;
-        let Some(contents) = noting_damage(self.read_contents(), found)? else { return Ok(self) };
+        let contents = noting_damage(self.read_contents(), found)?;
+        let Some(contents) = contents.filter(|_| self.description.has_filter()) else {
+            return Ok(self);
+        };
         let blocks = contents.guide.fences.pages()..contents.blocks.len();
         let bytes = |number: usize| contents.blocks[number].plain_length as usize;
         let mut filter = Filter::with_room_for(blocks.clone().map(bytes).sum());

@@ -15,6 +15,8 @@ use crate::fs::File;
 
 /// A run of so many segments stays long enough to be worth compressing.
 const LASTING_SEGMENTS: usize = 16;
+/// Runs of used keys grow long, so their pages are so many times the usual size.
+const USED_KEYS_STRETCH: usize = 8;
 const WRITE_BYTES: usize = 256 << 10;
 /// A walk reads so many pages at once.
 const READ_AHEAD_PAGES: usize = 16;
@@ -42,6 +44,11 @@ impl Writer {
             FileKind::Tombstones => description.id.segments().len() >= LASTING_SEGMENTS,
             _ => false,
         };
+        let stretch = match description.id.kind {
+            FileKind::UsedKeys => USED_KEYS_STRETCH,
+            _ if compresses => 2,
+            _ => 1,
+        };
         Ok(Self {
             description,
             folder: folder.clone(),
@@ -50,7 +57,7 @@ impl Writer {
             contents: Contents::default(),
             probes: Vec::new(),
             page: Vec::new(),
-            page_bytes: folder.node.options.page_bytes * if compresses { 2 } else { 1 },
+            page_bytes: folder.node.options.page_bytes * stretch,
             compresses,
             unwritten: Vec::new(),
             written: 0,
@@ -62,7 +69,10 @@ impl Writer {
         if self.page.is_empty() {
             self.contents.guide.fences.push(key);
         }
-        self.probes.push(Probe::of(key));
+        self.description.keys += 1;
+        if self.description.has_filter() {
+            self.probes.push(Probe::of(key));
+        }
         page::push(key, value, &mut self.page);
         if self.page.len() >= self.page_bytes { self.end_page() } else { Ok(()) }
     }
@@ -89,12 +99,12 @@ impl Writer {
 
         let Self { mut description, folder, name, file, mut contents, .. } = self;
         contents.blocks.shrink_to_fit();
-        description.keys = self.probes.len() as u64;
         description.plain_bytes = contents.blocks.iter().map(|it| u64::from(it.plain_length)).sum();
         description.digest = contents.digest();
         let held = Some(folder.node.descriptors.hold(file));
         let local = Some(Local { name, contents: Some(extent), held });
-        let resident = Some(Resident::new(Arc::new(contents), filter, &folder));
+        let resident =
+            description.has_filter().then(|| Resident::new(Arc::new(contents), filter, &folder));
         Ok(Stored { description, folder, local, resident }.held_if_room())
     }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hopwire_model::encoding::{decode, encode};
-use hopwire_model::{Archived, Digest, Extent, FileId, HistoryId};
+use hopwire_model::{Archived, Digest, Extent, FileId, FileKind, HistoryId};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 use zstd::bulk::{Compressor, Decompressor};
@@ -194,5 +194,10 @@ impl Description {
     pub fn new(id: FileId, span: Span) -> Self {
         let digest = Digest::default();
         Self { id, span, keys: 0, plain_bytes: 0, digest, lists: None, archived: None }
+    }
+
+    /// For a sorted file. Used keys add up for ever, so nothing of theirs may stay in memory.
+    pub fn has_filter(&self) -> bool {
+        self.id.kind != FileKind::UsedKeys
     }
 }

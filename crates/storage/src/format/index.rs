@@ -1,7 +1,7 @@
 //! The values of the sorted files.
 
 use hopwire_model::encoding::encode_into;
-use hopwire_model::{FileKind, ObjectId, Revision, Seq, StoreResult, Time};
+use hopwire_model::{FileKind, ObjectId, ReceiptKey, Revision, Seq, StoreResult, Time};
 use serde::{Deserialize, Serialize};
 
 use super::row::Address;
@@ -13,6 +13,11 @@ pub struct Receipt {
     /// It expires once the retention has passed since this: see [`super::row::Row::receipt`].
     pub time: Time,
     pub address: Address,
+}
+
+/// All that a run of used keys has of one.
+pub fn short_hash(key: &ReceiptKey) -> &[u8] {
+    &key.0[..8]
 }
 
 impl Receipt {

@@ -15,6 +15,8 @@ use crate::files::stored::Stored;
 
 /// Bounds a merge's memory, and a table of contents, which must fit a message to a peer.
 const RUN_KEYS_MAX: u64 = 12 << 20;
+/// Those have no filter, and 24 times as many keys to a page. A look reads a page of every run.
+const USED_KEYS_MAX: u64 = 16 * RUN_KEYS_MAX;
 /// Receipts and dated ids leave a run at a time, so a run spans no more than this part of their stay.
 const RETENTION_PARTS: u32 = 8;
 
@@ -112,7 +114,8 @@ impl Keeper {
             FileKind::DatedTombstones => options.dated_id_window.map(|window| 2 * window),
             _ => None,
         };
-        let is_small = runs.iter().map(|run| run.description.keys).sum::<u64>() <= RUN_KEYS_MAX
+        let keys_max = if id.kind == FileKind::UsedKeys { USED_KEYS_MAX } else { RUN_KEYS_MAX };
+        let is_small = runs.iter().map(|run| run.description.keys).sum::<u64>() <= keys_max
             && stay
                 .is_none_or(|it| span.highest.time.since(span.lowest.time) <= it / RETENTION_PARTS);
         (are_siblings && is_small).then_some(id)

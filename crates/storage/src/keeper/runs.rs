@@ -13,7 +13,7 @@ use hopwire_slots::{PREFETCHED_BYTES_MAX, prefetch};
 use crate::files::stored::{Reach, Stored};
 use crate::files::table::Writer;
 use crate::format::contents::Description;
-use crate::format::index::{Head, HeadRow, Place, Receipt, Tombstone};
+use crate::format::index::{Head, HeadRow, Place, Receipt, Tombstone, short_hash};
 use crate::format::row::{self, Address, Lead, Row};
 
 /// So many bytes of an id are compared at once.
@@ -37,6 +37,7 @@ pub fn of_segment(segment: &Stored, kinds: &[FileKind]) -> StoreResult<Vec<Store
             FileKind::Tombstones | FileKind::DatedTombstones => {
                 sorted.write_tombstones(kind, &mut writer)?
             }
+            FileKind::UsedKeys => sorted.write_used_keys(&mut writer)?,
             _ => sorted.write_heads(&mut writer)?,
         }
         writer.finish()
@@ -174,6 +175,13 @@ impl<'a> Sorted<'a> {
             }
         }
         Ok(())
+    }
+
+    fn write_used_keys(&self, writer: &mut Writer) -> StoreResult<()> {
+        let expiring = self.receipts.iter().filter(|(_, it)| it.run() == FileKind::Receipts);
+        let mut hashes = Vec::from_iter(expiring.map(|(key, _)| short_hash(key)));
+        hashes.dedup();
+        hashes.into_iter().try_for_each(|hash| writer.push(hash, &[]))
     }
 
     /// A key may be used again once its receipt has expired. The newest counts.

@@ -47,6 +47,8 @@ pub enum Query {
     Tombstone(ObjectId, Time),
     ForgottenAt(ObjectId, HistoryId, Time),
     Record(ReceiptKey, Address),
+    /// In the segments before this one.
+    UsedKey(ReceiptKey, u32),
     Objects {
         keys: (Key, Key),
         after: String,

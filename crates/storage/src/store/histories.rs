@@ -18,7 +18,7 @@ use super::recent::Append;
 use crate::files::stored::{Reach, cached_block};
 use crate::files::table::find_in;
 use crate::format::filter::Probe;
-use crate::format::index::{Head, HeadRow, Receipt, Tombstone};
+use crate::format::index::{Head, HeadRow, Receipt, Tombstone, short_hash};
 use crate::format::row::{self, Address, Row};
 use crate::keeper::Task;
 use crate::node::lock;
@@ -359,6 +359,20 @@ impl Archive for FileStore {
 
     fn has_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool> {
         Ok(self.find_receipt(key)?.is_some())
+    }
+
+    fn has_ever_had_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool> {
+        if self.has_receipt(key)? || self.recent.receipt(key).is_some() {
+            return Ok(true);
+        }
+        let mut runs = self.catalog.of(FileKind::UsedKeys).iter();
+        let last = runs.rfind(|run| run.description.span.lowest.time < self.expired_before);
+        let Some(end) = last.map(|run| run.id().end) else { return Ok(false) };
+        self.cold(Query::UsedKey(key, end), false, move |past| {
+            let mut runs = past.catalog.within(FileKind::UsedKeys, 0..end).iter();
+            let found = runs.find_map(|run| run.find(short_hash(&key), past.reach).transpose());
+            Ok(found.transpose()?.is_some())
+        })
     }
 
     fn upkeep_due(&mut self, now: Moment) -> Option<Upkeep> {

@@ -119,9 +119,12 @@ fn two_manifests_that_are_each_beyond_correction_make_a_sound_one() {
 #[test]
 fn a_store_that_has_lost_both_manifests_is_set_aside_and_starts_empty() {
     let replica = Replica::filled(0, 0, 300);
-    let (files, manifests) = (replica.files().len(), replica.files_named("manifest"));
-    let replica = replica
-        .restarted_after(|disk| manifests.iter().for_each(|it| disk.corrupt(it, Vec::clear)));
+    let (mut files, manifests) = (0, replica.files_named("manifest"));
+    let replica = replica.restarted_after(|disk| {
+        // The crash may have undone a deletion.
+        files = disk.files(DIR).len();
+        manifests.iter().for_each(|it| disk.corrupt(it, Vec::clear));
+    });
     assert_eq!((&replica.checkpoint, replica.store.health().found), (&None, 1));
     assert_eq!(replica.disk.files(format!("{DIR}.lost")).len(), files);
 }

@@ -191,6 +191,9 @@ fn the_receipt_of_a_send_with_no_date_outlives_the_retention_a_restart_and_a_mov
             [0, 1, 2].map(&mut id),
             [Some(id_at(undated)), None, Some(id_at(20_000 + undated))]
         );
+        let is_used =
+            |number| replica.wait(|store| store.has_ever_had_receipt(key(number))).unwrap();
+        assert_eq!([0, 1, 2, 3].map(is_used), [true, true, true, false]);
     };
     assert_kept(&mut replica);
     replica.settle().unwrap();

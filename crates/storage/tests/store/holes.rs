@@ -133,7 +133,7 @@ fn log_entries_that_are_kept_outlast_a_restart() {
     assert_eq!(encoding::decode::<Vec<LogEntry>>(&kept).unwrap(), [entry]);
 }
 
-const RUNS: [&str; 4] = ["heads", "receipts", "tombstones", "lasting"];
+const RUNS: [&str; 5] = ["heads", "receipts", "tombstones", "lasting", "used"];
 
 fn has_its_runs(replica: &Replica) -> bool {
     let is_run = |part| matches!(part, Part::File(id) if id.kind != FileKind::Segment);

@@ -185,6 +185,8 @@ impl Replica {
         self.check_histories(&reference)?;
         for key in (0..KEYS).map(key) {
             assert_eq!(self.wait(|store| store.receipt(key))?, reference.receipt(key));
+            let is_used = self.wait(|store| store.has_ever_had_receipt(key))?;
+            assert_eq!(is_used, reference.records.contains_key(&key));
         }
         self.check_stretches(&reference)?;
         self.check_objects(&reference)

@@ -239,6 +239,12 @@ impl Archive for CheckedStore {
         })
     }
 
+    fn has_ever_had_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool> {
+        self.check(self.real().has_ever_had_receipt(key), |chronicle, it| {
+            chronicle.record(key, it.length).is_some()
+        })
+    }
+
     fn upkeep_due(&mut self, now: Moment) -> Option<Upkeep> {
         self.real().upkeep_due(now)
     }

@@ -38,6 +38,13 @@ fn dated(mut request: Request, time: Time) -> Request {
     request
 }
 
+fn undated(mut request: Request) -> Request {
+    if let Request::Send { call, .. } = &mut request {
+        call.sent = None;
+    }
+    request
+}
+
 #[test]
 fn a_send_that_was_held_before_any_node_read_it_finds_its_receipt_or_is_too_old() {
     let (mut world, cells) = stage_with_short_retention();
@@ -76,14 +83,45 @@ fn a_send_that_is_held_between_its_run_and_its_vote_does_not_pay_twice() {
 #[test]
 fn so_does_one_without_a_date() {
     let (mut world, cells) = stage_with_short_retention();
-    let mut held = append(&[&cells[0], &cells[1]], "pay");
-    if let Request::Send { call, .. } = &mut held {
-        call.sent = None;
-    }
+    let held = undated(append(&[&cells[0], &cells[1]], "pay"));
     assert!(is_committed(&world.ask(GATEWAY, held.clone())));
     pass(&mut world, RETENTION + 2 * SLACK);
     world.ask(GATEWAY, held);
     assert_eq!(history(&mut world, &cells[0]), ["open", "pay"], "it paid twice");
+}
+
+#[test]
+fn a_send_with_no_date_does_not_run_after_the_receipt_of_a_dated_one_has_expired() {
+    for is_answered_in_time in [false, true] {
+        let (mut world, cells) = stage_with_short_retention();
+        let held = undated(append(&[&cells[0], &cells[1]], "pay"));
+        assert_eq!(pay(&mut world, &cells), 1);
+        if is_answered_in_time {
+            settled(world.ask(GATEWAY, held.clone()));
+        }
+        pass(&mut world, RETENTION + 2 * SLACK);
+        let answer = world.ask(GATEWAY, held);
+        settled(world.ask(GATEWAY, undated(append(&[&cells[0]], "new"))));
+        assert_eq!(history(&mut world, &cells[0]), ["open", "pay", "new"]);
+        assert!(matches!(answer, Answer::Failed(Failure::KeyExpired)), "{answer:?}");
+    }
+}
+
+/// It only adds, so nothing that it reads there is stale.
+#[test]
+fn nor_if_it_starts_at_a_replica_that_has_never_heard_of_the_dated_one() {
+    let (mut world, [payer, payee, _]) = stage_with_short_retention();
+    let payment = send(&payer, probe::RUN, &[format!("force {payer} {payee} 1")], "pay");
+    let (replicas, wakes) = (world.replicas(ControllerId(0)), world.now() + 3 * RETENTION);
+    let laggard = near(&world, 0);
+    world.sever(&replicas, &[laggard], Cut { until: wakes + ms(300), holds_messages: false });
+    world.freeze(laggard, 3 * RETENTION);
+    pass(&mut world, ms(4_000));
+    settled(world.ask(OTHER_GATEWAY, payment.clone()));
+    pass(&mut world, RETENTION + 2 * SLACK);
+    world.run_for(wakes - world.now());
+    world.ask(laggard, undated(payment));
+    assert_eq!(history(&mut world, &payer), ["open", "pay"]);
 }
 
 /// The sends lie in its sockets, and it reads some before it has learnt the time and some after.
@@ -95,7 +133,7 @@ fn a_node_that_wakes_with_its_clock_behind_heeds_the_dates_of_the_sends_that_wai
     pass(&mut world, ms(8_000));
     let held = dated(append(&[&cells[0], &cells[1]], "pay"), world.cluster_time());
     assert_eq!(pay(&mut world, &cells), 1);
-    pass(&mut world, RETENTION + SLACK);
+    pass(&mut world, RETENTION + 2 * SLACK);
     world.run_for(wakes - world.now());
     for _ in 0..40 {
         world.request(gateway, held.clone());
@@ -200,11 +238,14 @@ fn a_new_send_is_not_too_old_after_the_witnesses_have_stood_still() {
 /// The last time that its gateway had heard of when it came is long past.
 #[test]
 fn a_new_send_is_not_too_old_at_a_node_that_has_just_returned() {
-    let (mut world, [cell, ..]) = stage_with_short_retention();
-    let gateway = world.replicas(ControllerId(2))[1];
-    let cut = Cut { until: world.now() + RETENTION + SLACK, holds_messages: false };
-    world.isolate(&[gateway], cut);
-    pass(&mut world, RETENTION + SLACK);
-    let new = dated(append(&[&cell], "new"), world.cluster_time() - ms(300));
-    settled(world.ask(gateway, new));
+    for has_date in [true, false] {
+        let (mut world, [cell, ..]) = stage_with_short_retention();
+        let gateway = world.replicas(ControllerId(2))[1];
+        let cut = Cut { until: world.now() + RETENTION + SLACK, holds_messages: false };
+        world.isolate(&[gateway], cut);
+        pass(&mut world, RETENTION + SLACK);
+        let (new, lately) = (append(&[&cell], "new"), world.cluster_time() - ms(300));
+        let new = if has_date { dated(new, lately) } else { undated(new) };
+        settled(world.ask(gateway, new));
+    }
 }

@@ -136,6 +136,10 @@ impl Archive for Extended {
         serves_no_reads()
     }
 
+    fn has_ever_had_receipt(&mut self, _: ReceiptKey) -> StoreResult<bool> {
+        serves_no_reads()
+    }
+
     fn receipt(&mut self, _: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>> {
         serves_no_reads()
     }
