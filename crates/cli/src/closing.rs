@@ -36,11 +36,17 @@ pub struct OpenArgs {
 }
 
 pub async fn halt(Args { connection }: Args) -> Result<ExitCode> {
-    connection.client()?.set_closed(true).await?;
-    say!(
-        "The cluster is closed. No new send or delivery of a letter runs, though those that had begun may
-still settle. Only operators and auditors can read. `hopwire open` ends this."
-    );
+    let unsettled = connection.client()?.halt().await?;
+    say!("The cluster is closed. Only operators and auditors can read. `hopwire open` ends this.");
+    if unsettled.is_empty() {
+        say!("Nothing more can commit.");
+    } else {
+        say!(
+            "These controllers are silent or have a vote in doubt: {}. What had begun there may still commit.
+See `hopwire status`, or run `hopwire halt` again to ask them again.",
+            Vec::from_iter(unsettled.iter().map(u16::to_string)).join(", ")
+        );
+    }
     Ok(ExitCode::SUCCESS)
 }
 

@@ -133,6 +133,20 @@ impl Client {
         confirmed(self.replace(Method::PUT, "/v1/closed", body.into()).await?, "closed")
     }
 
+    /// Closes the cluster, and returns the controllers on which a transaction may still commit.
+    pub async fn halt(&self) -> Result<Vec<u16>, Error> {
+        #[derive(Deserialize)]
+        struct Closing {
+            closed: bool,
+            #[serde(default)]
+            unsettled: Vec<u16>,
+        }
+        let body = json!({"closed": true}).to_string();
+        let response = self.replace(Method::PUT, "/v1/closed", body.into()).await?;
+        let Closing { closed, unsettled } = response.success()?.json()?;
+        closed.then_some(unsettled).ok_or_else(|| Error::Malformed("it is not `closed`".into()))
+    }
+
     /// Finishes an upgrade to this version of the protocol, and returns the one that is then in force.
     /// No node can go back to an older build afterwards.
     pub async fn finish_upgrade(&self, protocol: u32) -> Result<u32, Error> {

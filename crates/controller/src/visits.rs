@@ -154,6 +154,11 @@ impl<S: Store> Replica<S> {
         Letter::decode(&state.plain).filter(|it| it.refusal.is_none()).map(|it| it.caller)
     }
 
+    /// The log shuts out requests from before this one.
+    pub fn deployment(&self) -> CatalogVersion {
+        self.state.deployment()
+    }
+
     /// Whether the log shuts out requests from before this deployment.
     pub fn requires(&self, deployment: CatalogVersion) -> bool {
         self.state.deployment() >= deployment

@@ -304,6 +304,7 @@ impl<S: Store> Hosted<S> {
             remembered: controller.map_or(0, Replica::remembered)
                 + self.directory().map_or(0, Directory::remembered),
             leases: controller.map_or(0, Replica::leases),
+            deployment: controller.map(Replica::deployment).unwrap_or_default(),
         }
     }
 }

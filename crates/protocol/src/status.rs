@@ -1,9 +1,10 @@
 //! How a node is, for its operator.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopwire_balancer::{Findings, Report};
-use hopwire_directory::{Protocols, WallOffset};
+use hopwire_directory::{Catalog, CatalogVersion, Protocols, WallOffset};
 use hopwire_model::{AttemptId, ControllerId, GroupId, Health, NodeId, ObjectId, RequestKey, Time};
 use serde::{Deserialize, Serialize};
 
@@ -79,9 +80,22 @@ pub struct ReplicaStatus {
     pub remembered: u32,
     /// Objects that are leased, or whose leases have yet to be released.
     pub leases: u32,
+    /// Its log shuts out every try from before this deployment or halt.
+    pub deployment: CatalogVersion,
 }
 
 impl Status {
+    /// For a `catalog` that is closed: the controllers on which a transaction may still commit.
+    ///
+    /// Any replica can vouch for its controller, since no Yes follows a halt in the log.
+    pub fn unsettled(statuses: &[Self], catalog: &Catalog) -> Vec<ControllerId> {
+        let (halt, replicas) =
+            (catalog.last_deployment(), statuses.iter().flat_map(|it| &it.replicas));
+        let settled = replicas.filter(|replica| replica.deployment >= halt && replica.pending == 0);
+        let settled = BTreeSet::from_iter(settled.filter_map(|replica| replica.group.controller()));
+        catalog.placement().controllers().filter(|it| !settled.contains(it)).collect()
+    }
+
     pub fn replica(&self, group: impl Into<GroupId>) -> Option<&ReplicaStatus> {
         let group = group.into();
         self.replicas.iter().find(|replica| replica.group == group)

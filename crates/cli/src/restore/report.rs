@@ -163,7 +163,7 @@ Others may have left no trace, so members must send again all that is above the 
             warnings.push("without most of the directory's disks, the latest changes to tokens, quotas and programs may be missing; repeat them before you open the cluster".into());
         }
         if self.sources.lacks_a_deployment() {
-            warnings.push("a controller had heard of a deployment that no source has; deploy your programs again before you open the cluster".into());
+            warnings.push("a controller had heard of a deployment or a halt that no source has; deploy your programs again before you open the cluster".into());
         }
         if !self.sources.has_founding_token {
             warnings.push("the sources do not show which operator's token the old cluster.toml named last, so none that it named works here; use the new one, and check the new cluster.toml's settings".into());

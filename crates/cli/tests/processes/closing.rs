@@ -65,7 +65,7 @@ async fn a_cluster_can_be_halted_while_a_controller_is_gone() {
     let payee = cluster.open_account(2, "payee", 0).await;
     cluster.replicas(0).iter().for_each(|name| cluster.kill(name).unwrap());
     let survivor = cluster.client_of(&cluster.replicas(1)[0]);
-    survivor.set_closed(true).await.unwrap();
+    assert!(survivor.halt().await.unwrap().contains(&0));
     let (pay, payment) = (format!("/v1/objects/{payer}/pay"), json!({"to": payee, "amount": 1}));
     assert_eq!(told(&survivor, Method::POST, &pay, payment).await, closed());
 }
@@ -83,7 +83,8 @@ async fn letters_wait_while_the_cluster_is_closed_even_through_a_power_cut() {
     for tag in 1..=5 {
         cluster.commit(&from, RUN, json!({"tag": tag, "steps": steps})).await;
     }
-    cluster.client.set_closed(true).await.unwrap();
+    let has_settled = async || cluster.client.halt().await.unwrap().is_empty().then_some(());
+    eventually("every controller to settle", has_settled).await;
     let seq = async || cluster.client.get(&to, None).await.unwrap().unwrap().seq;
     let at_halt = seq().await;
     assert!(at_halt < 450, "too few letters were left to show anything");
@@ -96,7 +97,7 @@ async fn letters_wait_while_the_cluster_is_closed_even_through_a_power_cut() {
         (time_of(&cluster.client.now().await.ok()?) > later).then_some(())
     })
     .await;
-    assert!(seq().await <= at_halt + 1, "only a delivery that had begun may end");
+    assert_eq!(seq().await, at_halt, "a delivery committed after the halt");
 
     cluster.client.set_closed(false).await.unwrap();
     eventually("every letter", async || (seq().await == 501).then_some(())).await;

@@ -183,6 +183,8 @@ impl Times {
             admit(call, date, view)?;
             self.wait_for_date = waited.min(view.timing.resend_after);
             self.time = Some(date.max(reading.now).max(call.not_before));
+        } else if view.catalog().is_closed() {
+            return Err(Hindrance::Closed);
         }
         // What a version does may be seen before its deployment is answered. No later request may
         // then be dated by a majority that knows only the older one.

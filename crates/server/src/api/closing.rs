@@ -1,20 +1,36 @@
 //! Closing a cluster and opening it, and the restores that led to it.
 
+use std::time::Duration;
+
 use axum::body::Body;
 use axum::extract::State;
 use hopwire_directory::Command;
+use hopwire_protocol::Status;
 use http::request::Parts;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
 use super::reading::Reading;
-use super::{Reply, Shared, catalog, input, ok, ok_in};
+use super::{Api, Reply, Shared, catalog, cluster, input, ok, ok_in};
 
-#[derive(Serialize, Deserialize, ToSchema)]
+/// Enough for an election and a recovery, and within a client's usual timeout.
+const SETTLED_WITHIN: Duration = Duration::from_secs(3);
+const SURVEY_EVERY: Duration = Duration::from_millis(100);
+
+#[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Closed {
     /// While it is, no send or delivery of a letter begins, and members cannot read.
     closed: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Closing {
+    closed: bool,
+    /// The controllers that have not shown within 3 s that nothing more can commit on them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unsettled: Vec<u16>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -41,14 +57,32 @@ struct EraView {
 }
 
 /// Closes the cluster, or opens it. It holds for every request that is made after the answer.
+///
+/// Closing waits until nothing more can commit, and names any controller that does not show that.
 #[utoipa::path(
     put, path = "/v1/closed", tag = "cluster", params(input::Seen), request_body = Closed,
-    responses((status = 200, body = Closed, description = "The directory has saved it")),
+    responses((status = 200, body = Closing, description = "The directory has saved it")),
 )]
 pub async fn set(State(api): Shared, head: Parts, body: Body) -> Reply {
     let wanted: Closed = input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     catalog::replace(&api, &head.headers, Command::SetClosed(wanted.closed)).await?;
-    ok(&wanted)
+    ok(&Closing { closed: wanted.closed, unsettled: await_settling(&api).await })
+}
+
+/// A cluster is halted when a controller is lost, so this cannot wait for all. Returns those that are left.
+async fn await_settling(api: &Api) -> Vec<u16> {
+    let began = Instant::now();
+    while let catalog = api.node.catalog()
+        && catalog.is_closed()
+    {
+        let statuses = cluster::survey(api).await.unwrap_or_default();
+        let unsettled = Status::unsettled(&statuses, &catalog);
+        if unsettled.is_empty() || began.elapsed() >= SETTLED_WITHIN {
+            return unsettled.iter().map(|controller| controller.0).collect();
+        }
+        sleep(SURVEY_EVERY).await;
+    }
+    Vec::new()
 }
 
 /// The restores that led to this cluster.

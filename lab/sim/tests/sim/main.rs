@@ -26,6 +26,7 @@ mod frozen;
 mod full_disks;
 mod gathering;
 mod generated;
+mod halts;
 mod handover;
 mod lane;
 mod lane_faults;

@@ -19,6 +19,7 @@ fn replica(group: impl Into<GroupId>, leader: Option<u16>, term: u64) -> Replica
         letters: Default::default(),
         leases: 0,
         remembered: 0,
+        deployment: Default::default(),
     }
 }
 

@@ -1,0 +1,25 @@
+# Sends and deliveries committed after `halt` had answered
+
+**Status.** Fixed for every controller that answers. `halt` names the others.
+
+**Found by.** [The check from outside](checked-from-outside.md).
+
+**How it showed.** Deliveries committed up to 2.5 s above a cut that was read after the halt, and sends up to 3.8 s.
+
+**Cause.** Only a request's first try asked whether the cluster was closed. No voter did, and `halt` answered as soon as the directory had saved it.
+
+**Fix.** Closing and opening count as deployments, which already shut out earlier tries at votes and in lanes. A leader logs a halt as soon as it hears of it,
+and a gateway launches no try while the cluster is closed. So a replica that has applied that entry and has no pending vote proves that nothing more can commit on its controller.
+`halt` surveys the nodes until it has that proof for each.
+
+| Passed over | Why |
+|---|---|
+| Wait for a fixed time | A paused gateway outlasts any |
+| Wait for every controller | A cluster is halted when one is lost. Nobody can tell whether a silent one has a vote that will commit, so after 3 s it is named |
+| Let a leader vote No by its own copy of the catalog | Just after `open` it would refuse wrongly, and its successor might not have heard of the halt |
+
+**Test.** `halts::a_send_that_had_run_before_a_halt_does_not_commit_after_it`, which failed without the fix, and `a_controller_is_unsettled_while_it_has_a_vote_in_doubt`, in the simulator.
+`closing::letters_wait_while_the_cluster_is_closed_…` no longer allows one late delivery.
+
+**Cost.** `halt` takes an entry in each log and a survey, or 3 s if a controller is lost. A query that is running is launched again. A replica's status has one more field.
+A restore whose catalog is from before the halt warns that a deployment may be missing, since a controller's log does not tell the two apart.
