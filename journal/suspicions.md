@@ -13,5 +13,4 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | When all three replicas of a controller take 240 ms or more to sync, many sends get `overloaded`. That was seen in the simulator, and its cause was not sought | The fix for a dated send that was held back |
 | In the 6 s in which a leap is only due, a send that had met a conflict may be told `contended` when the directory is lost, and not `unreachable` | A tester of the fix for sends that give up in a leap |
 | A refusal claims the letters that it would have sent, so a firm with its full share of letters may be told `contended` in place of its refusal | A tester of the core |
-| For up to about 2 s after a node returns from a cut, pause or kill of 9 s or more, fresh sends to it get `too_old`, with no leap of time. They apply nothing. That was seen in seeds 12003 and 12008, with a retention of 60 s, and not judged. The promises name only leaps, and machines that stood still | [Checked from outside](../docs/checked-from-outside.md) |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |

@@ -34,6 +34,12 @@ impl Failing {
         }
         let failure = match self.failure {
             _ if request.may_have_committed => Failure::Unknown,
+            // Its timeout has ended before this node has the new time, so nothing shows that it is old.
+            lost @ Failure::Contended(_)
+                if request.has_met_contention && request.is_in_a_leap(view) =>
+            {
+                lost
+            }
             Failure::Contended(_) if request.meets_a_jump_of(view.timing.grace() / 2, view) => {
                 Failure::TooOld
             }

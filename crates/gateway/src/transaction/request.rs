@@ -39,6 +39,8 @@ pub struct Request {
     /// Whether an attempt was left with its outcome unknown. Invariant: the client is then never
     /// told that nothing was applied.
     pub may_have_committed: bool,
+    /// Whether it has lost to others while this node had the time, so that no leap was the cause.
+    pub has_met_contention: bool,
     /// Whether the catalog is known to have all that was deployed before the request came.
     pub is_catalog_fresh: bool,
 }
@@ -69,6 +71,7 @@ impl Request {
             route: Vec::new(),
             trip: Duration::ZERO,
             may_have_committed: false,
+            has_met_contention: false,
             is_catalog_fresh: false,
         }
     }

@@ -61,6 +61,8 @@ impl Request {
     /// Waits a little before the next launch, however long the transaction has taken.
     pub(super) fn back_off(&mut self, obstacle: Failure, turn: &mut Turn) -> Phase {
         self.trace(turn, || Event::Rested(obstacle.clone()));
+        self.has_met_contention |=
+            matches!(obstacle, Failure::Contended(_)) && turn.view.fresh_time().is_some();
         self.patience.obstacle = obstacle;
         let longest = TICK * (1 << self.launches.min(3));
         let pause = turn.memory.random.random_range(Duration::ZERO..longest);

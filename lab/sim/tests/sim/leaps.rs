@@ -263,7 +263,6 @@ fn one_that_gives_up_during_a_long_leap_is_not_too_old_before_time_has_leapt() {
 
 /// Its deadline comes while it waits for the new time. See journal/bug-unreachable-during-a-leap.md.
 #[test]
-#[should_panic(expected = "too old before time had leapt")]
 fn nor_is_one_whose_timeout_ends_during_the_leap() {
     for timeout in [400, 500, 600, 700].map(ms) {
         for (answer, has_leapt) in posts_that_give_up_around_a_leap(50, timeout) {
