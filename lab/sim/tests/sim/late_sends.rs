@@ -154,6 +154,17 @@ fn a_date_that_has_yet_to_come_does_not_hide_a_pause() {
     assert_eq!(settled(world.ask(GATEWAY, held)), first);
 }
 
+#[test]
+fn a_date_counts_as_none_once_it_is_over_five_seconds_ahead() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    for (ahead, is_undated) in [(4_500, false), (5_500, true)] {
+        let send = dated(append(&[&cell], &ahead.to_string()), world.cluster_time() + ms(ahead));
+        let Answer::Settled { receipt, .. } = world.ask(GATEWAY, send) else { panic!("{ahead}") };
+        assert_eq!(receipt.record.send.is_undated, is_undated, "{ahead} ms ahead");
+    }
+}
+
 /// The gateway takes the resend in time, and then stands still until the receipt has expired.
 #[test]
 fn a_held_resend_that_no_longer_fits_is_not_rejected_once_its_receipt_may_have_expired() {
