@@ -19,6 +19,8 @@ const FILES_AT_ONCE: usize = 4;
 const REST_MAX: Duration = Duration::from_secs(30);
 /// Longer than the longest rest, so that an outage is reported without a break.
 const FAILURE_SHOWN_FOR: Duration = Duration::from_secs(60);
+/// Up to twice this much of an outage counts toward the retention, which its grace covers.
+const PROBE_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Archiver {
     controller: ControllerId,
@@ -29,6 +31,9 @@ pub struct Archiver {
     /// The store has news, or the leader is new.
     should_look: bool,
     failure: Option<(Moment, String)>,
+    /// When the store last showed that it can read its receipts, unless it has failed to since.
+    probed_at: Option<Moment>,
+    probes: u64,
 }
 
 struct Upload {
@@ -53,7 +58,15 @@ enum Step {
 impl Archiver {
     pub fn new(controller: ControllerId) -> Self {
         let (uploads, checks) = Default::default();
-        Self { controller, uploads, checks, should_look: false, failure: None }
+        Self {
+            controller,
+            uploads,
+            checks,
+            should_look: false,
+            failure: None,
+            probed_at: None,
+            probes: 0,
+        }
     }
 
     pub fn look_again(&mut self) {
@@ -211,6 +224,20 @@ impl Archiver {
     fn send(&self, to: NodeId, message: ArchiveCheck, out: &mut Outputs) {
         let message = ToReplica::ArchiveCheck(Box::new(message));
         out.send(to, Message::Replica(self.controller.into(), message));
+    }
+
+    /// Whether a resend would be kept from its receipt, which lies in an archive that is failing.
+    /// Uploads do not show that: an idle controller makes none, and a bucket may refuse only reads.
+    pub fn withholds_receipts(&mut self, store: &mut impl Archiving, now: Moment) -> bool {
+        if self.probed_at.is_none_or(|at| now >= at + PROBE_EVERY) {
+            match store.probe_receipts(self.probes) {
+                Err(StoreError::Pending) => {}
+                result => {
+                    (self.probed_at, self.probes) = (result.ok().map(|()| now), self.probes + 1)
+                }
+            }
+        }
+        self.probed_at.is_none_or(|at| now >= at + 2 * PROBE_EVERY)
     }
 
     pub fn note_failed_read(&mut self, why: String, now: Moment, out: &mut Outputs) {

@@ -148,6 +148,10 @@ pub trait Archiving {
     /// Reads a copy back. True if every block of it is the same as this replica's.
     fn verify(&mut self, copy: &Archived) -> StoreResult<bool>;
 
+    /// Fails if a receipt that has yet to expire needs the archive, and that cannot be read now.
+    /// Each `round` asks the archive anew. May be pending.
+    fn probe_receipts(&mut self, round: u64) -> StoreResult<()>;
+
     /// Why a file that is due to leave this disk stays: its copy does not read back.
     fn drop_failure(&self) -> Option<String>;
 }

@@ -102,13 +102,13 @@ impl Stopwatch {
     /// Called at every `forget_every`. A longer gap was a pause, which nobody saw pass.
     ///
     /// A request grows old by the `closed` timestamp, so receipts must not age while the witnesses
-    /// stand still.
-    pub fn read(&mut self, closed: Time, view: &View) -> Option<Aging> {
+    /// stand still. Nor must they while any `is_withheld` by the archive.
+    pub fn read(&mut self, closed: Time, is_withheld: bool, view: &View) -> Option<Aging> {
         let last = self.read_at.replace(view.now).filter(|_| !self.is_stopped)?;
         let before = if self.passed == Time(0) { closed } else { self.passed };
         self.passed = view.passed_time()?.max(before);
         let elapsed = view.now.since(last).min(self.passed.since(before));
-        if are_resends_served(self.passed, view) {
+        if !is_withheld && are_resends_served(self.passed, view) {
             self.counted += elapsed.min(2 * view.timing.forget_every);
         }
         let part = view.timing.receipt_retention / PARTS;

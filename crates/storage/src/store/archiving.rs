@@ -42,6 +42,20 @@ impl Archiving for FileStore {
         })
     }
 
+    fn probe_receipts(&mut self, round: u64) -> StoreResult<()> {
+        let Self { catalog, expired_before, .. } = &*self;
+        let in_time = catalog.spans().filter(|(_, span)| span.highest.time >= *expired_before);
+        let has_left =
+            |&it: &u32| catalog.get(FileId::segment(it)).is_none_or(|it| it.local.is_none());
+        let newest = in_time.filter_map(|(numbers, _)| numbers.max()).filter(has_left).max();
+        let Some(number) = newest else { return Ok(()) };
+        self.cold(Query::Probe(round), false, move |past| {
+            let segment = past.catalog.segment(number, past.reach)?;
+            segment.check_within(past.reach)?;
+            segment.read_contents().map(drop)
+        })
+    }
+
     fn drop_failure(&self) -> Option<String> {
         lock(&self.shared.drop_failure).clone()
     }

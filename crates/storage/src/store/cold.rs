@@ -60,6 +60,8 @@ pub enum Query {
     Copy(Piece),
     Upload(String),
     Verify(String),
+    /// Whether the archive answered in this round.
+    Probe(u64),
 }
 
 pub trait Answer: Any + Clone + Send {
@@ -247,3 +249,5 @@ impl Answer for Bytes {
 impl Answer for Archived {}
 
 impl Answer for bool {}
+
+impl Answer for () {}

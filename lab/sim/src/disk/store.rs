@@ -443,6 +443,10 @@ impl Archiving for CheckedStore {
         self.real().verify(copy)
     }
 
+    fn probe_receipts(&mut self, round: u64) -> StoreResult<()> {
+        self.real().probe_receipts(round)
+    }
+
     fn drop_failure(&self) -> Option<String> {
         self.real().drop_failure()
     }

@@ -8,16 +8,21 @@ use hopwire_protocol::{Answer, Counter, Failure, Query, Scan};
 use hopwire_sim::world::World;
 use hopwire_sim::{Ailment, Plan, StoragePlan};
 
+use crate::retention::{RETENTION, SLACK};
 use crate::stage::*;
 
 const OWNER: ControllerId = ControllerId(0);
 
 /// With a cell, and the cut of its first append.
 fn archiving_stage() -> (World, String, HistoryId) {
+    archiving_stage_planned(Plan::ordinary(1, 3))
+}
+
+fn archiving_stage_planned(plan: Plan) -> (World, String, HistoryId) {
     let storage =
         StoragePlan { has_archive: true, close_index_every: ms(300), ..StoragePlan::forgetful() };
     let tuning = Tuning { checkpoint_every: ms(200), ..Tuning::default() };
-    let mut world = stage_planned(Plan { storage, tuning, ..Plan::ordinary(1, 3) });
+    let mut world = stage_planned(Plan { storage, tuning, ..plan });
     let [cell, ..] = open_cells(&mut world);
     let first = settled(world.ask(GATEWAY, append(&[&cell], "first")));
     (world, cell, first)
@@ -86,5 +91,25 @@ fn nothing_is_dropped_for_a_copy_that_the_archive_lost_or_changed() {
         age(&mut world, &cell, 1);
         assert_eq!(history(&mut world, &cell).len(), 32);
         world.demand_a_whole_record();
+    }
+}
+
+/// The controller is idle meanwhile, so neither an upload nor a resend tells it of the outage.
+#[test]
+fn a_key_does_not_age_while_its_receipt_is_in_an_archive_that_fails() {
+    for ailment in [Ailment::Down, Ailment::ReturnsWrongBytes] {
+        let plan = with_retention(RETENTION, Plan::ordinary(1, 3));
+        let (mut world, cell, first) = archiving_stage_planned(plan);
+        let resend = |world: &mut World| world.ask(GATEWAY, append(&[&cell], "first"));
+        age(&mut world, &cell, 0);
+        world.run_for(ms(2_000));
+        world.ail_archive(ailment, 1, FOR_GOOD);
+        world.run_for(3 * RETENTION);
+        let answer = resend(&mut world);
+        assert!(matches!(answer, Answer::Failed(Failure::ArchiveUnavailable(OWNER))), "{answer:?}");
+        world.heal();
+        assert_eq!(settled(resend(&mut world)), first);
+        world.run_for(RETENTION + SLACK);
+        assert_ne!(settled(resend(&mut world)), first, "it never expires");
     }
 }
