@@ -4,7 +4,10 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use hopwire_client::{Client, Cursor, Error, ListPage, Listed, Search};
+use hopwire_model::schema::{Kind, Type};
 use hopwire_tester::parse_value;
+use serde::Deserialize;
+use serde_json::Value;
 
 use crate::connection::Reporting;
 use crate::output::{Table, inline, say_json};
@@ -57,10 +60,14 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 
 /// All of it is at one cut.
 async fn fetch(client: &Client, args: &Args) -> Result<ListPage, Error> {
+    let mut words = args.values.iter().chain(&args.from).chain(&args.to);
+    let is_plain = words.all(|word| parse_value(word).is_string());
+    let types = if is_plain { None } else { indexed_types(&client.programs().await?, args) };
+    let value = |place: usize, word: &str| value_of(word, types.iter().flatten().nth(place));
     let search = Search {
-        is: args.values.iter().map(|word| parse_value(word)).collect(),
-        from: args.from.as_deref().map(parse_value),
-        to: args.to.as_deref().map(parse_value),
+        is: args.values.iter().enumerate().map(|(place, word)| value(place, word)).collect(),
+        from: args.from.as_deref().map(|word| value(args.values.len(), word)),
+        to: args.to.as_deref().map(|word| value(args.values.len(), word)),
         descending: args.desc,
         home: args.home.clone(),
     };
@@ -78,4 +85,46 @@ async fn fetch(client: &Client, args: &Args) -> Result<ListPage, Error> {
         list.next = more.next;
     }
     Ok(list)
+}
+
+/// The types of the index's fields. `None` if there is no such index, which the node will explain.
+fn indexed_types(programs: &Value, args: &Args) -> Option<Vec<Type>> {
+    let programs = programs["programs"].as_array()?.iter();
+    let mut kinds = programs.filter_map(|program| program["kinds"].as_array()).flatten();
+    let kind = Kind::deserialize(kinds.find(|kind| kind["name"] == args.kind)?).ok()?;
+    let index = kind.indexes.iter().find(|it| Some(it.name.as_str()) == args.index.as_deref())?;
+    Some(index.fields(&kind).map(|field| field.r#type.clone()).collect())
+}
+
+/// Only its field's type tells whether `123` or `true` is text.
+fn value_of(word: &str, r#type: Option<&Type>) -> Value {
+    match (parse_value(word), r#type) {
+        (value, Some(Type::Optional(inner))) if !value.is_null() => value_of(word, Some(inner)),
+        (value, Some(Type::String | Type::Readers | Type::Enum(_))) if !value.is_string() => {
+            word.into()
+        }
+        (value, _) => value,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_word_is_text_if_its_field_is() {
+        let optional = Type::Optional(Box::new(Type::String));
+        for (word, r#type, expected) in [
+            ("123", &Type::String, json!("123")),
+            ("\"123\"", &Type::String, json!("123")),
+            ("true", &Type::Readers, json!("true")),
+            ("123", &optional, json!("123")),
+            ("null", &optional, json!(null)),
+            ("123", &Type::I64, json!(123)),
+        ] {
+            assert_eq!(value_of(word, Some(r#type)), expected);
+        }
+    }
 }
