@@ -1,11 +1,24 @@
-# No page arrives over a modest link
+# No page arrived over a modest link
 
-**Open.** Found by a tester of the clients. No fix has been tried.
+**Fixed:** a read is given up after a silence, and not after a fixed time. Found by a tester of the clients.
 
-**How it shows.** Over 4 Mbit/s, `hopwire backup` never gets its first page. Nor do an export, an audit or the feed, at a speed that rises with the number of controllers.
+**How it showed.** Over 4 Mbit/s, `hopwire backup` never got its first page. Nor did an export, an audit or the feed, at a speed that rose with the number of controllers.
 
-**Cause,** from the code. All three clients give a whole answer 6 s, however steadily it comes. A backup asks every controller for 4 MiB at once, and an export for 512 KiB.
+**Cause.** All three clients gave a whole answer 6 s, however steadily it came. A backup asks every controller for 4 MiB at once, and an export for 512 KiB.
+Python and TypeScript also gave a stream's whole event 20 s, and aiohttp's default ends any answer after five minutes.
 
-**Left to try.** Once a read's answer has begun, time out only on silence. Bound how many pages are fetched at once, since they share one connection. The Rust client's pings wait behind the same bytes.
+**Fix.** A `GET` is waited for while bytes arrive. Python has a socket for each request, and starts its limit afresh with each piece.
+Rust and TypeScript share one connection, so they also wait while other reads' answers keep it busy, until 64 MiB have overtaken this one. Sends keep their limit.
 
-**Test.** Expected to fail, in `lab/cases`: `clients/backup_fails_on_a_modest_link`, `clients/export_fails_on_a_modest_link`.
+| Option, judged from the code | Verdict |
+|---|---|
+| Time each frame of the body, in Rust | Not enough. Hyper gives only whole frames of up to 256 KiB, and answers take turns |
+| Fetch fewer pages at once | Not needed, once waiting behind another answer counts as progress |
+| Leave Hyper's pings alone | Only the reply ends a ping's 600 ms, and it queues behind the pages |
+| Count bytes at the socket, and give Hyper a timer that each arrival starts afresh | Chosen: `crates/client/src/arrivals.rs` |
+
+**Cost.** The Rust client takes a lock and reads the clock for each read of its socket, which was not measured. A read that stops halfway may take two limits to be given up,
+and longer if a proxy holds it while other answers flow. Below 1 kB a second the Rust client still gives up. A query is a `POST`, so its whole answer still has the limit.
+
+**Tests.** `crates/client/tests/slow_link.rs`, `clients/python/tests/test_slow_links.py` and `clients/typescript/test/slow-links.test.ts`. Each fails on the client as it was.
+The tester's backup at 4 Mbit/s failed after 66 s, and now ends in 14 s.

@@ -15,6 +15,8 @@ const WINDOW_BYTES = 16 << 20;
 const SESSION_MEGABYTES = 2 ** 31 - 1;
 /** A node that works says something on a stream well within this. */
 export const STREAM_SILENCE_MS = 20_000;
+/** An answer that so many characters have overtaken is not waiting for the link. */
+const AHEAD_MAX = 64 << 20;
 
 export class Connection {
   readonly #url: string;
@@ -29,6 +31,9 @@ export class Connection {
   #watch: NodeJS.Timeout | undefined;
   /** Counted in turns of the watch, so that a stall of this process is not blamed on the node. */
   #silentTurns = 0;
+  /** The characters of reads' answers that have come, and how many such answers are under way. */
+  #downloaded = 0;
+  #downloads = 0;
 
   constructor(url: string, ca: string | undefined, silenceMs: number) {
     this.#url = url;
@@ -81,13 +86,23 @@ export class Connection {
         clearTimeout(timer);
         reject(new Unknown("no_answer", `no answer from ${this.#url}: ${reason}`));
       };
+      // A read's answer may be of any size, and may queue behind others. So only silence ends it.
+      const isRead = method === "GET";
+      let [atProgress, atCheck] = [this.#downloaded, this.#downloaded];
       const giveUpAfter = (ms: number): NodeJS.Timeout =>
         setTimeout(() => {
+          const isBusy = this.#downloads > 0 && this.#downloaded > atCheck;
+          atCheck = this.#downloaded;
+          if (isRead && isBusy && atCheck - atProgress < AHEAD_MAX) return void timer.refresh();
           fail(`waited ${ms} ms`);
           stream.close(constants.NGHTTP2_CANCEL);
         }, ms);
       let timer = giveUpAfter(waitMs);
       stream.on("response", (answer) => {
+        if (isRead) {
+          this.#downloads += 1;
+          stream.once("close", () => (this.#downloads -= 1));
+        }
         response.status = Number(answer[":status"]);
         response.retryAfterMs = Math.max(Number(answer["retry-after"]) * 1000 || 0, 0);
         response.time = /^\d{1,18}$/.exec(String(answer["hopwire-time"]))?.[0];
@@ -99,6 +114,10 @@ export class Connection {
         }
         response.body += text;
         this.#silentTurns = 0;
+        if (isRead) {
+          atProgress = atCheck = this.#downloaded += text.length;
+          timer.refresh();
+        }
         if (!onLine || response.status !== 200 || !text.includes("\n")) return;
         const lines = response.body.split("\n");
         response.body = lines.pop()!;

@@ -7,17 +7,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::{HOST, RETRY_AFTER};
 use http::uri::{Authority, Scheme};
-use http::{HeaderMap, Request, Uri};
+use http::{HeaderMap, Method, Request, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::TrySendError;
 use hyper::client::conn::http2::{Builder, SendRequest};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::arrivals::Arrivals;
 use crate::gather::{Gathering, OPEN_MAX};
 use crate::health::Health;
 use crate::http1::{self, Fallback};
@@ -42,6 +43,7 @@ pub(crate) struct Endpoint {
     pub trust: Trust,
     sender: Mutex<Option<Sender>>,
     fallback: Arc<Fallback>,
+    arrivals: Arrivals,
     resolver: Resolver,
     health: Mutex<Health>,
     pub gathering: Mutex<Gathering>,
@@ -69,7 +71,7 @@ impl Endpoint {
         let (url, (sender, health, gathering, dialing)) =
             (format!("{scheme}://{authority}"), Default::default());
         let places = Semaphore::new(OPEN_MAX);
-        let (fallback, resolver) = Default::default();
+        let (fallback, arrivals, resolver) = Default::default();
         Self {
             url,
             scheme,
@@ -77,6 +79,7 @@ impl Endpoint {
             trust,
             sender,
             fallback,
+            arrivals,
             resolver,
             health,
             gathering,
@@ -105,7 +108,10 @@ impl Endpoint {
         silence: Duration,
     ) -> Result<Response, Error> {
         let read = |head, body| self.read_whole(head, body);
-        let result = self.converse(request, wait, silence, read).await;
+        let result = match *request.method() {
+            Method::GET => Box::pin(self.download(request, wait, silence)).await,
+            _ => self.converse(request, wait, silence, read).await,
+        };
         self.note(result.as_ref());
         result
     }
@@ -127,12 +133,7 @@ impl Endpoint {
         silence: Duration,
         read: impl FnOnce(Response, Incoming) -> F,
     ) -> Result<T, Error> {
-        let sender = match self.open_sender() {
-            _ if self.fallback.is_needed() => None,
-            Some(sender) => Some(sender),
-            // Boxed, so that the future of every request does not carry room for a handshake.
-            None => Some(Box::pin(self.dial(silence)).await?),
-        };
+        let sender = self.sender(silence).await?;
         let answer = async {
             let (head, body) = self.transmit(sender, request, silence).await?;
             read(head, body).await
@@ -140,6 +141,33 @@ impl Endpoint {
         timeout(wait, answer)
             .await
             .unwrap_or_else(|_| Err(self.no_answer(format_args!("waited {wait:?}"))))
+    }
+
+    /// A read's answer may be of any size, so `wait` limits each silence and not the whole.
+    async fn download(
+        &self,
+        request: Request<Full<Bytes>>,
+        wait: Duration,
+        silence: Duration,
+    ) -> Result<Response, Error> {
+        let late = || self.no_answer(format_args!("waited {wait:?}"));
+        let answer = self.transmit(self.sender(silence).await?, request, silence);
+        let (head, mut body) = self.arrivals.wait_for(answer, wait).await.ok_or_else(late)??;
+        let (_download, mut pieces) = (self.arrivals.begin_download(), Vec::new());
+        while let Some(frame) = self.arrivals.wait_for(body.frame(), wait).await.ok_or_else(late)? {
+            pieces.extend(frame.map_err(|error| self.no_answer(error))?.into_data().ok());
+        }
+        Ok(Response { body: pieces.concat().into(), ..head })
+    }
+
+    /// `None` if the request has to go by HTTP/1.1.
+    async fn sender(&self, silence: Duration) -> Result<Option<Sender>, Error> {
+        Ok(match self.open_sender() {
+            _ if self.fallback.is_needed() => None,
+            Some(sender) => Some(sender),
+            // Boxed, so that the future of every request does not carry room for a handshake.
+            None => Some(Box::pin(self.dial(silence)).await?),
+        })
     }
 
     pub async fn read_whole(&self, head: Response, body: Incoming) -> Result<Response, Error> {
@@ -242,9 +270,9 @@ impl Endpoint {
     }
 
     async fn speak_http2(&self, silence: Duration) -> Result<Sender, Error> {
-        let stream = self.fallback.sniff(self.connect(silence).await?);
+        let stream = self.fallback.sniff(self.connect(silence).await?, self.arrivals.clone());
         let (sender, connection) = Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
+            .timer(self.arrivals.clone())
             // A machine that loses power closes nothing, so silence has to be noticed.
             .keep_alive_interval(silence / 4)
             .keep_alive_timeout(silence - silence / 4)

@@ -2,6 +2,7 @@
 #![warn(missing_docs)]
 
 mod answer;
+mod arrivals;
 mod backoff;
 mod balance;
 mod budget;

@@ -251,7 +251,10 @@ class Cluster:
         if self._session is None:
             # The pool has no limit of its own, so that a ping never queues behind requests.
             connector = aiohttp.TCPConnector(limit=0, ssl=self._trust or True)
-            self._session = aiohttp.ClientSession(connector=connector, headers=self._headers)
+            # By default aiohttp ends any answer after five minutes, however steadily it comes.
+            self._session = aiohttp.ClientSession(
+                connector=connector, headers=self._headers, timeout=aiohttp.ClientTimeout()
+            )
             self._process = os.getpid()
         return self._session
 

@@ -95,6 +95,10 @@ class Node:
                 async for piece in response.content.iter_any():
                     self._heard_at = monotonic()
                     body += piece
+                    # A read's answer may be of any size, so only its silences are limited.
+                    if request.method == "GET" and not limit.expired():
+                        silence = _STREAM_SILENCE_SECONDS if request.stream else wait
+                        limit.reschedule(asyncio.get_running_loop().time() + silence)
                     has_lines = (request.on_line or request.stream) and response.status == 200
                     if has_lines and b"\n" in piece:
                         *lines, body = body.split(b"\n")

@@ -1,0 +1,69 @@
+"""An answer that keeps coming is waited for, and one that stops is not."""
+
+import asyncio
+import json
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from hopwire import AsyncClient, Unknown
+
+NOW = json.dumps({"history_id": "0a", "time": "2027-01-08T00:00:00Z"})
+
+
+def event(place: str) -> str:
+    body = {"history_id": place, "time": "2027-01-08T00:00:00Z", "entries": []}
+    return f"data: {json.dumps(body)}\n\n"
+
+
+@asynccontextmanager
+async def trickling(at_once: str, slowly: str) -> AsyncIterator[AsyncClient]:
+    """A client that waits 3 s. `slowly` takes 5 s to come, and without it the answer never ends."""
+
+    async def answer(request: web.BaseRequest) -> web.StreamResponse:
+        response = web.StreamResponse()
+        await response.prepare(request)
+        await response.write(at_once.encode())
+        for letter in slowly:
+            await asyncio.sleep(5 / len(slowly))
+            await response.write(letter.encode())
+        if not slowly:
+            await asyncio.Event().wait()
+        return response
+
+    async with (
+        RawTestServer(answer) as server,
+        AsyncClient(str(server.make_url("/")), "t", timeout=2, patience=0) as client,
+    ):
+        yield client
+
+
+async def read(at_once: str, slowly: str) -> str:
+    async with trickling(at_once, slowly) as client:
+        return await client.now()
+
+
+def test_a_read_may_take_longer_than_the_timeout() -> None:
+    assert asyncio.run(read(" ", NOW)) == "0a"
+
+
+def test_a_read_that_stops_is_given_up() -> None:
+    with pytest.raises(Unknown):
+        asyncio.run(read(NOW[:9], ""))
+
+
+def test_an_event_may_take_longer_than_a_streams_silence(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("hopwire._node._STREAM_SILENCE_SECONDS", 3)
+    seen: list[str] = []
+
+    async def watch() -> None:
+        async with trickling(event("0a"), event("0b")) as client:
+            async for each in client.watch("deal", after="0a"):
+                seen.append(each.history_id)
+                break
+
+    asyncio.run(watch())
+    assert seen == ["0b"]

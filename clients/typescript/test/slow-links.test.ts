@@ -1,0 +1,58 @@
+// An answer that keeps coming is waited for, and one that stops is not.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type ServerHttp2Stream } from "node:http2";
+import type { AddressInfo } from "node:net";
+import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { Client } from "@hopwire/client";
+
+const NOW = '{"history_id":"0a","time":"2027-01-08T00:00:00Z"}';
+
+const event = (place: string): string =>
+  `data: {"history_id":"${place}","time":"2027-01-08T00:00:00Z","entries":[]}\n\n`;
+
+/** A client that waits 3 s. */
+async function served(answer: (stream: ServerHttp2Stream) => unknown): Promise<Client> {
+  const server = createServer().on("stream", (stream: ServerHttp2Stream) => {
+    stream.on("error", () => {}).respond();
+    answer(stream);
+  });
+  server.on("session", (session) => session.unref());
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  const urls = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return new Client({ urls, token: "t", timeoutMs: 2_000, patienceMs: 0 });
+}
+
+async function trickle(stream: ServerHttp2Stream, text: string, ms: number): Promise<void> {
+  for (const letter of text) {
+    await sleep(ms / text.length);
+    stream.write(letter);
+  }
+  stream.end();
+}
+
+describe("on a slow link", { concurrency: true }, () => {
+  test("a read may outlast the timeout, and so may one that waits behind it", async () => {
+    let link = Promise.resolve();
+    const client = await served((stream) => (link = link.then(() => trickle(stream, NOW, 4_000))));
+    assert.deepEqual(await Promise.all([client.now(), client.now()]), ["0a", "0a"]);
+  });
+
+  test("a read that stops is given up", async () => {
+    const client = await served((stream) => stream.write(NOW.slice(0, 9)));
+    await assert.rejects(client.now(), { name: "Unknown" });
+  });
+
+  test("an event may take longer than a stream may be silent", async () => {
+    const client = await served((stream) => {
+      stream.write(event("0a"));
+      return trickle(stream, event("0b"), 22_000);
+    });
+    const events = client.watch(["deal"], { after: "0a" })[Symbol.asyncIterator]();
+    assert.equal((await events.next()).value.historyId, "0b");
+    await events.return?.();
+  });
+});

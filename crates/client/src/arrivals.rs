@@ -1,0 +1,136 @@
+//! Tells a slow link from a silent node, by the bytes that arrive on the socket.
+//!
+//! HTTP/2 hands over only whole frames, and an answer or a ping's reply queues behind all that was
+//! written before it. So on a slow link either can be long in coming while the node is never silent.
+
+use std::pin::{Pin, pin};
+use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use hyper::rt::{Sleep, Timer};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use crate::endpoint::lock;
+
+/// A link that brings less is not busy. Replies to pings alone stay far below it.
+const BUSY_BYTES_PER_SECOND: f64 = 1_000.0;
+/// An answer that so much has overtaken is not waiting for the link.
+const AHEAD_BYTES_MAX: u64 = 64 << 20;
+
+/// What has come from one node. Clones share it.
+#[derive(Clone, Default)]
+pub struct Arrivals(Arc<Mutex<Counts>>);
+
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    bytes: u64,
+    latest: Option<Instant>,
+    downloads: usize,
+}
+
+/// Held from the head of a read's answer to the end of its body.
+pub struct Download<'a>(&'a Arrivals);
+
+impl Arrivals {
+    pub fn note(&self, bytes: usize) {
+        let mut counts = lock(&self.0);
+        counts.bytes += bytes as u64;
+        counts.latest = Some(Instant::now());
+    }
+
+    pub fn begin_download(&self) -> Download<'_> {
+        lock(&self.0).downloads += 1;
+        Download(self)
+    }
+
+    /// Gives the next part of an answer `wait` to come, and as long again whenever downloads have
+    /// kept the link busy meanwhile.
+    pub async fn wait_for<T>(&self, part: impl Future<Output = T>, wait: Duration) -> Option<T> {
+        let (mut part, at_first) = (pin!(part), self.counts().bytes);
+        loop {
+            let before = self.counts().bytes;
+            if let Ok(part) = timeout(wait, &mut part).await {
+                return Some(part);
+            }
+            let Counts { bytes, downloads, .. } = self.counts();
+            let is_busy = (bytes - before) as f64 > BUSY_BYTES_PER_SECOND * wait.as_secs_f64();
+            if !is_busy || downloads == 0 || bytes - at_first > AHEAD_BYTES_MAX {
+                return None;
+            }
+        }
+    }
+
+    fn counts(&self) -> Counts {
+        *lock(&self.0)
+    }
+}
+
+impl Drop for Download<'_> {
+    fn drop(&mut self) {
+        lock(&self.0.0).downloads -= 1;
+    }
+}
+
+/// Hyper times a client's pings with this, and nothing else. Each arrival starts a sleep afresh.
+impl Timer for Arrivals {
+    fn sleep(&self, span: Duration) -> Pin<Box<dyn Sleep>> {
+        let (arrivals, mut since) = (self.clone(), Instant::now());
+        Box::pin(Silence(Box::pin(async move {
+            loop {
+                sleep_until(since + span).await;
+                match arrivals.counts().latest {
+                    Some(latest) if latest > since => since = latest,
+                    _ => return,
+                }
+            }
+        })))
+    }
+
+    fn sleep_until(&self, deadline: std::time::Instant) -> Pin<Box<dyn Sleep>> {
+        self.sleep(deadline.saturating_duration_since(self.now()))
+    }
+
+    fn now(&self) -> std::time::Instant {
+        Instant::now().into_std()
+    }
+}
+
+struct Silence(Pin<Box<dyn Future<Output = ()> + Send + Sync>>);
+
+impl Sleep for Silence {}
+
+impl Future for Silence {
+    type Output = ();
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
+        self.0.as_mut().poll(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How long an answer that never comes is waited for, while so much arrives each second for 20 s.
+    async fn seconds_waited(bytes: usize, has_download: bool) -> u64 {
+        let (arrivals, began) = (Arrivals::default(), Instant::now());
+        let (link, _download) = (arrivals.clone(), has_download.then(|| arrivals.begin_download()));
+        tokio::spawn(async move {
+            for _ in 0..20 {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                link.note(bytes);
+            }
+        });
+        arrivals.wait_for(std::future::pending::<()>(), Duration::from_secs(6)).await;
+        began.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_link_that_is_busy_with_downloads_prolongs_a_wait() {
+        assert_eq!(seconds_waited(50_000, true).await, 30);
+        assert_eq!(seconds_waited(50_000, false).await, 6);
+        assert_eq!(seconds_waited(100, true).await, 6);
+        assert_eq!(seconds_waited(20 << 20, true).await, 6);
+    }
+}
