@@ -8,15 +8,23 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
+use crate::window;
+
 const RESENDS_SAVED_MAX: f32 = 100.0;
 const RESENDS_PER_SUCCESS: f32 = 0.1;
+/// Above one, so that resends speed up with each round trip for as long as they succeed.
+const RESENDS_PER_SUCCESS_IN_A_WINDOW: f32 = 2.0;
 /// So that a client for which nothing succeeds still finds out when that changes.
 const RESENDS_PER_SECOND: f32 = 10.0;
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 
 /// Every [`Client`](crate::Client) has one, which its clones share. A caller that does its own
 /// resending can keep another.
-pub struct ResendBudget(Mutex<Savings>);
+pub struct ResendBudget {
+    savings: Mutex<Savings>,
+    per_success: f32,
+    saved_max: f32,
+}
 
 struct Savings {
     resends: f32,
@@ -25,14 +33,22 @@ struct Savings {
 
 impl Default for ResendBudget {
     fn default() -> Self {
-        Self(Mutex::new(Savings { resends: RESENDS_SAVED_MAX, counted_at: Instant::now() }))
+        let savings = Savings { resends: RESENDS_SAVED_MAX, counted_at: Instant::now() }.into();
+        Self { savings, per_success: RESENDS_PER_SUCCESS, saved_max: RESENDS_SAVED_MAX }
     }
 }
 
 impl ResendBudget {
+    /// Sends that were turned away keep their places in a window, so no new ones come to pay for
+    /// them. Resends have to pay for each other.
+    pub(crate) fn for_a_window() -> Self {
+        let saved_max = window::OPEN_MAX as f32;
+        Self { per_success: RESENDS_PER_SUCCESS_IN_A_WINDOW, saved_max, ..Self::default() }
+    }
+
     /// Call it for each request that the cluster had room for.
     pub fn earn(&self) {
-        self.savings().resends += RESENDS_PER_SUCCESS;
+        self.savings().resends += self.per_success;
     }
 
     /// Waits for as long as the node `asked` and a random part more, and does so again until a
@@ -51,14 +67,14 @@ impl ResendBudget {
     fn spend(&self) -> bool {
         let (mut savings, now) = (self.savings(), Instant::now());
         let accrued = (now - savings.counted_at).as_secs_f32() * RESENDS_PER_SECOND;
-        let resends = (savings.resends + accrued).min(RESENDS_SAVED_MAX);
+        let resends = (savings.resends + accrued).min(self.saved_max);
         let can_pay = resends >= 1.0;
         *savings = Savings { resends: resends - f32::from(can_pay), counted_at: now };
         can_pay
     }
 
     fn savings(&self) -> MutexGuard<'_, Savings> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.savings.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -73,6 +89,19 @@ mod tests {
         let deadline = Instant::now() + 2 * PAUSE_MIN;
         let turns = join_all((0..1_000).map(|_| budget.wait_for_turn(None, deadline))).await;
         turns.into_iter().filter(|&has_turn| has_turn).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_whole_window_that_was_turned_away_is_soon_resent_but_only_if_resends_succeed() {
+        let budget = ResendBudget::for_a_window();
+        assert!(resent(&budget).await <= 120);
+        let deadline = Instant::now() + 5 * PAUSE_MIN;
+        let resend = async |_| {
+            assert!(budget.wait_for_turn(None, deadline).await);
+            sleep(Duration::from_millis(50)).await;
+            budget.earn();
+        };
+        join_all((0..window::OPEN_MAX).map(resend)).await;
     }
 
     #[tokio::test(start_paused = true)]

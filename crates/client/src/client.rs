@@ -109,6 +109,14 @@ impl Client {
         self
     }
 
+    /// For a caller that keeps no more sends open than a [`Window`](crate::Window) allows. That
+    /// bounds its load already, so each success pays for two resends after `overloaded`.
+    #[must_use]
+    pub fn paced_by_a_window(mut self) -> Self {
+        self.budget = Arc::new(ResendBudget::for_a_window());
+        self
+    }
+
     /// Checks `https` nodes against `trust`, on connections of its own.
     #[must_use]
     pub fn with_trust(mut self, trust: &Trust) -> Self {

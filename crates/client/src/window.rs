@@ -4,7 +4,7 @@ use std::time::Duration;
 
 const OPEN_AT_FIRST: usize = 64;
 /// They take little more than half of a member's usual quota of memory.
-const OPEN_MAX: usize = 8_192;
+pub(crate) const OPEN_MAX: usize = 8_192;
 /// A send that takes this much longer than the quickest has queued. A node lets it queue for 1 s.
 const QUEUEING_MAX: Duration = Duration::from_millis(400);
 

@@ -68,7 +68,7 @@ pub async fn run(client: &Client, path: &Path, as_json: bool) -> Result<ExitCode
 /// Answers are printed in the order of the file, but no send waits for an earlier one.
 async fn send_all(client: &Client, sends: &[Listed<'_>], as_json: bool) -> Result<Counts> {
     let mut progress = Progress::new("sending", sends.len() as u64);
-    let mut window = Window::default();
+    let (mut window, client) = (Window::default(), &client.clone().paced_by_a_window());
     let mut waiting = sends.iter().enumerate().map(|(place, send)| async move {
         let (Listed { object, message, arguments, key, .. }, began) = (send, Instant::now());
         (place, client.send_with_key(object, message, arguments, key).await, began.elapsed())
