@@ -30,3 +30,9 @@ Twelve `stat` calls for each call that takes a path, and none for a write or a s
 
 `a_folder_that_is_moved_under_a_running_node_gets_every_write_that_succeeds`, in `server/src/data_dir/tests.rs`.
 The test of a directory that goes under a running node made it go by a rename, and so demanded this bug. It now deletes the directory.
+
+## A move to another file system
+
+**Open.** The fix's tester moved all three running nodes' folders to another disk. That is a copy and a deletion, so each node made its old path again. Started in the new place, the cluster had 20 of 160 confirmed payments.
+The rest were at the old paths. A node could stop when its whole folder is deleted, but it would then no longer put that back, and commits between the copy and the deletion would still be missing.
+That has not been tried. `replicas/folders_moved_to_another_disk_lose_commits`, in `lab/cases`, is expected to fail.

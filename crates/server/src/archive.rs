@@ -45,8 +45,8 @@ pub struct ObjectArchive {
     folder: Option<PathBuf>,
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
-    /// A request has succeeded, so the cluster's folder has been there.
-    has_answered: AtomicBool,
+    /// Whether the cluster's folder is known to have been made.
+    is_founded: AtomicBool,
     /// They are apart, since an archive that takes no uploads may still be read.
     reads: Breaker,
     uploads: Breaker,
@@ -109,9 +109,9 @@ impl ObjectArchive {
     /// for copies that its return then hides.
     fn prepare_folder(&self) -> io::Result<()> {
         let Some(folder) = &self.folder else { return Ok(()) };
-        if !self.has_answered.load(Relaxed) {
+        if !self.is_founded.load(Relaxed) {
             OsFileSystem.create_dir(folder)?;
-            self.has_answered.store(true, Relaxed);
+            self.is_founded.store(true, Relaxed);
         } else if !folder.try_exists()? {
             return Err(io::Error::other(format!(
                 "{} has gone; mount it or move it back, or if it is lost, make it again as an empty folder",
@@ -136,7 +136,7 @@ impl ObjectArchive {
             prefix,
             folder: None,
             runtime: Some(runtime?),
-            has_answered: AtomicBool::new(false),
+            is_founded: AtomicBool::new(false),
             reads: Breaker::new(GET_PATIENCE),
             uploads: Breaker::new(PUT_PATIENCE),
             downloads: None,
@@ -166,11 +166,10 @@ impl ObjectArchive {
 
     async fn fetch(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
         let (key, bytes) = (self.key(name), range.end - range.start);
-        let read = match &self.downloads {
+        match &self.downloads {
             Some(downloads) => downloads.get(&*self.store, &key, Some(range)).await.map(|it| it.0),
             None => self.reads.request(bytes, self.store.get_range(&key, range)).await,
-        };
-        read.inspect(|_| self.has_answered.store(true, Relaxed))
+        }
     }
 
     async fn put_parts(
@@ -264,6 +263,10 @@ impl Bucket for ObjectArchive {
         let fetches = stream::iter(requests).map(|(name, range)| self.fetch(name, range.clone()));
         self.wait(fetches.buffered(GETS_AT_ONCE).collect())
     }
+
+    fn has_held(&self, name: &str) {
+        self.is_founded.fetch_or(self.key(name).prefix_matches(&self.prefix), Relaxed);
+    }
 }
 
 /// A folder on a mount that hangs must not hold up the exit.
@@ -316,16 +319,29 @@ mod tests {
     #[test]
     fn a_folder_that_is_moved_away_takes_no_upload_until_it_is_back() {
         let base = tempfile::tempdir().unwrap();
-        let [uploader, reader] = [(); 2].map(|()| in_folder(base.path()));
+        let [uploader, restarted] = [(); 2].map(|()| in_folder(base.path()));
         uploader.put("first", &mut parts(&["whole"])).unwrap();
-        reader.get("first", 0..1).unwrap();
+        restarted.has_held("first");
         let [folder, away] = ["a folder", "away"].map(|name| base.path().join(name));
         fs::rename(&folder, &away).unwrap();
-        for archive in [&uploader, &reader] {
+        for archive in [&uploader, &restarted] {
             assert!(archive.put("second", &mut parts(&["whole"])).is_err() && !folder.exists());
         }
         fs::rename(&away, &folder).unwrap();
-        reader.put("second", &mut parts(&["whole"])).unwrap();
+        restarted.put("second", &mut parts(&["whole"])).unwrap();
+    }
+
+    #[test]
+    fn a_restored_cluster_makes_its_folder_though_it_has_read_the_old_ones() {
+        let base = tempfile::tempdir().unwrap();
+        let old =
+            ObjectArchive::open(&"a folder".parse().unwrap(), base.path(), ClusterId([6; 16]));
+        old.unwrap().put("prepared", &mut parts(&["whole"])).unwrap();
+        let (archive, prepared) =
+            (in_folder(base.path()), format!("/{}/prepared", "06".repeat(16)));
+        archive.has_held(&prepared);
+        archive.get(&prepared, 0..1).unwrap();
+        archive.put("first", &mut parts(&["whole"])).unwrap();
     }
 
     #[test]
