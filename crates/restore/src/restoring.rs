@@ -126,7 +126,10 @@ pub fn restore(
     let Written { letters_waiting, outdated } =
         writer.finish(programs.finish()?, eras.clone(), resumes_at, &lists)?;
     let has_whole_sources = cut.has_whole_sources || cut.sources.word_stands == Some(true);
-    let is_whole = has_whole_sources && callers.is_empty() && prepared_through.is_none();
+    let is_whole = has_whole_sources
+        && callers.is_empty()
+        && prepared_through.is_none()
+        && cut.sources.is_of_one_past;
     Ok(Restored {
         cut: eras.publish(after),
         is_whole,

@@ -17,20 +17,25 @@ use crate::{Error, Result, Sources};
 /// An entry with its hash, or a record.
 type Name = (Id, ObjectId, Option<Digest>);
 
-pub fn check(sources: &Sources) -> Result<()> {
+/// Returns whether every seam could be compared. A quiet range's may lie in an archive that is lost.
+pub fn check(sources: &Sources) -> Result<bool> {
     let Some(disks) = sources.disks.as_ref().filter(|_| sources.backup.is_some()) else {
-        return Ok(());
+        return Ok(true);
     };
+    let mut has_seen_all = true;
     // With every share taken for short, only what is known to be committed counts.
     let settled = disks.votes.settle(&(0..sources.shares.len()).collect())?;
     for (share, settled) in settled.iter().enumerate() {
         let (Some(settled), Some(disk)) = (settled, &sources.shares[share].disk) else { continue };
         for (keys, copied_through) in sources.copied_parts(share) {
             let seam = copied_through.min(disk.surely_complete_through);
-            compare(sources, &*settled.history, keys, seam)?;
+            match compare(sources, &*settled.history, keys, seam) {
+                Err(Error::NoArchive { .. }) => has_seen_all = false,
+                compared => compared?,
+            }
         }
     }
-    Ok(())
+    Ok(has_seen_all)
 }
 
 /// Both sources are complete for `keys` through `seam`.

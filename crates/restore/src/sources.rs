@@ -26,6 +26,8 @@ pub struct Sources {
     pub has_founding_token: bool,
     /// `None` unless the operator has said that the disks are the last. Then whether the sources agree.
     pub word_stands: Option<bool>,
+    /// Whether the backup and the disks, if there are both, were seen to be of one past.
+    pub is_of_one_past: bool,
     /// As the operator gave them.
     pub(crate) paths: Vec<PathBuf>,
 }
@@ -76,9 +78,10 @@ impl Sources {
             catalog,
             has_founding_token,
             word_stands: None,
+            is_of_one_past: false,
             paths,
         };
-        seams::check(&sources).map(|()| sources)
+        seams::check(&sources).map(|is_of_one_past| Self { is_of_one_past, ..sources })
     }
 
     pub fn settings(&self) -> Settings {

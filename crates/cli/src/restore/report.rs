@@ -133,6 +133,9 @@ Others may have left no trace, so members must send again all that is above the 
         if self.sources.word_stands == Some(false) {
             warnings.push("--stopped was ignored, since some group's disks are missing or behind another source; later disks would lose less".into());
         }
+        if !self.sources.is_of_one_past {
+            warnings.push("without the archive, the backup and the disks cannot be shown to be of one past; if the disks were ever put back to a snapshot, restore from one of them alone".into());
+        }
         warnings.extend(self.restored.prepared_through.map(|id| {
             format!(
                 "history up to {} stays in the old cluster's folder of the archive, and was not read; never delete that folder, and keep the backup until `hopwire audit` has passed",
