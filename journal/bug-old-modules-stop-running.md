@@ -44,3 +44,6 @@ recursion with over 128 operands in a frame may be a little less deep than it wa
 A lane's capacity is in fuel, so the new prices moved its batches, and [a test that had passed by chance](bug-lane-drains-late.md) failed.
 
 **Cost.** A module's fuel buys eight times the copying: up to 3.2 GB in a transaction, as in `89f71486`. A very large module now deploys and runs slowly, where it was refused.
+
+Such a module is also translated when it is deployed, on the directory's own thread. The fix's tester made one of 250,000 functions with 1,000 parameters each, and other programs were `unreachable` for 19 and 24 s,
+in a debug build on a busy machine. `89f71486` stalled for 4 s. That is open: the check should run once, on another thread.
