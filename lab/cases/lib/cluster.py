@@ -18,6 +18,15 @@ def verdict(bug_showed, what_was_seen):
     sys.exit(1 if bug_showed else 0)
 
 
+def until(condition, patience, every=0.1):
+    """The first true result, or None."""
+    deadline = time.time() + patience
+    while time.time() < deadline:
+        if result := condition():
+            return result
+        time.sleep(every)
+
+
 class Cluster:
     def __init__(self, folder):
         description = json.loads((folder / "dev.json").read_text())
@@ -106,10 +115,10 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def dev(*flags):
+def dev(*flags, apart=True):
     with tempfile.TemporaryDirectory() as scratch:
         folder = pathlib.Path(scratch, "cluster")
-        parent, cluster = subprocess.Popen([HOPWIRE, "dev", "--apart", "--dir", folder, *flags], stdout=subprocess.DEVNULL), None
+        parent, cluster = subprocess.Popen([HOPWIRE, "dev", *["--apart"] * apart, "--dir", folder, *flags], stdout=subprocess.DEVNULL), None
         try:
             deadline = time.time() + 90
             while not (folder / "dev.json").exists():

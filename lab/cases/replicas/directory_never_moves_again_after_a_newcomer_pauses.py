@@ -1,14 +1,14 @@
 """A replica of the directory dies. The node that takes its place is paused for 15 s, just after it has got its vote.
 The move then never ends: the dead node cannot be drained, and no replica of the directory is replaced again.
 
-CONTROL=1 pauses nothing. """
+CONTROL=1 pauses nothing."""
 
 import os
 import signal
 import time
 
-from cluster import verdict
-from scene import farm, open_accounts, replica, until
+from cluster import until, verdict
+from scene import farm, open_accounts, replica
 
 
 def has_a_vote(node):

@@ -6,8 +6,8 @@ Needs root. CONTROL=1 leaves the disk with room.
 
 import os
 
-from cluster import verdict
-from scene import farm, holders, is_full, keep_paying, leave_free, open_accounts, replica, until
+from cluster import until, verdict
+from scene import farm, holders, is_full, keep_paying, leave_free, open_accounts, replica
 
 with farm(9, small="200m") as cluster:
     open_accounts(cluster)

@@ -1,13 +1,13 @@
 """Two of three founding nodes have been drained to machines that joined. The third then comes back with an empty disk.
 It never becomes ready, and its `hopwire status` advises a restore of a cluster that is working.
 
-CONTROL=1 leaves its disk alone. """
+CONTROL=1 leaves its disk alone."""
 
 import os
 import time
 
-from cluster import verdict
-from scene import farm, keep_paying, open_accounts, pay, until
+from cluster import until, verdict
+from scene import farm, keep_paying, open_accounts, pay
 
 with farm(3) as cluster:
     open_accounts(cluster)

@@ -10,15 +10,7 @@ import shutil
 import subprocess
 import time
 
-HOPWIRE = os.environ["HOPWIRE"]
-
-
-def until(condition, patience, every=0.1):
-    deadline = time.time() + patience
-    while time.time() < deadline:
-        if result := condition():
-            return result
-        time.sleep(every)
+from cluster import HOPWIRE, until
 
 
 class Node:

@@ -8,8 +8,8 @@ import base64
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import verdict
-from scene import farm, holders, is_full, keep_paying, leave_free, mount, open_accounts, until
+from cluster import until, verdict
+from scene import farm, holders, is_full, keep_paying, leave_free, mount, open_accounts
 
 with farm(3, replace_after="5s", flags=("--memory", "64MiB")) as cluster:
     open_accounts(cluster)

@@ -1,7 +1,7 @@
 """Something else fills two of three nodes' disks to the last byte. Reads and resends are answered for a while, and then
 no more.
 
-Needs root. CONTROL=1 leaves them only nearly full. """
+Needs root. CONTROL=1 leaves them only nearly full."""
 
 import os
 import subprocess

@@ -1,13 +1,13 @@
 """A dead machine of three is replaced, and the new node is started 15 s after `hopwire replace --no-run`. It never
 becomes a member of any controller, so they all stay on two disks. The next loss of one node then stops them.
 
-CONTROL=1 starts the new node at once. """
+CONTROL=1 starts the new node at once."""
 
 import os
 import time
 
-from cluster import verdict
-from scene import farm, keep_paying, open_accounts, pay, until
+from cluster import until, verdict
+from scene import farm, keep_paying, open_accounts, pay
 
 with farm(3) as cluster:
     open_accounts(cluster)

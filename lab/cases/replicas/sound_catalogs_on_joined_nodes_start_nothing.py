@@ -1,13 +1,13 @@
 """Two machines have joined three founders. All five are killed, and the founders' cached catalogs are damaged. The two
 sound catalogs are of no use, and the cluster never starts.
 
-CONTROL=1 damages the catalogs of all but one founder instead. """
+CONTROL=1 damages the catalogs of all but one founder instead."""
 
 import os
 import time
 
-from cluster import verdict
-from scene import farm, open_accounts, pay, until
+from cluster import until, verdict
+from scene import farm, open_accounts, pay
 
 with farm(3) as cluster:
     open_accounts(cluster)

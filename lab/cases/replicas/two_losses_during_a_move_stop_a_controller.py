@@ -7,8 +7,8 @@ CONTROL=1 drains nothing.
 import os
 import time
 
-from cluster import verdict
-from scene import farm, holders, is_full, open_accounts, pay, until
+from cluster import until, verdict
+from scene import farm, holders, is_full, open_accounts, pay
 
 with farm(12, replace_after="10s") as cluster:
     open_accounts(cluster)

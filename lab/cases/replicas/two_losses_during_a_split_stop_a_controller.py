@@ -1,13 +1,13 @@
 """A split has been ordered when two of the controller's machines die. The survivor has every commit, and the directory
 has its quorum, yet the controller never serves again.
 
-CONTROL=1 orders no split. """
+CONTROL=1 orders no split."""
 
 import os
 import time
 
-from cluster import verdict
-from scene import farm, holders, is_full, open_accounts, pay, until
+from cluster import until, verdict
+from scene import farm, holders, is_full, open_accounts, pay
 
 with farm(12, replace_after="10s") as cluster:
     open_accounts(cluster)

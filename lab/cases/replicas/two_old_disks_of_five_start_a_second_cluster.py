@@ -2,15 +2,15 @@
 three run on, and have everything. The two serve as a cluster of their own: they deny acknowledged payments, and
 acknowledge new ones that the others never get.
 
-CONTROL=1 takes the two copies after the cluster has grown. """
+CONTROL=1 takes the two copies after the cluster has grown."""
 
 import os
 import signal
 import subprocess
 import time
 
-from cluster import verdict
-from scene import farm, is_full, open_accounts, pay, until
+from cluster import until, verdict
+from scene import farm, is_full, open_accounts, pay
 
 
 def snapshot(nodes):

@@ -1,6 +1,8 @@
 """What the cases in this folder share: a node's files, and waiting."""
 import os, pathlib, shutil, signal, time
 
+from cluster import until
+
 
 def group(cluster, name="c0"):
     return [cluster.node(f"{name}-{seat}") for seat in "abc"]
@@ -36,15 +38,6 @@ def view(cluster, node):
     """The status of the node's only replica."""
     status, body = cluster.fetch(node, "GET", "/v1/node", timeout=3)
     return body["replicas"][0] if status == 200 and body["replicas"] else {}
-
-
-def until(condition, patience, every=0.1):
-    """The first true result, or None."""
-    deadline = time.time() + patience
-    while time.time() < deadline:
-        if result := condition():
-            return result
-        time.sleep(every)
 
 
 def send(cluster, node, target, message, arguments, key=None, timeout_ms=3000):
