@@ -19,6 +19,13 @@ In a lane the refusal dates its batch, as `now()` does. Giving the batch the dea
 (`gateway/src/refused_cuts.rs`). On an object that keeps changing, such a send can fail with no verdict. Letting that read through was weighed and not built: it must wait until the cut is closed,
 and the transaction must then still commit in that very millisecond.
 
+**A bug that the fix caused.** A tester of the fix posted a letter whose handler read `db.at(now(), id)`. It was run for ever, on a quiet object, and held up the letters behind it.
+Moves were counted only between runs with equal claims, and a refused delivery writes a new revision of its letter each time. Claims are now compared without their writes.
+The second test in `past_times.rs` failed before.
+
+Letting a refusal stand at once, if its cut is at or after the run's own `now()`, was tried and dropped. It brought back the first bug in 5 of 5 runs,
+probably because another transaction can store the very millisecond that this run is told.
+
 **Test.** `crates/cli/tests/processes/past_times.rs`, which failed before, and `a_cut_is_refused_as_future_only_in_a_batch_that_is_dated_before_it` in `crates/lane/tests/lane.rs`.
 
 **Cost.** Such a send takes another run and vote. On a hot object these sends do not share a lane's batch, so many at once may be told `contended`. A run's result has one more field in the protocol.
