@@ -23,3 +23,11 @@ and a gateway launches no try while the cluster is closed. So a replica that has
 
 **Cost.** `halt` takes an entry in each log and a survey, or 3 s if a controller is lost. A query that is running is launched again. A replica's status has one more field.
 A restore whose catalog is from before the halt warns that a deployment may be missing, since a controller's log does not tell the two apart.
+
+## What its tester found
+
+Nothing committed after any of 27 halts under load. But two lesser faults came with the fix:
+
+- After a deployment while closed, or a short opening, idle controllers were named as unsettled for up to 16 s. Their leaders were woken only when the cluster was seen to close or open.
+  They are now woken for each new thing to log while it is closed. `halts::idle_controllers_stay_settled_through_a_deployment_while_closed` shows it.
+- **Open:** the wait of 3 s ignores `Hopwire-Timeout-Ms`. `replicas/halt_ignores_its_timeout`, in `lab/cases`, is expected to fail.

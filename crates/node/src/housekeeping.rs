@@ -394,8 +394,11 @@ impl Housekeeping {
         if std::mem::take(&mut self.has_news) {
             node.knowledge.publish(self.snapshot(view.now));
             // An idle leader asks for no turn, but must now log a halt, deliver its letters, or move its cutoff.
-            let is_toggled = view.catalog().is_closed() != self.subscriber.catalog().is_closed();
-            if is_toggled || self.subscriber.newest_referred() > view.directory().newest_referred {
+            let [old_halt, halt] = [view.catalog(), self.subscriber.catalog()]
+                .map(|catalog| catalog.is_closed().then(|| catalog.last_deployment()));
+            if halt != old_halt
+                || self.subscriber.newest_referred() > view.directory().newest_referred
+            {
                 let leaders = node.slots.iter().filter(|slot| slot.leads.load(Relaxed));
                 leaders.for_each(|slot| node.review_slot(slot.group, view.now));
             }

@@ -1,5 +1,6 @@
 //! Nothing commits on a controller once it has shown a halt that it is settled.
 
+use hopwire_check::probe;
 use hopwire_model::ControllerId;
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Failure, Status};
@@ -48,5 +49,15 @@ fn a_controller_is_unsettled_while_it_has_a_vote_in_doubt() {
     assert_eq!(unsettled(&mut world), [0, 1].map(ControllerId));
     world.heal();
     world.run_for(ms(8_000));
+    assert_eq!(unsettled(&mut world), []);
+}
+
+#[test]
+fn idle_controllers_stay_settled_through_a_deployment_while_closed() {
+    let mut world = stage();
+    set_closed(&mut world, true);
+    world.run_for(ms(10_000));
+    world.deploy(probe::NEXT_MODULE);
+    world.run_for(ms(1_000));
     assert_eq!(unsettled(&mut world), []);
 }
