@@ -38,5 +38,6 @@ With nodes' landmarks ignored, 11 of the 31 simulator tests of a forgetful direc
 ## What is left
 - If all the directory's disks forget their last 5 s, and every node restarts, that can go unnoticed. So can more, if the nodes that remember
   are silent for over 3 s when it starts.
+- With under five nodes, two forgetful disks are enough. `two_old_disks_of_three_nodes_lose_no_command_in_silence` is expected to fail.
 - While controllers are short of a replica, their landmarks fill the directory's log. In one seed of 150 a replica that had been paused for 176 s
   was 12,000 entries behind. With one entry to a message and syncs of 20 ms, it had not caught up after 25 s.

@@ -46,11 +46,16 @@ fn its_owner_and_an_operator_may_ask_and_so_may_anyone_if_it_is_shared_or_nobody
     assert_eq!(outcome(&fill(FIXTURE, "acme", RIVAL, "plain add", 11)), Ok(json!(true)));
 }
 
-#[test]
-fn a_module_that_declares_nothing_runs_as_it_did_and_is_known_for_that() {
+fn declaring_nothing() -> Vec<u8> {
     let (mut old, key) = (FIXTURE.to_vec(), br#""shared":"#);
     let place = old.windows(key.len()).position(|bytes| bytes == key).unwrap();
     old[place..][..key.len()].copy_from_slice(br#""unused":"#);
+    old
+}
+
+#[test]
+fn a_module_that_declares_nothing_runs_as_it_did_and_is_known_for_that() {
+    let old = declaring_nothing();
     assert_eq!(outcome(&fill(&old, "acme", RIVAL, "kept", 10)), Ok(json!(true)));
     let is_old = [&old[..], FIXTURE].map(|it| inspect(it).unwrap().predates_private_tallies());
     assert_eq!(is_old, [true, false]);
@@ -111,4 +116,21 @@ fn a_plain_add_that_would_be_kept_or_seen_must_still_fit() {
     for refused in [too_much, add_and_then(101, &[HUGE], look), add_and_then(0, &[HUGE; 2], "")] {
         assert_eq!(outcome(&refused), Err("overflow"));
     }
+}
+
+/// Open: see journal/bug-overflow-tells-a-private-tally.md.
+#[test]
+#[should_panic(expected = "the verdict tells")]
+fn an_add_that_nothing_bounds_tells_nothing_of_a_rivals_balance() {
+    let [poorer, richer] = [100, 101].map(|balance| add_and_then(balance, &[HUGE], ""));
+    assert_eq!(poorer.verdict, richer.verdict, "the verdict tells the balance");
+}
+
+/// Open: see journal/bug-escrow-room.md.
+#[test]
+#[should_panic(expected = "the verdict tells")]
+fn a_module_from_before_private_tallies_tells_nothing_of_a_rivals_room() {
+    let [small, large] =
+        [10, 1_000_000].map(|it| fill(&declaring_nothing(), "acme", RIVAL, "kept", it));
+    assert_eq!(small.verdict, large.verdict, "the verdict tells the room");
 }

@@ -63,6 +63,17 @@ fn a_rush_over_hot_cells_on_three_controllers_settles_in_one_order() {
 /// Only a timeout used to part them.
 #[test]
 fn two_that_each_need_what_the_other_changes_settle_at_once() {
+    cross_two(stage);
+}
+
+/// Open: see journal/join-stalls.md. About a third of all seeds show it.
+#[test]
+#[should_panic(expected = "one is late")]
+fn so_they_do_on_any_seed() {
+    (2..60).for_each(|seed| cross_two(|| stage_planned(Plan::ordinary(seed, 3))));
+}
+
+fn cross_two(stage: impl Fn() -> World) {
     for (lead_ms, needs_tallies) in
         [(0, true), (10, true), (25, true), (0, false), (10, false), (25, false)]
     {
@@ -79,7 +90,11 @@ fn two_that_each_need_what_the_other_changes_settle_at_once() {
             world.run_for(ms(lead_ms));
         }
         // A reservation's life alone is 500 ms.
-        assert_eq!(attempts(&world.run_for(DATING + 2 * BACKING + ms(400))).len(), 2);
+        assert_eq!(
+            attempts(&world.run_for(DATING + 2 * BACKING + ms(400))).len(),
+            2,
+            "one is late"
+        );
     }
 }
 

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use hopwire_model::{ControllerId, GroupId};
+use hopwire_model::{ControllerId, GroupId, Layout};
 use hopwire_node::Request;
 use hopwire_protocol::Answer;
 use hopwire_sim::world::{Backup, Cut, Death, Notice, World};
-use hopwire_sim::{await_drained, await_service};
+use hopwire_sim::{Cluster, Plan, await_drained, await_service};
 
 use super::{
     GROUP, assert_serves, assert_stops_and_says_so, is_acknowledged_within, restart_everything,
@@ -269,4 +269,42 @@ fn the_directory_restarts_without_a_controller_that_is_gone() {
     world.others(&world.replicas(GROUP)).into_iter().for_each(|node| world.start_now(node));
     world.run_for(ms(12_000));
     assert!(is_committed(&world.ask(GATEWAY, append(&[&other], "after"))));
+}
+
+/// See journal/join-directory.md. No other node is there to remember.
+#[test]
+#[should_panic(expected = "it went on")]
+fn two_old_disks_of_three_nodes_lose_no_command_in_silence() {
+    let plan = Plan { cluster: Cluster::packed(1, Layout::Spread), ..Plan::ordinary(1, 1) };
+    let (mut world, [a, b, c]) = (stage_planned(plan), DIRECTORY);
+    world.run_for(ms(5_000));
+    let old = [a, b].map(|node| (node, world.backup(node)));
+    stop(&mut world, [c]);
+    world.record_token(a, 0, false);
+    assert!(is_acknowledged_within(&mut world, 2_000));
+    stop_all(&mut world);
+    world.let_the_directory_diverge();
+    old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
+    restart_everything(&mut world);
+    world.run_for(ms(15_000));
+    if token(&world, 0) != [Some(false); 3] {
+        assert_stops_and_says_so(&mut world, GroupId::Directory);
+    }
+}
+
+/// See journal/join-backup.md.
+#[test]
+#[should_panic(expected = "it is open")]
+fn a_cluster_whose_clocks_stood_still_through_an_outage_closes_once_they_are_put_right() {
+    let mut world = stage_planned(Plan { trusts_wall_clocks: false, ..Plan::ordinary(1, 3) });
+    let (before, outage, all) = (time(&mut world), ms(3_600_000), world.others(&[]));
+    for &node in &all {
+        world.crash(node, Death::PowerCut, outage);
+        world.set_wall_error(node, -(outage.as_nanos() as i64));
+    }
+    world.run_for(outage + ms(15_000));
+    all.iter().for_each(|&node| world.set_wall_error(node, 0));
+    world.run_for(ms(60_000));
+    let is_closed = world.catalog(GATEWAY).unwrap().is_closed();
+    assert!(is_closed || time(&mut world) > before + outage, "it is open, and an hour behind");
 }
