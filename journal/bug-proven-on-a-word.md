@@ -29,3 +29,6 @@ A stopped cluster whose copy is started on the same machine, as for a test, lose
 
 **Tests.** `the_operators_word_proves_nothing_and_does_not_raise_the_cut` and `folders_that_every_node_has_left_for_a_copy_are_not_called_whole`.
 `damage_to_a_shared_log_or_a_store_is_named_and_a_salvage_does_without_it` harmed copies, and demanded a cut above the last payment on the word alone. It now harms the originals, and demands that cut with a proof.
+
+**A second reader** agreed that no restore can tell left folders from the last ones, but not that no fix exists. The false claim can be withheld: keep *proven* for evidence that a copy cannot outlive.
+Ordinary crashed disks would then lose that word. This has not been tried, so the bug stays open.
