@@ -22,4 +22,8 @@ Within one file, a constant may still have its value before its declaration, and
 
 **Test.** The tests that end "traps only if it reads the constant before its file has run" in `sdk/assemblyscript/test/order.test.js`, and the one after them. All 13 failed before.
 
+**A bug that the fix caused.** A tester of the fix found that `if (due && (name != null && name.length < LIMIT)) return name.length` no longer built. The check makes a block of the right operand,
+and the compiler, which learns what is not null from the shape of a compiled condition, does not look into blocks. It is now shown the operand without its checks.
+The two tests that say "hides no test for null" failed before.
+
 **Cost.** Three instructions at each use of a flagged constant. The modules in this repository are unchanged, byte for byte. One that is deployed keeps its behaviour until it is built again.

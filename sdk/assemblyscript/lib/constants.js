@@ -5,7 +5,7 @@
 // nearest thing around it that may be skipped: a statement, or an operand that is evaluated only sometimes.
 
 import binaryen from "binaryen";
-import { CommonFlags, Compiler, DecoratorFlags, LiteralKind, NodeKind, Token, TypeRef, UnaryOp } from "assemblyscript";
+import { CommonFlags, Compiler, DecoratorFlags, Flow, LiteralKind, NodeKind, Token, TypeRef, UnaryOp } from "assemblyscript";
 import { complain } from "./expressions.js";
 import { isConstant, isInCycle, trapAsUnset } from "./globals.js";
 import { hasActed } from "./order.js";
@@ -18,6 +18,8 @@ const flagged = new WeakSet();
 const skippable = new WeakSet();
 /** The flagged ones that the nearest such thing has used so far. It is undefined if there is none within the function. */
 let used;
+/** For each function, the code that each of its blocks of checks ends with. */
+const checkedCode = new WeakMap();
 
 export function trapEarlyUsesOfConstants() {
   const { compileGlobal, compileGlobalLazy, compileStatement, compileExpression } = Compiler.prototype;
@@ -61,6 +63,13 @@ export function trapEarlyUsesOfConstants() {
     if (used && !skippable.has(node)) return compileExpression.call(this, node, ...rest);
     return checked(this, () => compileExpression.call(this, node, ...rest));
   };
+  // The compiler learns what is not null from the shape of a compiled condition, and does not look into a block.
+  for (const method of ["inheritNonnullIfTrue", "inheritNonnullIfFalse"]) {
+    const inherit = Flow.prototype[method];
+    Flow.prototype[method] = function (condition, ...rest) {
+      inherit.call(this, checkedCode.get(this.targetFunction)?.get(condition) ?? condition, ...rest);
+    };
+  }
 }
 
 function isOwnConstant(global) {
@@ -104,5 +113,9 @@ function checked(compiler, compile) {
   const [{ module }, own] = [compiler, new Set()];
   const code = gathering(own, compile);
   const check = (global) => module.if(module.unary(UnaryOp.EqzI32, module.global_get(flagOf(global), TypeRef.I32)), trapAsUnset(compiler, global));
-  return own.size === 0 ? code : module.block(null, [...[...own].map(check), code], binaryen.getExpressionType(code));
+  if (own.size === 0) return code;
+  const block = module.block(null, [...[...own].map(check), code], binaryen.getExpressionType(code));
+  const { targetFunction } = compiler.currentFlow;
+  checkedCode.set(targetFunction, (checkedCode.get(targetFunction) ?? new Map()).set(block, code));
+  return block;
 }

@@ -274,3 +274,16 @@ test("the library's table of symbols traps before it is set", async () => {
     const named: Named = new Gold(); const first = named.key();`;
   await assert.rejects(asProgram(source), (thrown) => thrown === TRAP);
 });
+
+for (const body of [
+  "if (due && (name != null && name.length < LIMIT)) return name.length; return 0;",
+  "if (!due || (name == null || name.length >= LIMIT)) return 0; return name.length;",
+]) {
+  test(`in a cycle of imports, the check of a constant hides no test for null in \`${body}\``, async () => {
+    const files = {
+      "index.ts": 'import { fee } from "./plan"; export const LIMIT = 50; export function run(): string { return [fee(true, "gold"), fee(true, null)].join(); }',
+      "plan.ts": `import { LIMIT } from "./index"; export const fee = (due: bool, name: string | null): i32 => { ${body} };`,
+    };
+    assert.equal((await asProgram(files))("run"), filesInNode(files));
+  });
+}
