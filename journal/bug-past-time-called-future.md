@@ -1,6 +1,6 @@
 # A time that had passed was refused as future
 
-**Status.** Fixed, but for a cut that the program makes from its own `now()`.
+**Status.** Fixed, but for a cut that the program makes from its own `now()`, less a short span.
 
 **Found by.** A tester of the transaction core.
 
@@ -15,7 +15,12 @@ again with a later time, which its record keeps. So no record replays otherwise.
 
 In a lane the refusal dates its batch, as `now()` does. Giving the batch the deadline would let any caller fell batches, by naming a cut just ahead.
 
-**What is left.** `now()` is ahead of the request's time, so `db.at(now(), id)` in a message would be run again for ever. The gateway lets the refusal stand once the cut has moved twice while the objects have not
+**A bug that the fix caused.** A tester of the fix posted a letter whose handler read `db.at(now(), id)`. It was run for ever, on a quiet object, and held up the letters behind it.
+The gateway counted a cut's moves only between runs with equal claims, and a refused delivery's claim writes a new revision of its letter each time.
+Now a refusal for a cut at or after the run's own `now()` has no deadline, so the first run's verdict stands with no counting: the run commits only in that millisecond, and a later run would get no further.
+For other cuts, the claims are compared without their writes. The second test in `past_times.rs` posts both sorts.
+
+**What is left.** `now()` is ahead of the request's time, so a read at `now()` less a few milliseconds would be run again for ever. One run cannot tell that cut from a stored time that has just passed. The gateway lets the refusal stand once the cut has moved twice while the objects have not
 (`gateway/src/refused_cuts.rs`). On an object that keeps changing, such a send can fail with no verdict. Letting that read through was weighed and not built: it must wait until the cut is closed,
 and the transaction must then still commit in that very millisecond.
 

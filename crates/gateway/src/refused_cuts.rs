@@ -2,7 +2,7 @@
 //!
 //! A program reads at no cut above its request's time. If the cut has passed by the vote, that refusal is
 //! not committed, and the request runs again with a later time. But `now()` is always ahead of the
-//! request's time, so a program that reads at `now()` would be run again for ever.
+//! request's time, so a program that reads just before `now()` would be run again for ever.
 
 use hopwire_model::{Claim, Time};
 use hopwire_vm::Finished;
@@ -22,8 +22,11 @@ impl RefusedCuts {
     /// Lets the refusal stand at any identifier, if its cut moves with `now()`.
     pub fn judge(&mut self, run: &mut Finished) {
         let Some(cut) = run.refused_cut.filter(|_| run.called_now) else { return };
-        self.moves = match self.last.replace((cut, run.claims.clone()).into()).as_deref() {
-            Some((earlier, claims)) if *claims == run.claims => {
+        // A refused delivery writes its letter, differently in each run.
+        let seen: Vec<_> =
+            run.claims.iter().map(|it| Claim { write: None, ..it.clone() }).collect();
+        self.moves = match self.last.replace((cut, seen.clone()).into()).as_deref() {
+            Some((earlier, claims)) if *claims == seen => {
                 self.moves.saturating_add((cut > *earlier).into())
             }
             _ => 0,

@@ -128,7 +128,8 @@ pub struct Finished {
     /// It tried to create dated ids. After this time, a replica may have forgotten that one was used.
     pub not_after: Option<Time>,
     /// It was refused for a read at a cut of this time, which is later than its request's. That is a
-    /// true answer only at an identifier below the cut.
+    /// true answer only at an identifier below the cut. A cut at or after the `now()` that the program
+    /// was told is left out: that refusal is true wherever the run can commit.
     pub refused_cut: Option<Time>,
     /// What its appends add to the histories, as a storage quota counts it.
     pub entry_bytes: u64,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use hopwire_model::schema::{Retry, Senders, Type};
 use hopwire_model::value::Reader;
-use hopwire_model::{Call, Revision, Role, Verdict};
+use hopwire_model::{Call, Revision, Role, Time, Verdict};
 
 use crate::continuation::{Frozen, program_prefix};
 use crate::footprint::{ADDRESSED, Footprint};
@@ -48,7 +48,10 @@ impl<'a> Transaction<'a> {
 
     pub fn finish(mut self, ending: Result<(), Refusal>) -> Finished {
         let result = std::mem::take(&mut self.result);
-        let refused_cut = ending.as_ref().err().and_then(Refusal::refused_cut);
+        // The cut of a time lies just before it. No run can read at its own `now()`, however late.
+        let now = Time::from_millisecond(self.invocation.now.millisecond());
+        let may_pass = |cut: &Time| !self.footprint.called_now || cut.0.saturating_add(1) < now.0;
+        let refused_cut = ending.as_ref().err().and_then(Refusal::refused_cut).filter(may_pass);
         let verdict = ending.map_or_else(Verdict::from, |()| Verdict::Returned(result));
         let finished = match self.is_delivery() {
             true => post::finish(self, verdict),

@@ -4,7 +4,7 @@ use futures_util::future::join_all;
 use serde_json::json;
 
 use crate::audits::audit;
-use crate::harness::{TestCluster, committed};
+use crate::harness::{TestCluster, committed, eventually};
 use crate::typescript::module;
 
 const PURSES: &str = "
@@ -39,5 +39,35 @@ async fn a_time_that_has_passed_is_never_refused_as_future_and_one_ahead_always_
     if outcome.code() != Some("future_identifier") {
         committed(outcome);
     }
+    audit(&cluster, &[]);
+}
+
+const POSTED: &str = "
+const db = schema({ purse: kind({ credits: t.i32.default(0) }) });
+const { purse } = db.kinds;
+purse.create('open', {}, () => ({}));
+const foresee = purse.message('foresee', { posted: true, args: { by: t.i32 } }, (self, { by }) => {
+  const cut = new Date(Date.now() + by);
+  for (let n = 0; n < 6; n++) db.find(`purse:${n}`);
+  db.at(cut, self.id);
+});
+const credit = purse.message('credit', { posted: true }, (self) => void (self.credits += 1));
+purse.message('pay', {}, () => {
+  for (const by of [0, -1, 0, -1]) send(foresee, 'purse:payee', { by });
+  send(credit, 'purse:payee', {});
+});";
+
+#[tokio::test]
+async fn a_letter_that_reads_at_or_just_before_its_now_does_not_hold_up_the_next() {
+    let (module, cluster) = (module(POSTED), TestCluster::start().await);
+    cluster.client.deploy(module).await.unwrap();
+    for purse in ["purse:payer", "purse:payee"] {
+        cluster.commit(purse, "open", json!({})).await;
+    }
+    cluster.commit("purse:payer", "pay", json!({})).await;
+    eventually("the letter behind them", async || {
+        (cluster.field("purse:payee", "credits").await == 1).then_some(())
+    })
+    .await;
     audit(&cluster, &[]);
 }
