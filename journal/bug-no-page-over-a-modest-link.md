@@ -23,5 +23,8 @@ and longer if a proxy holds it while other answers flow. Below 1 kB a second the
 **Tests.** `crates/client/tests/slow_link.rs`, `clients/python/tests/test_slow_links.py` and `clients/typescript/test/slow-links.test.ts`. Each fails on the client as it was.
 The tester's backup at 4 Mbit/s failed after 66 s, and now ends in 14 s.
 
-**Open.** The fix's tester found two gaps in the Rust client. With TLS and two URLs, a read is dropped though 20 kB arrive each second. And `hopwire watch` calls a stream silent at 10 kB a second.
-`clients/tls_hides_arrivals` and `clients/watch_on_a_slow_link`, in `lab/cases`, are expected to fail.
+**The fix at first crashed the client.** Hyper polls a ping's timer again after it has ended, and ours then panicked, so `hopwire drain` aborted in 1 of 4 runs.
+No test failed: it showed as three cases that could not be set up. The timer now stays ended, as `a_sleep_that_has_ended_stays_ended` demands.
+
+**Open.** The fix's tester found that with TLS and two URLs, a read is dropped though 20 kB arrive each second. Arrivals are counted above TLS, in whole records, and should be counted below it.
+`clients/tls_hides_arrivals`, in `lab/cases`, is expected to fail.

@@ -5,7 +5,7 @@
 
 use std::pin::{Pin, pin};
 use std::sync::{Arc, Mutex};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use hyper::rt::{Sleep, Timer};
@@ -76,7 +76,7 @@ impl Drop for Download<'_> {
 impl Timer for Arrivals {
     fn sleep(&self, span: Duration) -> Pin<Box<dyn Sleep>> {
         let (arrivals, mut since) = (self.clone(), Instant::now());
-        Box::pin(Silence(Box::pin(async move {
+        Box::pin(Silence(Some(Box::pin(async move {
             loop {
                 sleep_until(since + span).await;
                 match arrivals.counts().latest {
@@ -84,7 +84,7 @@ impl Timer for Arrivals {
                     _ => return,
                 }
             }
-        })))
+        }))))
     }
 
     fn sleep_until(&self, deadline: std::time::Instant) -> Pin<Box<dyn Sleep>> {
@@ -96,7 +96,8 @@ impl Timer for Arrivals {
     }
 }
 
-struct Silence(Pin<Box<dyn Future<Output = ()> + Send + Sync>>);
+/// `None` once it has ended, since Hyper may poll it again.
+struct Silence(Option<Pin<Box<dyn Future<Output = ()> + Send + Sync>>>);
 
 impl Sleep for Silence {}
 
@@ -104,7 +105,11 @@ impl Future for Silence {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        self.0.as_mut().poll(context)
+        if let Some(sleep) = &mut self.0 {
+            ready!(sleep.as_mut().poll(context));
+        }
+        self.0 = None;
+        Poll::Ready(())
     }
 }
 
@@ -124,6 +129,15 @@ mod tests {
         });
         arrivals.wait_for(std::future::pending::<()>(), Duration::from_secs(6)).await;
         began.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_sleep_that_has_ended_stays_ended() {
+        let (began, span) = (Instant::now(), Duration::from_secs(5));
+        let mut sleep = Arrivals::default().sleep(span);
+        sleep.as_mut().await;
+        sleep.await;
+        assert_eq!(began.elapsed().as_secs(), 5);
     }
 
     #[tokio::test(start_paused = true)]
