@@ -39,3 +39,4 @@ In `backup/tests/folder.rs`: `a_writer_whose_folder_is_moved_or_unmounted_stops_
 ## What is left
 
 A follower reports cuts until its next check has found an older file gone. Damage that keeps a file's size shows only in a restore.
+`a_writer_commits_nothing_once_an_older_file_is_deleted` and `a_writer_does_not_build_on_a_damaged_file_of_the_right_size` are expected to fail.

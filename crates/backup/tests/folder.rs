@@ -339,3 +339,29 @@ fn only_its_owner_can_read_a_backup() {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{path:?}");
     }
 }
+
+/// Open: see journal/bug-backup-goes-on-into-zeros.md.
+#[test]
+#[should_panic(expected = "it went on")]
+fn a_writer_commits_nothing_once_an_older_file_is_deleted() {
+    let folder = filled();
+    let (mut writer, files) = (begin(folder.path()), folder.path().join(format!("history/{LOW}")));
+    copy(&mut writer, LOW, &[9, 13], 13).unwrap();
+    copy(&mut writer, HIGH, &[10], 13).unwrap();
+    assert!(files.join("00000001").exists() && writer.cut() == Some(id(12)));
+    fs::remove_file(files.join("00000000")).unwrap();
+    assert!(writer.commit().is_err() || writer.cut() == Some(id(12)), "it went on");
+}
+
+/// Open: see journal/bug-backup-goes-on-into-zeros.md.
+#[test]
+#[should_panic(expected = "it passed the check")]
+fn a_writer_does_not_build_on_a_damaged_file_of_the_right_size() {
+    let folder = filled();
+    let path = folder.path().join(format!("history/{LOW}/00000000"));
+    let mut bytes = fs::read(&path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle..].iter_mut().for_each(|byte| *byte = !*byte);
+    fs::write(&path, bytes).unwrap();
+    assert!(Writer::open(folder.path(), IDENTITY).is_err(), "it passed the check");
+}

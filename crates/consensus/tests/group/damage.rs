@@ -354,3 +354,30 @@ fn a_laggard_that_has_missed_a_thousand_elections_catches_up_past_a_lost_entry()
     };
     assert!(takes_a_hole(elect_again_and_again, true), "it waits");
 }
+
+/// Open: see journal/join-groups.md. Two disks still have every commit.
+#[test]
+#[should_panic(expected = "it has stopped")]
+fn a_controller_restarts_with_an_empty_disk_beside_a_hole_in_entries_that_never_committed() {
+    let restarts = |is_emptied: bool| {
+        let mut world = World::controller(1);
+        world.commit(1);
+        let first = world.status(0).last.index + 1;
+        world.isolate(0);
+        for _ in 0..3 {
+            world.propose(0);
+            world.run(20);
+        }
+        FOUNDERS.into_iter().for_each(|node| world.crash(node));
+        world.machine(0).disk = world.disk(0).with_hole(first..first + 1);
+        if is_emptied {
+            world.machine(1).disk = Disk::default();
+        }
+        world.open_links();
+        FOUNDERS.into_iter().for_each(|node| world.start(node));
+        assert!(world.status(0).gap.is_some());
+        world.run_until(120_000, |world| world.leader().is_some()).is_some()
+    };
+    assert!(restarts(false), "the hole alone is too much");
+    assert!(restarts(true), "it has stopped");
+}
