@@ -23,6 +23,7 @@ pub mod granted;
 pub mod hand_over;
 pub mod leases;
 mod logs;
+pub mod orders;
 pub mod quorum;
 pub mod receipt;
 pub mod rejoin;
