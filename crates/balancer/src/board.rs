@@ -47,12 +47,14 @@ impl<'a> Board<'a> {
     fn count(&mut self, group: GroupId, sign: isize) {
         let replicas = self.map.replicas(group);
         let add = |count: &mut usize| *count = count.strict_add_signed(sign);
+        // Nothing arrives from a group that is stopped, so its order must keep no other waiting.
+        let has_a_source = replicas.nodes().any(|node| self.silence.is_ready(node));
         for id in replicas.hosted {
             let Some(tally) = self.nodes.get_mut(&id.node) else { continue };
             if !replicas.wanted.contains(&id) {
                 add(&mut tally.leaving);
                 continue;
-            } else if !replicas.serving.contains(&id) {
+            } else if !replicas.serving.contains(&id) && has_a_source {
                 add(&mut tally.arriving);
             }
             let work = self.loads.of_replica(group, id.node == replicas.preferred_leader);
@@ -100,7 +102,16 @@ impl<'a> Board<'a> {
 
     pub fn has_enough_moving(&self) -> bool {
         let most = self.takers().count().div_ceil(NODES_PER_MOVE).max(2);
-        self.map.groups().filter(|&it| self.is_moving(it)).count() >= most
+        self.map.groups().filter(|&it| self.is_moving(it) && !self.is_held_up(it)).count() >= most
+    }
+
+    /// Its order waits for a node, perhaps for ever, and costs nothing meanwhile.
+    fn is_held_up(&self, group: GroupId) -> bool {
+        let replicas = self.map.replicas(group);
+        let is_lacking = replicas.nodes().any(|node| !self.silence.can_store(node));
+        is_lacking
+            && (replicas.serving == replicas.wanted
+                || !replicas.nodes().any(|node| self.silence.is_ready(node)))
     }
 
     /// What `group` costs its replica on `node`.

@@ -134,7 +134,7 @@ fn best_move(
     {
         let (replicas, work) = (board.map.replicas(group), board.work(group, from));
         if will_split.contains(&group)
-            || !board.map.can_move(group)
+            || !board.map.can_move(group, Reason::Load)
             || !replicas.nodes().all(|node| board.silence.is_well(node))
         {
             continue;

@@ -10,7 +10,7 @@
 //! | `loads` | How much work is each group, and how much can each node do? |
 //! | `silence` | Which nodes are dead, and is it a whole region? |
 //! | `board` | What would the nodes carry after these moves? |
-//! | `repair` | What must move, because a node is dead or leaving? |
+//! | `repair` | What must move, because a node is dead or leaving, or holds up a move? |
 //! | `level` | What should move, because a node has more than its share? |
 //! | `split` | What is too large for any move to help? |
 
@@ -104,7 +104,7 @@ impl Balancer {
     }
 
     pub fn hear(&mut self, from: NodeId, report: Report) {
-        self.silence.hear(from, report.is_ready);
+        self.silence.hear(from, &report);
         self.loads.hear(from, report);
     }
 

@@ -43,6 +43,8 @@ const FORGIVING: f64 = 0.001;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub is_ready: bool,
+    /// Its disk is nearly full, or hangs.
+    pub cannot_store: bool,
     /// Work has stood in a queue there for so long that others had to make way.
     pub has_lagged: bool,
     pub cores: u16,

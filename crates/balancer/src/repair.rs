@@ -1,8 +1,12 @@
 //! The moves that safety asks for. They come first, and go on while the balancer is paused.
+//!
+//! **They follow from the nodes that a group wants now, whatever it was ordered before.** A wanted node
+//! gives way as soon as one with a better [`Prospect`] is at hand. So an order that cannot be carried out
+//! is overtaken, and none is ever given onto a node that is silent.
 
 use std::cmp::Reverse;
 
-use hopwire_model::{GroupId, NodeId, Placement, REPLICAS, Reason, Standing};
+use hopwire_model::{GroupId, NodeId, Placement, REPLICAS, Reason, ReplicaSet, Standing};
 
 use crate::Action;
 use crate::board::Board;
@@ -53,140 +57,184 @@ pub fn objection_to_draining(
     objections.into_iter().min_by_key(|it| matches!(it, Objection::WorseLayout(_)))
 }
 
+/// How good a place a node is for a replica of one group.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Prospect {
+    /// It is dead, or a move would wait for it in vain.
+    Useless,
+    /// It is being drained, or is not ready. Either is better than a group that lacks a member.
+    Stopgap,
+    Good,
+}
+
+fn prospect(group: GroupId, node: NodeId, board: &Board) -> Prospect {
+    let (replicas, silence) = (board.map.replicas(group), board.silence);
+    // A controller's move ends only once all its members store the log. One that is merely silent gets
+    // the same patience as at any other time.
+    let is_awaited = !replicas.serves(node)
+        || (replicas.is_moving() && group != GroupId::Directory && !silence.is_away(node));
+    let is_active = board.map.standing(node) == Standing::Active;
+    let is_useless = match replicas.wanted.on(node) {
+        Some(_) => silence.is_given_up(node) || (is_awaited && silence.has_stalled(node)),
+        None => !silence.can_store(node) || !(is_active || replicas.hosts(node)),
+    };
+    // A host may be unready only because this very group is stopped.
+    let is_ready = silence.is_ready(node) || replicas.hosts(node);
+    if is_useless {
+        Prospect::Useless
+    } else if is_ready && is_active {
+        Prospect::Good
+    } else {
+        Prospect::Stopgap
+    }
+}
+
 /// Returns the retirements that are due.
 pub fn plan(board: &mut Board) -> Vec<Action> {
-    let mut groups = Vec::from_iter(board.map.groups().filter(|&it| board.map.can_move(it)));
+    repair_directory(board);
+    let controllers = board.map.controllers().map(GroupId::from);
+    let mut groups = Vec::from_iter(controllers.filter(|&it| board.map.can_move(it, Reason::Dead)));
     // The largest first, so that the small ones fill the gaps.
     groups.sort_by(|&a, &b| {
         board.loads.of_replica(b, false).total_cmp(&board.loads.of_replica(a, false))
     });
-    groups.iter().for_each(|&group| take_back_if_stalled(group, board));
-    repair_directory(board);
-    groups.retain(|&group| group != GroupId::Directory);
-    for reason in [Reason::Dead, Reason::Drain, Reason::Safety] {
-        groups.iter().for_each(|&group| repair(group, reason, board));
+    for repair in [replace_useless, drain, improve_layout] {
+        // One order for each group, since two commands may reach the directory in either order.
+        groups.retain(|&group| !repair(group, board));
     }
     let is_drained = |&node: &NodeId| {
         (board.map.standing(node) == Standing::Draining || board.silence.is_revoked(node))
-            && board.map.groups_on(node).count() == 0
+            && board.map.holds_nothing(node)
     };
     board.map.nodes().filter(is_drained).map(Action::Retire).collect()
 }
 
-fn take_back_if_stalled(group: GroupId, board: &mut Board) {
-    let replicas = *board.map.replicas(group);
-    let newcomers = replicas.wanted.without(&replicas.serving);
-    if newcomers.nodes().any(|node| board.silence.has_stalled(node)) {
-        take_back(group, board);
-    }
-}
-
-/// Orders the group to stay on the nodes that serve it.
-pub fn take_back(group: GroupId, board: &mut Board) {
-    let replicas = *board.map.replicas(group);
-    let is_here = |&node: &NodeId| !board.silence.is_away(node);
-    let leader = replicas
-        .starting_at(replicas.preferred_leader)
-        .filter(|&it| replicas.serves(it))
-        .find(is_here);
-    if let Some(leader) = leader {
-        board.order(group, replicas.nodes().collect(), leader, Reason::Stalled);
-    }
-}
-
-/// An order that cannot be carried out would only stand in the way of a better one. The directory
-/// needs a majority for that, and a controller one survivor.
-fn takes_orders(group: GroupId, board: &Board) -> bool {
+/// A group with no replica left to copy stays where it is, for its nodes to return.
+fn replace_useless(group: GroupId, board: &mut Board) -> bool {
     let replicas = board.map.replicas(group);
-    let here = replicas.nodes().filter(|&node| !board.silence.is_away(node)).count();
-    let is_given_up = |node| board.silence.is_given_up(node);
-    match group {
-        GroupId::Directory => {
-            let left = replicas.nodes().filter(|&node| !board.silence.is_revoked(node)).count();
-            !board.is_moving(group) && 2 * here > left
-        }
-        // A move ends only once all its replicas have the log, which a dead one never will.
-        GroupId::Controller(_) => {
-            let is_stranded =
-                replicas.serving == replicas.wanted && replicas.nodes().any(is_given_up);
-            here > 0 && (!board.is_moving(group) || is_stranded)
-        }
+    replicas.wanted.nodes().any(|node| prospect(group, node, board) == Prospect::Useless)
+        && replicas.hosted.nodes().any(|node| !board.silence.is_away(node))
+        && swap(group, board, |from, to, _| from == Prospect::Useless && to > from)
+}
+
+/// It lets a copy that is under way finish, since a group takes in all its newcomers together.
+fn drain(group: GroupId, board: &mut Board) -> bool {
+    let replicas = *board.map.replicas(group);
+    let is_urgent = replicas.is_moving() || replicas.nodes().any(|it| board.silence.is_away(it));
+    replicas.serving == replicas.wanted
+        && replicas.nodes().any(|node| board.map.standing(node) == Standing::Draining)
+        && (is_urgent || !board.has_enough_moving())
+        && swap(group, board, |from, to, _| from == Prospect::Stopgap && to > from)
+}
+
+/// It overtakes nothing.
+fn improve_layout(group: GroupId, board: &mut Board) -> bool {
+    let replicas = board.map.replicas(group);
+    !replicas.is_moving()
+        && board.map.can_move(group, Reason::Load)
+        && !replicas.nodes().any(|it| board.silence.is_away(it))
+        && swap(group, board, |_, to, gain| to == Prospect::Good && gain > 0)
+}
+
+/// Orders the best move of one replica that `is_due`, given the prospects of the two nodes and the gain
+/// in fitness. Says whether it did.
+fn swap(group: GroupId, board: &mut Board, is_due: fn(Prospect, Prospect, isize) -> bool) -> bool {
+    let replicas = *board.map.replicas(group);
+    let has_room =
+        |&to: &NodeId| replicas.hosts(to) || replicas.hosted.len() < ReplicaSet::CAPACITY;
+    let heirs = Vec::from_iter(
+        board.map.nodes().filter(|&to| replicas.wanted.on(to).is_none()).filter(has_room),
+    );
+    let merit = |(from, to)| {
+        let (heir, gain) = (prospect(group, to, board), board.gain_in_fitness(group, from, to));
+        // A host has the log already.
+        let merit = (heir, gain, replicas.hosts(to));
+        is_due(prospect(group, from, board), heir, gain).then_some((merit, (from, to)))
+    };
+    let moves = replicas.wanted.nodes().flat_map(|from| heirs.iter().map(move |&to| (from, to)));
+    let moves = Vec::from_iter(moves.filter_map(merit));
+    // It waits for a node in the right place, however many are free elsewhere.
+    let most = moves.iter().map(|&(merit, _)| merit).max();
+    let burden = |&(from, to): &(NodeId, NodeId)| {
+        let discount = 0.03 * board.affinity(group, from, to) as f64;
+        board.share(to, board.work(group, from)) * (1.0 - discount)
+    };
+    let fittest = moves.into_iter().filter(|&(merit, _)| Some(merit) == most).map(|(_, it)| it);
+    let best = fittest.min_by(|one, other| burden(one).total_cmp(&burden(other)));
+    let best = best.filter(|&(_, to)| replicas.hosts(to) || board.arriving(to) < ARRIVALS_MAX);
+    if let Some((from, to)) = best {
+        let reason = reason(group, &board.swapped(group, from, to), board);
+        board.move_replica(group, from, to, reason);
+    }
+    best.is_some()
+}
+
+/// Why the group is to go from those that serve it to `nodes`.
+fn reason(group: GroupId, nodes: &[NodeId], board: &Board) -> Reason {
+    let replicas = board.map.replicas(group);
+    let leaving = || replicas.nodes().filter(|node| !nodes.contains(node));
+    if leaving().any(|node| board.silence.is_given_up(node)) {
+        Reason::Dead
+    } else if leaving().any(|node| board.map.standing(node) == Standing::Draining) {
+        Reason::Drain
+    } else if leaving().next().is_none() && nodes.len() == replicas.serving.len() {
+        Reason::Stalled
+    } else {
+        Reason::Safety
     }
 }
 
 /// Each of its moves takes a lease, so one order makes all the changes that are due. Three replicas
 /// also become five, or five three, as nodes come and go.
 fn repair_directory(board: &mut Board) {
-    let (group, map, silence) = (GroupId::Directory, &board.map, board.silence);
-    let replicas = map.replicas(group);
-    let stays =
-        |&node: &NodeId| map.standing(node) == Standing::Active && !silence.is_given_up(node);
-    let able = map.nodes().filter(stays).filter(|&it| replicas.serves(it) || board.may_take(it));
-    let (mut able, size) = (Vec::from_iter(able), map.directory_size(map.nodes().filter(stays)));
-    // It waits for nodes in the right places, however many are free elsewhere.
-    let has_room = able.len() >= size && map.directory_size(able.iter().copied()) == size;
-    if !has_room || !takes_orders(group, board) {
+    let (group, replicas) = (GroupId::Directory, *board.map.replicas(GroupId::Directory));
+    let fits = |nodes: &Vec<NodeId>| {
+        let newcomers = nodes.iter().filter(|&&node| !replicas.hosts(node));
+        replicas.hosted.len() + newcomers.count() <= ReplicaSet::CAPACITY
+    };
+    // Where overtaken orders have left the map no room, one that needs none clears them away.
+    let nodes = (choose_directory(|_| true, board).filter(fits))
+        .or_else(|| choose_directory(|it| replicas.is_moving() && replicas.hosts(it), board));
+    let Some(nodes) = nodes else {
+        _ = replicas.is_moving() && replace_useless(group, board);
         return;
+    };
+    let wanted = Vec::from_iter(replicas.wanted.nodes());
+    let is_fitter = board.map.fitness(group, &nodes) > board.map.fitness(group, &wanted)
+        && !wanted.iter().any(|&node| board.silence.is_away(node));
+    if wanted.iter().any(|&node| prospect(group, node, board) < Prospect::Good)
+        || (!replicas.is_moving() && (nodes.len() != wanted.len() || is_fitter))
+    {
+        let (leader, reason) = (nodes[0], reason(group, &nodes, board));
+        board.order(group, nodes, leader, reason);
+    }
+}
+
+/// The best nodes for the directory, its leader first. `None` if it should wait for some.
+fn choose_directory(is_eligible: impl Fn(NodeId) -> bool, board: &Board) -> Option<Vec<NodeId>> {
+    let (group, map, silence) = (GroupId::Directory, &board.map, board.silence);
+    let (replicas, eligible) = (map.replicas(group), || map.nodes().filter(|&it| is_eligible(it)));
+    let is_good = |&node: &NodeId| prospect(group, node, board) == Prospect::Good;
+    let may_soon_be = |node| {
+        map.standing(node) == Standing::Active
+            && !(silence.is_given_up(node) || silence.has_stalled(node))
+    };
+    let size = map.directory_size(eligible().filter(|it| is_good(it) || may_soon_be(*it)));
+    let mut able = Vec::from_iter(eligible().filter(is_good));
+    // It waits for nodes in the right places, however many are free elsewhere.
+    if able.len() < size || map.directory_size(able.iter().copied()) != size {
+        return None;
     }
     let mut nodes = Vec::new();
     while nodes.len() < size {
         able.sort_by_cached_key(|&node| {
             let fitness = map.fitness(group, &[&nodes[..], &[node]].concat());
+            let has_it = (replicas.wanted.on(node).is_some(), replicas.serves(node));
             let (leads, groups) =
                 (node == replicas.preferred_leader, board.groups_on(node).count());
-            (fitness, replicas.serves(node), board.may_take(node), leads, Reverse(groups))
+            (fitness, has_it, board.may_take(node), leads, Reverse(groups))
         });
         nodes.extend(able.pop());
     }
-    let is_fitter = map.fitness(group, &nodes)
-        > map.fitness(group, &Vec::from_iter(replicas.nodes()))
-        && !replicas.nodes().any(|node| silence.is_away(node));
-    let reason = if replicas.nodes().any(|node| silence.is_given_up(node)) {
-        Reason::Dead
-    } else if !replicas.nodes().all(|node| stays(&node)) {
-        Reason::Drain
-    } else if size != replicas.serving.len() || is_fitter {
-        Reason::Safety
-    } else {
-        return;
-    };
-    let leader = nodes[0];
-    board.order(group, nodes, leader, reason);
-}
-
-/// Moves at most one of the group's replicas.
-fn repair(group: GroupId, reason: Reason, board: &mut Board) {
-    let replicas = *board.map.replicas(group);
-    if !takes_orders(group, board) {
-        return;
-    }
-    if replicas.is_moving() && reason != Reason::Dead {
-        return;
-    }
-    let is_whole = !replicas.nodes().any(|it| board.silence.is_away(it));
-    if reason == Reason::Drain && is_whole && board.has_enough_moving() {
-        return;
-    }
-    let must_go = |&node: &NodeId| match reason {
-        Reason::Dead => board.silence.is_given_up(node),
-        Reason::Drain => board.map.standing(node) == Standing::Draining,
-        _ => is_whole,
-    };
-    let heirs = |from| board.takers().filter(|&to| !replicas.hosts(to)).map(move |to| (from, to));
-    let fitness = |&(from, to): &(NodeId, NodeId)| board.gain_in_fitness(group, from, to);
-    let moves = Vec::from_iter(replicas.nodes().filter(must_go).flat_map(heirs));
-    // It waits for a node in the right place, however many are free elsewhere.
-    let best_fitness = moves.iter().map(fitness).max();
-    if reason == Reason::Safety && best_fitness <= Some(0) {
-        return;
-    }
-    let burden = |&(from, to): &(NodeId, NodeId)| {
-        let discount = 0.03 * board.affinity(group, from, to) as f64;
-        board.share(to, board.work(group, from)) * (1.0 - discount)
-    };
-    let fittest = moves.into_iter().filter(|it| Some(fitness(it)) == best_fitness);
-    let best = fittest.min_by(|one, other| burden(one).total_cmp(&burden(other)));
-    if let Some((from, to)) = best.filter(|&(_, to)| board.arriving(to) < ARRIVALS_MAX) {
-        board.move_replica(group, from, to, reason);
-    }
+    Some(nodes)
 }

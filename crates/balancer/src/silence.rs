@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 
 use hopwire_model::{NodeId, Placement, RegionId};
 
+use crate::Report;
+
 /// Rounds without a report, after which a node is given nothing.
 const AWAY_AFTER: u32 = 3;
-/// The same, after which what it was being given is taken back.
+/// Rounds in which a node can store nothing, after which no move waits for it.
 const STALLED_AFTER: u32 = 10;
 /// A region's leaders and clients take up to so many rounds to come back after it.
 const RETURN_ROUNDS_MAX: u32 = 30;
@@ -26,6 +28,9 @@ pub struct Silence {
 struct Record {
     is_ready: bool,
     is_revoked: bool,
+    can_store: bool,
+    /// Rounds since it last said that it could.
+    unable: u32,
     silent: u32,
     /// The part of that since its region was last lost.
     silent_alone: u32,
@@ -40,14 +45,17 @@ impl Silence {
         }
     }
 
-    pub fn hear(&mut self, node: NodeId, is_ready: bool) {
-        self.nodes.insert(node, Record { is_ready, ..Record::default() });
+    pub fn hear(&mut self, node: NodeId, &Report { is_ready, cannot_store, .. }: &Report) {
+        let (can_store, unable) =
+            if cannot_store { (false, self.of(node).unable) } else { (true, 0) };
+        self.nodes.insert(node, Record { is_ready, can_store, unable, ..Record::default() });
     }
 
     /// Its machine is revoked, so there is nothing to wait for.
     pub fn write_off(&mut self, node: NodeId) {
-        let (silent, silent_alone) = (u32::MAX, u32::MAX);
-        self.nodes.insert(node, Record { is_ready: false, silent, silent_alone, is_revoked: true });
+        let [unable, silent, silent_alone] = [u32::MAX; 3];
+        let record = Record { unable, silent, silent_alone, is_revoked: true, ..Record::default() };
+        self.nodes.insert(node, record);
     }
 
     pub fn is_revoked(&self, node: NodeId) -> bool {
@@ -64,6 +72,7 @@ impl Silence {
             let record = self.nodes.entry(node).or_default();
             let is_excused =
                 lost.contains(&map.region(node)) && record.silent_alone < self.replace_after;
+            record.unable = record.unable.saturating_add(1);
             record.silent = record.silent.saturating_add(1);
             record.silent_alone =
                 if is_excused { 0 } else { record.silent_alone.saturating_add(1) };
@@ -90,7 +99,15 @@ impl Silence {
     }
 
     pub fn is_well(&self, node: NodeId) -> bool {
+        self.is_ready(node) && self.can_store(node)
+    }
+
+    pub fn is_ready(&self, node: NodeId) -> bool {
         self.of(node).is_ready && !self.is_away(node)
+    }
+
+    pub fn can_store(&self, node: NodeId) -> bool {
+        self.of(node).can_store && !self.is_away(node)
     }
 
     pub fn is_away(&self, node: NodeId) -> bool {
@@ -98,7 +115,7 @@ impl Silence {
     }
 
     pub fn has_stalled(&self, node: NodeId) -> bool {
-        self.of(node).silent > STALLED_AFTER
+        self.of(node).unable > STALLED_AFTER
     }
 
     pub fn is_given_up(&self, node: NodeId) -> bool {

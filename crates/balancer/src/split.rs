@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, KeyRange, Reason};
 
+use crate::Action;
 use crate::board::Board;
 use crate::loads::GroupLoad;
-use crate::{Action, repair};
 
 /// A replica with more than this part of a node's fair share is hard to pack.
 const LARGE: f64 = 0.4;
@@ -58,7 +58,7 @@ impl Splits {
         let will_split = large.iter().map(|&(controller, _)| controller.into()).collect();
         large.retain(|&(controller, load)| {
             self.rounds_large[&controller].min(load.rounds) >= PATIENCE_ROUNDS
-                && board.map.can_move(controller.into())
+                && board.map.can_move(controller.into(), Reason::Load)
                 && !board.map.replicas(controller).nodes().any(|it| board.silence.is_away(it))
         });
         large.iter().for_each(|&(controller, _)| call_back(controller.into(), board));
@@ -90,9 +90,10 @@ impl Splits {
 
 /// A controller cannot split while it moves, and a newcomer may never catch up with one that is full.
 fn call_back(group: GroupId, board: &mut Board) {
-    let replicas = board.map.replicas(group);
+    let replicas = *board.map.replicas(group);
     if replicas.reason == Some(Reason::Load) && replicas.serving != replicas.wanted {
-        repair::take_back(group, board);
+        let leader = replicas.serving.on(replicas.preferred_leader).unwrap_or(replicas.serving[0]);
+        board.order(group, replicas.nodes().collect(), leader.node, Reason::Stalled);
     }
 }
 

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopwire_balancer::{
     Action, Balancer, Objection, ReplicaLoad, Report, Rules, objection_to_draining,
 };
-use hopwire_model::{ControllerId, GroupId, Key, Layout, NodeId, Placement, Split, Standing, Step};
+use hopwire_model::{
+    ControllerId, GroupId, Key, Layout, NodeId, Placement, Reason, Split, Standing, Step,
+};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -82,7 +84,16 @@ impl Cluster {
         let has_lagged = self.lags_above.get(&node).is_some_and(|&most| self.busy(node) > most);
         let requests_per_second = self.requests_per_second.get(&node).copied().unwrap_or_default();
         let is_ready = self.unready != Some(node);
-        Report { is_ready, has_lagged, cores: CORES, busy, requests_per_second, replicas }
+        let cannot_store = false;
+        Report {
+            is_ready,
+            cannot_store,
+            has_lagged,
+            cores: CORES,
+            busy,
+            requests_per_second,
+            replicas,
+        }
     }
 
     fn run(&mut self, rounds: u32) -> Vec<Action> {
@@ -328,6 +339,35 @@ fn a_move_to_a_machine_that_dies_is_taken_back() {
     cluster.dead.extend(&added);
     cluster.run(30);
     assert!(added.iter().all(|&node| cluster.controllers_on(node) == 0));
+}
+
+#[test]
+fn the_orders_of_groups_that_are_stopped_keep_no_other_group_waiting() {
+    let mut cluster = Cluster::new(9, 12, Layout::Spread);
+    (cluster.is_paused, cluster.copies_never_end) = (true, true);
+    let [drained, heir] = [0, 3].map(NodeId);
+    cluster.dead = [6, 7, 8].map(NodeId).into();
+    let is_stopped = |&it: &GroupId| cluster.map.replicas(it).nodes().all(|it| it.0 >= 6);
+    let stopped = Vec::from_iter(cluster.map.groups().filter(is_stopped));
+    assert!(stopped.len() >= 2);
+    for &group in &stopped {
+        let (nodes, reason) = (vec![heir, NodeId(7), NodeId(8)], Reason::Load);
+        cluster.map.take(Step::Order { group, after: 1, nodes, leader: heir, reason }).unwrap();
+    }
+    cluster.map.set_standing(drained, Standing::Draining).unwrap();
+    cluster.run(10);
+    let is_draining = |it| cluster.map.replicas(it).reason == Some(Reason::Drain);
+    assert!(cluster.map.controllers().any(is_draining));
+}
+
+/// They are all of a region, so they are never given up.
+#[test]
+fn the_directory_replaces_its_dead_without_waiting_for_machines_that_never_started() {
+    let (mut cluster, dead) = (Cluster::new(4, 1, Layout::Spread), NodeId(0));
+    let joined = ["south-1", "south-2"].map(|name| cluster.map.add_node(name, "south").unwrap());
+    cluster.dead.extend(joined.into_iter().chain([dead]));
+    cluster.run(90);
+    assert!(!cluster.map.replicas(GroupId::Directory).hosts(dead));
 }
 
 #[test]

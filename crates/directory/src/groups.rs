@@ -36,6 +36,18 @@ impl Records {
         self.0.extend(new.map(|it| GroupRecord::founding(map.replicas(it).into())));
     }
 
+    /// Drops the newcomers of overtaken orders, unless a landmark has listed them. They would take up
+    /// their disks, and the map's room for others. No later landmark can list one that is dropped.
+    pub fn drop_abandoned(&self, catalog: &mut Catalog) {
+        for (controller, record) in catalog.placement().controller_ids().zip(&self.0) {
+            let (map, listed) = (catalog.placement(), record.landmark.members.epoch);
+            if map.has_keys(controller) && !map.replicas(controller).abandoned(listed).is_empty() {
+                let step = Step::Abandon { group: controller.into(), listed };
+                catalog.take_step(step).expect("a controller with keys exists");
+            }
+        }
+    }
+
     pub fn get(&self, controller: ControllerId) -> Option<&GroupRecord> {
         self.0.get(usize::from(controller.0))
     }

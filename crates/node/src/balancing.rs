@@ -119,7 +119,9 @@ fn measure<S: Store>(node: &Node<S>, span: Duration, has_lagged: bool, view: &Vi
         })
     });
     Report {
-        is_ready: node.serves_all(view) && !view.peers.has_full_disk(view.me, view.now),
+        is_ready: node.serves_all(view),
+        cannot_store: view.peers.has_full_disk(view.me, view.now)
+            || node.slots.iter().any(|slot| slot.is_disk_stalled.load(Relaxed)),
         has_lagged,
         cores,
         busy: threads / f32::from(cores),

@@ -36,10 +36,12 @@ impl Founding {
 }
 
 impl Group {
-    /// For a leader to propose, unless its members are changing. `epoch` is the child's.
+    /// For a leader to propose, if its members are still those of the order `epoch`. The directory has
+    /// founded the child's record with those.
     pub fn founding(&self, epoch: u32) -> Option<Founding> {
-        self.leadership.as_ref().filter(|_| self.is_settled())?;
-        Some(Founding { epoch, replicas: self.configuration().members })
+        let in_force = self.configuration();
+        self.leadership.as_ref().filter(|_| self.is_settled() && in_force.epoch == epoch)?;
+        Some(Founding { epoch, replicas: in_force.members })
     }
 
     /// Whether an entry has committed since the founding, so that two disks have what it began with.

@@ -5,6 +5,9 @@
 //! makes the child's store beside its own. None takes a checkpoint until the child is confirmed: one
 //! that was brought past the split by a snapshot would have no child, and a single disk might have all
 //! of the child's state.
+//!
+//! A repair may overtake the order. A split that has not been logged is then forgone. One that has is
+//! applied by the parent's newcomers too, so they make the child as its founders did.
 
 mod sample;
 
@@ -20,7 +23,7 @@ use crate::letters::Dispatcher;
 use crate::replica::Leading;
 use crate::state::SplitCommand;
 
-/// The order is then forgone, since neither group's members can change while it stands.
+/// The order is then forgone, since no move for load is made while it stands.
 const TRIES_MAX: u32 = 5;
 /// A split is needed most when votes are slow, so a bar that was too short is made longer.
 const DOUBLINGS_MAX: u32 = 2;
@@ -75,6 +78,11 @@ impl<S: Store> Replica<S> {
     fn try_to_split(&mut self, order: SplitOrder, view: &View, out: &mut Outputs) {
         let Some(Leading { locks, tries, .. }) = &mut self.leading else { return };
         let SplitOrder { parent, child, at } = order;
+        if view.placement().replicas(child).is_moving() {
+            out.count(Counter::SplitForgone);
+            *tries = Tries::default();
+            return locks.log_split(SplitCommand::Forgo(child));
+        }
         if tries.bar.is_none() && view.now >= tries.end {
             tries.bar = at.or_else(|| locks.median());
             // A hold lasts for the vote, the seal and the outcome.
@@ -121,7 +129,8 @@ impl<S: Store> Replica<S> {
         let (state, map) = (self.state.take_child().expect("it has just split"), view.placement());
         // A split may be replayed long after its child has left this node.
         let has_left = map.has_controller(*child) && !map.replicas(*child).hosts(view.me);
-        let is_here = founding.members().on(view.me).is_some() && !has_left;
+        let is_founder = founding.members().on(view.me).is_some();
+        let is_here = (is_founder || map.is_being_born(*child)) && !has_left;
         self.store.split(*split, is_here.then(|| founding.checkpoint(state.save())))?;
         self.births.awaited.extend(is_here.then_some(*child));
         if let Some(leading) = &mut self.leading {

@@ -53,6 +53,29 @@ impl Stage {
 }
 
 #[test]
+fn the_newcomer_of_an_overtaken_order_is_dropped_unless_a_landmark_has_listed_it() {
+    for is_listed in [false, true] {
+        let mut stage = Stage::new();
+        let (old, group, reason) = (stage.replicas().hosted, CONTROLLER.into(), Reason::Dead);
+        let free = stage.catalog.placement().nodes().filter(|&it| old.on(it).is_none());
+        let mut wanted = Vec::new();
+        for (after, heir) in Vec::from_iter((1..3).zip(free)) {
+            let nodes = vec![old[0].node, old[1].node, heir];
+            let order = Step::Order { group, after, nodes, leader: heir, reason };
+            stage.catalog.take_step(order).unwrap();
+            wanted.push(stage.replicas().wanted);
+        }
+        if is_listed {
+            stage.submit(landmark(10, 5, Members::short(2, wanted[0]), true));
+        }
+        stage.records.drop_abandoned(&mut stage.catalog);
+        assert_eq!(stage.replicas().hosted.len(), if is_listed { 5 } else { 4 });
+        let late = stage.submit(landmark(10, 6, Members::short(2, wanted[0]), true));
+        assert_eq!(late.index == 6, is_listed);
+    }
+}
+
+#[test]
 fn a_move_redirects_at_any_landmark_and_drops_a_replica_only_at_a_full_one() {
     let mut stage = Stage::new();
     let old = stage.replicas().hosted;

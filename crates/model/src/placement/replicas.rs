@@ -3,6 +3,7 @@
 //! A move has three steps. The directory gives an **order**, which adds the newcomers to `hosted`,
 //! so that their nodes create them. The group's leader changes its membership. The directory then
 //! **confirms** the order, which drops the others from `hosted`, so that their nodes delete them.
+//! Another order may overtake it at any step.
 
 use serde::{Deserialize, Serialize};
 
@@ -86,14 +87,21 @@ impl Replicas {
     }
 
     /// `None` if too many orders have been overtaken.
-    pub(super) fn ordered(&self, nodes: &[NodeId], reason: Reason) -> Option<Self> {
+    pub(super) fn ordered(&self, nodes: &[NodeId], leader: NodeId, reason: Reason) -> Option<Self> {
         let epoch = self.epoch + 1;
         let newcomers = nodes.iter().filter(|&&node| !self.hosts(node)).count();
         let id = |&node: &NodeId| self.hosted.on(node).unwrap_or(ReplicaId { serial: epoch, node });
         (self.hosted.len() + newcomers <= ReplicaSet::CAPACITY).then(|| {
             let wanted = ReplicaSet::from_iter(nodes.iter().map(id));
-            Self { epoch, wanted, hosted: self.hosted.union(wanted), reason: Some(reason), ..*self }
+            let (hosted, reason) = (self.hosted.union(wanted), Some(reason));
+            Self { epoch, wanted, hosted, preferred_leader: leader, reason, ..*self }
         })
+    }
+
+    /// The newcomers of orders after `listed` that have been overtaken.
+    pub fn abandoned(&self, listed: u32) -> ReplicaSet {
+        let unwanted = self.hosted.without(&self.wanted).without(&self.serving);
+        unwanted.into_iter().filter(|id| id.serial > listed).collect()
     }
 
     pub(super) fn confirmed(&self) -> Self {

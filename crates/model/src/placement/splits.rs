@@ -3,8 +3,8 @@
 //! The directory gives an **order**, which names the child and puts its replicas beside the parent's.
 //! The child has no keys yet. The parent's log then either splits or **forgoes** the order. Nodes
 //! **learn** of a split from each other, so that no request waits for the directory. Once a majority
-//! of the child's replicas have its state, it **confirms**, which ends the order. Until then neither
-//! group's members change.
+//! of the child's replicas have its state, it **confirms**, which ends the order. Until then each order
+//! that moves the parent moves the child too.
 
 use serde::{Deserialize, Serialize};
 
@@ -125,7 +125,7 @@ impl Placement {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Layout, Reason};
+    use crate::{Layout, Reason, Standing};
 
     const PARENT: ControllerId = ControllerId(1);
 
@@ -150,12 +150,12 @@ mod tests {
     }
 
     #[test]
-    fn a_group_has_one_order_at_a_time() {
+    fn a_split_waits_for_any_move_and_a_move_for_load_waits_for_a_split() {
         let mut map = map();
         let movement = |map: &Placement, controller: ControllerId| {
             let nodes = Vec::from_iter(map.replicas(controller).nodes());
             let (group, leader) = (controller.into(), nodes[0]);
-            Step::Order { group, after: 1, nodes, leader, reason: Reason::Dead }
+            Step::Order { group, after: 1, nodes, leader, reason: Reason::Load }
         };
         map.take(map.split_step(PARENT, None)).unwrap();
         map.take(movement(&map, ControllerId(0))).unwrap();
@@ -165,6 +165,26 @@ mod tests {
             assert_eq!(map.take(map.split_step(controller, None)), busy);
             assert!(controller.0 == 0 || map.take(movement(&map, controller)) == busy);
         }
+    }
+
+    #[test]
+    fn a_repair_takes_the_child_along_and_no_node_of_the_child_is_let_go_meanwhile() {
+        let (mut map, group, child) = (map(), PARENT.into(), ControllerId(2));
+        map.take(map.split_step(PARENT, None)).unwrap();
+        let [leader, second, leaver] = [0, 1, 2].map(|it| map.replicas(PARENT).node(it));
+        let free = Vec::from_iter(map.nodes().filter(|&it| !map.replicas(PARENT).hosts(it)));
+        let spare = map.add_node("spare", "east").unwrap();
+        for (after, heir) in [(1, spare), (2, free[0])] {
+            let nodes = vec![leader, second, heir];
+            map.take(Step::Order { group, after, nodes, leader, reason: Reason::Dead }).unwrap();
+            map.take(Step::Abandon { group: child.into(), listed: 1 }).unwrap();
+            assert_eq!(map.replicas(child), map.replicas(PARENT));
+        }
+        map.take(Step::Confirm { group, epoch: 3 }).unwrap();
+        assert!(map.replicas(child).hosts(leaver));
+        assert!(map.set_standing(spare, Standing::Retired).is_err());
+        map.take(Step::ForgoSplit { child }).unwrap();
+        map.set_standing(spare, Standing::Retired).unwrap();
     }
 
     #[test]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     GroupId, Layout, NODES_MAX, Node, NodeId, Placement, PlacementError, REGIONS_MAX, REPLICAS,
-    REPLICAS_MAX, Reason, RegionId, Replicas, Standing,
+    REPLICAS_MAX, Reason, RegionId, Replicas, SplitOrder, Standing,
 };
 
 use crate::{ControllerId, Key, Split};
@@ -27,6 +27,9 @@ pub enum Step {
     ConfirmSplit(Split),
     /// The parent's log says that this child will never be.
     ForgoSplit { child: ControllerId },
+    /// The group has taken up no order after `listed`. So the newcomers of later ones have never
+    /// counted, and those that are no longer wanted are dropped.
+    Abandon { group: GroupId, listed: u32 },
 }
 
 impl Placement {
@@ -36,6 +39,7 @@ impl Placement {
             Step::Order { group, .. }
             | Step::Serve { group, .. }
             | Step::Confirm { group, .. }
+            | Step::Abandon { group, .. }
             | Step::Prefer { group, .. } => {
                 return self.move_replicas(group, step);
             }
@@ -52,7 +56,8 @@ impl Placement {
     }
 
     fn move_replicas(&mut self, group: GroupId, step: Step) -> Result<(), PlacementError> {
-        if group.controller().is_some_and(|it| !self.has_keys(it)) {
+        let split = group.controller().and_then(|it| self.split_order(it));
+        if split.is_none() && group.controller().is_some_and(|it| !self.has_keys(it)) {
             return Err(PlacementError::NoSuchGroup(group));
         }
         let now = *self.replicas(group);
@@ -60,16 +65,25 @@ impl Placement {
             Step::Order { after, .. } if after != now.epoch => {
                 return Err(PlacementError::Overtaken(group));
             }
-            // The child is founded with the parent's members, and must find them where the map says.
-            Step::Order { .. }
-                if group.controller().and_then(|it| self.split_order(it)).is_some() =>
-            {
+            Step::Order { reason, .. } if !self.can_move(group, reason) => {
                 return Err(PlacementError::Busy(group));
             }
             Step::Order { nodes, leader, reason, .. } => {
                 let is_fit = self.are_fit(&nodes, &now) && nodes.contains(&leader);
-                let next = is_fit.then(|| now.ordered(&nodes, reason)).flatten();
-                Replicas { preferred_leader: leader, ..next.ok_or(PlacementError::Unfit(group))? }
+                let order = |replicas: Replicas| {
+                    let next = is_fit.then(|| replicas.ordered(&nodes, leader, reason));
+                    next.flatten().ok_or(PlacementError::Unfit(group))
+                };
+                let next = order(now)?;
+                // Only the parent's replicas can make the child, so it goes wherever they go.
+                if let Some(SplitOrder { child, .. }) = split {
+                    *self.replicas_mut(child.into()) = order(*self.replicas(child))?;
+                }
+                next
+            }
+            // A newcomer that one half has listed may be all that can make the other.
+            Step::Abandon { listed, .. } if split.is_none() => {
+                Replicas { hosted: now.hosted.without(&now.abandoned(listed)), ..now }
             }
             Step::Serve { epoch, .. } if epoch == now.epoch => {
                 Replicas { serving: now.wanted, ..now }
@@ -87,9 +101,17 @@ impl Placement {
         Ok(())
     }
 
-    /// Whether the group may be given an order.
-    pub fn can_move(&self, group: GroupId) -> bool {
-        group.controller().is_none_or(|it| self.split_order(it).is_none())
+    /// Whether the group may be given such an order. A split gives way to any but one for load, and its
+    /// child takes its orders from the parent.
+    pub fn can_move(&self, group: GroupId, reason: Reason) -> bool {
+        let split = group.controller().and_then(|it| self.split_order(it));
+        split.is_none_or(|it| group == it.parent.into() && reason != Reason::Load)
+    }
+
+    /// Whether `node` has no replica, not even of a child that has yet to get its keys.
+    pub fn holds_nothing(&self, node: NodeId) -> bool {
+        self.groups_on(node).next().is_none()
+            && !self.splits.iter().any(|it| self.replicas(it.child).hosts(node))
     }
 
     /// How well `nodes` would suit the layout, as the places of the group's replicas. More is better.
@@ -145,7 +167,7 @@ impl Placement {
             let (nodes, leader) =
                 (wanted.nodes().map(succeeded).collect(), succeeded(preferred_leader));
             if wanted.on(old).is_some() {
-                // One that is splitting, or has too many replicas in motion, is left to the balancer.
+                // One that has too many replicas in motion is left to the balancer.
                 let _ = self.take(Step::Order {
                     group,
                     after: epoch,
@@ -169,7 +191,7 @@ impl Placement {
         match (self.standing(node), standing) {
             (old, new) if old == new => return Ok(()),
             (Standing::Retired, _) => return Err(PlacementError::Retired(name)),
-            (_, Standing::Retired) if self.groups_on(node).next().is_some() => {
+            (_, Standing::Retired) if !self.holds_nothing(node) => {
                 return Err(PlacementError::StillHosts(name));
             }
             _ => self.nodes[usize::from(node.0)].standing = standing,

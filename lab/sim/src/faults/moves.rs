@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::chance::Chance;
 use crate::world::{FOUNDER, World};
 
-/// Mostly of one replica. An order may overtake the last, or change only the leader.
+/// Mostly of one replica. An order may overtake a move or a split, or change only the leader.
 pub(super) fn order_move(random: &mut ChaCha8Rng, world: &mut World) {
     let placement = world.placement();
     let controller = GroupId::from(placement.controllers().choose(random).expect("there is one"));
@@ -27,7 +27,9 @@ pub(super) fn order_move(random: &mut ChaCha8Rng, world: &mut World) {
         nodes[place] = newcomer.unwrap_or(nodes[place]);
     }
     let (after, leader) = (replicas.epoch, random.pick(&nodes));
-    let order = Step::Order { group, after, nodes, leader, reason: Reason::Load };
+    let reason =
+        if placement.can_move(group, Reason::Load) { Reason::Load } else { Reason::Safety };
+    let order = Step::Order { group, after, nodes, leader, reason };
     let asked = placement.nodes().choose(random).expect("there is one");
     world.request(asked, Request::Command(Command::Place(order), FOUNDER));
 }

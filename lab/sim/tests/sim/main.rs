@@ -47,6 +47,7 @@ mod no_directory;
 mod no_majority;
 mod now;
 mod one_way;
+mod orders;
 mod own_link;
 mod packed;
 mod provisional;
