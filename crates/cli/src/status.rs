@@ -117,11 +117,15 @@ fn show_groups(cluster: &Cluster, all: bool) {
 
 fn group_row(cluster: &Cluster, group: Option<u16>) -> [String; 5] {
     let replicas: Vec<_> = cluster.replicas_of(group).collect();
+    let members = || replicas.iter().filter(|(_, it)| !it.arriving).map(|(node, _)| node);
+    let has_full_disk = members().any(|node| node.disk_nearly_full);
     let health = if !replicas.iter().any(|(_, replica)| replica.leader) {
         "NO LEADER"
-    } else if replicas.iter().any(|(node, _)| node.disk_nearly_full) {
+    } else if has_full_disk && members().filter(|it| it.disk_nearly_full || !it.up).count() > 1 {
         "DISK FULL"
-    } else if replicas.iter().any(|(_, it)| (!it.ready || it.demoted) && !it.arriving) {
+    } else if has_full_disk
+        || replicas.iter().any(|(_, it)| (!it.ready || it.demoted) && !it.arriving)
+    {
         "degraded"
     } else {
         "ok"

@@ -66,7 +66,7 @@ pub struct Node {
     pub build: Option<Build>,
     /// `None` without TLS, or if it is down.
     pub certificate: Option<Certificate>,
-    /// Its groups take no new work until it has more free space.
+    /// A group that needs it takes no new work until it has more free space.
     pub disk_nearly_full: bool,
     /// The peers that it reaches only through a third node.
     pub broken_links: Vec<Detour>,
@@ -99,7 +99,7 @@ pub struct Certificate {
     pub signer: bool,
 }
 
-/// A group that cannot mend itself.
+/// A group that is stopped for want of nodes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outage {
     /// `None` for the directory.
@@ -113,6 +113,12 @@ pub struct Outage {
     pub waiting: Vec<String>,
     /// No replica that is up has all that was committed.
     pub lacks_commits: bool,
+    /// A controller's replica that is up has every commit, and can fill new ones.
+    #[serde(default)]
+    pub has_survivor: bool,
+    /// The balancer will give that replica a node to fill, so no operator is needed.
+    #[serde(default)]
+    pub mends_itself: bool,
 }
 
 /// A peer that cannot be reached directly.

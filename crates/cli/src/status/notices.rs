@@ -46,6 +46,7 @@ fn explain_balancer(Balancer { paused, moves, given_up, lost_regions, slow }: &B
         say!(
             "
 Given up for dead: {}. The replicas are made again elsewhere, if there is room.
+If there is none, add a machine with `hopwire join`.
 A node that returns is used again. If it never will, retire it with `hopwire drain`.",
             given_up.join(", ")
         );
@@ -86,7 +87,8 @@ fn explain_full_disks(cluster: &Cluster) {
         say!(
             "
 The disk is nearly full on {}.
-Such a node's groups serve reads, but take no new work until you make room or stop the node.",
+A group goes on without one such node. One that is marked DISK FULL serves reads, but takes no
+new work. Make room, or `hopwire drain` the node.",
             names.join(", ")
         );
     }

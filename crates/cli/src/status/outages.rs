@@ -1,4 +1,4 @@
-//! What to do about groups that cannot mend themselves.
+//! What to do about groups that are stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,14 +9,29 @@ use super::group_name;
 const GROUPS_NAMED_MAX: usize = 8;
 
 pub fn show(Cluster { outages, .. }: &Cluster) {
-    if outages.is_empty() {
-        return;
+    let (mending, stuck): (Vec<_>, Vec<_>) =
+        outages.iter().cloned().partition(|it| it.mends_itself);
+    if !mending.is_empty() {
+        list("These groups are stopped, and will mend themselves:", &mending);
+        say!(
+            "Each has a replica with all its commits. Keep that one running: it fills new ones once"
+        );
+        say!(
+            "the others have been silent for `replace_after`. To end the wait, start those again."
+        );
     }
+    if !stuck.is_empty() {
+        list("These groups are stopped, and cannot mend themselves:", &stuck);
+        advise(&stuck);
+    }
+}
+
+fn list(heading: &str, outages: &[Outage]) {
     let mut by_cause = BTreeMap::<_, Vec<_>>::new();
     for Outage { controller, needs, lacks_commits, .. } in outages {
         by_cause.entry((needs, *lacks_commits)).or_default().push(group_name(*controller));
     }
-    say!("\nThese groups are stopped, and cannot mend themselves:");
+    say!("\n{heading}");
     for ((needs, lacks_commits), groups) in by_cause {
         let named = groups[..groups.len().min(GROUPS_NAMED_MAX)].join(", ");
         let rest = groups.len().saturating_sub(GROUPS_NAMED_MAX);
@@ -25,7 +40,9 @@ pub fn show(Cluster { outages, .. }: &Cluster) {
         let wants = Vec::from_iter(needs.iter().map(String::as_str).chain(lacking));
         say!("  for want of {}: {named}{rest}", wants.join(" and "));
     }
+}
 
+fn advise(outages: &[Outage]) {
     let needed = BTreeSet::from_iter(outages.iter().flat_map(|it| &it.needs));
     if !needed.is_empty() {
         say!("Start those nodes again.");
@@ -41,7 +58,10 @@ pub fn show(Cluster { outages, .. }: &Cluster) {
         }
     }
     let is_hopeless = |it: &Outage| it.controller.is_none() && it.waiting.is_empty();
-    if outages.iter().any(|it| it.at_risk && it.waiting.is_empty() || is_hopeless(it)) {
+    if outages
+        .iter()
+        .any(|it| it.at_risk && !it.has_survivor && it.waiting.is_empty() || is_hopeless(it))
+    {
         say!("If those disks cannot be brought back, make a new cluster with `hopwire restore`.");
         if outages.iter().all(|it| it.controller.is_some()) {
             say!(

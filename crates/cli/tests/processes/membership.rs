@@ -87,6 +87,25 @@ async fn status_names_the_voter_that_is_needed_although_two_of_three_nodes_are_u
 }
 
 #[tokio::test]
+async fn status_advises_no_restore_while_a_controller_can_mend_itself_from_one_replica() {
+    let cluster = TestCluster::start_shaped(apart(3)).await;
+    let survivor = cluster.client_of("east-2");
+    eventually("all three to count", async || {
+        let status = survivor.node_status().await.ok()?;
+        let mut replicas = status["replicas"].as_array()?.iter();
+        replicas.any(|it| it["controller"] == 0 && it["consensus"]["full"] == true).then_some(())
+    })
+    .await;
+    ["west-2", "north-2"].into_iter().for_each(|name| cluster.kill(name).unwrap());
+    eventually("status to say so", async || {
+        let status = run(&mut cluster.hopwire(["status"])).stdout;
+        let line = "will mend themselves:\n  for want of west-2 and north-2: controller 0\n";
+        (status.contains(line) && !status.contains("hopwire restore")).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn one_of_two_voters_is_replaced_although_the_directory_is_stopped_without_it() {
     let cluster = TestCluster::start_shaped(Shape { tls: true, ..packed(3) }).await;
     let ledger = Ledger::open(&cluster, 6).await;

@@ -28,13 +28,14 @@ pub struct SetAside {
 }
 
 impl SetAside {
-    /// Whether `statuses` show enough replicas to do without it.
+    /// Whether `statuses` show enough replicas to do without it. A transfer that never ended holds no
+    /// commit, and may have filled the very disk that a third replica needs.
     pub fn is_superseded(&self, statuses: &[Status]) -> bool {
         let replicas = statuses.iter().filter_map(|status| status.replica(self.group));
         let sound = replicas.filter(|it| {
             it.consensus.ready && it.consensus.applied >= self.index && it.disk.repairs.is_empty()
         });
-        sound.count() >= usize::from(REPLICAS)
+        sound.count() >= usize::from(if self.index == 0 { REPLICAS - 1 } else { REPLICAS })
     }
 }
 

@@ -1,9 +1,9 @@
-//! The groups that nothing but an operator, or a node's return, can start again.
+//! The groups that are stopped for want of nodes, and what can start them again.
 
 use std::collections::BTreeSet;
 
 use hopwire_consensus::{Configuration, Refusal};
-use hopwire_model::{GroupId, NodeId, Placement, ReplicaId};
+use hopwire_model::{GroupId, NodeId, Placement, ReplicaId, Standing};
 use hopwire_protocol::Status;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -21,11 +21,19 @@ pub struct OutageView<'a> {
     waiting: Vec<&'a str>,
     /// No replica that is up has all that was committed.
     lacks_commits: bool,
+    /// A controller's replica that is up has every commit, and can fill new ones.
+    has_survivor: bool,
+    /// The balancer will give that replica a node to fill, so no operator is needed.
+    mends_itself: bool,
 }
 
 impl<'a> OutageView<'a> {
     pub fn all(map: &'a Placement, statuses: &[Status]) -> Vec<Self> {
-        map.groups().filter_map(|group| Self::of(group, map, statuses)).collect()
+        let mut all = Vec::from_iter(map.groups().filter_map(|it| Self::of(it, map, statuses)));
+        if all.iter().any(|it| it.controller.is_none()) {
+            all.iter_mut().for_each(|it| it.mends_itself = false);
+        }
+        all
     }
 
     fn of(group: GroupId, map: &'a Placement, statuses: &[Status]) -> Option<Self> {
@@ -73,14 +81,38 @@ impl<'a> OutageView<'a> {
             GroupId::Directory => !is_down(id),
             GroupId::Controller(_) => is_waiting(id),
         };
+        let has_survivor =
+            group != GroupId::Directory && running().any(|it| it.last.index > 0 && !is_unable(it));
         Some(Self {
             controller: group.controller().map(|controller| controller.0),
             needs: names(needs, map),
             at_risk: lacks_commits || configuration.is_quorum(is_down),
             waiting: names(voters().filter(|id| could_go_on && is_stuck(id)), map),
             lacks_commits,
+            has_survivor,
+            mends_itself: has_survivor && will_get_a_second(group, map, statuses),
         })
     }
+}
+
+/// Whether a controller that has one member left is wanted on another node that is up, or soon will be.
+fn will_get_a_second(group: GroupId, map: &Placement, statuses: &[Status]) -> bool {
+    let replicas = map.replicas(group);
+    let is_up = |node| statuses.iter().any(|status| status.node == node);
+    let is_free = |&Status { node, ref load, .. }: &Status| {
+        map.has_node(node)
+            && replicas.wanted.on(node).is_none()
+            && (replicas.hosts(node) || map.standing(node) == Standing::Active)
+            && !load.cannot_store
+    };
+    let will_be_given_up = |node| {
+        let mut findings = statuses.iter().filter_map(|status| status.findings.as_ref());
+        findings
+            .any(|it| it.given_up.contains(&node) || !it.lost_regions.contains(&map.region(node)))
+    };
+    replicas.wanted.nodes().filter(|&node| is_up(node)).count() >= 2
+        || (statuses.iter().any(is_free)
+            && replicas.wanted.nodes().any(|node| !is_up(node) && will_be_given_up(node)))
 }
 
 /// A replica may know of a node that this map does not have yet.

@@ -66,7 +66,7 @@ pub struct NodeView<'a> {
     build: Option<BuildView<'a>>,
     /// Null without TLS.
     certificate: Option<CertificateView>,
-    /// Its groups take no new work until it has more free space.
+    /// A group that needs it takes no new work until it has more free space.
     disk_nearly_full: bool,
     /// Where the directory has a replica: how far most wall clocks are `ahead_ms` of the cluster's
     /// time, and whether following them `needs_operator`. Null if they do not agree.

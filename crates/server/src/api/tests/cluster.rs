@@ -119,3 +119,30 @@ fn a_copy_that_was_set_aside_is_needed_until_three_sound_replicas_are_as_far() {
         it.disk.repairs.push(Repair { damage, wanted: Vec::new(), is_stuck: false });
     }));
 }
+
+#[test]
+fn a_transfer_that_was_abandoned_is_not_kept_for_want_of_a_third_replica() {
+    let group = GroupId::Directory;
+    let copy = crate::data_dir::SetAside { path: Default::default(), group, index: 0 };
+    let statuses = [0, 1].map(|node| holding(node, [replica(group, Some(0), 1)]));
+    assert!(copy.is_superseded(&statuses) && !copy.is_superseded(&statuses[..1]));
+}
+
+#[tokio::test]
+async fn a_controller_mends_itself_only_with_a_replica_that_has_all_and_a_node_that_has_room() {
+    for (has_all, has_room) in [(true, true), (true, false), (false, true)] {
+        let mut survivor = replica(ControllerId(0), None, 1);
+        survivor.consensus.last.index = 9;
+        survivor.consensus.refusal =
+            (!has_all).then_some(hopwire_consensus::Refusal::BelowLandmark);
+        let mut statuses = Vec::from_iter((0..4).map(|node| {
+            let mut status = holding(node, [replica(GroupId::Directory, Some(0), 1)]);
+            (status.load.cannot_store, status.findings) = (!has_room, Some(Default::default()));
+            status
+        }));
+        statuses[3].replicas.push(survivor);
+        let outage = &get("/v1/cluster", statuses).await["outages"][0];
+        let said = json!([outage["controller"], outage["has_survivor"], outage["mends_itself"]]);
+        assert_eq!(said, json!([0, has_all, has_all && has_room]));
+    }
+}
