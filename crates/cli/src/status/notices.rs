@@ -87,8 +87,8 @@ fn explain_full_disks(cluster: &Cluster) {
         say!(
             "
 The disk is nearly full on {}.
-A group goes on without one such node. One that is marked DISK FULL serves reads, but takes no
-new work. Make room, or `hopwire drain` the node.",
+A group goes on without one such node. A group that cannot serves reads, but takes no new work.
+Make room, or `hopwire drain` the node.",
             names.join(", ")
         );
     }

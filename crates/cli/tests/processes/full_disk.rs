@@ -113,6 +113,13 @@ async fn two_nearly_full_disks_refuse_new_work_until_there_is_room() {
         }
     }
     eventually("a commit", async || write().await.is_settled().then_some(())).await;
+    eventually("status to blame only the node", async || {
+        let status = run(&mut cluster.hopwire(["status"])).stdout;
+        let is_degraded =
+            |line: &str| line.starts_with("controller 0") && line.contains("degraded");
+        (status.contains("full on ") && status.lines().any(is_degraded)).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]

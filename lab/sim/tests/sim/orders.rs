@@ -348,7 +348,7 @@ fn a_member_with_a_full_disk_holds_up_neither_its_own_drain_nor_anothers() {
 fn a_repair_ends_though_one_heir_after_another_dies() {
     for (group, directory) in [(GROUP, 3), (GroupId::Directory, 5)] {
         let mut scene = Scene::new(27, directory, REPLACE_AFTER[0]);
-        let mut victim = NodeId(3);
+        let mut victim = scene.world.members(group)[1];
         for _ in 0..9 {
             scene.kill(&[victim]);
             scene.run_until("another is wanted", |scene| {

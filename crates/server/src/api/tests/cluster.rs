@@ -137,6 +137,7 @@ async fn a_controller_mends_itself_only_with_a_replica_that_has_all_and_a_node_t
             (!has_all).then_some(hopwire_consensus::Refusal::BelowLandmark);
         let mut statuses = Vec::from_iter((0..4).map(|node| {
             let mut status = holding(node, [replica(GroupId::Directory, Some(0), 1)]);
+            status.replicas[0].consensus.last.index = 9;
             (status.load.cannot_store, status.findings) = (!has_room, Some(Default::default()));
             status
         }));
