@@ -24,6 +24,7 @@ pub mod hand_over;
 pub mod leases;
 mod logs;
 pub mod orders;
+pub mod outgrown;
 pub mod quorum;
 pub mod receipt;
 pub mod rejoin;

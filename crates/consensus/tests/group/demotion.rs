@@ -3,7 +3,7 @@
 use hopwire_consensus::{Role, Stage, Tuning};
 
 use crate::sleep::{asleep, messages_in};
-use crate::world::{Disk, FOUNDERS, NODES, World};
+use crate::world::{Disk, FOUNDERS, NODES, World, founder, founding_aim};
 
 fn settled() -> World {
     World::settled(1, Tuning::default())
@@ -33,14 +33,66 @@ fn ten_seconds_after_one_replica_died_another_restarts_unaided_even_on_an_empty_
     }
 }
 
+/// Until then they cannot tell that their disks have not been outgrown.
 #[test]
-fn the_two_that_remain_survive_a_power_cut() {
+fn the_two_that_remain_survive_a_power_cut_once_the_third_is_heard_or_gone() {
+    for is_gone in [false, true] {
+        let mut world = settled();
+        world.crash(2);
+        world.run(7000);
+        [0, 1].into_iter().for_each(|node| world.crash(node));
+        [0, 1].into_iter().for_each(|node| world.start(node));
+        world.run(10_000);
+        assert_eq!(*world.status(0).waiting_for, [founder(2)]);
+        if is_gone {
+            world.machine(1).gone = vec![2];
+            world.restart(1);
+        } else {
+            world.cut_between(0, 2);
+            world.start(2);
+        }
+        assert_commits_within(&mut world, 1500);
+    }
+}
+
+/// They are from when they were the only voters, and are cut off from the three that have joined since.
+fn two_outgrown_disks() -> World {
     let mut world = settled();
     world.crash(2);
     world.run(7000);
-    [0, 1].into_iter().for_each(|node| world.crash(node));
-    [0, 1].into_iter().for_each(|node| world.start(node));
-    assert_commits_within(&mut world, 1500);
+    let old = [0, 1].map(|node| world.disk(node));
+    world.order(&[0, 1, 3, 4, 5]);
+    world.run_until(12_000, World::is_reached).unwrap();
+    world.confirm();
+    world.commit(3);
+    for (node, disk) in [0, 1].into_iter().zip(old) {
+        [3, 4, 5].into_iter().for_each(|other| world.cut_between(node, other));
+        world.machine(node).stale_map = Some(founding_aim());
+        world.restart_with(node, disk);
+    }
+    world
+}
+
+/// Its disk is a third old one, so the three are just as they were before the group grew.
+#[test]
+#[should_panic(expected = "has two leaders")]
+fn two_outgrown_disks_wait_even_beside_the_machine_that_was_dead_meanwhile() {
+    let mut world = two_outgrown_disks();
+    [3, 4, 5].into_iter().for_each(|other| world.cut_between(2, other));
+    world.machine(2).stale_map = Some(founding_aim());
+    world.start(2);
+    world.run(5000);
+    assert_eq!(world.status(0).role, Role::Rejoining);
+}
+
+#[test]
+fn two_outgrown_disks_wait_however_long_the_rest_are_cut_off() {
+    let mut world = two_outgrown_disks();
+    world.run(60_000);
+    assert_eq!([0, 1].map(|node| world.status(node).role), [Role::Rejoining; 2]);
+    world.open_links();
+    [0, 1].into_iter().for_each(|node| world.machine(node).stale_map = None);
+    world.run_until(10_000, |world| world.applied(0) == 3 && world.applied(1) == 3).unwrap();
 }
 
 #[test]

@@ -14,6 +14,8 @@
 //! 5. Only the replies of a *second round* count, which begins once every voter has replied. Until
 //!    then a leader may still commit, on a forgotten acknowledgement, what an earlier reply lacked.
 //!    A voter that is named only later begins the second round again.
+//! 6. Two voters that have both just started also wait for a third replica. Both disks may be from a
+//!    time when the third was demoted, and the group may since have grown onto nodes that neither names.
 //!
 //! Its own disk cannot say who the voters are, so the replies do. It must hear those of the newest
 //! committed configuration that anybody names, of the one before, and of any that is pending. The
@@ -65,6 +67,8 @@ pub(crate) struct Report {
     pub committed: Logged,
     /// and the later ones in its log.
     pub pending: Vec<Logged>,
+    /// The sender has been through these rules, so it knows more than its disk.
+    pub has_rejoined: bool,
     /// The question's.
     pub round: Round,
     pub gone: Vec<NodeId>,
@@ -179,7 +183,17 @@ impl Rejoin {
     pub fn unheard(&self) -> impl Iterator<Item = ReplicaId> {
         let is_unheard =
             |peer: &ReplicaId| self.reports.get(peer).is_none_or(|it| it.round < self.round);
-        self.voters().into_iter().filter(is_unheard)
+        self.voters().into_iter().filter(is_unheard).chain(self.awaited_third())
+    }
+
+    /// The demoted member that rule 6 waits for.
+    pub fn awaited_third(&self) -> Option<ReplicaId> {
+        let is_one_of_two = !self.is_finished()
+            && self.reports.len() == 1
+            && self.reports.values().all(|it| !it.has_rejoined);
+        let voters = is_one_of_two.then(|| self.voters()).filter(|others| others.len() == 1)?;
+        let mut members = self.committed.configuration.members.into_iter();
+        members.find(|&it| self.can_answer(it) && !voters.contains(&it) && !self.has_heard(it))
     }
 
     pub fn knows_its_voters(&self) -> bool {
@@ -313,9 +327,9 @@ mod tests {
     }
 
     fn report(round: Round, pending: &[Logged]) -> Report {
-        let (term, last, reach, owed, gone) = Default::default();
+        let (term, last, reach, owed, has_rejoined, gone) = Default::default();
         let (committed, pending) = (logged(1, 3), pending.into());
-        Report { term, last, reach, owed, committed, pending, round, gone }
+        Report { term, last, reach, owed, committed, pending, has_rejoined, round, gone }
     }
 
     /// The newcomer may lead, and commit on a forgotten acknowledgement until it has been asked.

@@ -51,7 +51,8 @@ impl Group {
     pub(in crate::group) fn repeat_questions(&mut self) {
         let rejoin = &self.quorum().rejoin;
         let is_stuck = rejoin.bar().is_some() && self.leader(self.now).is_none();
-        let is_lost = !rejoin.knows_its_voters();
+        // The other of two voters may reach the third replica, and then say that it has rejoined.
+        let is_lost = !rejoin.knows_its_voters() || rejoin.awaited_third().is_some();
         let unheard = Peers::from_iter(rejoin.unheard().filter(|_| !rejoin.is_finished()));
         for peer in self.contacts() {
             if is_stuck || is_lost || unheard.contains(&peer) || self.has_yet_to_meet(peer) {
@@ -128,6 +129,7 @@ impl Group {
             owed,
             committed,
             pending: logged.filter(|it| it.position > committed.position).collect(),
+            has_rejoined: self.quorum().rejoin.is_finished(),
             round: Default::default(),
             gone: self.gone().into(),
         }
