@@ -17,7 +17,7 @@ const PARCEL_BYTES: usize = 1 << 20;
 const FETCH_AGAIN_AFTER: Duration = Duration::from_millis(500);
 
 /// What a node need not be sent.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Held {
     /// In order.
     programs: Vec<Digest>,
@@ -43,10 +43,18 @@ struct Rest {
 
 impl Parcel {
     pub fn pack(catalog: &Catalog, held: &Held) -> Self {
+        Self::pack_up_to(PARCEL_BYTES, catalog, held)
+    }
+
+    pub fn whole(catalog: &Catalog) -> Self {
+        Self::pack_up_to(usize::MAX, catalog, &Held::default())
+    }
+
+    fn pack_up_to(bytes_max: usize, catalog: &Catalog, held: &Held) -> Self {
         let mut lacking =
             catalog.programs.values().filter(|p| held.programs.binary_search(&p.hash).is_err());
         let (mut programs, mut bytes) = (Vec::new(), 0);
-        while bytes < PARCEL_BYTES
+        while bytes < bytes_max
             && let Some(program) = lacking.next()
         {
             bytes += program.module.len();

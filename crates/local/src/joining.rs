@@ -93,6 +93,9 @@ impl Machine {
         };
         config.joined.retain(|node| node.id != id);
         config.joined.push(listed);
+        if let Some(sponsors) = welcome.sponsors()? {
+            self.keys.save_sponsors(&self.name, &sponsors)?;
+        }
         save_first_catalog(self.folder(), config.cluster_id, catalog)
             .map_err(LocalError::file(self.folder()))?;
         config.save(&self.config_path)?;

@@ -13,7 +13,7 @@ use hopwire_executor::{Gatherer, LeaseKeeper, Queue};
 use hopwire_gateway::Gateway;
 use hopwire_model::{GroupId, Health, Moment, NodeId, Store, StoreResult, WriteNumber};
 use hopwire_protocol::{
-    Answer, Build, CertificateStatus, Counter, Counters, Failure, Message, Ticket,
+    Answer, Build, CertificateStatus, Counter, Counters, Failure, Message, Ticket, ToNode,
 };
 use hopwire_task::{Counts, Knowledge, Outputs};
 use parking_lot::Mutex;
@@ -257,6 +257,12 @@ impl<S: Store> Node<S> {
             messages.into_iter().for_each(|message| self.deliver(from, message, &mut batch, io));
             self.end_batch(batch, io);
         }
+    }
+
+    /// Takes the catalog of a node that is not on this one's map, if it is the newer.
+    pub fn handle_lent_catalog(&self, catalog: &Catalog, now: Moment) {
+        let parcel = ToNode::Directory(hopwire_directory::Message::parcel_of(catalog));
+        self.post(Some(HOUSEKEEPING), Input::Message(self.settings.me, Message::Node(parcel)), now);
     }
 
     /// A connection to `peer` was reset or refused.

@@ -63,6 +63,7 @@ use serde::Serialize;
 use self::backend::Backend;
 use self::enquiries::Enquiries;
 pub use self::founding::keep_listed;
+pub use self::machines::log_own_address;
 use self::memory::{RequestMemory, Reservation};
 use self::privacy::Searches;
 pub use self::problem::error_codes;

@@ -61,6 +61,10 @@ pub fn keep_disk(
             }
             directory.mend_notes();
             require_protocol(host, directory, &mut build);
+            let addresses = host.peers.settle_edits();
+            if directory.cached_addresses().as_ref() != Some(&addresses) {
+                directory.cache_addresses(&addresses);
+            }
         }
         storage.tick(clock::now());
         note_usage(storage.usage(), &host.metrics);

@@ -1,6 +1,7 @@
 //! `cluster.toml`: what every node of a cluster is told before it starts.
 
 mod archive;
+mod edits;
 mod node;
 
 use std::collections::BTreeSet;
@@ -19,6 +20,7 @@ use hopwire_model::{Digest, Layout, NodeId, Placement, PlacementError};
 use serde::{Deserialize, Serialize};
 
 pub use self::archive::{ArchiveConfig, ArchiveUrl};
+pub(crate) use self::edits::{Edits, FileAddresses};
 pub use self::node::{NodeAddress, NodeConfig};
 
 const LINK_DELAY_MAX: Duration = Duration::from_secs(1);

@@ -4,6 +4,7 @@
 //! stamp, stamp-HEX   the cluster and node that it belongs to, and its format
 //! protocol-N         an empty file: only a build that speaks the highest N may run here
 //! catalog            a cache of the directory's catalog
+//! addresses          those in `cluster.toml`, by which an edit is noticed
 //! landmark           how far the directory had come
 //! certificate        the latest that it was given; losing it is harmless
 //! origin             by which a restore tells this directory from a copy
@@ -53,11 +54,12 @@ pub use self::offline::{Copies, StoppedDir, open_archive};
 pub(crate) use self::protocol::check_not_outdated;
 pub use self::set_aside::SetAside;
 use self::stamps::Stamps;
-use crate::config::{ClusterConfig, write_privately};
+use crate::config::{ClusterConfig, FileAddresses, write_privately};
 use crate::tls::Chain;
 use crate::{NodeError, frame};
 
 const CATALOG: &str = "catalog";
+const ADDRESSES: &str = "addresses";
 const LANDMARK: &str = "landmark";
 const CERTIFICATE: &str = "certificate";
 const GONE: &str = "gone";
@@ -207,6 +209,14 @@ impl DataDir {
             *cached = version;
         }
         *cached >= version
+    }
+
+    pub fn cached_addresses(&self) -> Option<FileAddresses> {
+        frame::decode(&fs::read(self.path.join(ADDRESSES)).ok()?).ok()
+    }
+
+    pub fn cache_addresses(&self, addresses: &FileAddresses) {
+        self.cache(ADDRESSES, addresses);
     }
 
     pub fn cached_landmark(&self) -> Option<Landmark> {

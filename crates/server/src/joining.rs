@@ -16,6 +16,7 @@ use utoipa::ToSchema;
 
 use crate::config::{ClusterConfig, ClusterId, ConfigError, NodeAddress, as_text, write_privately};
 use crate::frame;
+use crate::tls::Sponsors;
 
 /// Lets a scanner of source code and logs recognise a leaked token.
 const TOKEN_PREFIX: &str = "hopwire_join_";
@@ -73,6 +74,8 @@ pub struct Welcome {
     config: String,
     /// Opaque.
     catalog: String,
+    /// Opaque. Null without TLS.
+    sponsors: Option<String>,
 }
 
 /// The catalog as a machine was told it when it came. Unlike the cache, it outlives the disk.
@@ -83,8 +86,18 @@ struct FirstCatalog {
 }
 
 impl Welcome {
-    pub(crate) fn new(node: NodeId, config: &ClusterConfig, catalog: &Catalog) -> Self {
-        Self { node, config: config.to_text(), catalog: to_text(catalog) }
+    pub(crate) fn new(
+        node: NodeId,
+        config: &ClusterConfig,
+        catalog: &Catalog,
+        sponsors: Option<Sponsors>,
+    ) -> Self {
+        Self {
+            node,
+            config: config.to_text(),
+            catalog: to_text(catalog),
+            sponsors: sponsors.as_ref().map(to_text),
+        }
     }
 
     pub fn config(&self) -> Result<ClusterConfig, ConfigError> {
@@ -92,11 +105,19 @@ impl Welcome {
     }
 
     pub fn catalog(&self) -> Result<Catalog, ConfigError> {
-        from_text(&self.catalog).ok_or_else(|| ConfigError::Malformed {
-            path: "the cluster's answer".into(),
-            cause: "its catalog does not decode".into(),
-        })
+        decode_part(&self.catalog, "catalog")
     }
+
+    pub fn sponsors(&self) -> Result<Option<Sponsors>, ConfigError> {
+        self.sponsors.as_ref().map(|it| decode_part(it, "list of sponsors")).transpose()
+    }
+}
+
+fn decode_part<T: DeserializeOwned>(text: &str, name: &str) -> Result<T, ConfigError> {
+    from_text(text).ok_or_else(|| ConfigError::Malformed {
+        path: "the cluster's answer".into(),
+        cause: format!("its {name} does not decode"),
+    })
 }
 
 /// `folder` is that of `cluster.toml`. Nodes may share it, so a later catalog there is kept.

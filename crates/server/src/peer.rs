@@ -5,15 +5,15 @@
 //! loss, so a full queue or a broken connection drops messages and never blocks.
 //!
 //! A connection is dialled when it is first needed, and carries both directions. That halves the
-//! sockets, lets acknowledgements ride on replies, and lets a machine that has moved be answered by a node
-//! that has yet to hear of that. Only one process at a time speaks for a node. Tasks on an async runtime open connections, and then hand them to the
-//! pool's workers.
+//! sockets, and lets acknowledgements ride on replies. Only one process at a time speaks for a node, and
+//! `admission` says which. Tasks on an async runtime open connections, and then hand them to the pool's workers.
 
+mod admission;
 mod clog;
 mod connection;
 mod handshake;
+mod lending;
 mod link;
-mod machine;
 mod membership;
 mod opening;
 mod outbox;
@@ -37,7 +37,7 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tracing::{info, warn};
 
 use self::connection::Connection;
@@ -49,7 +49,7 @@ pub use self::outbox::Outbox;
 pub use self::rehearsal::Rehearsal;
 use crate::batching::{Cadence, Deadline};
 use crate::clock;
-use crate::config::ClusterConfig;
+use crate::config::{ClusterConfig, Edits};
 use crate::listener::Listener;
 use crate::metrics::Metrics;
 use crate::pool::{Poller, SocketId};
@@ -83,6 +83,8 @@ pub struct Peers {
     config: Arc<ClusterConfig>,
     tls: Option<Tls>,
     table: Table,
+    /// A catalog that was lent, until the node takes it.
+    loans: watch::Sender<Option<Catalog>>,
     cuts_every_way: AtomicBool,
     drops_referrals: AtomicBool,
     /// The earliest of the links'.
@@ -99,7 +101,7 @@ impl Peers {
     /// Call it on the runtime that is to open connections.
     pub(crate) fn start(
         (me, speaks): (NodeId, Protocols),
-        (config, catalog): (Arc<ClusterConfig>, &Catalog),
+        (config, catalog, edits): (Arc<ClusterConfig>, Arc<Catalog>, Edits),
         tls: Option<Tls>,
         listener: Listener,
         poller: Arc<Poller>,
@@ -112,7 +114,8 @@ impl Peers {
             process: ProcessId { serial: rand::random(), speaks },
             resolver: Resolver::default(),
             tls,
-            table: Table::new(),
+            table: Table::new(catalog, edits),
+            loans: watch::Sender::new(None),
             cuts_every_way: AtomicBool::new(false),
             drops_referrals: AtomicBool::new(false),
             config,
@@ -124,7 +127,8 @@ impl Peers {
             downs,
             metrics,
         });
-        peers.follow(catalog);
+        peers.list_first_machines();
+        tokio::spawn(lending::offer_forever(peers.clone()));
         tokio::spawn(opening::accept_all(peers.clone(), listener));
         tokio::spawn(probe::measure_forever(peers.clone()));
         (peers, reported)
@@ -236,8 +240,8 @@ impl Peers {
                 .for_each(|link| link.outlet.lock().keep_only(|it| it.process == process));
         }
         let (socket, mut outlet) = (self.poller.new_socket_id(), self.link(route).outlet.lock());
-        // It may have been revoked or outdated since its handshake. From here on, that would close it.
-        peer.machine.lock().check(connection.key.as_ref())?;
+        // It may have been revoked, moved or outdated since its handshake. From here on, that would close it.
+        connection.check_leads_to(&peer.machine.lock())?;
         self.check_build(process).map_err(|_| {
             let reason = format!("it speaks protocol {}, and not the cluster's", process.speaks);
             io::Error::new(ErrorKind::PermissionDenied, reason)

@@ -23,7 +23,7 @@ use tracing::{info, warn};
 
 use crate::answers::Answers;
 use crate::batching::Cadence;
-use crate::config::ClusterConfig;
+use crate::config::{ClusterConfig, Edits};
 use crate::data_dir::{DataDir, check_not_outdated, open_archive};
 use crate::descriptors::{self, Shares};
 use crate::disk_space::DiskSpace;
@@ -201,9 +201,10 @@ impl Running {
         let (metrics, poller) = (Arc::new(Metrics::default()), Arc::new(Poller::new()?));
         let cadence = Arc::new(Cadence::new(metrics.peer_writes.clone()));
         let pool = Pool::new(poller.clone(), cadence.clone(), workers, metrics.wakeups.clone());
+        let edits = Edits::since(directory.cached_addresses(), &config, &catalog);
         let (peers, downs) = Peers::start(
             (me, SPOKEN),
-            (config.clone(), &catalog),
+            (config.clone(), catalog.clone().into(), edits),
             tls.clone(),
             peer_listener,
             poller,
@@ -266,6 +267,7 @@ impl Running {
         let api =
             api::Api::new(me, (config.clone(), folders), NodeHandle::new(host), metrics, capacity);
         http.first().spawn(api::keep_listed(api.clone()));
+        http.first().spawn(api::log_own_address(api.clone()));
         http.first().spawn(api::serve(
             http_listener.move_to(http.first())?,
             tls,
@@ -286,6 +288,10 @@ impl Running {
             tokio::select! {
                 () = &mut touching => {}
                 () = &mut pruning => {}
+                catalog = host.peers.await_loan() => {
+                    host.node.handle_lent_catalog(&catalog, clock::now());
+                    host.pool.announce(clock::now());
+                }
                 Some(error) = self.failures.recv() => return error,
                 Some(peer) = self.downs.recv() => {
                     host.node.handle_link_down(peer, clock::now());

@@ -8,6 +8,7 @@ mod authority;
 mod identity;
 mod keys;
 mod pinning;
+mod sponsors;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -29,6 +30,7 @@ pub use self::authority::certify_all;
 pub(crate) use self::identity::{Identity, key_in};
 pub use self::keys::{KeyError, KeyFolder, PrivateKey, is_exposed};
 use self::pinning::AnyKeyHolder;
+pub use self::sponsors::Sponsors;
 use crate::config::{ClusterConfig, ClusterId};
 
 /// Left to itself, rustls asks the socket for 4 KiB at a time.
@@ -62,6 +64,7 @@ pub(crate) struct Detached {
 #[derive(Clone)]
 pub(crate) struct Tls {
     pub identity: Arc<Identity>,
+    pub sponsors: Arc<Sponsors>,
     for_clients: TlsAcceptor,
     for_peers: TlsAcceptor,
     dialler: TlsConnector,
@@ -93,6 +96,7 @@ impl Tls {
         dialler.resumption = Resumption::disabled();
         Ok(Some(Self {
             identity,
+            sponsors: folder.sponsors(config.name(me)).into(),
             for_clients: Arc::new(for_clients).into(),
             for_peers: Arc::new(for_peers).into(),
             dialler: Arc::new(dialler).into(),

@@ -14,6 +14,7 @@
 //! `cargo test -p hopwire-spec -- --nocapture` prints the state counts and the counterexamples.
 
 pub mod adds;
+pub mod admission;
 pub mod batches;
 pub mod commit;
 pub mod dating;

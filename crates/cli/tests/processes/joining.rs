@@ -32,9 +32,12 @@ impl NewMachine {
     }
 
     pub fn join(&self, token: &str) -> Command {
+        self.join_in("south", token)
+    }
+
+    pub fn join_in(&self, region: &str, token: &str) -> Command {
         let mut join = self.command("join");
-        join.args(["--region", "south", "--address", &self.host()])
-            .env("HOPWIRE_JOIN_TOKEN", token);
+        join.args(["--region", region, "--address", &self.host()]).env("HOPWIRE_JOIN_TOKEN", token);
         join
     }
 

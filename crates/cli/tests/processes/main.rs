@@ -14,6 +14,7 @@ mod ledger;
 mod raw;
 mod tools;
 
+mod admission;
 mod archive;
 mod as_typed;
 mod audits;

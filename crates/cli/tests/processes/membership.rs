@@ -22,7 +22,7 @@ pub async fn order(cluster: &TestCluster, controller: u16, nodes: [&str; 3]) {
 
 /// Until the directory has finished a change that leaves it two voters, and no controller on `name` counts
 /// on its third replica.
-async fn await_demotions(cluster: &TestCluster, name: &str) {
+pub async fn await_demotions(cluster: &TestCluster, name: &str) {
     let client = cluster.client_of(name);
     eventually("the demotions", async || {
         let status = client.node_status().await.ok()?;

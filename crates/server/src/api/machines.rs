@@ -1,12 +1,14 @@
 //! Machines that join, move, take another's place, or are shut out.
 
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use hopwire_directory::{Catalog, Command, MachineChange, Rejection};
+use hopwire_directory::{Catalog, Command, MachineChange, PublicKey, Rejection};
 use hopwire_model::{Digest, GroupId, NodeId};
+use hopwire_node::Request;
 use http::HeaderMap;
 use http::request::Parts;
 use serde::{Deserialize, Serialize};
@@ -18,8 +20,10 @@ use super::{Api, Reply, Shared, access, catalog, ok, tokens};
 use crate::clock;
 use crate::config::{ArchiveUrl, ClusterConfig, NodeAddress};
 use crate::joining::{Enrolment, JoinToken, Newcomer, Welcome};
+use crate::tls::{KeyError, Sponsors};
 
 const INVITATION_LASTS_MAX: Duration = Duration::from_secs(24 * 3600);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 const URLS_IN_A_TOKEN: usize = 3;
 /// A stranger can send this much.
 const ENROLMENT_BYTES_MAX: usize = 4 << 10;
@@ -135,6 +139,27 @@ pub async fn relocate(
     ok(&moved)
 }
 
+/// Tells the directory if this node has started at another peer address than the catalog has. Only a node that
+/// its peers have admitted there gets in touch to do so. A URL that differs alone may be the operator's choice.
+pub async fn log_own_address(api: Arc<Api>) {
+    while api.node.touch().is_none() {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+    let (node, own) = (api.me, api.config.address(api.me));
+    let outdated = api.address(&api.node.catalog(), node);
+    loop {
+        let catalog = api.node.catalog();
+        // Any other is the operator's later word.
+        if outdated.peer == own.peer || api.address(&catalog, node) != outdated {
+            return;
+        }
+        let command = Command::Relocate { node, address: own.clone().into() };
+        let (token, seen) = (Digest::default(), catalog.version());
+        api.node.ask(Request::Replace { command, token, seen }).await;
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
 /// Revokes a node, and adds a new one with its name, to which its replicas move.
 #[utoipa::path(
     put, path = "/v1/members/{name}/machine", tag = "cluster",
@@ -219,7 +244,15 @@ fn welcome(api: &Api, catalog: &Catalog, node: NodeId) -> Reply {
         let base = Path::new(".").join(&api.folders.config).canonicalize();
         *folder = base.map_err(|error| Code::NotReady.because(error))?.join(&*folder);
     }
-    ok(&Welcome::new(node, &config, catalog))
+    let key = catalog.key(node).filter(|_| config.uses_tls());
+    let sponsors = key.map(|key| sponsor(api, key)).transpose();
+    let sponsors = sponsors.map_err(|error| Code::NotReady.because(error))?;
+    ok(&Welcome::new(node, &config, catalog, sponsors))
+}
+
+fn sponsor(api: &Api, newcomer: &PublicKey) -> Result<Sponsors, KeyError> {
+    let (keys, name) = (&api.folders.keys, api.config.name(api.me));
+    keys.sponsors(name).extended(&keys.key(name)?, newcomer, api.config.cluster_id)
 }
 
 async fn change(api: &Api, headers: &HeaderMap, change: MachineChange) -> Result<(), Problem> {

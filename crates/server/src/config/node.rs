@@ -16,7 +16,7 @@ pub struct NodeConfig {
     pub id: NodeId,
     pub name: String,
     pub region: String,
-    /// The directory's word on a replaced machine overrides this, and the key.
+    /// The directory's word overrides this, unless this has been edited since.
     pub address: NodeAddress,
     /// By which other nodes know it, with TLS.
     pub key: Option<PublicKey>,

@@ -16,7 +16,8 @@ use serde::de::DeserializeOwned;
 use socket2::SockRef;
 
 use super::Route;
-use super::handshake::ProcessId;
+use super::admission::Machine;
+use super::handshake::{ProcessId, Verdict};
 use crate::tls::Detached;
 use crate::{clock, frame};
 
@@ -66,6 +67,11 @@ impl Connection {
             session: stream.session.map(Mutex::new),
             incoming: Mutex::new(Incoming { encrypted: stream.read_ahead, plain: Vec::new() }),
         }
+    }
+
+    pub fn check_leads_to(&self, machine: &Machine) -> Verdict {
+        machine.check(self.key.as_ref())?;
+        machine.check_address(&self.address, false)
     }
 
     pub fn favoured_at(&self) -> Moment {

@@ -43,6 +43,8 @@ pub enum Purpose {
     Probe,
     /// Only asks which process listens there.
     CallBack,
+    /// Offers a catalog to a node that does not list the caller.
+    Lend,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,6 +58,8 @@ pub struct Hello {
     pub purpose: Purpose,
     /// Where the caller listens.
     pub address: String,
+    /// The caller has the called node's address from an edit of its `cluster.toml`.
+    pub is_directed: bool,
     nonce: Nonce,
     pub process: ProcessId,
 }
@@ -77,7 +81,8 @@ pub enum Refusal {
     Secret,
     #[error(
         "it knows this node at another address, or another process runs as this node there; if this \
-         is a copy, stop it, and use `hopwire replace` for a new machine"
+         is a copy, stop it, and if it has moved, say so in that node's cluster.toml or with \
+         `PUT /v1/members/NAME`"
     )]
     Elsewhere,
     #[error("it cannot call this node back at its address; check firewalls, and `--listen`")]
@@ -87,8 +92,8 @@ pub enum Refusal {
     #[error("it knows this node by another key; on a new machine, use `hopwire replace`")]
     Key,
     #[error(
-        "it has lost its catalog, and this node's certificate has expired; put tls/ca.key on this \
-         node for a moment"
+        "its catalog is lost or old, and this node's certificate has expired; put tls/ca.key on \
+         this node for a moment"
     )]
     Uncertified,
     #[error(
@@ -99,6 +104,18 @@ pub enum Refusal {
     Retired,
     #[error("the cluster requires protocol {0}, and this node's build speaks {SPOKEN}")]
     Requires(u32),
+    #[error("it lists this node already, and can ask for a catalog")]
+    Listed,
+    #[error(
+        "it lists no machine that brought this node in; copy `catalog` from beside this node's \
+         cluster.toml to beside its own, and restart it"
+    )]
+    Unsponsored,
+    #[error(
+        "it lists a node at {0}, and this node lists it elsewhere; unless one of the two is of a \
+         copy of the cluster, correct that address in its cluster.toml"
+    )]
+    Disputed(String),
 }
 
 /// Whether the called node takes the caller for the machine that may speak for its node.
@@ -128,6 +145,7 @@ impl Hello {
             to,
             purpose,
             address: config.address(from).peer.clone(),
+            is_directed: false,
             nonce: rand::random(),
             process,
         }
@@ -204,17 +222,27 @@ pub async fn answer(
     Ok(verdict.map(|()| hello)?)
 }
 
-async fn write(stream: &mut (impl AsyncWrite + Unpin), value: &impl Serialize) -> io::Result<()> {
+pub async fn write(
+    stream: &mut (impl AsyncWrite + Unpin),
+    value: &impl Serialize,
+) -> io::Result<()> {
     stream.write_all(&frame::encode(value)?).await?;
     stream.flush().await
 }
 
+pub async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+    read_within(stream, FRAME_BYTES_MAX).await
+}
+
 /// Reads no byte beyond the frame: messages may follow it at once.
-async fn read<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<T> {
+pub async fn read_within<T: DeserializeOwned>(
+    stream: &mut (impl AsyncRead + Unpin),
+    bytes_max: usize,
+) -> io::Result<T> {
     let mut header = [0; frame::HEADER_BYTES];
     stream.read_exact(&mut header).await?;
     let mut bytes = header.to_vec();
-    bytes.resize(header.len() + frame::payload_bytes(&header, FRAME_BYTES_MAX)?, 0);
+    bytes.resize(header.len() + frame::payload_bytes(&header, bytes_max)?, 0);
     stream.read_exact(&mut bytes[header.len()..]).await?;
     Ok(frame::decode(&bytes)?)
 }

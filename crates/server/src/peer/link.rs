@@ -69,11 +69,6 @@ impl Outlet {
         self.writers.len()
     }
 
-    /// Where the machine at the other end of the favoured connection listens.
-    pub fn address(&self) -> Option<Arc<str>> {
-        self.writers.last().map(|writer| writer.connection.address.clone())
-    }
-
     pub fn add(&mut self, connection: Arc<Connection>) {
         self.failed_dials = 0;
         let frames = Vec::new();

@@ -1,11 +1,11 @@
-//! Who the peers are: the table follows the catalog, and connections follow the table.
+//! Who the peers are: the table follows the catalog and the operator's edits, and connections follow the table.
 
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use hopwire_directory::{Catalog, CatalogVersion};
+use hopwire_directory::Catalog;
 use hopwire_model::{NODES_MAX, NodeId};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
@@ -13,9 +13,10 @@ use tokio::sync::{Notify, watch};
 use tracing::info;
 
 use super::Peers;
-use super::handshake::{Hello, ProcessId, Refusal};
+use super::admission::Machine;
+use super::handshake::{Hello, ProcessId, Purpose, Refusal, Verdict};
 use super::link::Link;
-use super::machine::Machine;
+use crate::config::{Edits, FileAddresses};
 use crate::{clock, tls};
 
 pub struct Peer {
@@ -38,7 +39,8 @@ pub struct Table {
     /// By node.
     peers: Box<[OnceLock<Box<Peer>>]>,
     count: AtomicUsize,
-    followed: Mutex<Option<CatalogVersion>>,
+    /// Taken before any lock of a peer.
+    followed: Mutex<Followed>,
     /// The catalog that was followed is known to be the directory's latest word.
     is_current: AtomicBool,
     /// This node has lost its catalog, and with it what it knew of revocations.
@@ -48,12 +50,17 @@ pub struct Table {
     required: watch::Sender<u32>,
 }
 
+struct Followed {
+    catalog: Arc<Catalog>,
+    edits: Edits,
+}
+
 impl Table {
-    pub fn new() -> Self {
+    pub fn new(catalog: Arc<Catalog>, edits: Edits) -> Self {
         Self {
             peers: (0..NODES_MAX).map(|_| OnceLock::new()).collect(),
             count: AtomicUsize::new(0),
-            followed: Mutex::default(),
+            followed: Mutex::new(Followed { catalog, edits }),
             is_current: AtomicBool::new(false),
             has_forgotten: AtomicBool::new(false),
             retirement: Notify::new(),
@@ -72,14 +79,52 @@ impl Table {
 
 impl Peers {
     /// Takes the directory's word on which nodes there are, and which machines run them.
-    pub fn follow(&self, catalog: &Catalog) {
+    pub fn follow(&self, catalog: &Arc<Catalog>) {
         let mut followed = self.table.followed.lock();
-        if *followed >= Some(catalog.version()) {
-            return;
+        if followed.catalog.version() < catalog.version() {
+            followed.catalog = catalog.clone();
+            self.list_machines(&followed);
         }
-        let (is_news, map) = (followed.replace(catalog.version()).is_some(), catalog.placement());
+    }
+
+    pub(super) fn list_first_machines(&self) {
+        self.list_machines(&self.table.followed.lock());
+    }
+
+    /// Takes a directed caller's word on where it is.
+    pub(super) fn note_move(&self, node: NodeId, address: String) {
+        let followed = &mut *self.table.followed.lock();
+        followed.edits.note_move(node, address, &followed.catalog);
+        self.list_machines(followed);
+    }
+
+    pub(super) fn is_directed_to(&self, node: NodeId) -> bool {
+        self.table.followed.lock().edits.is_edited(node, &self.config)
+    }
+
+    /// What the next start is to compare `cluster.toml` with.
+    pub fn settle_edits(&self) -> FileAddresses {
+        let Followed { catalog, edits } = &mut *self.table.followed.lock();
+        if self.table.is_current.load(Relaxed) {
+            edits.settle(self.me, &self.config, catalog);
+        }
+        edits.to_save().clone()
+    }
+
+    pub(super) fn catalog(&self) -> Arc<Catalog> {
+        self.table.followed.lock().catalog.clone()
+    }
+
+    /// By node.
+    pub(super) fn machines(&self) -> Vec<Machine> {
+        let nodes = (0..self.table.len() as u16).map(NodeId);
+        nodes.map(|node| self.peer(node).machine.lock().clone()).collect()
+    }
+
+    fn list_machines(&self, Followed { catalog, edits }: &Followed) {
+        let (is_news, map) = (self.table.len() > 0, catalog.placement());
         for node in map.node_ids() {
-            let machine = Machine::of(node, &self.config, catalog);
+            let machine = Machine::of(node, &self.config, catalog, edits);
             if node == self.me && machine.bar == Some(Refusal::Retired) {
                 self.handle_retirement();
             }
@@ -133,7 +178,6 @@ impl Peers {
     pub fn trust_catalog(&self, is_current: bool) {
         if !self.table.is_current.swap(is_current, Relaxed) && is_current {
             self.table.has_forgotten.store(false, Relaxed);
-            self.others().for_each(|node| self.disconnect_strays(node));
         }
     }
 
@@ -170,15 +214,37 @@ impl Peers {
     ) -> Result<(), Refusal> {
         let peer = self.table.get(node).ok_or(Refusal::Unknown)?;
         peer.machine.lock().check(tls::key_in(certificates).as_ref())?;
-        let tls = self.tls.as_ref().filter(|_| self.table.has_forgotten.load(Relaxed));
-        let vouched = tls.map(|tls| tls.identity.check(certificates, &peer.name, clock::wall()));
-        vouched.unwrap_or(Ok(())).map_err(|_| Refusal::Uncertified)
+        match self.table.has_forgotten.load(Relaxed) {
+            true => self.check_certificate(certificates, &peer.name),
+            false => Ok(()),
+        }
     }
 
-    /// By an old catalog, a caller at another address may as well have moved there.
-    pub(super) fn check_address(&self, Hello { from, address, .. }: &Hello) -> Result<(), Refusal> {
-        let is_elsewhere = self.table.is_current.load(Relaxed) && *self.address(*from) != **address;
-        if is_elsewhere { Err(Refusal::Elsewhere) } else { Ok(()) }
+    /// No revoked machine is certified again, so this bounds how long one can pass unnoticed.
+    pub(super) fn check_certificate(
+        &self,
+        certificates: &[CertificateDer<'static>],
+        name: &str,
+    ) -> Verdict {
+        let Some(tls) = &self.tls else { return Ok(()) };
+        tls.identity.check(certificates, name, clock::wall()).map_err(|_| Refusal::Uncertified)
+    }
+
+    /// A lender has yet to show why it should be believed.
+    pub(super) fn check_caller(
+        &self,
+        hello: &Hello,
+        certificates: &[CertificateDer<'static>],
+    ) -> Verdict {
+        if hello.purpose == Purpose::Lend && self.table.get(hello.from).is_none() {
+            return self.check_build(hello.process);
+        }
+        self.check_machine(hello.from, certificates)?;
+        self.check_build(hello.process)?;
+        if hello.purpose == Purpose::Lend {
+            return Err(Refusal::Listed);
+        }
+        self.peer(hello.from).machine.lock().check_address(&hello.address, hello.is_directed)
     }
 
     pub(super) fn set_machine(&self, node: NodeId, machine: Machine) {
@@ -195,17 +261,8 @@ impl Peers {
             return;
         }
         *peer.process.lock() = None;
-        self.disconnect_strays(node);
-    }
-
-    fn disconnect_strays(&self, node: NodeId) {
-        let peer = self.peer(node);
-        let machine = peer.machine.lock().clone();
         for link in &peer.links {
-            link.outlet.lock().keep_only(|connection| {
-                connection.address == machine.address
-                    && machine.check(connection.key.as_ref()).is_ok()
-            });
+            link.outlet.lock().keep_only(|it| it.check_leads_to(&machine).is_ok());
         }
     }
 }

@@ -15,12 +15,12 @@ use tracing::{debug, warn};
 
 use super::handshake::{self, Hello, ProcessId, Purpose, Refusal, Verdict};
 use super::unproven::Unproven;
-use super::{Channel, Peers, Route, probe};
+use super::{Peers, Route, lending, probe};
 use crate::listener::Listener;
 use crate::tls::Stream;
 
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1500);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The caller waits for this within its handshake.
 const CALL_BACK_TIMEOUT: Duration = Duration::from_secs(2);
 /// Left to itself TCP backs off for minutes, and would stay silent long after a partition heals.
@@ -35,10 +35,7 @@ const BACKOFF_MAX: Duration = Duration::from_millis(250);
 const DIALS_PER_WARNING: u32 = 240;
 
 pub async fn dial(peers: Arc<Peers>, route: Route, failures: u32) {
-    // A machine that has moved is elsewhere than an old catalog says.
-    let connected_at =
-        peers.link(Route { channel: Channel::Main, ..route }).outlet.lock().address();
-    let address = connected_at.unwrap_or_else(|| peers.address(route.node));
+    let address = peers.address(route.node);
     let connected = connect(&peers, route.node, &address, Purpose::Messages(route.channel)).await;
     let adopt = |(stream, process)| peers.adopt(stream, route, address.clone(), process);
     if let Err(cause) = connected.and_then(adopt) {
@@ -90,26 +87,35 @@ async fn greet(
         };
         io::Error::new(ErrorKind::PermissionDenied, reason)
     })?;
-    let hello = Hello::new(&peers.config, (peers.me, peers.process), node, purpose);
+    let mut hello = Hello::new(&peers.config, (peers.me, peers.process), node, purpose);
+    hello.is_directed = peers.is_directed_to(node);
     let greeting = handshake::greet(&mut stream, &hello, &peers.config);
     let (process, verdict) = timeout(HANDSHAKE_TIMEOUT, greeting).await??;
     Ok((stream, process, verdict))
 }
 
 /// Consensus needs each node to be one process. A copy of its key and configuration would pass for it, so
-/// the node's own address is asked who is there. Only that address is ever dialled, whatever a caller claims.
+/// the node's listed address is asked who is there. A caller that has moved must also be where it says.
 async fn call_back(peers: &Peers, Hello { from, address, process, .. }: Hello) -> Verdict {
-    if *peers.peer(from).process.lock() == Some(process) {
+    let listed = peers.address(from);
+    let has_moved = *listed != *address;
+    if !has_moved && *peers.peer(from).process.lock() == Some(process) {
         return Ok(());
     }
-    let known = peers.address(from);
-    match timeout(CALL_BACK_TIMEOUT, greet(peers, from, &known, Purpose::CallBack)).await {
-        Ok(Ok((_, found, _))) if found == process => Ok(()),
-        Ok(Ok(_)) => Err(Refusal::Elsewhere),
-        _ if *known == *address => Err(Refusal::NoCallBack),
-        // It has moved, and this node's catalog is too old to say so.
-        _ => Ok(()),
+    let process_at = async |address: Option<&str>| {
+        let greeting = greet(peers, from, address?, Purpose::CallBack);
+        Some(timeout(CALL_BACK_TIMEOUT, greeting).await.ok()?.ok()?.1)
+    };
+    let (found, former) =
+        tokio::join!(process_at(Some(&address)), process_at(has_moved.then_some(&listed)));
+    if [found, former].into_iter().flatten().any(|it| it != process) {
+        return Err(Refusal::Elsewhere);
     }
+    found.ok_or(Refusal::NoCallBack)?;
+    if has_moved {
+        peers.note_move(from, address);
+    }
+    Ok(())
 }
 
 /// The size of a segment is agreed as the connection opens, and holds for both directions.
@@ -154,6 +160,9 @@ pub async fn accept_all(peers: Arc<Peers>, listener: Listener) {
                     );
                 }
                 Purpose::Probe => drop(probe::echo(stream, peers.peer(hello.from)).await),
+                Purpose::Lend => {
+                    drop(lending::borrow(&peers, stream).await.inspect_err(turned_away))
+                }
                 Purpose::CallBack => {}
             }
         });
@@ -167,12 +176,13 @@ async fn admit(peers: &Peers, socket: TcpStream) -> io::Result<(Stream, Hello)> 
         None => Box::new(socket),
     };
     let certificates = stream.certificates().to_vec();
-    let judge = |hello: &Hello| {
-        peers.check_machine(hello.from, &certificates)?;
-        peers.check_build(hello.process)?;
-        peers.check_address(hello)
+    let judge = |hello: &Hello| peers.check_caller(hello, &certificates);
+    let confirm = async |hello: Hello| match hello.purpose {
+        // It will speak for no node.
+        Purpose::Lend => Ok(()),
+        _ => call_back(peers, hello).await,
     };
-    let (me, confirm) = ((peers.me, peers.process), async |hello| call_back(peers, hello).await);
+    let me = (peers.me, peers.process);
     let answer = handshake::answer(&mut stream, me, &peers.config, judge, confirm);
     let hello = timeout(HANDSHAKE_TIMEOUT, answer).await??;
     Ok((stream, hello))

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tokio::io::AsyncWriteExt;
 
+use super::admission::Machine;
 use super::handshake::Refusal;
-use super::machine::Machine;
 use super::*;
 use crate::config::tests::example;
 use crate::pool::{Job, Pool};
@@ -90,9 +90,10 @@ impl End {
     ) -> Self {
         let (poller, config) = (Arc::new(Poller::new().unwrap()), Arc::new(config.clone()));
         let catalog = Catalog::new(config.placement().into());
+        let edits = Edits::since(None, &config, &catalog);
         let (peers, downs) = Peers::start(
             me,
-            (config, &catalog),
+            (config, catalog.into(), edits),
             tls,
             port,
             poller.clone(),
@@ -383,30 +384,23 @@ async fn garbage_from_a_stranger_disturbs_nobody() {
 }
 
 #[tokio::test]
-async fn a_replacement_is_answered_before_its_address_is_known() {
+async fn a_machine_at_another_address_is_heard_only_once_it_is_listed_there() {
     let mut config = example();
+    set_address(&mut config, B, "127.0.0.1:1".into());
     let listener = listen(&mut config, A);
     let mut a = End::start(&config, A, listener);
     let listener = listen(&mut config, B);
-    let mut replacement = End::start(&config, B, listener);
-    replacement.say(A, "may I join?");
-    a.next().await;
-    a.say(B, "welcome");
-    assert_eq!(replacement.next().await, message(A, "welcome"));
-    a.say_on(Channel::Bulk, B, "a checkpoint");
-    assert_eq!(replacement.next().await, message(A, "a checkpoint"));
-}
+    let mut moved = End::start(&config, B, listener);
+    let refused = opening::connect(&moved, A, &moved.address(A), handshake::Purpose::Probe).await;
+    assert_eq!(refused.err().map(|it| it.downcast().unwrap()), Some(Refusal::Elsewhere));
 
-#[tokio::test]
-async fn an_old_catalog_does_not_turn_away_a_node_that_has_moved_again() {
-    let mut config = example();
-    let listener = listen(&mut config, A);
-    let mut a = End::start(&config, A, listener);
-    a.relocate(B, "127.0.0.1:1");
-    let listener = listen(&mut config, B);
-    let latest = End::start(&config, B, listener);
-    latest.say(A, "I have moved again");
-    assert_eq!(a.next().await, message(B, "I have moved again"));
+    a.relocate(B, &config.address(B).peer);
+    moved.say(A, "I have moved");
+    assert_eq!(a.next().await, message(B, "I have moved"));
+    a.say(B, "welcome");
+    assert_eq!(moved.next().await, message(A, "welcome"));
+    a.say_on(Channel::Bulk, B, "a checkpoint");
+    assert_eq!(moved.next().await, message(A, "a checkpoint"));
 }
 
 #[tokio::test]
@@ -473,14 +467,6 @@ async fn a_machine_is_not_heard_once_its_seat_has_moved() {
     }
     b.edit_machine(A, |machine| machine.bar = Some(Refusal::Revoked));
     b.peers.receive::<String>(socket, &mut Vec::new(), |_, heard| panic!("it heard {heard:?}"));
-}
-
-#[tokio::test]
-async fn an_old_catalog_lets_in_a_machine_that_has_gone_back_to_its_configured_address() {
-    let (mut a, b) = pair(&mut example());
-    a.relocate(B, "127.0.0.1:1");
-    b.say(A, "I am back where I was");
-    assert_eq!(a.received.recv().await.unwrap(), message(B, "I am back where I was"));
 }
 
 #[tokio::test]

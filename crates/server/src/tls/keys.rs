@@ -5,6 +5,7 @@
 //! ca.key     signs certificates: a node that has it renews the others'
 //! NAME.pem   a node's first certificate, and then any intermediate ones
 //! NAME.key   its key
+//! NAME.sponsors   for a node that joined: the signatures that lead from a founder's key to its own
 //! ```
 
 use std::fs::{self, DirBuilder};
@@ -100,6 +101,10 @@ impl KeyFolder {
 
     pub fn node_key(&self, node: &str) -> PathBuf {
         self.0.join(format!("{node}.key"))
+    }
+
+    pub(super) fn sponsors_file(&self, node: &str) -> PathBuf {
+        self.0.join(format!("{node}.sponsors"))
     }
 
     pub fn key(&self, node: &str) -> Result<PrivateKey, KeyError> {

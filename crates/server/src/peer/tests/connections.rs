@@ -90,14 +90,13 @@ async fn clog_once(listener: Listener, target: String, has_clogged: Arc<AtomicBo
     }
 }
 
-/// B does not know where A is, so it cannot open a way that is clear.
+/// B sends nothing, so it opens no way that is clear.
 fn pair_that_clogs_once() -> (End, End, Arc<AtomicBool>) {
     let mut config = example();
-    let b = listen(&mut config, B);
+    let (a, b) = (listen(&mut config, A), listen(&mut config, B));
     let (b, target) = (End::start(&config, B, b), config.address(B).peer.clone());
     let has_clogged = Arc::new(AtomicBool::new(false));
     tokio::spawn(clog_once(listen(&mut config, B), target, has_clogged.clone()));
-    let a = listen(&mut config, A);
     (End::start(&config, A, a), b, has_clogged)
 }
 

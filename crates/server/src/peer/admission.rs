@@ -1,0 +1,172 @@
+//! Whom a node hears. Nothing here does I/O, or asks whether the node's catalog is current.
+//!
+//! **A node exchanges messages only with the machines that it lists, at the addresses where it lists
+//! them.** A copy of a node has the same secret, key and disk, so only its address tells it apart.
+//! The list follows the catalog and `cluster.toml`, and a caller can add to it in two ways:
+//!
+//! - A machine that joined later than the catalog may *lend* a newer one, and say nothing else. It must
+//!   descend from a listed machine, and agree on where every listed machine is.
+//! - A machine that `cluster.toml` does not name may be at a new address if it is *directed*: the
+//!   operator has moved the called node too, and has given the caller that node's new address. A copy
+//!   knows the real nodes only at the addresses that it was copied with.
+//!
+//! `lab/spec/src/admission.rs` checks these rules.
+
+use std::sync::Arc;
+
+use hopwire_directory::{Catalog, PublicKey};
+use hopwire_model::{NodeId, Standing};
+use serde::{Deserialize, Serialize};
+
+use super::handshake::{Refusal, Verdict};
+use crate::config::{ClusterConfig, ClusterId, Edits};
+use crate::tls::Sponsors;
+
+/// The machine that may speak for a node.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Machine {
+    pub address: Arc<str>,
+    /// `cluster.toml` names it, so the operator can say there that it has moved.
+    pub is_in_file: bool,
+    /// `None` without TLS.
+    pub key: Option<PublicKey>,
+    /// Why none may, if so.
+    pub bar: Option<Refusal>,
+}
+
+/// What a machine shows before its catalog is read.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Lender {
+    /// The name in its certificate.
+    pub name: String,
+    pub sponsors: Sponsors,
+    /// Where it lists each node, by id.
+    pub addresses: Vec<String>,
+}
+
+impl Machine {
+    pub fn of(node: NodeId, config: &ClusterConfig, catalog: &Catalog, edits: &Edits) -> Self {
+        let is_retired = catalog.placement().standing(node) == Standing::Retired;
+        let revoked = catalog.is_revoked(node).then_some(Refusal::Revoked);
+        Self {
+            address: edits.address(node, config, catalog).into(),
+            is_in_file: config.listed().any(|it| it.id == node),
+            key: config.key_in(catalog, node).filter(|_| config.uses_tls()).cloned(),
+            bar: is_retired.then_some(Refusal::Retired).or(revoked),
+        }
+    }
+
+    /// Whether whoever has proved `key` is this machine, and is welcome.
+    pub fn check(&self, key: Option<&PublicKey>) -> Verdict {
+        if key != self.key.as_ref() {
+            return Err(Refusal::Key);
+        }
+        self.bar.clone().map_or(Ok(()), Err)
+    }
+
+    /// Whether this machine may be the one that listens at `address`.
+    pub fn check_address(&self, address: &str, is_directed: bool) -> Verdict {
+        let may_be_there = *self.address == *address || (is_directed && !self.is_in_file);
+        may_be_there.then_some(()).ok_or(Refusal::Elsewhere)
+    }
+}
+
+impl Lender {
+    /// Whether a node that lists these machines, by id, may take a catalog from the holder of `key`.
+    pub fn check(
+        &self,
+        key: Option<&PublicKey>,
+        listed: &[Machine],
+        cluster: ClusterId,
+    ) -> Verdict {
+        key.map_or(Ok(()), |key| self.check_descent(key, listed, cluster))?;
+        // Barred machines count, since a copy may be made of those alone.
+        let mut claimed = self.addresses.iter().map(String::as_str);
+        let is_disputed = |it: &&Machine| claimed.next() != Some(&it.address);
+        let disputed = listed.iter().find(is_disputed);
+        disputed.map_or(Ok(()), |it| Err(Refusal::Disputed(it.address.to_string())))
+    }
+
+    /// A catalog that bars a machine lists all that the machine brought in while it was welcome. So
+    /// whatever else a barred key has signed, it signed in the wrong hands.
+    fn check_descent(&self, key: &PublicKey, listed: &[Machine], cluster: ClusterId) -> Verdict {
+        let holder = |key: &PublicKey| listed.iter().find(|it| it.key.as_ref() == Some(key));
+        let nearest = self.sponsors.lineage(key, cluster).find_map(holder);
+        nearest.filter(|it| it.bar.is_none()).map(drop).ok_or(Refusal::Unsponsored)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tls::PrivateKey;
+
+    const CLUSTER: ClusterId = ClusterId([1; 16]);
+
+    fn machine(key: &PrivateKey, bar: Option<Refusal>) -> Machine {
+        Machine { address: "here:1".into(), is_in_file: false, key: Some(key.public()), bar }
+    }
+
+    /// Each has sponsored the next.
+    fn lender(line: &[&PrivateKey], cluster: ClusterId) -> Lender {
+        let sponsors = line.windows(2).fold(Sponsors::default(), |sponsors, pair| {
+            sponsors.extended(pair[0], &pair[1].public(), cluster).unwrap()
+        });
+        Lender { name: "lender".into(), sponsors, addresses: vec!["here:1".into(); 3] }
+    }
+
+    fn keys<const N: usize>() -> [PrivateKey; N] {
+        [(); N].map(|()| PrivateKey::generate().unwrap())
+    }
+
+    #[test]
+    fn another_address_needs_a_directed_caller_that_the_file_does_not_name() {
+        let joined = machine(&keys::<1>()[0], None);
+        let founder = Machine { is_in_file: true, ..joined.clone() };
+        assert_eq!(founder.check_address("here:1", false), Ok(()));
+        assert_eq!(joined.check_address("there:1", true), Ok(()));
+        assert_eq!(joined.check_address("there:1", false), Err(Refusal::Elsewhere));
+        assert_eq!(founder.check_address("there:1", true), Err(Refusal::Elsewhere));
+    }
+
+    #[test]
+    fn a_lender_must_descend_from_a_machine_that_is_welcome() {
+        let [founder, stolen, child, last] = keys();
+        let listed = [machine(&founder, None), machine(&stolen, Some(Refusal::Revoked))];
+        let check =
+            |lender: Lender, key: &PrivateKey| lender.check(Some(&key.public()), &listed, CLUSTER);
+        assert_eq!(check(lender(&[&founder, &child, &last], CLUSTER), &last), Ok(()));
+        for (lender, key, what) in [
+            (lender(&[], CLUSTER), &last, "no sponsor"),
+            (lender(&[&child, &last], CLUSTER), &last, "an unlisted sponsor"),
+            (lender(&[&founder, &child], CLUSTER), &last, "another key's sponsors"),
+            (lender(&[&founder, &last], ClusterId([2; 16])), &last, "another cluster's"),
+            (lender(&[&founder, &stolen], CLUSTER), &stolen, "a revoked key"),
+            (lender(&[&founder, &stolen, &last], CLUSTER), &last, "a revoked sponsor"),
+        ] {
+            assert_eq!(check(lender, key), Err(Refusal::Unsponsored), "{what}");
+        }
+    }
+
+    /// The node knows no address to hold the copy's against.
+    #[test]
+    #[should_panic(expected = "it takes the copy's catalog")]
+    fn a_copy_of_unlisted_machines_alone_lends_nothing() {
+        let [founder, joined] = keys();
+        let addresses = ["here:1", "copy:1"].map(String::from).into();
+        let copy = Lender { addresses, ..lender(&[&founder, &joined], CLUSTER) };
+        let verdict = copy.check(Some(&joined.public()), &[machine(&founder, None)], CLUSTER);
+        assert!(verdict.is_err(), "it takes the copy's catalog");
+    }
+
+    #[test]
+    fn a_lender_must_agree_on_where_every_listed_machine_is() {
+        let [key] = keys();
+        let moved = |bar| Machine { address: "there:1".into(), ..machine(&key, bar) };
+        let check =
+            |bar| lender(&[], CLUSTER).check(None, &[machine(&key, None), moved(bar)], CLUSTER);
+        assert_eq!(check(None), Err(Refusal::Disputed("there:1".into())));
+        assert_eq!(check(Some(Refusal::Retired)), check(None));
+        assert_eq!(lender(&[], CLUSTER).check(None, &[machine(&key, None)], CLUSTER), Ok(()));
+    }
+}

@@ -1,0 +1,432 @@
+//! Whom a node hears, while machines join, leave, lose their disks, move, and are copied.
+//!
+//! Stands for the server's `peer/admission.rs`, `peer/lending.rs`, `config/edits.rs` and `tls/sponsors.rs`.
+//!
+//! There is no log here: whichever node has its side's latest catalog may change it. There is no time
+//! either, and so no call back, which a silent machine would defeat. An address is a node's id and a site.
+//! No machine joins, leaves or loses its disk during a move.
+
+use stateright::{Model, Property};
+
+use crate::logs::{Set, bit, each, has, need};
+
+pub const APART: &str = "no real node takes anything from a copy";
+pub const SHUT_OUT: &str = "a node takes nothing from a machine that its catalog bars";
+pub const HEALS: &str = "calls alone give every real node the latest catalog and every address";
+
+const FOUNDERS: Node = 2;
+const NODES: usize = 4;
+
+type Node = u8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rule {
+    AnUnlistedMachineMayLend,
+    ALenderAgreesOnAddresses,
+    ALenderAgreesOnThoseOfBarredMachinesToo,
+    ALenderDescendsFromAWelcomeMachine,
+    AListedMachineElsewhereLendsNothing,
+    ADirectedCallerMayBeElsewhere,
+    NoOtherCallerMayBeElsewhere,
+    EditsEndWithTheMove,
+    EditsLastUntilTheOwnAddressIsLogged,
+    /// No rule, but a limit: the copy would inherit the operator's directions.
+    NoCopyIsMadeDuringAMove,
+    /// Another limit: a node that has forgotten a machine cannot tell it from its copy.
+    ACopyHasAFounder,
+    /// A third. Otherwise the operator must name a joined node in the others' files.
+    AFounderOutlastsAMove,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Admission {
+    pub moves: bool,
+    pub copies: bool,
+    pub emptyings: u8,
+    /// Who may be barred. It narrows the search, as symmetry allows.
+    pub leavers: Set,
+    pub without: Option<Rule>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Site {
+    First,
+    Second,
+    OfTheCopy,
+}
+
+type Sites = [Option<Site>; NODES];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Id {
+    is_copy: bool,
+    node: Node,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Catalog {
+    version: u8,
+    nodes: Node,
+    barred: Set,
+    logged: Sites,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Machine {
+    site: Site,
+    file: Sites,
+    /// Itself and its sponsors.
+    lineage: Set,
+    first_catalog: Catalog,
+    /// The rest is lost with the disk.
+    catalog: Catalog,
+    edited: Set,
+    overrides: Sites,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct State {
+    /// The real ones, and the copy's.
+    machines: [[Option<Machine>; NODES]; 2],
+    /// The lineage of each machine that has been barred.
+    stolen: [Set; NODES],
+    has_moved: bool,
+    emptyings: u8,
+    has_mixed: bool,
+    has_believed_a_thief: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Join {
+        sponsor: Id,
+    },
+    Bar {
+        by: Id,
+        node: Node,
+    },
+    Empty(Id),
+    MoveAll,
+    Copy(Set),
+    Call {
+        from: Id,
+        to: Id,
+    },
+    Settle(Id),
+    /// A barred machine claims an id that nobody lists.
+    Pose {
+        thief: Node,
+        to: Id,
+    },
+}
+
+impl Machine {
+    fn lists(&self, node: Node) -> Option<Site> {
+        let place = usize::from(node);
+        need(node < self.catalog.nodes)?;
+        self.overrides[place].or(self.catalog.logged[place]).or(self.file[place])
+    }
+
+    fn bars(&self, node: Node) -> bool {
+        has(self.catalog.barred, node)
+    }
+
+    fn take(&mut self, catalog: Catalog) {
+        if catalog.version > self.catalog.version {
+            for place in (0..NODES).filter(|&it| catalog.logged[it] != self.catalog.logged[it]) {
+                self.overrides[place] = None;
+            }
+            self.catalog = catalog;
+        }
+    }
+
+    /// The operator moves it with these nodes, and edits those that its file names.
+    fn move_with(&mut self, nodes: Set, site: Site) {
+        (self.site, self.overrides) = (site, Sites::default());
+        for node in each(nodes) {
+            if let Some(entry) = &mut self.file[usize::from(node)] {
+                (*entry, self.edited) = (site, self.edited | bit(node));
+            }
+        }
+        each(self.edited).map(usize::from).for_each(|it| self.overrides[it] = self.file[it]);
+    }
+}
+
+impl State {
+    fn get(&self, id: Id) -> Option<Machine> {
+        self.machines[usize::from(id.is_copy)][usize::from(id.node)]
+    }
+
+    fn slot(&mut self, id: Id) -> &mut Option<Machine> {
+        &mut self.machines[usize::from(id.is_copy)][usize::from(id.node)]
+    }
+
+    fn side(&self, is_copy: bool) -> impl Iterator<Item = (Id, Machine)> + Clone {
+        let ids = (0..NODES as Node).map(move |node| Id { is_copy, node });
+        ids.filter_map(|id| Some((id, self.get(id)?)))
+    }
+
+    fn if_current(&self, id: Id) -> Option<Machine> {
+        let latest = self.side(id.is_copy).map(|(_, it)| it.catalog.version).max();
+        self.get(id).filter(|it| Some(it.catalog.version) == latest)
+    }
+
+    fn has_logged_all(&self) -> bool {
+        self.side(false).all(|(id, _)| self.if_current(id).is_some_and(|it| is_logged(id, &it)))
+    }
+}
+
+fn is_logged(id: Id, machine: &Machine) -> bool {
+    machine.catalog.logged[usize::from(id.node)].is_none_or(|it| it == machine.site)
+}
+
+impl Admission {
+    fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    fn is_moving(&self, state: &State) -> bool {
+        let is_settling = self.keeps(Rule::EditsEndWithTheMove)
+            && state.side(false).any(|(_, it)| it.edited != 0);
+        is_settling || (state.has_moved && !state.has_logged_all())
+    }
+
+    fn is_sponsored(&self, lineage: Set, hearer: &Machine) -> bool {
+        let nearest = each(lineage).filter(|&it| it < hearer.catalog.nodes).max();
+        nearest.is_some_and(|it| !hearer.bars(it))
+            || !self.keeps(Rule::ALenderDescendsFromAWelcomeMachine)
+    }
+
+    fn may_lend(&self, lender: &Machine, hearer: &Machine) -> bool {
+        let is_excused =
+            |node| hearer.bars(node) && !self.keeps(Rule::ALenderAgreesOnThoseOfBarredMachinesToo);
+        let agrees = |node| is_excused(node) || hearer.lists(node) == lender.lists(node);
+        self.keeps(Rule::AnUnlistedMachineMayLend)
+            && self.is_sponsored(lender.lineage, hearer)
+            && ((0..hearer.catalog.nodes).all(agrees)
+                || !self.keeps(Rule::ALenderAgreesOnAddresses))
+    }
+
+    fn call(&self, state: &mut State, from: Id, to: Id) -> Option<()> {
+        let (mut caller, mut hearer) = (state.get(from)?, state.get(to)?);
+        need(from.node != to.node && caller.lists(to.node) == Some(hearer.site))?;
+        need(!caller.bars(to.node) && !hearer.bars(from.node))?;
+        let (place, listed) = (usize::from(from.node), hearer.lists(from.node));
+        let may_be_elsewhere = match has(caller.edited, to.node) && hearer.file[place].is_none() {
+            true => self.keeps(Rule::ADirectedCallerMayBeElsewhere),
+            false => !self.keeps(Rule::NoOtherCallerMayBeElsewhere),
+        };
+        if listed.is_none() {
+            need(self.may_lend(&caller, &hearer))?;
+        } else if listed != Some(caller.site) && !may_be_elsewhere {
+            need(!self.keeps(Rule::AListedMachineElsewhereLendsNothing))?;
+            need(caller.catalog.version > hearer.catalog.version)?;
+            need(caller.catalog.logged[place] == Some(caller.site))?;
+        } else {
+            if listed != Some(caller.site) {
+                hearer.overrides[place] = Some(caller.site);
+            }
+            caller.take(hearer.catalog);
+            *state.slot(from) = Some(caller);
+            if state.if_current(from).is_some() && !is_logged(from, &caller) {
+                let mut next = Catalog { version: caller.catalog.version + 1, ..caller.catalog };
+                next.logged[place] = Some(caller.site);
+                caller.take(next);
+            }
+        }
+        hearer.take(caller.catalog);
+        (*state.slot(from), *state.slot(to)) = (Some(caller), Some(hearer));
+        state.has_mixed |= from.is_copy != to.is_copy;
+        Some(())
+    }
+
+    fn join(state: &mut State, by: Id) -> Option<()> {
+        let sponsor = state.if_current(by).filter(|it| usize::from(it.catalog.nodes) < NODES)?;
+        let Machine { site, catalog: Catalog { version, nodes: node, .. }, .. } = sponsor;
+        let mut catalog = Catalog { version: version + 1, nodes: node + 1, ..sponsor.catalog };
+        let mut file = sponsor.file;
+        file[FOUNDERS.into()..].fill(None);
+        (file[usize::from(node)], catalog.logged[usize::from(node)]) = (Some(site), Some(site));
+        state.slot(by).as_mut()?.take(catalog);
+        let (lineage, edited, overrides) = (sponsor.lineage | bit(node), 0, Sites::default());
+        *state.slot(Id { node, ..by }) = Some(Machine {
+            site,
+            file,
+            lineage,
+            first_catalog: catalog,
+            catalog,
+            edited,
+            overrides,
+        });
+        Some(())
+    }
+
+    fn take(&self, state: &mut State, step: Step) -> Option<()> {
+        match step {
+            Step::Join { sponsor } => Self::join(state, sponsor)?,
+            Step::Bar { by, node } => {
+                let old = state.if_current(by).filter(|_| by.node != node)?.catalog;
+                state.stolen[usize::from(node)] = state.slot(Id { node, ..by }).take()?.lineage;
+                let next =
+                    Catalog { version: old.version + 1, barred: old.barred | bit(node), ..old };
+                state.slot(by).as_mut()?.take(next);
+            }
+            Step::Empty(id) => {
+                need(state.side(false).any(|(it, _)| it != id && state.if_current(it).is_some()))?;
+                state.emptyings += 1;
+                let it = state.slot(id).as_mut()?;
+                (it.catalog, it.edited, it.overrides) = (it.first_catalog, 0, Sites::default());
+            }
+            Step::MoveAll => {
+                need(state.has_logged_all())?;
+                state.has_moved = true;
+                let all = bit(NODES as Node) - 1;
+                state.machines[0]
+                    .iter_mut()
+                    .flatten()
+                    .for_each(|it| it.move_with(all, Site::Second));
+            }
+            Step::Copy(nodes) => {
+                for node in each(nodes) {
+                    let mut copy = state.get(Id { is_copy: false, node })?;
+                    copy.move_with(nodes, Site::OfTheCopy);
+                    *state.slot(Id { is_copy: true, node }) = Some(copy);
+                }
+            }
+            Step::Call { from, to } => self.call(state, from, to)?,
+            Step::Settle(id) => {
+                let machine =
+                    state.if_current(id).filter(|_| self.keeps(Rule::EditsEndWithTheMove))?;
+                need(
+                    is_logged(id, &machine)
+                        || !self.keeps(Rule::EditsLastUntilTheOwnAddressIsLogged),
+                )?;
+                *state.slot(id) = Some(Machine { edited: 0, ..machine });
+            }
+            Step::Pose { thief, to } => {
+                let hearer = state.get(to).filter(|it| it.bars(thief))?;
+                state.has_believed_a_thief |=
+                    self.is_sponsored(state.stolen[usize::from(thief)], &hearer);
+            }
+        }
+        Some(())
+    }
+
+    fn heals(&self, state: &State) -> bool {
+        let (ids, mut state) = (Vec::from_iter(state.side(false).map(|(id, _)| id)), state.clone());
+        loop {
+            let before = state.clone();
+            for &from in &ids {
+                ids.iter().for_each(|&to| _ = self.call(&mut state, from, to));
+            }
+            if state == before {
+                return state.has_logged_all();
+            }
+        }
+    }
+}
+
+impl Model for Admission {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let (site, none) = (Site::First, Sites::default());
+        let catalog = Catalog { version: 0, nodes: FOUNDERS, barred: 0, logged: none };
+        let file: Sites = std::array::from_fn(|node| (node < FOUNDERS.into()).then_some(site));
+        let founders = std::array::from_fn(|node| {
+            let (lineage, first_catalog) = (bit(node as Node), catalog);
+            let it =
+                Machine { site, file, lineage, first_catalog, catalog, edited: 0, overrides: none };
+            file[node].map(|_| it)
+        });
+        let (stolen, has_moved, emptyings, has_mixed, has_believed_a_thief) = Default::default();
+        let machines = [founders, [None; NODES]];
+        vec![State { machines, stolen, has_moved, emptyings, has_mixed, has_believed_a_thief }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let ids = state.side(false).chain(state.side(true)).map(|(id, _)| id);
+        let is_moving = self.is_moving(state);
+        let stays = if self.moves && self.keeps(Rule::AFounderOutlastsAMove) { bit(0) } else { 0 };
+        for id in ids.clone() {
+            steps.push(Step::Settle(id));
+            // Who the sponsor is makes no difference to a copy.
+            let first =
+                state.side(id.is_copy).map(|(it, _)| it).find(|&it| state.if_current(it).is_some());
+            let may_sponsor = !is_moving && (!self.copies || first == Some(id));
+            // With a move too, machines join only before the copy is made, which narrows the search.
+            let is_too_late = self.moves && state.side(true).next().is_some();
+            steps.extend((may_sponsor && !is_too_late).then_some(Step::Join { sponsor: id }));
+            steps.extend(ids.clone().map(|to| Step::Call { from: id, to }));
+            if !id.is_copy && !is_moving {
+                steps.extend(each(self.leavers & !stays).map(|node| Step::Bar { by: id, node }));
+                steps.extend((0..NODES as Node).map(|thief| Step::Pose { thief, to: id }));
+                steps.extend((state.emptyings < self.emptyings).then_some(Step::Empty(id)));
+            }
+        }
+        steps.extend((self.moves && !state.has_moved).then_some(Step::MoveAll));
+        let may_copy = !is_moving || !self.keeps(Rule::NoCopyIsMadeDuringAMove);
+        if self.copies && may_copy && state.side(true).next().is_none() {
+            let is_allowed = |nodes: &Set| {
+                each(*nodes).any(|it| it < FOUNDERS) || !self.keeps(Rule::ACopyHasAFounder)
+            };
+            steps.extend((1..bit(NODES as Node)).filter(is_allowed).map(Step::Copy));
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        self.take(&mut next, step).map(|()| next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(APART, |_, state: &State| !state.has_mixed),
+            Property::always(SHUT_OUT, |_, state: &State| !state.has_believed_a_thief),
+            Property::always(HEALS, Self::heals),
+            Property::sometimes("all has happened", |model: &Self, state: &State| {
+                state.get(Id { is_copy: false, node: NODES as Node - 1 }).is_some()
+                    && (state.has_moved, state.emptyings) == (model.moves, model.emptyings)
+                    && state.side(true).next().is_some() == model.copies
+            }),
+        ]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::explore::{assert_breaks, assert_sound};
+
+    const LOSSES: Admission =
+        Admission { moves: false, copies: false, emptyings: 3, leavers: 0b1111, without: None };
+    const MOVE: Admission = Admission { moves: true, ..LOSSES };
+    const COPY: Admission = Admission { copies: true, emptyings: 1, leavers: 0b0010, ..LOSSES };
+    const BOTH: Admission = Admission { moves: true, emptyings: 0, leavers: 0, ..COPY };
+
+    #[test]
+    fn real_nodes_find_each_other_and_hear_no_copy() {
+        [LOSSES, MOVE, COPY, BOTH].into_iter().for_each(assert_sound);
+    }
+
+    #[test]
+    fn every_rule_is_needed() {
+        for (rule, bounds, promise) in [
+            (Rule::AnUnlistedMachineMayLend, LOSSES, HEALS),
+            (Rule::ALenderAgreesOnAddresses, COPY, APART),
+            (Rule::ALenderAgreesOnThoseOfBarredMachinesToo, COPY, APART),
+            (Rule::ALenderDescendsFromAWelcomeMachine, LOSSES, SHUT_OUT),
+            (Rule::AListedMachineElsewhereLendsNothing, COPY, APART),
+            (Rule::ADirectedCallerMayBeElsewhere, MOVE, HEALS),
+            (Rule::NoOtherCallerMayBeElsewhere, COPY, APART),
+            (Rule::EditsEndWithTheMove, BOTH, APART),
+            (Rule::EditsLastUntilTheOwnAddressIsLogged, MOVE, HEALS),
+            (Rule::NoCopyIsMadeDuringAMove, BOTH, APART),
+            (Rule::ACopyHasAFounder, COPY, APART),
+            (Rule::AFounderOutlastsAMove, MOVE, HEALS),
+        ] {
+            assert_breaks(Admission { without: Some(rule), ..bounds }, promise);
+        }
+    }
+}
