@@ -1,0 +1,63 @@
+# Whom a node hears
+
+**Decision.** A node exchanges messages only with the machines that it lists, at the addresses where it lists them. From a machine that it does not list
+it takes a newer catalog, and nothing else. Neither half asks whether its own catalog is current, and silence admits nobody (`server/src/peer/admission.rs`).
+
+| Question | Chosen | Passed over |
+|---|---|---|
+| An unlisted caller | It may lend a catalog, if it descends from a listed machine and agrees on every listed address | Refusing it: two hangs and a second cluster. Hearing it in full: a copy's newcomers would get in |
+| How it proves itself, with TLS | Signatures from sponsor to newcomer, back to a listed key that is not barred, and a valid certificate | The certificate alone: a revoked machine with `ca.key` could make a key, and give any node a forged catalog |
+| Who begins a loan | Each node that joined calls one older, unconnected node a second | Lending when a dial is refused: nobody need dial a node whose replicas have all been made again elsewhere |
+| A listed caller at another address | Refused, unless the operator's edit has *directed* it to the called node | Admitting it if the listed address is silent, as before. Letting it show a catalog that places it there: a copy writes one |
+| The file or the catalog | Whichever changed last. A node saves the file's addresses to notice an edit | The catalog, as before: edits did nothing. The file: `PUT /v1/members` would do nothing for a founder |
+| Two voters that have both restarted | They wait for a third replica, or for `--gone` | Giving lenders a few seconds to call: safety would rest on a timeout |
+
+## The problem
+The old rule was wrong both ways. It refused whoever its catalog lacked, though only they could say that the catalog was old. And it admitted a listed node at any
+address while its catalog was not current and the listed address was silent, which is just how a copy looks at a cold start. That gave five bugs:
+[a second cluster](bug-two-old-disks-start-a-second-cluster.md), [a node that serves a copy](bug-node-serves-a-copy.md),
+[an emptied node](bug-emptied-node-finds-nobody.md), [sound catalogs that start nothing](bug-sound-catalogs-start-nothing.md) and [edited addresses](bug-edited-addresses.md).
+
+A copy has the secret, the keys and the disks of the real machines, and a machine that has moved looks just like its copy. Only the operator knows which is which, and the
+one trace of that is whose addresses were edited in which file. A copy's files give new addresses only for other copies. So a caller that reaches a node
+at an address which was edited in the caller's file has moved *with* that node. Each node that is heard at a new address then logs it in the directory, and forgets its edits.
+
+Gone are the second rule for addresses under an old catalog, the sweep of connections when a catalog became current, and dialling a node where it last said that it was.
+New are loans, sponsors and the note of addresses, so there is more code than before.
+
+## The models
+`lab/spec/src/admission.rs` has two founders and two newcomers, which join, are barred, lose their disks, all move, and are copied in any subset. It demands that no real node takes anything from a copy,
+that none believes a machine that it bars, and that calls alone heal every state. Each rule has a counterexample:
+
+| Without | Counterexample |
+|---|---|
+| Loans | A machine joins and bars its sponsor, before the other founder has heard of it |
+| Agreement on addresses | A founder and a newcomer are copied. The newcomer's copy lends to the other founder |
+| Agreement on barred machines too | The copied founder is then retired from the real cluster, and a machine that joins the copy lends to a real node. The first draft excused barred machines |
+| Descent | A barred machine claims an id that nobody lists |
+| Refusing a listed machine's catalog from elsewhere | The copy logs its own address, and shows that catalog to a real node. This was the fix that first suggested itself |
+| Directed callers | All move, and the founder refuses the node that joined |
+| Refusing all others | A founder's copy calls the real newcomer: the bug as it was found |
+| Forgetting edits | All move, and a copy is made later. It is still directed to the real founder |
+| Keeping them until the own address is logged | A node forgets first, and is never heard |
+
+`lab/spec/src/outgrown.rs` grows a directory from three members to five, and brings two disks back from any earlier time. It is coarse: a change of members is one step.
+Without the wait for a third it breaks in three steps: demote, copy, grow. The first guess was that only a *drained* third machine could defeat the wait. The model showed that any does which has been dead since the copies were made.
+
+## What it costs
+- **Availability.** Three nodes, one long dead, and the other two restart together: they used to go on, and now wait for the third or for `--gone`. One of the two may still restart unaided.
+- A node that was away while *every* node that it lists was moved with `PUT /v1/members` needs an edit of its file. So does an emptied node whose file has a founder's old address.
+- The handshake has a new field and a new purpose, a directory replica's report has one more bit, and a welcome has the sponsors. There are two small new files: `addresses` on the disk, and `tls/NAME.sponsors`.
+- A node that joined makes up to one more handshake a second. Nothing on a request's path changed, and no speed was measured.
+
+## What is left
+- **Three old disks.** Two old disks and the machine that has been dead since are, bit for bit, the cluster as it once was. If all the others are cut off too, nothing can tell them. The same holds if the
+  two disks list that machine as revoked, which counts as a forgetful disk. Loans reach them once the links are back, but a term has then been opened on the old log.
+  `two_outgrown_disks_wait_even_beside_the_machine_that_was_dead_meanwhile` is expected to fail.
+- **A copy with no founder** can lend its catalog to a real node that has forgotten every machine in it. `a_copy_of_unlisted_machines_alone_lends_nothing` is expected to fail.
+  Sponsors could sign the address too, and sign again at each move. That is untried.
+- **A copy that is made during a move,** after the edits and before the nodes have logged their addresses, inherits the directions. So does a copy of disks from before a move with files from after it.
+- **A revoked machine** is still admitted by a node whose catalog predates the revocation. One that joined after that catalog used to be refused, and may now lend while its certificate holds.
+  A key that the catalog bars gains nothing, even with `ca.key`.
+- Machines that joined before TLS was turned on have no sponsors, and cannot lend.
+- The directory still waits only 3 s for the nodes that remember its progress, and they still save that only every 5 s (`directory/src/told.rs`). A directory of three still commits on two disks.
