@@ -8,9 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_model::{
-    Digest, EntryKind, GroupId, LogEntry, Moment, NodeId, ReplicaSet, Role, SavedLog, Time,
-};
+use hopwire_model::{Digest, GroupId, LogEntry, Moment, NodeId, ReplicaSet, Role, SavedLog, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::command::Change;
@@ -66,13 +64,9 @@ impl Endings {
 
     /// For entries that are written to the log.
     pub fn note(&mut self, entries: &[LogEntry], catalog: &Catalog) {
-        let commands = entries.iter().filter(|entry| entry.kind == EntryKind::Command);
-        let given = commands.flat_map(|entry| match Entry::read(&entry.data) {
-            Ok(Entry::Request { change: Some(order), .. }) => match order.command {
-                Change::Record(credentials) => credentials,
-                Change::Curtail(credential) => vec![credential],
-                _ => Vec::new(),
-            },
+        let given = Entry::orders(entries).flat_map(|order| match order.command {
+            Change::Record(credentials) => credentials,
+            Change::Curtail(credential) => vec![credential],
             _ => Vec::new(),
         });
         let may_diagnose = |it: &Credential| {

@@ -1,5 +1,6 @@
 //! What a node does on a schedule. A chore may wait for a disk or a replica, so no worker does one.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -11,13 +12,14 @@ use hopwire_storage::{Storage, Usage};
 use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 
+use crate::config::ClusterId;
 use crate::data_dir::{DataDir, SetAside};
 use crate::disk_space::DiskSpace;
 use crate::handle::{NodeHandle, Touch};
 use crate::host::Host;
 use crate::metrics::Metrics;
 use crate::progress::Progress;
-use crate::{NodeError, clock};
+use crate::{NodeError, clock, joining};
 
 const EVERY: Duration = Duration::from_millis(100);
 const CHECK_STAMPS_EVERY: Duration = Duration::from_secs(1);
@@ -30,11 +32,13 @@ const REPLICAS_PER_STATUS: usize = 50;
 pub fn keep_disk(
     host: &Host,
     directory: &DataDir,
+    (config_folder, cluster): (&Path, ClusterId),
     storage: &Storage,
     mut space: DiskSpace,
     mut build: Build,
 ) -> StoreResult<()> {
     let mut cached = directory.cached_catalog().map(|catalog| catalog.version());
+    let mut logged = Vec::new();
     let mut stamps_checked = Instant::now();
     while !host.pool.is_stopping() {
         match space.room(&host.metrics) {
@@ -47,6 +51,12 @@ pub fn keep_disk(
         let is_worth_it = cached.is_some() || host.last_touch.lock().is_some();
         if is_worth_it && cached.replace(catalog.version()) != Some(catalog.version()) {
             directory.cache_catalog(&catalog);
+        }
+        if !joining::logged_peers(&catalog).eq(logged.iter().map(Option::as_ref)) {
+            logged = joining::logged_peers(&catalog).map(|it| it.cloned()).collect();
+            if let Err(error) = joining::follow_moves(config_folder, cluster, &catalog) {
+                warn!(%error, "cannot note a move in the `catalog` beside cluster.toml; make that folder writable, and restart this node");
+            }
         }
         let unsaved = host.unsaved_landmark.lock().take();
         unsaved.into_iter().for_each(|landmark| directory.cache_landmark(landmark));

@@ -78,7 +78,7 @@ pub struct Welcome {
     sponsors: Option<String>,
 }
 
-/// The catalog as a machine was told it when it came. Unlike the cache, it outlives the disk.
+/// The catalog as a machine was told it when it came, or as of a later move. Unlike the cache, it outlives the disk.
 #[derive(Serialize, Deserialize)]
 struct FirstCatalog {
     cluster: ClusterId,
@@ -125,8 +125,26 @@ pub fn save_first_catalog(folder: &Path, cluster: ClusterId, catalog: Catalog) -
     if first_catalog(folder, cluster).is_some_and(|kept| kept.version() > catalog.version()) {
         return Ok(());
     }
-    let bytes = frame::encode(&FirstCatalog { cluster, catalog })?;
+    let bytes = frame::encode_file(&FirstCatalog { cluster, catalog })?;
     write_privately(&folder.join(FIRST_CATALOG), &bytes)
+}
+
+/// Replaces the first catalog if a node that it lists has moved. After the loss of its disk, this node
+/// would otherwise refuse that one, and dispute its address with every lender.
+pub(crate) fn follow_moves(folder: &Path, cluster: ClusterId, latest: &Catalog) -> io::Result<()> {
+    let Some(first) = first_catalog(folder, cluster) else { return Ok(()) };
+    if logged_peers(&first).zip(logged_peers(latest)).all(|(then, now)| then == now) {
+        return Ok(());
+    }
+    // Nodes that share the folder all hear of a move at once.
+    let turn = fs::File::create(folder.join(FIRST_CATALOG).with_added_extension("lock"))?;
+    turn.lock()?;
+    save_first_catalog(folder, cluster, latest.clone())
+}
+
+/// By node.
+pub(crate) fn logged_peers(catalog: &Catalog) -> impl Iterator<Item = Option<&String>> {
+    catalog.placement().node_ids().map(|node| catalog.address(node).map(|it| &it.peer))
 }
 
 pub(crate) fn first_catalog(folder: &Path, cluster: ClusterId) -> Option<Catalog> {

@@ -231,6 +231,7 @@ impl Peers {
         address: Arc<str>,
         process: ProcessId,
     ) -> io::Result<()> {
+        self.note_heard(route.node, &address);
         let key = tls::key_in(stream.certificates());
         let connection = Arc::new(Connection::new(route, address, key, process, stream.detach()?));
         let peer = self.peer(route.node);

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use hopwire_balancer::Rules;
 use hopwire_directory::{Catalog, SPOKEN};
-use hopwire_model::{NodeId, StoreError, StoreResult};
+use hopwire_model::{GroupId, NodeId, StoreError, StoreResult};
 use hopwire_node::{LeaseLimits, Limits, Node, Settings, Timing};
 use hopwire_protocol::Build;
 use hopwire_storage::{Room, Storage};
@@ -201,7 +201,13 @@ impl Running {
         let (metrics, poller) = (Arc::new(Metrics::default()), Arc::new(Poller::new()?));
         let cadence = Arc::new(Cadence::new(metrics.peer_writes.clone()));
         let pool = Pool::new(poller.clone(), cadence.clone(), workers, metrics.wakeups.clone());
-        let edits = Edits::since(directory.cached_addresses(), &config, &catalog);
+        let mut edits = Edits::since(directory.cached_addresses(), &config, &catalog);
+        // Before any peer can log an edit, or the next start might not notice that it was undone.
+        directory.cache_addresses(edits.to_save());
+        let moves = logs.get(&GroupId::Directory).map(|log| catalog.moves_pending_in(log));
+        for (node, address) in moves.into_iter().flatten() {
+            edits.note_uncached_move(node, address.peer, &catalog);
+        }
         let (peers, downs) = Peers::start(
             (me, SPOKEN),
             (config.clone(), catalog.clone().into(), edits),
@@ -336,9 +342,10 @@ impl Running {
         }
         let (storage, room) = (self.storage.clone(), self.storage.options().room.clone());
         let space = DiskSpace::new(options.data_dir.clone(), options.disk_reserve, room);
-        let build = options.describe_build();
+        let (build, config_folder) = (options.describe_build(), options.config_folder.clone());
+        let cluster = options.config.cluster_id;
         self.spawn("chores", move |host| {
-            chores::keep_disk(host, &directory, &storage, space, build)
+            chores::keep_disk(host, &directory, (&config_folder, cluster), &storage, space, build)
         })?;
         self.spawn("progress", |host| {
             chores::report_progress(host);

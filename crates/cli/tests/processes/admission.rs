@@ -30,8 +30,7 @@ async fn pay_and_audit(ledger: &Ledger, node: &Client) {
     ledger.audit(node).await;
 }
 
-async fn retire(cluster: &TestCluster, name: &str) {
-    let client = cluster.client_of("east-1");
+async fn retire(client: &Client, name: &str) {
     client.drain(name, false).await.unwrap();
     eventually("a node to be retired", async || {
         client.nodes().await.ok()?.nodes.iter().all(|it| it.name != name).then_some(())
@@ -67,7 +66,7 @@ async fn outlive_two_founders(cluster: &TestCluster) -> (Vec<NewMachine>, Vec<Ba
         machine.ready(cluster).await;
     }
     for name in &FOUNDERS[1..] {
-        retire(cluster, name).await;
+        retire(&cluster.client_of("east-1"), name).await;
     }
     (machines, processes)
 }
@@ -115,7 +114,7 @@ async fn two_disks_from_before_the_cluster_grew_wait_for_the_nodes_that_know_bet
     for region in ["north", "east", "west"] {
         joined.push(cluster.add_node(region).await.unwrap().name);
     }
-    retire(&cluster, "north-1").await;
+    retire(&cluster.client_of("east-1"), "north-1").await;
     finish_growing_to_five(&cluster).await;
     let client = cluster.client_of("east-1");
     pay_and_audit(&ledger, &client).await;
@@ -181,23 +180,134 @@ async fn nodes_that_joined_move_with_the_rest_when_every_file_is_edited() {
     let (cluster, ledger) = start().await;
     let (machines, processes) = outlive_two_founders(&cluster).await;
     drop(processes);
-    cluster.kill_all();
-    for folder in machines.iter().map(|it| &*it.folder).chain([cluster.folder().path()]) {
-        edit_nodes(folder, |node| {
-            node.address.peer = format!("127.0.0.9:{}", node.address.peer_socket().unwrap().1);
-        });
-    }
+    stop_and_move_all(&cluster, &machines, "127.0.0.9");
     cluster.restart("east-1").unwrap();
-    let start = |machine: &NewMachine| Background::start(&mut machine.command("node"));
-    let (_processes, client) =
-        (Vec::from_iter(machines.iter().map(start)), cluster.client_of("east-1"));
+    let _processes = start_all(&machines);
+    await_all_at(&cluster, "127.0.0.9:").await;
+    for machine in &machines {
+        pay_and_audit(&ledger, &machine.ready(&cluster).await).await;
+    }
+}
+
+fn start_all(machines: &[NewMachine]) -> Vec<Background> {
+    machines.iter().map(|it| Background::start(&mut it.command("node"))).collect()
+}
+
+fn set_host(node: &mut NodeConfig, host: &str) {
+    node.address.peer = format!("{host}:{}", node.address.peer_socket().unwrap().1);
+}
+
+fn stop_and_move_all(cluster: &TestCluster, stopped: &[NewMachine], host: &str) {
+    cluster.kill_all();
+    for folder in stopped.iter().map(|it| &*it.folder).chain([cluster.folder().path()]) {
+        edit_nodes(folder, |node| set_host(node, host));
+    }
+}
+
+async fn await_all_at(cluster: &TestCluster, prefix: &str) {
+    let client = cluster.client_of("east-1");
     await_ready(&client).await;
     eventually("the directory to log the addresses", async || {
         let nodes = client.cluster().await.ok()?.nodes;
-        nodes.iter().all(|it| it.up && it.peer.starts_with("127.0.0.9:")).then_some(())
+        nodes.iter().all(|it| it.up && it.peer.starts_with(prefix)).then_some(())
     })
     .await;
+}
+
+/// Gives a stopped machine's new address to its own file, and to the directory.
+async fn relocate(machine: &NewMachine, host: &str, through: &Client) {
+    let mut address = None;
+    edit_nodes(&machine.folder, |node| {
+        if node.name == machine.name {
+            set_host(node, host);
+            address = Some(node.address.clone());
+        }
+    });
+    let address = address.unwrap();
+    through.relocate(machine.name, &address.peer, &address.url).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_old_catalog_does_not_turn_away_a_node_that_has_moved_again() {
+    let (cluster, ledger) = start().await;
+    let (machines, mut processes) = outlive_two_founders(&cluster).await;
+    let client = cluster.client_of("east-1");
+    drop(processes.pop());
+    let disks = [cluster.folder().data_dir("east-1"), machines[0].folder.join("disk")];
+    let caches = disks.map(|it| it.join("catalog")).map(|it| (fs::read(&it).unwrap(), it));
+    for host in ["127.0.0.8", "127.0.0.9"] {
+        relocate(&machines[1], host, &client).await;
+    }
+    drop(processes);
+    cluster.kill_all();
+    // As if the power had failed before either node cached the moves.
+    caches.iter().for_each(|(old, path)| fs::write(path, old).unwrap());
+    cluster.restart("east-1").unwrap();
+    let _processes = start_all(&machines);
+    pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
+}
+
+#[tokio::test]
+async fn an_old_catalog_lets_in_a_machine_that_has_gone_back_to_its_configured_address() {
+    let (cluster, ledger) = start().await;
+    let (machines, processes) = outlive_two_founders(&cluster).await;
+    drop(processes);
+    stop_and_move_all(&cluster, &machines, "127.0.0.9");
+    // Alone, a node cannot finish the move, so its note stays as its start left it.
+    let mut notes = Vec::new();
     for machine in &machines {
-        pay_and_audit(&ledger, &machine.ready(&cluster).await).await;
+        let path = machine.folder.join("disk/addresses");
+        let before = fs::read(&path).unwrap();
+        let _alone = Background::start(&mut machine.command("node"));
+        let noted = async || fs::read(&path).ok().filter(|it| *it != before);
+        notes.push((eventually("a start to note the edit", noted).await, path));
+    }
+    cluster.restart("east-1").unwrap();
+    let processes = start_all(&machines);
+    await_all_at(&cluster, "127.0.0.9:").await;
+    drop(processes);
+    stop_and_move_all(&cluster, &machines, "127.0.0.1");
+    notes.iter().for_each(|(early, path)| fs::write(path, early).unwrap());
+    cluster.restart("east-1").unwrap();
+    let _processes = start_all(&machines);
+    await_all_at(&cluster, "127.0.0.1:").await;
+    pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
+}
+
+#[tokio::test]
+async fn an_emptied_node_returns_after_the_only_peer_that_it_first_knew_has_moved() {
+    let (cluster, ledger) = start().await;
+    let (mut machines, mut processes) = outlive_two_founders(&cluster).await;
+    machines.push(NewMachine::new(&cluster, "south-3"));
+    processes.push(Background::start(&mut machines[2].join_in("east", &invite(&cluster, "5m"))));
+    let client = machines[2].ready(&cluster).await;
+    retire(&client, "east-1").await;
+    let kept = machines[1].folder.join("catalog");
+    let first = fs::read(&kept).unwrap();
+    drop(processes.remove(0));
+    relocate(&machines[0], "127.0.0.9", &client).await;
+    let _moved = start_all(&machines[..1]);
+    machines[0].ready(&cluster).await;
+    eventually("the move to be kept", async || fs::read(&kept).ok().filter(|it| *it != first))
+        .await;
+    drop(processes.remove(0));
+    fs::remove_dir_all(machines[1].folder.join("disk")).unwrap();
+    let _emptied = start_all(&machines[1..2]);
+    pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
+}
+
+#[tokio::test]
+async fn a_founder_is_heard_at_its_former_address_until_it_has_moved() {
+    let (cluster, ledger) = start().await;
+    edit_nodes(cluster.folder().path(), |node| {
+        if node.name == "north-1" {
+            set_host(node, "127.0.0.9");
+        }
+    });
+    for name in ["east-1", "west-1", "east-1", "north-1"] {
+        cluster.kill(name).unwrap();
+        cluster.restart(name).unwrap();
+        pay_and_audit(&ledger, &cluster.client_of(name)).await;
+        await_ready(&cluster.client_of("north-1")).await;
     }
 }

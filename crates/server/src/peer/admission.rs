@@ -10,7 +10,7 @@
 //!   operator has moved the called node too, and has given the caller that node's new address. A copy
 //!   knows the real nodes only at the addresses that it was copied with.
 //!
-//! `lab/spec/src/admission.rs` checks these rules.
+//! `lab/spec/src/admission.rs` checks these rules. During a move, `config/edits.rs` lists a second address.
 
 use std::sync::Arc;
 

@@ -113,7 +113,8 @@ pub enum Refusal {
     Unsponsored,
     #[error(
         "it lists a node at {0}, and this node lists it elsewhere; unless one of the two is of a \
-         copy of the cluster, correct that address in its cluster.toml"
+         copy of the cluster, correct that address in its cluster.toml, or add the moved node's \
+         [[joined]] table there"
     )]
     Disputed(String),
 }

@@ -91,11 +91,25 @@ impl Peers {
         self.list_machines(&self.table.followed.lock());
     }
 
-    /// Takes a directed caller's word on where it is.
-    pub(super) fn note_move(&self, node: NodeId, address: String) {
+    /// Lists a caller where it says that it is, if it may still be there.
+    pub(super) fn note_move(&self, hello: &Hello) -> Verdict {
         let followed = &mut *self.table.followed.lock();
-        followed.edits.note_move(node, address, &followed.catalog);
+        self.check_address(hello, followed)?;
+        followed.edits.note_move(hello.from, hello.address.clone(), &followed.catalog);
         self.list_machines(followed);
+        Ok(())
+    }
+
+    pub(super) fn note_heard(&self, node: NodeId, address: &str) {
+        let Followed { catalog, edits } = &mut *self.table.followed.lock();
+        edits.note_heard(node, address, &self.config, catalog);
+    }
+
+    fn check_address(&self, hello: &Hello, Followed { catalog, edits }: &Followed) -> Verdict {
+        if edits.expects(hello.from, &hello.address, &self.config, catalog) {
+            return Ok(());
+        }
+        self.peer(hello.from).machine.lock().check_address(&hello.address, hello.is_directed)
     }
 
     pub(super) fn is_directed_to(&self, node: NodeId) -> bool {
@@ -244,7 +258,7 @@ impl Peers {
         if hello.purpose == Purpose::Lend {
             return Err(Refusal::Listed);
         }
-        self.peer(hello.from).machine.lock().check_address(&hello.address, hello.is_directed)
+        self.check_address(hello, &self.table.followed.lock())
     }
 
     pub(super) fn set_machine(&self, node: NodeId, machine: Machine) {

@@ -96,7 +96,8 @@ async fn greet(
 
 /// Consensus needs each node to be one process. A copy of its key and configuration would pass for it, so
 /// the node's listed address is asked who is there. A caller that has moved must also be where it says.
-async fn call_back(peers: &Peers, Hello { from, address, process, .. }: Hello) -> Verdict {
+async fn call_back(peers: &Peers, hello: Hello) -> Verdict {
+    let (from, address, process) = (hello.from, hello.address.as_str(), hello.process);
     let listed = peers.address(from);
     let has_moved = *listed != *address;
     if !has_moved && *peers.peer(from).process.lock() == Some(process) {
@@ -107,13 +108,13 @@ async fn call_back(peers: &Peers, Hello { from, address, process, .. }: Hello) -
         Some(timeout(CALL_BACK_TIMEOUT, greeting).await.ok()?.ok()?.1)
     };
     let (found, former) =
-        tokio::join!(process_at(Some(&address)), process_at(has_moved.then_some(&listed)));
+        tokio::join!(process_at(Some(address)), process_at(has_moved.then_some(&listed)));
     if [found, former].into_iter().flatten().any(|it| it != process) {
         return Err(Refusal::Elsewhere);
     }
     found.ok_or(Refusal::NoCallBack)?;
     if has_moved {
-        peers.note_move(from, address);
+        peers.note_move(&hello)?;
     }
     Ok(())
 }
