@@ -7,7 +7,7 @@
 **Cause.** Its catalog was the founding one. It dialled only machines that were gone, and refused those that dialled it.
 
 **Fix.** Machines that joined [lend it their catalog](whom-a-node-hears.md). A second copy of the catalog beside `cluster.toml` was passed over, since it goes back with a
-snapshot of the machine, and that folder need not be writable.
+snapshot of the machine, and that folder need not be writable. A node that joined does [keep moves there](bug-emptied-node-refuses-all-after-a-move.md), if it can.
 
 **Cost.** A new purpose in the handshake, and a file of signatures on each machine that joins with TLS.
 

@@ -1,6 +1,6 @@
 # After one move, an emptied node refuses every peer and every loan
 
-**Open.** Found by the tester of [whom a node hears](whom-a-node-hears.md), on real processes.
+**Partly fixed.** Found by the tester of [whom a node hears](whom-a-node-hears.md), on real processes.
 
 **A regression:** 2 of 2. The build before passes 2 of 2, and the control passes.
 
@@ -16,4 +16,13 @@ And one of five is emptied after the procedure "All, and no founder is left", wi
 
 **The tester suggested.** Keep logged addresses beside `cluster.toml`, where they outlive the disk. Take the node's own address from its file. Have the refusal advise a current catalog, or a `[[joined]]` table.
 
-The cause is from reading.
+**Fix.** A running node replaces the `catalog` beside its `cluster.toml` when a node that it lists moves (`joining::follow_moves`). The refusal now names the `[[joined]]` table.
+Having lenders agree on the founders alone was passed over: once those have left, any copy could lend.
+
+**Cost.** A node writes in that folder, and warns if it cannot.
+
+**Test.** `admission::an_emptied_node_returns_after_the_only_peer_that_it_first_knew_has_moved`.
+
+## What is left
+The file is still old if the node was down from before the move until it lost its disk, or if its folder is read-only. Copy the mover's `[[joined]]` table into its `cluster.toml`.
+Untried: sponsors could sign each logged move, so that a lender can prove it. `replicas/emptied_node_that_missed_a_move_refuses_all`, in `lab/cases`, is expected to fail.

@@ -1,6 +1,6 @@
 # A move of all machines that is undone at once stops the cluster
 
-**Open.** Found by the tester of [whom a node hears](whom-a-node-hears.md), on real processes.
+**Fixed.** Found by the tester of [whom a node hears](whom-a-node-hears.md), on real processes.
 
 2 of 2 runs, each at the first try. The control (4 s later) passes 3 of 3. The build before passes this script, though it has the known bug of edited addresses. The window is about a second.
 
@@ -12,4 +12,8 @@ One founder and two nodes that joined all move, as docs/machines.md says. Once r
 
 **The tester suggested.** At each start, before listening, save the addresses that the node starts with, beside those that are settled. An entry that differs from either has been edited.
 
-The cause is from reading.
+**Fix.** A start strikes each edited entry from the note, and saves that before it meets a peer. Until the move is over, whatever the file says for that entry counts as an edit.
+
+**Cost.** One more synced file at a start. An edit that was started with and then undone still directs the node, so a copy must never be started with a real node's address edited.
+
+**Test.** `admission::an_old_catalog_lets_in_a_machine_that_has_gone_back_to_its_configured_address`.

@@ -16,4 +16,9 @@ So a power cut between "Stop it" and the PUT of the documented procedure does th
 
 **The tester suggested.** At least document that for one node, and have `status` say "refused at ADDRESS" with this remedy, in place of `--gone`. Better: let an operator give a waiting node an address.
 
-The cause is from reading.
+**Why it is left.** The other four hangs were mended from what the *hearer* has on its own disk. Here only the caller's file has changed, and that is exactly a copy of one machine,
+started while the real one is down. To admit it is the model's counterexample to `NoOtherCallerMayBeElsewhere`. So the operator must tell the others, and docs/machines.md now says how.
+
+**Left to try.** Let a waiting node take the PUT as an expected address, from a token that it can vouch for, and have `status` name the refusal in place of `--gone`.
+
+**Test.** Expected to fail, in `lab/cases`: `replicas/one_new_address_after_an_outage_stops_all`, on three nodes.

@@ -1,6 +1,6 @@
 # A power cut just after `PUT /v1/members` stops the cluster until the operator acts
 
-**Open.** Found by the tester of [whom a node hears](whom-a-node-hears.md), on real processes.
+**Fixed.** Found by the tester of [whom a node hears](whom-a-node-hears.md), on real processes.
 
 **A regression:** 2 of 2 runs, each at the first try. The build before passed 8 of 8 tries, and the control (2 s later) 3 of 3.
 
@@ -13,4 +13,9 @@ They cannot apply their own log until they have heard it (rejoin's rule 1, or th
 
 **The tester suggested.** Answer the PUT only once the voters have cached it, or also admit a node at an address that a `Relocate` in the local log gives it.
 
-The cause is from reading.
+**Fix.** A node that starts reads the moves in its own log of the directory that its catalog lacks, and *expects* those nodes there (`Catalog::moves_pending_in`, `config/edits.rs`).
+An entry may never commit, so it only adds an address at which the node is heard. Delaying the PUT's answer was passed over: a move that commits unanswered would hang just the same.
+
+**Cost.** One more pass over that log at a start, not measured. From reading, the hang remains if the log drops the entry while the catalog cannot be cached.
+
+**Test.** `admission::an_old_catalog_does_not_turn_away_a_node_that_has_moved_again`.

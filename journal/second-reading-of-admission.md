@@ -18,3 +18,9 @@ A tester who did not write [the change](whom-a-node-hears.md) gave these verdict
 - README.md says that it has every open bug. It lacks the journal's "What is left", including two new `should_panic` tests.
 - The handshake and `Report` changed, and both builds say "format 17, protocol 26". upgrading.md then promises a rolling upgrade, and says "The handshake ... never change[s]".
   Tried once from the build before: the first node was not ready in 30 s, and payments failed after the second. That is harmless only if no build of protocol 26 is released before this change.
+
+## What was done
+- The two tests that were not as strict are back under their names, in `tests/processes/admission.rs`. They demand the old end, that a node with an old catalog gets back to the peer,
+  with no help by hand. They no longer demand that any caller be heard. No second reader has checked them yet.
+- The other two have rows in replaced-tests.tsv. threat-model.md, faults.md and the README's known issues state the weaker promises.
+- The protocol's number is unchanged. **If a build of protocol 26 is released before this change, the change needs a new number.**

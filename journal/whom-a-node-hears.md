@@ -44,6 +44,19 @@ that none believes a machine that it bars, and that calls alone heal every state
 `lab/spec/src/outgrown.rs` grows a directory from three members to five, and brings two disks back from any earlier time. It is coarse: a change of members is one step.
 Without the wait for a third it breaks in three steps: demote, copy, grow. The first guess was that only a *drained* third machine could defeat the wait. The model showed that any does which has been dead since the copies were made.
 
+## What a tester then found
+Five hangs, in each of which a listed machine was refused at an address, while whatever would have listed that address needed the machine. The model missed them:
+its only move is of all machines at once, and its nodes save everything at once. The mends give a caller's word no more weight. They only keep a node from losing what the operator told *it*.
+They are tested on processes, and are not in the model. There was also [a second reading of the replaced tests](second-reading-of-admission.md).
+
+| Hang | What the node had lost | State |
+|---|---|---|
+| [A power cut after a PUT](bug-power-cut-after-a-put-stops-the-cluster.md) | A move in its own log | Fixed |
+| [A founder moves](bug-moving-a-founder-stops-payments.md) | The address before the edit | Fixed |
+| [All move back](bug-moving-back-stops-the-cluster.md) | That it had started with an edit | Fixed |
+| [An emptied node, after a move](bug-emptied-node-refuses-all-after-a-move.md) | Every move since it joined | Fixed if it saw the move |
+| [One new address after an outage](bug-one-new-address-after-an-outage-stops-all.md) | Nothing: it was never told | Open |
+
 ## What it costs
 - **Availability.** Three nodes, one long dead, and the other two restart together: they used to go on, and now wait for the third or for `--gone`. One of the two may still restart unaided.
 - A node that was away while *every* node that it lists was moved with `PUT /v1/members` needs an edit of its file. So does an emptied node whose file has a founder's old address.

@@ -1,7 +1,6 @@
 """A cluster made by `hopwire init`, whose nodes are started one by one, as an operator would."""
 
 import atexit
-import json
 import os
 import pathlib
 import subprocess
@@ -133,31 +132,9 @@ def replace(cluster, node):
     return how
 
 
-def join(cluster, port=7406):
-    """Adds the node `extra`, and waits until it has replicas. Returns it, and its folder."""
-    home, token = scratch(), json.loads(cluster.command("invite", "--json").stdout)["token"]
-    done = hopwire(
-        "join",
-        "--token",
-        token,
-        "--name",
-        "extra",
-        "--region",
-        "east",
-        "--address",
-        f"127.0.0.1:{port}",
-        "--data-dir",
-        "data",
-        "--no-run",
-        cwd=home,
-    )
-    assert done.returncode == 0, done.stderr
-    node = {"name": "extra", "url": f"http://127.0.0.1:{port}"}
-    cluster.nodes.append(node)
-    cluster.start(node, config=home / "cluster.toml", data=home / "data")
-    deadline = time.time() + 60
-    while "extra" not in cluster.command("status").stdout.partition("GROUP")[2]:
-        assert time.time() < deadline, "it was given no replica"
-        time.sleep(0.5)
-    time.sleep(6)
-    return node, home
+def move_joined(node: dict[str, str], config: pathlib.Path) -> str:
+    """Gives a stopped node that joined another host, in its own file alone. Returns its table there."""
+    founders, heading, own = config.read_text().partition("\n[[joined]]")
+    own, node["peer"], node["url"] = (it.replace("127.0.0.1", "127.0.0.9") for it in (own, node["peer"], node["url"]))
+    config.write_text(founders + heading + own)
+    return heading + own
