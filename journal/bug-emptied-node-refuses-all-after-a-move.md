@@ -26,3 +26,7 @@ Having lenders agree on the founders alone was passed over: once those have left
 ## What is left
 The file is still old if the node was down from before the move until it lost its disk, or if its folder is read-only. Copy the mover's `[[joined]]` table into its `cluster.toml`.
 Untried: sponsors could sign each logged move, so that a lender can prove it. `replicas/emptied_node_that_missed_a_move_refuses_all`, in `lab/cases`, is expected to fail.
+
+## Wrong guesses
+The test first failed on the fixed build. It had retired every signer, so nobody could certify the emptied node, and it passes since another node is given `ca.key`.
+The case's control first failed too: it added the table before the empty disk's first start, when no edit is noticed. Add it afterwards, and restart.

@@ -29,6 +29,10 @@ cluster.kill(emptied)
 shutil.rmtree(ways[1]["data"])
 catalog.write_bytes(before)
 if os.environ.get("CONTROL"):
+    # A node notices only the edits that follow its first start.
+    cluster.start(emptied, **ways[1])
+    assert until((ways[1]["data"] / "addresses").exists, 60)
+    cluster.kill(emptied)
     ways[1]["config"].write_text(ways[1]["config"].read_text() + table)
 cluster.start(emptied, **ways[1])
 is_ready = cluster.ready(emptied)

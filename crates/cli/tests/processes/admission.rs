@@ -281,7 +281,11 @@ async fn an_emptied_node_returns_after_the_only_peer_that_it_first_knew_has_move
     machines.push(NewMachine::new(&cluster, "south-3"));
     processes.push(Background::start(&mut machines[2].join_in("east", &invite(&cluster, "5m"))));
     let client = machines[2].ready(&cluster).await;
+    // The emptied node loses its certificate too, and no founder will be left to sign another.
+    let authority = "tls/ca.key";
+    fs::copy(cluster.folder().path().join(authority), machines[2].folder.join(authority)).unwrap();
     retire(&client, "east-1").await;
+    cluster.kill_all();
     let kept = machines[1].folder.join("catalog");
     let first = fs::read(&kept).unwrap();
     drop(processes.remove(0));
