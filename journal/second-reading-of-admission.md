@@ -24,3 +24,5 @@ A tester who did not write [the change](whom-a-node-hears.md) gave these verdict
   with no help by hand. They no longer demand that any caller be heard. No second reader has checked them yet.
 - The other two have rows in replaced-tests.tsv. threat-model.md, faults.md and the README's known issues state the weaker promises.
 - The protocol's number is unchanged. **If a build of protocol 26 is released before this change, the change needs a new number.**
+- After the mends these passed: the model, the server's and the directory's unit tests, and the process tests `admission`, `joining`, `membership`, `seats` and `late`.
+  The simulated tests and the whole of CI have not been run on them, and no tester has tried them.
