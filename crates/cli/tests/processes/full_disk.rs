@@ -2,8 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::path::Path;
 use std::time::Duration;
 
 use hopwire_client::{Method, Outcome, fresh_key};
@@ -14,24 +13,6 @@ use crate::members::client_for;
 
 const NODE: &str = "west-2";
 const FOLLOWERS: [&str; 2] = [NODE, "north-2"];
-
-/// A real filesystem of 48 MB.
-struct SmallDisk(PathBuf);
-
-impl SmallDisk {
-    /// Only root can.
-    fn mount(path: &Path) -> Option<Self> {
-        let mut mount = Command::new("mount");
-        let mounted = mount.args(["-t", "tmpfs", "-o", "size=48m", "tmpfs"]).arg(path).output();
-        mounted.ok()?.status.success().then(|| Self(path.into()))
-    }
-}
-
-impl Drop for SmallDisk {
-    fn drop(&mut self) {
-        drop(Command::new("umount").arg("--lazy").arg(&self.0).status());
-    }
-}
 
 async fn restart(cluster: &TestCluster, node: &str, flags: &[&str]) {
     cluster.kill(node).unwrap();
@@ -61,11 +42,11 @@ async fn two_nearly_full_disks_refuse_new_work_until_there_is_room() {
     committed(cluster.client.send_with_key(&page, "open", &first, "first").await);
     let mut disks = Vec::new();
     for node in FOLLOWERS {
-        disks.extend(SmallDisk::mount(&cluster.folder().data_dir(node)));
+        disks.extend(cluster.stop_for_a_small_disk(node));
         restart(&cluster, node, if disks.is_empty() { &["--disk-reserve", "1PiB"] } else { &[] })
             .await;
     }
-    disks.iter().for_each(|disk| fs::write(disk.0.join("ballast"), vec![1; 24 << 20]).unwrap());
+    disks.iter().for_each(|disk| fs::write(disk.join("ballast"), vec![1; 24 << 20]).unwrap());
 
     // By way of the leader, whose own disk has room.
     let (leader, home) = (cluster.client_of("east-2"), page.split_once('@').unwrap().1);
@@ -106,7 +87,7 @@ async fn two_nearly_full_disks_refuse_new_work_until_there_is_room() {
 
     // Room on one of the two is enough.
     match disks.first() {
-        Some(disk) => fs::remove_file(disk.0.join("ballast")).unwrap(),
+        Some(disk) => fs::remove_file(disk.join("ballast")).unwrap(),
         None => {
             cluster.kill(NODE).unwrap();
             cluster.restart(NODE).unwrap();
@@ -127,7 +108,7 @@ async fn disks_that_something_else_has_filled_end_no_node_and_lose_nothing() {
     let cluster = TestCluster::start_shaped_with_probe(apart(3)).await;
     let (nodes, mut disks) = (cluster.replicas(0), Vec::new());
     for node in &nodes {
-        let Some(disk) = SmallDisk::mount(&cluster.folder().data_dir(node)) else { return };
+        let Some(disk) = cluster.stop_for_a_small_disk(node) else { return };
         disks.push(disk);
         restart(&cluster, node, &[]).await;
     }
@@ -138,7 +119,7 @@ async fn disks_that_something_else_has_filled_end_no_node_and_lose_nothing() {
     for node in &nodes {
         eventually("a write to wait", async || {
             cluster.assert_no_node_stopped();
-            disks.iter().for_each(|disk| fill(&disk.0));
+            disks.iter().for_each(|disk| fill(disk));
             drop(cluster.client.get(&page, None).await);
             cluster.log_of(node).contains("waiting for room").then_some(())
         })
@@ -157,7 +138,7 @@ async fn disks_that_something_else_has_filled_end_no_node_and_lose_nothing() {
     }
     serves().await;
 
-    disks.iter().for_each(|disk| fs::remove_file(disk.0.join("ballast")).unwrap());
+    disks.iter().for_each(|disk| fs::remove_file(disk.join("ballast")).unwrap());
     let write = async || cluster.client.send_once(&later, "open", &text, "later").await;
     eventually("a commit", async || write().await.is_settled().then_some(())).await;
     serves().await;
@@ -168,9 +149,8 @@ async fn disks_that_something_else_has_filled_end_no_node_and_lose_nothing() {
 async fn a_disk_that_is_empty_and_full_is_waited_for_and_then_catches_up() {
     let cluster = TestCluster::start_shaped(apart(3)).await;
     let account = cluster.open_account(0, "saved", 7).await;
-    cluster.kill(NODE).unwrap();
-    let Some(disk) = SmallDisk::mount(&cluster.folder().data_dir(NODE)) else { return };
-    fill(&disk.0);
+    let Some(disk) = cluster.stop_for_a_small_disk(NODE) else { return };
+    fill(&disk);
     cluster.restart(NODE).unwrap();
     eventually("a third start", async || {
         cluster.assert_no_node_stopped();
@@ -178,7 +158,7 @@ async fn a_disk_that_is_empty_and_full_is_waited_for_and_then_catches_up() {
     })
     .await;
 
-    fs::remove_file(disk.0.join("ballast")).unwrap();
+    fs::remove_file(disk.join("ballast")).unwrap();
     cluster.wait_ready().await.unwrap();
     cluster.kill("east-2").unwrap();
     assert_eq!(cluster.field(&account, "balance").await, 7);
@@ -191,10 +171,11 @@ async fn a_member_cannot_fill_a_disk_that_is_needed() {
     cluster.client.deploy(post.to_vec()).await.unwrap();
     let (own, others) = (cluster.id_on(0, "box:own").await, cluster.id_on(0, "box:other").await);
     // The group could do without one.
-    let (small, mut disks) = (["east-2", NODE], Vec::new());
+    let small = ["east-2", NODE];
     for node in small {
-        let Some(disk) = SmallDisk::mount(&cluster.folder().data_dir(node)) else { return };
-        disks.push(disk);
+        if cluster.stop_for_a_small_disk(node).is_none() {
+            return;
+        }
         restart(&cluster, node, &[]).await;
     }
     // By way of a small disk's own node, which then cannot fall behind the writes.

@@ -14,7 +14,7 @@ use std::ffi::OsStr;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -25,6 +25,8 @@ use hopwire_server::config::NodeAddress;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::small_disk::SmallDisk;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_hopwire");
 pub const PYTHON: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../target/test-venv/bin/python");
@@ -58,6 +60,8 @@ pub fn apart(controllers: u16) -> Shape {
 pub struct TestCluster {
     cluster: LocalCluster,
     pub client: Client,
+    /// Declared after `cluster`, so unmounted only once its nodes have ended.
+    disks: Mutex<Vec<SmallDisk>>,
     _dir: TempDir,
     _turn: Arc<SemaphorePermit<'static>>,
 }
@@ -117,7 +121,7 @@ impl TestCluster {
         let cluster = LocalCluster::start_with_archive(binary, dir.path(), shape, archive).await;
         let cluster = cluster.unwrap_or_else(|error| panic!("{error}"));
         let client = cluster.client().clone().with_patience(PATIENCE);
-        Self { cluster, client, _dir: dir, _turn }
+        Self { cluster, client, disks: Mutex::default(), _dir: dir, _turn }
     }
 
     /// Pauses these nodes for `meanwhile`, which can then search or copy their folders whole. A
@@ -181,6 +185,14 @@ impl TestCluster {
         let group = controller.into().map_or(GroupId::Directory, |id| ControllerId(id).into());
         let names = placement.replicas(group).nodes().map(|node| placement.name(node).into());
         Vec::from_iter(names).try_into().expect("it was founded with three")
+    }
+
+    /// Kills a node, which would exit if its folder changed under it, and mounts an empty disk there.
+    pub fn stop_for_a_small_disk(&self, name: &str) -> Option<PathBuf> {
+        self.kill(name).unwrap();
+        let folder = self.folder().data_dir(name);
+        self.disks.lock().unwrap().push(SmallDisk::mount(&folder)?);
+        Some(folder)
     }
 
     /// Where a node keeps that replica's store.

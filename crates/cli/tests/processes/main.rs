@@ -79,6 +79,7 @@ mod rot;
 mod seats;
 mod secrets;
 mod security_log;
+mod small_disk;
 mod splitting;
 mod surroundings;
 mod tls;
