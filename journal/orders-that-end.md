@@ -21,6 +21,7 @@ Testers of the replicas and of the clients' record met seven lasting hangs on re
 [a pause of the directory's newcomer](bug-directory-never-moves-again.md), [a move to a disk that fills](bug-move-to-a-disk-that-fills.md), and
 [a drain beside a full disk](bug-drain-beside-a-full-disk.md). Consensus could always take any order after any other. It was the balancer that would give
 none to a group that was moving, and the map that would accept none during a split.
+Each of the seven cases then passed once beside [the new admission](whom-a-node-hears.md), and gave way to its test in the simulator.
 
 ## The rule
 

@@ -6,7 +6,6 @@ import os
 import pathlib
 import random
 import re
-import shutil
 import subprocess
 import time
 
@@ -48,10 +47,6 @@ class Node:
             process.kill()
             process.wait()
 
-    def erase(self):
-        for path in self.disk.iterdir():
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
-
     def fetch(self, method, path, body=None, headers=None, timeout=8):
         if headers is None:
             headers = {}
@@ -77,12 +72,6 @@ class Node:
     def ready(self):
         return self.fetch("GET", "/readyz", timeout=2)[0] == 200
 
-    def replicas(self):
-        status, body = self.fetch("GET", "/v1/node", timeout=3)
-        return body["replicas"] if status == 200 else []
-
-
-class Farm:
     def __init__(self, folder, nodes, controllers, init=(), flags=("--threads", "2"), **settings):
         self.dir, self.flags = pathlib.Path(folder), list(flags)
         subprocess.run(
@@ -168,30 +157,3 @@ class Farm:
 
     def placement(self):
         return self.ask("GET", "/v1/placement")[1]
-
-    def machine(self, name, region, *words):
-        """A new machine, made by `join` or `replace`. It is not started."""
-        self.port += 2
-        home = self.dir / f"machine-{self.port}"
-        home.mkdir()
-        node = Node(self, name, region, self.port, home / "cluster.toml")
-        node.disk = home / "data"
-        if words[0] == "replace":
-            shutil.copy(self.dir / "cluster.toml", home)
-        done = self.command(
-            *words,
-            "--name",
-            name,
-            "--address",
-            f"127.0.0.1:{node.port}",
-            "--config",
-            node.config,
-            "--data-dir",
-            node.disk,
-            "--no-run",
-        )
-        return node if done.returncode == 0 else print(words[0], "failed:", done.stderr.strip())
-
-    def join(self, name, region):
-        invited = self.command("invite", "--json", "--patience", "30s")
-        return self.machine(name, region, "join", "--token", json.loads(invited.stdout)["token"], "--region", region)

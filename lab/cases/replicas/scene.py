@@ -3,8 +3,6 @@
 import os
 import subprocess
 import tempfile
-import threading
-import time
 
 from farm import Farm
 
@@ -45,26 +43,5 @@ def open_accounts(cluster):
         assert cluster.send(f"account:{name}", "open", {"balance": 10**9})[0] == 200
 
 
-def pay(cluster, patience=5):
-    return cluster.send("account:a", "pay", {"to": "account:b", "amount": 1}, patience=patience)[0] == 200
-
-
-def keep_paying(cluster):
-    def work():
-        for _ in range(20000):
-            pay(cluster, 1)
-            time.sleep(0.05)
-
-    threading.Thread(target=work, daemon=True).start()
-
-
 def holders(cluster, controller=0):
     return [cluster.node(name) for name in cluster.placement()["controllers"][controller]["replicas"]]
-
-
-def replica(node, controller=0):
-    return next((it for it in node.replicas() if it["controller"] == controller), {})
-
-
-def is_full(cluster, controller=0):
-    return all((replica(node, controller).get("consensus") or {}).get("full") for node in holders(cluster, controller))
