@@ -72,6 +72,8 @@ class Node:
     def ready(self):
         return self.fetch("GET", "/readyz", timeout=2)[0] == 200
 
+
+class Farm:
     def __init__(self, folder, nodes, controllers, init=(), flags=("--threads", "2"), **settings):
         self.dir, self.flags = pathlib.Path(folder), list(flags)
         subprocess.run(
