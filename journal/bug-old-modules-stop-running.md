@@ -1,6 +1,6 @@
 # Modules that had been deployed stopped running after an upgrade
 
-**Status.** Fixed for fuel, the stack, `memory.grow` and a module's size. Open for four extensions of WebAssembly, which no module from an SDK was seen to use.
+**Status.** Fixed for fuel, the stack, `memory.grow`, a module's size and four extensions of WebAssembly.
 
 **Found by.** Testers of the operator's tools, and of the engines.
 
@@ -35,11 +35,14 @@ Scripts keep their prices. A call that the old release refused for a limit may n
 | Run old modules in `hopwire-rules12` | It cannot suspend a program, and would make every migrated program slow |
 | Count no operands | The interpreter's own stack would have no bound, and an endless recursion could get no verdict |
 
-**What is left.** The old interpreter also accepted functions with several results, reference types, passive segments and extended constants. The meter
-handles none, so such a module is kept only for the audit, and the restore says to build it again. So is one with over 1,024 parameters and locals in a function. A
-recursion with over 128 operands in a frame may be a little less deep than it was.
+**Extensions.** The old interpreter also accepted functions with several results, reference types, passive segments and extended constants, and did not count parameters
+among a function's 1,024 locals. No SDK's module was seen to use any. The meter now handles all of them. The model of the compiler's time was not fitted to them, so
+such a module is interpreted, as it was. One call can now push 1,000 operands, so their number has a bound, far above what the interpreter can translate.
 
-**Test.** `crates/vm/tests/vm/released_rules.rs`. Its first five failed before, and the last is expected to fail. `metering.rs` pins the new prices to the unit, as it did the old.
+**What is left.** A recursion with over 128 operands in a frame may be a little less deep than it was. That follows from the prices, and was not shown.
+
+**Test.** `crates/vm/tests/vm/released_rules.rs`, whose tests of the old rules all failed before. Half of the random modules, which are run unmetered and on both engines, may now use the extensions.
+Three rows of `hostile.rs` still demand a refusal, with more exact words. `metering.rs` pins the new prices to the unit, as it did the old.
 
 A lane's capacity is in fuel, so the new prices moved its batches, and [a test that had passed by chance](bug-lane-drains-late.md) failed.
 

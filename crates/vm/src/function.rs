@@ -1,19 +1,19 @@
 //! Validates one function, and measures it for the meter and for the compiler.
 
-use wasmparser::{
-    FuncToValidate, FunctionBody, Operator, ValType, ValidatorResources, WasmModuleResources,
-};
+use wasmparser::{FuncToValidate, FunctionBody, Operator, ValidatorResources};
 
 use crate::InvalidModule;
-use crate::limits::{FUNCTION_COMPLEXITY_MAX, LOCALS_MAX, LOOP_DEPTH_MAX};
+use crate::limits::{FUNCTION_COMPLEXITY_MAX, LOCALS_MAX, LOOP_DEPTH_MAX, OPERANDS_MAX};
 use crate::meter::Prices;
+use crate::module::forbid;
 
 const VALUE_BYTES: u32 = 8;
 
 pub(crate) struct Function<'a> {
     pub body: FunctionBody<'a>,
     pub type_index: u32,
-    pub result: Option<ValType>,
+    /// The functions that it names in a `ref.func`.
+    pub references: Vec<u32>,
     /// Its parameters included.
     pub locals: u32,
     counts: Counts,
@@ -39,22 +39,25 @@ impl<'a> Function<'a> {
         body: FunctionBody<'a>,
     ) -> Result<Self, InvalidModule> {
         let type_index = function.ty;
-        let signature = function.resources.sub_type_at(type_index).expect("it was validated");
-        let result = signature.unwrap_func().results().first().copied();
         let mut validator = function.into_validator(Default::default());
+        let parameters = validator.len_locals();
         validator.read_locals(&mut body.get_binary_reader())?;
         let locals = validator.len_locals();
-        if locals > LOCALS_MAX {
-            return Err(InvalidModule::Forbidden("a function with too many locals"));
-        }
+        forbid(locals - parameters > LOCALS_MAX, "a function with too many locals")?;
         let (mut operators, mut counts) = (body.get_operators_reader()?, Counts::default());
+        let mut references = Vec::new();
         while !operators.eof() {
             let (operator, offset) = operators.read_with_offset()?;
             validator.op(offset, &operator)?;
+            forbid_hidden_state(&operator)?;
             counts.add(&operator, validator.operand_stack_height());
+            forbid(counts.deepest_operands > OPERANDS_MAX, "a function with too many operands")?;
+            if let Operator::RefFunc { function_index } = operator {
+                references.push(function_index);
+            }
         }
         operators.finish()?;
-        Ok(Self { body, type_index, result, locals, counts })
+        Ok(Self { body, type_index, references, locals, counts })
     }
 
     /// What a call to it takes of the stack. That is more than asyncify writes for it, so any stack
@@ -80,6 +83,19 @@ impl<'a> Function<'a> {
 
     fn values(&self) -> u32 {
         self.locals + self.counts.deepest_operands
+    }
+}
+
+fn forbid_hidden_state(operator: &Operator) -> Result<(), InvalidModule> {
+    use Operator::*;
+    match operator {
+        TableSet { .. }
+        | TableGrow { .. }
+        | TableFill { .. }
+        | TableCopy { .. }
+        | TableInit { .. } => forbid(true, "code that changes a table"),
+        DataDrop { .. } | ElemDrop { .. } => forbid(true, "code that drops a segment"),
+        _ => Ok(()),
     }
 }
 

@@ -44,6 +44,8 @@ pub(crate) const PAGE_BYTES: usize = 64 * KIB;
 pub(crate) const GLOBALS_MAX: usize = 1024;
 pub(crate) const TABLE_ELEMENTS_MAX: usize = 10_000;
 pub(crate) const LOCALS_MAX: u32 = 1024;
+/// More than the interpreter can translate. It bounds the validator's memory.
+pub(crate) const OPERANDS_MAX: u32 = 1 << 20;
 
 // The rest bound the time and memory that compiling takes. A module beyond them is interpreted, so
 // they decide no verdict.

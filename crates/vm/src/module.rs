@@ -1,7 +1,7 @@
 //! Decides whether untrusted bytes are a module that is safe to compile, to run and to move.
 //!
 //! Moving needs the whole of an instance's state to be its memory and its globals, so the
-//! instructions that change a table or drop a segment are not among [`FEATURES`].
+//! instructions that change a table or drop a segment are forbidden.
 
 use std::collections::BTreeMap;
 
@@ -19,11 +19,14 @@ use crate::memory::{Cell, Image};
 use crate::meter::Prices;
 use crate::{EngineFailure, host};
 
-const FEATURES: WasmFeatures = WasmFeatures::WASM1
+/// Those for which [`Function::complexity`] bounds the time to compile.
+const COMPILED_FEATURES: WasmFeatures = WasmFeatures::WASM1
     .union(WasmFeatures::SIGN_EXTENSION)
     .union(WasmFeatures::SATURATING_FLOAT_TO_INT)
     .union(WasmFeatures::BULK_MEMORY_OPT)
     .union(WasmFeatures::CALL_INDIRECT_OVERLONG);
+const FEATURES: WasmFeatures =
+    WasmFeatures::WASM2.difference(WasmFeatures::SIMD).union(WasmFeatures::EXTENDED_CONST);
 const PAGES_MAX: u64 = (MEMORY_BYTES_MAX / PAGE_BYTES) as u64;
 pub(crate) const ABI_SECTION: &str = "hopwire.abi";
 
@@ -80,6 +83,8 @@ pub(crate) struct Module<'a> {
     pub pages_max: u32,
     /// Each with its initial bits.
     pub globals: Vec<(GlobalType, u64)>,
+    /// What `memory.init` finds in each segment, which is nothing if the segment is in the image.
+    pub passive_data: Vec<&'a [u8]>,
     /// Compiling it might take too much time or memory, so it is to be interpreted.
     pub is_slow_to_compile: bool,
     /// One of this crate's own JavaScript engines, and not something that was deployed.
@@ -96,7 +101,10 @@ impl<'a> Module<'a> {
         if bytes.len() > MODULE_BYTES_MAX {
             return Err(InvalidModule::TooLarge);
         }
-        Self::default().filled_from(bytes)
+        let mut module = Self::default().filled_from(bytes)?;
+        module.is_slow_to_compile = module.is_slow_to_compile
+            || Validator::new_with_features(COMPILED_FEATURES).validate_all(bytes).is_err();
+        Ok(module)
     }
 
     /// It is trusted to compile, and has imports and a limit on memory of its own.
@@ -175,6 +183,7 @@ impl<'a> Module<'a> {
             }
             Payload::TableSection(tables) => {
                 self.table_section = Some(&bytes[tables.range()]);
+                forbid(tables.count() > 1, "more than one table")?;
                 for table in tables {
                     self.table_elements = table?.ty.initial as usize;
                     forbid(self.table_elements > TABLE_ELEMENTS_MAX, "too large a table")?;
@@ -232,30 +241,31 @@ impl<'a> Module<'a> {
     }
 
     fn check_elements(
-        &self,
+        &mut self,
         segments: wasmparser::ElementSectionReader,
     ) -> Result<(), InvalidModule> {
         let mut total = 0;
         for segment in segments {
             let segment = segment?;
-            let (ElementKind::Active { offset_expr, .. }, ElementItems::Functions(functions)) =
-                (segment.kind, segment.items)
-            else {
-                return forbid(true, "a segment that is not a list of functions");
-            };
-            let count = functions.count() as usize;
+            let ElementKind::Active { offset_expr, .. } = segment.kind else { continue };
+            let count = match segment.items {
+                ElementItems::Functions(functions) => functions.count(),
+                ElementItems::Expressions(_, expressions) => expressions.count(),
+            } as usize;
             let end = constant(&offset_expr)? as usize + count;
             forbid(end > self.table_elements, "a segment outside its table")?;
             total += count.max(1);
-            forbid(total > TABLE_ELEMENTS_MAX, "too large a table")?;
+            self.is_slow_to_compile |= total > TABLE_ELEMENTS_MAX;
         }
         Ok(())
     }
 
     fn visit_data(&mut self, segment: wasmparser::Data<'a>) -> Result<(), InvalidModule> {
         let DataKind::Active { offset_expr, .. } = segment.kind else {
-            return forbid(true, "a passive segment");
+            self.passive_data.push(segment.data);
+            return Ok(());
         };
+        self.passive_data.push(&[]);
         let address = constant(&offset_expr)? as usize;
         self.data.push((address, segment.data));
         let is_outside = address + segment.data.len() > self.pages as usize * PAGE_BYTES;
@@ -263,16 +273,32 @@ impl<'a> Module<'a> {
     }
 }
 
-fn forbid(is_found: bool, what: &'static str) -> Result<(), InvalidModule> {
+pub(crate) fn forbid(is_found: bool, what: &'static str) -> Result<(), InvalidModule> {
     if is_found { Err(InvalidModule::Forbidden(what)) } else { Ok(()) }
 }
 
 fn constant(expression: &ConstExpr) -> Result<u64, InvalidModule> {
-    match expression.get_operators_reader().read()? {
-        Operator::I32Const { value } => Ok(value.cast_unsigned().into()),
-        Operator::I64Const { value } => Ok(value.cast_unsigned()),
-        Operator::F32Const { value } => Ok(value.bits().into()),
-        Operator::F64Const { value } => Ok(value.bits()),
-        _ => Err(InvalidModule::Forbidden("a constant that is not a number")),
+    use Operator::*;
+    let mut stack = Vec::new();
+    for operator in expression.get_operators_reader() {
+        let operator = operator?;
+        let mut apply = |operation: fn(u64, u64) -> u64| {
+            let operands = stack.split_off(stack.len() - 2);
+            let is_narrow = matches!(operator, I32Add | I32Sub | I32Mul);
+            operation(operands[0], operands[1]) & if is_narrow { u32::MAX.into() } else { u64::MAX }
+        };
+        let bits = match operator {
+            I32Const { value } => value.cast_unsigned().into(),
+            I64Const { value } => value.cast_unsigned(),
+            F32Const { value } => value.bits().into(),
+            F64Const { value } => value.bits(),
+            I32Add | I64Add => apply(u64::wrapping_add),
+            I32Sub | I64Sub => apply(u64::wrapping_sub),
+            I32Mul | I64Mul => apply(u64::wrapping_mul),
+            End => break,
+            _ => return Err(InvalidModule::Forbidden("a constant that is not a number")),
+        };
+        stack.push(bits);
     }
+    Ok(stack[0])
 }

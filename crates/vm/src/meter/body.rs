@@ -55,12 +55,16 @@ pub(super) fn rewrite(function: &Function, module: &Module) -> Rewritten<wasm_en
     locals.extend(ADDED);
     let output = wasm_encoder::Function::new(locals);
     let mut rewriter = Rewriter { module, output, own_locals: function.locals, depth: 0 };
-    let result = function.result.map(|r#type| MovedUp.val_type(r#type)).transpose()?;
+    let results = match *module.types[function.type_index as usize].results() {
+        [] => Empty,
+        [result] => BlockType::Result(MovedUp.val_type(result)?),
+        _ => BlockType::FunctionType(module.types.len() as u32 + function.type_index),
+    };
     let operators = function.body.get_operators_reader()?.into_iter();
     let operators = operators.collect::<Result<Vec<_>, _>>()?;
 
     let prices = module.prices();
-    rewriter.enter(function.frame_bytes(prices), result.map_or(Empty, BlockType::Result));
+    rewriter.enter(function.frame_bytes(prices), results);
     let mut is_checked = true;
     for run in operators.split_inclusive(ends_a_run) {
         rewriter.charge(run.iter().map(|operator| price(operator, prices)).sum());
@@ -84,7 +88,7 @@ fn price(operator: &Operator, prices: &Prices) -> i32 {
     use Operator::*;
     match operator {
         Nop | Drop | Block { .. } | Loop { .. } | Else | End | Return | Unreachable => 0,
-        MemoryCopy { .. } | MemoryFill { .. } => prices.fuel_per_copy,
+        MemoryCopy { .. } | MemoryFill { .. } | MemoryInit { .. } => prices.fuel_per_copy,
         MemoryGrow { .. } => prices.fuel_per_grow,
         _ => 1,
     }
@@ -169,6 +173,7 @@ impl Rewriter<'_> {
             MemoryGrow { .. } => self.call(Routine::Grow),
             MemoryCopy { .. } => self.call_for_bytes(Routine::Copy),
             MemoryFill { .. } => self.call_for_bytes(Routine::Fill),
+            MemoryInit { data_index, .. } => self.init(data_index),
             _ => _ = self.keep(operator)?,
         }
         Ok(())
@@ -219,6 +224,17 @@ impl Rewriter<'_> {
             Local::F64 => code.f64_store(cell),
             _ => code.i32_store(cell),
         };
+    }
+
+    /// Copying the target onto itself first charges for it, checks its bounds and marks it.
+    fn init(&mut self, segment: u32) {
+        let [target, source, length] =
+            [Local::Address, Local::I64, Local::I32].map(|local| self.local(local));
+        self.code().local_set(length).i64_extend_i32_u().local_set(source);
+        self.code().local_tee(target).local_get(target).local_get(length);
+        self.call_for_bytes(Routine::Copy);
+        self.code().local_get(target).i32_const(BASE as i32).i32_add();
+        self.code().local_get(source).i32_wrap_i64().local_get(length).memory_init(0, segment);
     }
 
     fn call(&mut self, routine: Routine) {

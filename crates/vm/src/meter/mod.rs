@@ -3,17 +3,20 @@
 //! An engine's own fuel and stack change with its version, and would take verdicts with them. These
 //! are specified in `docs/guest-abi.md`, and any engine that runs the result counts alike.
 //!
-//! The result has no data and no globals: see [`crate::memory`]. It exports its memory, and each
+//! The result has no active data and no globals: see [`crate::memory`]. It exports its memory, and each
 //! message under its number.
 
 mod body;
 mod prices;
 mod routines;
 
+use std::collections::BTreeSet;
+
 use wasm_encoder::reencode::{Reencode, RoundtripReencoder};
 use wasm_encoder::{
-    CodeSection, EntityType, ExportKind, ExportSection, FunctionSection, ImportSection,
-    InstructionSink, MemArg, MemorySection, MemoryType, RawSection, SectionId, TypeSection,
+    CodeSection, DataCountSection, DataSection, EntityType, ExportKind, ExportSection,
+    FunctionSection, ImportSection, InstructionSink, MemArg, MemorySection, MemoryType, RawSection,
+    SectionId, TypeSection,
 };
 
 pub(crate) use self::prices::Prices;
@@ -56,6 +59,12 @@ fn assemble(module: &Module, entries: &[u32]) -> Rewritten<Vec<u8>> {
     for r#type in &module.types {
         types.ty().func_type(&RoundtripReencoder.func_type(r#type.clone())?);
     }
+    // Each type again without its parameters, for the block round a function's code.
+    if module.types.iter().any(|r#type| r#type.results().len() > 1) {
+        for r#type in &module.types {
+            types.ty().function([], RoundtripReencoder.val_types(r#type.results().to_vec())?);
+        }
+    }
     for &(name, type_index) in &module.imports {
         imports.import(host::MODULE, name, EntityType::Function(type_index));
     }
@@ -81,6 +90,14 @@ fn assemble(module: &Module, entries: &[u32]) -> Rewritten<Vec<u8>> {
     for (number, function) in entries.iter().enumerate() {
         exports.export(&number.to_string(), ExportKind::Func, *function);
     }
+    // The module's own exports, which are left out, may be all that made a reference valid.
+    for function in BTreeSet::from_iter(module.functions.iter().flat_map(|it| &it.references)) {
+        exports.export(&format!("ref {function}"), ExportKind::Func, *function);
+    }
+    let mut data = DataSection::new();
+    for segment in &module.passive_data {
+        data.passive(segment.iter().copied());
+    }
 
     let mut output = wasm_encoder::Module::new();
     output.section(&types).section(&imports).section(&functions);
@@ -91,7 +108,7 @@ fn assemble(module: &Module, entries: &[u32]) -> Rewritten<Vec<u8>> {
     if let Some(data) = module.element_section {
         output.section(&RawSection { id: SectionId::Element.into(), data });
     }
-    output.section(&code);
+    output.section(&DataCountSection { count: data.len() }).section(&code).section(&data);
     Ok(output.finish())
 }
 

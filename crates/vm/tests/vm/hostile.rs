@@ -43,12 +43,28 @@ fn a_module_that_could_misbehave_is_rejected_with_the_reason() {
         ("OTHER", r#"(@custom "hopwire.abi" "\02\00\00\00")"#, "not for version 1"),
         ("IMPORTS", r#"(import "hopwire" "seed" (func (result i64)))"#, "imports `hopwire.seed`"),
         ("OTHER", "(start $entry)", "a start section"),
-        ("OTHER", "(global funcref (ref.null func))", "not a valid"),
+        ("OTHER", "(global funcref (ref.null func))", "not a number"),
         ("OTHER", "(memory 1)", "not a valid"),
         (
             "OTHER",
             "(table 1 funcref) (func (table.copy (i32.const 0) (i32.const 0) (i32.const 0)))",
-            "not a valid",
+            "changes a table",
+        ),
+        (
+            "OTHER",
+            "(table 1 funcref) (func (table.set (i32.const 0) (ref.null func)))",
+            "changes a table",
+        ),
+        ("OTHER", r#"(data "x") (func (data.drop 0))"#, "drops a segment"),
+        ("OTHER", "(table 1 funcref) (table 1 funcref)", "more than one table"),
+        (
+            "OTHER",
+            &format!(
+                "(func $f (result {}) {} unreachable)",
+                "i32 ".repeat(1_000),
+                "call $f ".repeat(2_000)
+            ),
+            "too many operands",
         ),
         ("OTHER", "(table 99999999 funcref)", "too large a table"),
         ("OTHER", "(table 1 funcref) (elem (i32.const 1) $entry)", "outside its table"),
@@ -58,7 +74,6 @@ fn a_module_that_could_misbehave_is_rejected_with_the_reason() {
             &["i32.const 0 i32.load ", "drop "].map(|it| it.repeat(70_000)).concat(),
             "neither compiled nor interpreted",
         ),
-        ("BODY", "(data.drop 0)", "not a valid"),
         ("BODY", &"(local i64)".repeat(1025), "too many locals"),
         ("BODY", "(i32.const 1)", "not a valid WebAssembly module"),
         ("BODY", "(param i32)", "must export `account.hoard`"),

@@ -81,9 +81,40 @@ fn what_would_take_too_long_never_reaches_the_compiler() {
     }
 }
 
-/// See `journal/bug-old-modules-stop-running.md`.
+fn assert_is_seven(other: &str, expression: &str) {
+    assert_commits(other, &format!("{expression} (if (i32.ne (i32.const 7)) (then unreachable))"));
+}
+
 #[test]
-#[should_panic(expected = "multi-value")]
 fn it_may_have_a_function_with_two_results() {
-    assert_commits("(func (result i32 i32) (i32.const 1) (i32.const 2))", "");
+    let two = "(func $two (param i32) (result i32 i32) (return (local.get 0) (i32.const 2)))";
+    assert_is_seven(two, "(i32.sub (call $two (i32.const 9)))");
+}
+
+#[test]
+fn it_may_refer_to_functions() {
+    let other =
+        r#"(table 6 funcref) (elem (i32.const 0) funcref (ref.null func)) (func $f (export "f"))"#;
+    let nulls = "(i32.add (ref.is_null (ref.func $f)) (ref.is_null (table.get (i32.const 0))))";
+    assert_is_seven(other, &format!("(i32.add {nulls} (table.size))"));
+}
+
+#[test]
+fn it_may_have_a_passive_segment() {
+    let init = "(memory.init $late (i32.const 300) (i32.const 1) (i32.const 1))";
+    let data = r#"(data (i32.const 9) "x") (data $late "\01\07\02")"#;
+    assert_is_seven(data, &format!("{init} (i32.load (i32.const 300))"));
+    assert_commits(data, &repeated(49_999_990 / (5 + 4), init));
+}
+
+#[test]
+fn it_may_compute_its_constants() {
+    let sum = "(i32.sub (i32.mul (i32.const -1) (i32.const -9)) (i32.const 2))";
+    assert_is_seven(&format!("(global $g i32 {sum})"), "(global.get $g)");
+    assert_is_seven(&format!(r#"(data (offset {sum}) "\07")"#), "(i32.load (i32.const 7))");
+}
+
+#[test]
+fn its_parameters_are_not_counted_as_locals() {
+    assert_commits(&format!("(func (param i32) {})", "(local i64)".repeat(1_024)), "");
 }

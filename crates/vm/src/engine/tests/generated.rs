@@ -31,6 +31,7 @@ fn generate(seed: u64) -> Vec<u8> {
            (global (export "f32") (mut f32) (f32.const 0))
            (global (export "f64") (mut f64) (f64.const 0)))"#
     );
+    let is_extended = seed % 2 == 1;
     let config = wasm_smith::Config {
         exports: Some(wat::parse_str(exports).unwrap()),
         // Left to themselves, most trap within a few instructions.
@@ -43,14 +44,14 @@ fn generate(seed: u64) -> Vec<u8> {
         max_memories: 0,
         max_instructions: 400,
         max_table_elements: 200,
-        // With it come passive segments. `copies_and_fills_...` covers the rest.
-        bulk_memory_enabled: false,
+        // Most such modules drop a segment, and are refused. `copies_fills_...` covers the rest.
+        bulk_memory_enabled: is_extended && random.random(),
         exceptions_enabled: false,
-        extended_const_enabled: false,
+        extended_const_enabled: is_extended,
         gc_enabled: false,
         memory64_enabled: false,
-        multi_value_enabled: false,
-        reference_types_enabled: false,
+        multi_value_enabled: is_extended,
+        reference_types_enabled: is_extended && random.random(),
         relaxed_simd_enabled: false,
         simd_enabled: false,
         tail_call_enabled: false,
@@ -154,7 +155,7 @@ fn compare(module: &[u8], messages: &[&str]) -> usize {
 
 #[test]
 fn random_modules_compute_the_same_metered_or_not_and_on_either_engine() {
-    let range = std::env::var("HOPWIRE_MODULES").unwrap_or("0..200".into());
+    let range = std::env::var("HOPWIRE_MODULES").unwrap_or("0..400".into());
     let (first, end) = range.split_once("..").expect("FIRST..END");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let mut compared = 0;
@@ -181,6 +182,10 @@ fn copies_fills_and_stores_at_every_edge_do_as_they_do_unmetered() {
         bodies.push(format!("(memory.fill {first} (i32.const 7) (i32.const {b}))"));
         let copy = |length| format!("(memory.copy {first} (i32.const {b}) (i32.const {length}))");
         bodies.extend([0, 3, 600].map(copy));
+        let init = |(segment, length)| {
+            format!("(memory.init {segment} {first} (i32.const {b}) (i32.const {length}))")
+        };
+        bodies.extend([(0, 0), (0, 3), (1, 0), (1, 300)].map(init));
     }
     let grow = "(i32.store (i32.const 0) (memory.grow (i32.const 2))) (i32.store (i32.const 99999) (memory.size))";
     bodies.push(grow.into());
@@ -190,7 +195,7 @@ fn copies_fills_and_stores_at_every_edge_do_as_they_do_unmetered() {
         let function = |(name, body)| format!(r#"(func (export "account.{name}") {body})"#);
         let functions = String::from_iter(names.iter().zip(bodies).map(function));
         let module = format!(
-            r#"(module {functions} (memory (export "memory") 1 3) (data (i32.const 0) "{}")
+            r#"(module {functions} (memory (export "memory") 1 3) (data (i32.const 0) "{0}") (data "{0}")
                (global (export "__asyncify_state") (mut i32) (i32.const 0)))"#,
             "abcdefg".repeat(99),
         );
