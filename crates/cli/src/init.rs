@@ -105,6 +105,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let folder = ClusterFolder::new(&args.dir)?;
     folder.found(&mut config, &token)?;
     warn_of_shared_machines(&config);
+    ask_for_archive(&folder, &config);
     if args.json {
         say_json(&describe_as_json(&folder, &config)?)?
     } else {
@@ -164,6 +165,15 @@ pub fn warn_of_shared_machines(config: &ClusterConfig) {
     if let Some(group) = placement.groups().find(shares_a_machine) {
         eprintln!(
             "warning: replicas of {group} share a machine, so its loss can stop that group; give more --hosts"
+        );
+    }
+}
+
+pub fn ask_for_archive(folder: &ClusterFolder, config: &ClusterConfig) {
+    if let Some(archive) = folder.archive_folder(config).filter(|it| !it.exists()) {
+        eprintln!(
+            "Mount the archive, and then make the folder {} as the nodes' user. They archive nothing without it.",
+            archive.display()
         );
     }
 }

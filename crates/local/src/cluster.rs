@@ -308,7 +308,11 @@ fn resume(
     {
         return Err(LocalError::OtherArchive(before.clone()));
     }
+    let had_archive = config.archive.is_some();
     config.archive = archive.or(config.archive);
+    if !had_archive {
+        folder.create_archive(&config);
+    }
     if !is_local(&config) {
         return Err(LocalError::NotLocal(folder.path().into()));
     }

@@ -16,7 +16,7 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use hopwire_server::config::ClusterConfig;
+use hopwire_server::config::{ArchiveUrl, ClusterConfig};
 use hopwire_server::tls::{self, KeyFolder};
 
 use crate::LocalError;
@@ -99,8 +99,23 @@ impl ClusterFolder {
     /// Once every disk is written.
     pub fn finish_founding(&self, config: &ClusterConfig, token: &str) -> Result<(), LocalError> {
         write_privately(&self.token_path(), format!("{token}\n").as_bytes())?;
+        self.create_archive(config);
         // Last, because it is what marks the folder as founded.
         Ok(config.save(&self.config_path())?)
+    }
+
+    /// Only for nodes on this machine, since the path may lead elsewhere on others. A cluster runs
+    /// without the folder, and its status says what is missing.
+    pub(crate) fn create_archive(&self, config: &ClusterConfig) {
+        if let Some(folder) = self.archive_folder(config).filter(|_| crate::is_local(config)) {
+            drop(create_private_dir(&folder));
+        }
+    }
+
+    /// Where the nodes put their history, if the archive is a folder. They never make it.
+    pub fn archive_folder(&self, config: &ClusterConfig) -> Option<PathBuf> {
+        let ArchiveUrl::Folder(folder) = &config.archive.as_ref()?.url else { return None };
+        Some(self.0.join(folder).join(config.cluster_id.to_string()))
     }
 
     /// Gives every node a key and a fresh certificate, if the cluster uses TLS.

@@ -83,7 +83,7 @@ pub struct Link {
 /// One cluster's bases in one archive.
 #[derive(Clone)]
 pub struct Bases {
-    pub bucket: Arc<dyn Bucket>,
+    pub bucket: Arc<ObjectArchive>,
     /// It begins with a slash, so that names in it mean the same to a restored cluster.
     folder: String,
     url: String,
@@ -132,6 +132,11 @@ impl Bases {
         let archive = ObjectArchive::open(url, Path::new("."), id).map_err(failed)?;
         let folder = format!("/{cluster}/prepared-{FORMAT}");
         Ok(Self { bucket: Arc::new(archive.patient()), folder, url: url.to_string() })
+    }
+
+    /// For a run that begins a series.
+    pub fn create(&self) -> Result<()> {
+        self.bucket.create().map_err(failed)
     }
 
     /// The latest at or below `at`. It must be of the past that the backup of `cut` has.

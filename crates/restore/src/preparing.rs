@@ -45,6 +45,9 @@ pub fn prepare(
     let latest = if afresh { None } else { bases.find(cut, hopwire_backup::Id::MAX)? };
     latest.iter().try_for_each(|it| it.check_window(dated_id_window))?;
     let series = latest.as_ref().map(|it| it.series);
+    if series.is_none() {
+        bases.create()?;
+    }
     let (previous, base) = latest.map(|it| (it.link, it.base)).unzip();
     let mut base = base.unwrap_or_else(|| Base { dated_id_window, ..Base::default() });
     let before = base.progress.transactions;

@@ -75,7 +75,7 @@ pub fn restore(
     let prepared_through = base.as_ref().map(|base| cut.publish(id_of(base.through)));
     let base = base.unwrap_or_default();
     let mut replayer = Replayer::new(cut.sources, destination.config.dated_id_window);
-    let mut writer = Writer::begin(destination, &cut, &base, bucket)?;
+    let mut writer = Writer::begin(destination, &cut, &base, bucket.map(|it| it as _))?;
     let mut lists = Lists::new(writer.report_path(), &base.halves);
     let mut programs = Programs::new(cut.sources.catalog.clone(), modules);
     let mut progress = Progress { bytes_in_all: cut.bytes(), ..base.progress };

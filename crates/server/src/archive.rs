@@ -1,9 +1,9 @@
 //! The archive, in S3 or a folder, as storage's jobs call it.
 
-use std::fs::{self, Permissions};
+mod folder;
+
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -45,8 +45,6 @@ pub struct ObjectArchive {
     folder: Option<PathBuf>,
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
-    /// Whether the cluster's folder is known to have been made.
-    is_founded: AtomicBool,
     /// They are apart, since an archive that takes no uploads may still be read.
     reads: Breaker,
     uploads: Breaker,
@@ -97,32 +95,17 @@ impl ObjectArchive {
                 let base = Path::new(".").join(base).canonicalize()?;
                 let folder = base.join(folder).join(cluster.to_string());
                 let prefix = Key::from_absolute_path(&folder).map_err(io::Error::other)?;
-                let mut archive =
-                    Self::over(Box::new(LocalFileSystem::new().with_fsync(true)), prefix)?;
+                let mut archive = Self::over(Box::new(LocalFileSystem::new()), prefix)?;
                 archive.folder = Some(folder);
                 Ok(archive)
             }
         }
     }
 
-    /// A folder that has gone may only be moved or unmounted. Were it made again, nodes would drop history
-    /// for copies that its return then hides.
-    fn prepare_folder(&self) -> io::Result<()> {
-        let Some(folder) = &self.folder else { return Ok(()) };
-        if !self.is_founded.load(Relaxed) {
-            OsFileSystem.create_dir(folder)?;
-            self.is_founded.store(true, Relaxed);
-        } else if !folder.try_exists()? {
-            return Err(io::Error::other(format!(
-                "{} has gone; mount it or move it back, or if it is lost, make it again as an empty folder",
-                folder.display()
-            )));
-        }
-        // The library makes files by the umask, so this folder is what keeps other users out.
-        match folder.metadata()?.permissions().mode() & 0o077 {
-            0 => Ok(()),
-            _ => fs::set_permissions(folder, Permissions::from_mode(0o700)),
-        }
+    /// Makes the cluster's folder, if the archive is one. No node may: it cannot tell a new archive from
+    /// one that is unmounted, and would drop history for copies that the mount then hides.
+    pub fn create(&self) -> io::Result<()> {
+        self.folder.iter().try_for_each(|folder| OsFileSystem.create_dir(folder))
     }
 
     fn over(store: Box<dyn ObjectStore>, prefix: Key) -> io::Result<Self> {
@@ -136,7 +119,6 @@ impl ObjectArchive {
             prefix,
             folder: None,
             runtime: Some(runtime?),
-            is_founded: AtomicBool::new(false),
             reads: Breaker::new(GET_PATIENCE),
             uploads: Breaker::new(PUT_PATIENCE),
             downloads: None,
@@ -233,7 +215,9 @@ impl Bucket for ObjectArchive {
         name: &str,
         parts: &mut dyn Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<()> {
-        self.prepare_folder()?;
+        if let Some(folder) = &self.folder {
+            return folder::put(folder, name, parts);
+        }
         let (key, first) = (self.key(name), parts.next().transpose()?.unwrap_or_default());
         self.wait(async {
             let Some(second) = parts.next() else {
@@ -263,10 +247,6 @@ impl Bucket for ObjectArchive {
         let fetches = stream::iter(requests).map(|(name, range)| self.fetch(name, range.clone()));
         self.wait(fetches.buffered(GETS_AT_ONCE).collect())
     }
-
-    fn has_held(&self, name: &str) {
-        self.is_founded.fetch_or(self.key(name).prefix_matches(&self.prefix), Relaxed);
-    }
 }
 
 /// A folder on a mount that hangs must not hold up the exit.
@@ -278,14 +258,21 @@ impl Drop for ObjectArchive {
 
 #[cfg(test)]
 mod tests {
+    use std::fs::{self, Permissions};
     use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
+    use std::os::unix::fs::PermissionsExt;
 
     use super::*;
 
     fn in_folder(base: &Path) -> ObjectArchive {
         let roundabout = base.join("..").join(base.file_name().unwrap());
         ObjectArchive::open(&"a folder".parse().unwrap(), &roundabout, ClusterId([7; 16])).unwrap()
+    }
+
+    fn created(base: &Path) -> ObjectArchive {
+        in_folder(base).create().unwrap();
+        in_folder(base)
     }
 
     fn parts(parts: &[&'static str]) -> impl Iterator<Item = io::Result<Bytes>> {
@@ -295,7 +282,7 @@ mod tests {
     #[test]
     fn parts_are_stored_end_to_end_and_ranges_come_back_in_order() {
         let base = tempfile::tempdir().unwrap();
-        let archive = in_folder(base.path());
+        let archive = created(base.path());
         archive.put("c/one", &mut parts(&["whole"])).unwrap();
         archive.put("c/three", &mut parts(&["ab", "cd", "e"])).unwrap();
         let found = archive.get_all(&[("c/three", 1..5), ("c/none", 0..1), ("c/one", 1..5)]);
@@ -308,7 +295,7 @@ mod tests {
     fn a_folder_of_history_is_closed_to_other_users() {
         let base = tempfile::tempdir().unwrap();
         let (archive, own) =
-            (in_folder(base.path()), base.path().join("a folder").join("07".repeat(16)));
+            (created(base.path()), base.path().join("a folder").join("07".repeat(16)));
         for name in ["new", "opened since"] {
             archive.put(name, &mut parts(&["whole"])).unwrap();
             assert_eq!(own.metadata().unwrap().permissions().mode() & 0o777, 0o700);
@@ -319,27 +306,33 @@ mod tests {
     #[test]
     fn a_folder_that_is_moved_away_takes_no_upload_until_it_is_back() {
         let base = tempfile::tempdir().unwrap();
-        let [uploader, restarted] = [(); 2].map(|()| in_folder(base.path()));
+        let (uploader, idle) = (created(base.path()), in_folder(base.path()));
         uploader.put("first", &mut parts(&["whole"])).unwrap();
-        restarted.has_held("first");
         let [folder, away] = ["a folder", "away"].map(|name| base.path().join(name));
         fs::rename(&folder, &away).unwrap();
-        for archive in [&uploader, &restarted] {
+        for archive in [&uploader, &idle] {
             assert!(archive.put("second", &mut parts(&["whole"])).is_err() && !folder.exists());
         }
         fs::rename(&away, &folder).unwrap();
-        restarted.put("second", &mut parts(&["whole"])).unwrap();
+        idle.put("second", &mut parts(&["whole"])).unwrap();
     }
 
     #[test]
-    fn a_restored_cluster_makes_its_folder_though_it_has_read_the_old_ones() {
+    fn a_folder_that_goes_during_an_upload_is_not_made_again() {
+        let base = tempfile::tempdir().unwrap();
+        let [folder, away] = ["a folder", "away"].map(|name| base.path().join(name));
+        let mut parts = parts(&["whole"]).inspect(|_| fs::rename(&folder, &away).unwrap());
+        assert!(created(base.path()).put("c/one", &mut parts).is_err() && !folder.exists());
+    }
+
+    #[test]
+    fn a_restored_cluster_reads_the_old_ones_folder_and_writes_its_own() {
         let base = tempfile::tempdir().unwrap();
         let old =
             ObjectArchive::open(&"a folder".parse().unwrap(), base.path(), ClusterId([6; 16]));
-        old.unwrap().put("prepared", &mut parts(&["whole"])).unwrap();
-        let (archive, prepared) =
-            (in_folder(base.path()), format!("/{}/prepared", "06".repeat(16)));
-        archive.has_held(&prepared);
+        let (old, prepared) = (old.unwrap(), format!("/{}/prepared", "06".repeat(16)));
+        old.create().and_then(|()| old.put(&prepared, &mut parts(&["whole"]))).unwrap();
+        let archive = created(base.path());
         archive.get(&prepared, 0..1).unwrap();
         archive.put("first", &mut parts(&["whole"])).unwrap();
     }
@@ -359,7 +352,7 @@ mod tests {
     #[test]
     fn nothing_appears_if_a_part_cannot_be_read() {
         let base = tempfile::tempdir().unwrap();
-        let archive = in_folder(base.path());
+        let archive = created(base.path());
         for sound in [&["ab"][..], &["ab", "cd"]] {
             let mut parts = parts(sound).chain([Err(io::Error::other("damaged"))]);
             assert!(archive.put("name", &mut parts).is_err());

@@ -93,11 +93,6 @@ impl Catalog {
 
     /// Adds a file in place of those of its kind that it covers.
     pub fn put(&mut self, file: Stored) {
-        if let (Some(copy), Some(bucket)) =
-            (&file.description.archived, &file.folder.node.options.bucket)
-        {
-            bucket.has_held(&copy.name);
-        }
         let (id, file) = (file.id(), Arc::new(file));
         if id == FileId::segment(self.progress.sealed) {
             self.open = Some(file);

@@ -18,9 +18,6 @@ pub trait Bucket: Send + Sync {
     fn get_all(&self, requests: &[(&str, Range<u64>)]) -> Vec<io::Result<Bytes>> {
         requests.iter().map(|(name, range)| self.get(name, range.clone())).collect()
     }
-
-    /// A store has a record that `name` was put here, so an archive that looks new is not. It never blocks.
-    fn has_held(&self, _name: &str) {}
 }
 
 pub const PART_BYTES: u64 = 8 << 20;

@@ -344,14 +344,3 @@ fn a_store_goes_on_from_an_image_and_fetches_none_of_its_segments() {
     let loaded = Replica::with(options, 0, 3).store.load_image(&image);
     assert!(matches!(loaded, Err(StoreError::Unavailable(_))));
 }
-
-#[test]
-fn a_store_that_starts_tells_the_archive_whether_it_has_been_used() {
-    for periods in [0, 2] {
-        let bucket = Arc::<MemoryBucket>::default();
-        let mut replica = aged(periods, 300, bucket.options());
-        replica.fill(300);
-        replica.restarted_after(|_| *bucket.is_known_to_have_held.lock().unwrap() = false);
-        assert_eq!(*bucket.is_known_to_have_held.lock().unwrap(), periods > 0);
-    }
-}

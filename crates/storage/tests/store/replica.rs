@@ -250,7 +250,6 @@ pub struct MemoryBucket {
     pub is_down: Mutex<bool>,
     /// It reports success, and stores nothing.
     pub loses_puts: Mutex<bool>,
-    pub is_known_to_have_held: Mutex<bool>,
     puts: Mutex<BTreeMap<String, Vec<u8>>>,
 }
 
@@ -288,10 +287,6 @@ impl Bucket for MemoryBucket {
         let part =
             objects.get(name).and_then(|it| it.get(range.start as usize..range.end as usize));
         part.map(Bytes::copy_from_slice).ok_or(io::ErrorKind::NotFound.into())
-    }
-
-    fn has_held(&self, _: &str) {
-        *self.is_known_to_have_held.lock().unwrap() = true;
     }
 }
 
