@@ -1,6 +1,6 @@
 # A renamed data directory lacked later commits
 
-**A node stops when its data directory, `data` or `data/log` is moved, unmounted or mounted over. One that is deleted is still made again.**
+**A node stops when its data directory, `data` or `data/log` is moved, unmounted or mounted over. One that is deleted is still made again, and no node starts in a copy from before that.**
 
 ## How it showed
 
@@ -33,6 +33,26 @@ The test of a directory that goes under a running node made it go by a rename, a
 
 ## A move to another file system
 
-**Open.** The fix's tester moved all three running nodes' folders to another disk. That is a copy and a deletion, so each node made its old path again. Started in the new place, the cluster had 20 of 160 confirmed payments.
-The rest were at the old paths. A node could stop when its whole folder is deleted, but it would then no longer put that back, and commits between the copy and the deletion would still be missing.
-That has not been tried. `replicas/folders_moved_to_another_disk_lose_commits`, in `lab/cases`, is expected to fail.
+The fix's tester moved all three running nodes' folders to another disk. That is a copy and a deletion, so each node made its old path again. Started in the new place, the cluster had 20 of 160 confirmed payments.
+The rest were at the old paths.
+
+Each run now has a random name, in `data/run`. A node whose log's folder is deleted notes that name as outlived, in its directory and beside `cluster.toml`, and takes another.
+A start in a copy with an outlived name is refused, and says where the later commits are.
+
+| Option | Verdict |
+|---|---|
+| Stop at the deletion | No. What was committed between the copy and the deletion would be on no disk, and `rm -r` under three running nodes would lose everything |
+| Finish the move at the next start, from the old path | No. If the node was killed before it had written all again, that would put a short log over a longer one |
+| **Go on, and refuse the copy** | Built |
+
+After `mv` and an immediate `ln -s`, the log's files seemed to be there, so the node went on writing to the deleted ones. We guessed that this lost all later commits, but a run of 15 s lost none, presumably since the scrub notices.
+The log no longer waits for that: it asks whether its open files still have names.
+
+It costs one small file at each start, and a few reads a second. A lone node that was moved so is refused too, though its peers have everything, and so is a snapshot from the run in which a log was deleted. Deleting `data/run` overrides that.
+The tests are `no_node_starts_in_a_directory_that_was_moved_to_another_disk_while_it_ran` and `a_moved_directory_that_is_linked_back_at_once_gets_every_write`.
+
+## What is left
+
+A copy that starts where it can see neither note, as on another machine, is an old disk. So is that of a node that was killed before it noticed the deletion.
+No start can know better. Compare a node that is killed and then copied, with one that is copied at the same instant and runs on: the copies have the same bytes.
+If every disk of a cluster is such a copy, nothing in it has seen the later commits. To refuse both would refuse every move after a crash.

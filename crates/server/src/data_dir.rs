@@ -12,7 +12,9 @@
 //! settings           what a restore needs of the configuration that it last ran with
 //! gone               what `--gone` said at its last start
 //! retired            an empty file: it must never run again
+//! outlived-RUN       the log was deleted during that run, so a copy of it is out of date
 //! data/
+//!   run              the random name of the last run
 //!   log/             the write-ahead log of all its replicas
 //!   log.end          how far that was durable
 //!   directory/       one replica's history and checkpoint
@@ -26,6 +28,7 @@ mod anchor;
 mod left;
 mod offline;
 mod origin;
+mod outlived;
 mod protocol;
 mod set_aside;
 mod settings;
@@ -39,6 +42,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use hopwire_directory::{Catalog, CatalogVersion, Landmark};
 use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, NodeId, SavedLog, StoreError};
@@ -51,6 +55,7 @@ use tracing::warn;
 
 use self::anchor::Anchor;
 pub use self::offline::{Copies, StoppedDir, open_archive};
+use self::outlived::Runs;
 pub(crate) use self::protocol::check_not_outdated;
 pub use self::set_aside::SetAside;
 use self::stamps::Stamps;
@@ -131,6 +136,13 @@ impl DataDir {
         self.anchor.moved()
     }
 
+    /// For a node that stops, whose directory may have been deleted just now. A disk that hangs is not waited for.
+    pub async fn look_once_more(&self) {
+        let anchor = self.anchor.clone();
+        let look = tokio::task::spawn_blocking(move || anchor.check());
+        drop(tokio::time::timeout(Duration::from_secs(1), look).await);
+    }
+
     /// From then on, no build that is older than `version` can lock it.
     pub fn require_protocol(&self, version: u32) -> Result<(), NodeError> {
         protocol::save(&*self.anchor, &self.path, version).map_err(|cause| self.unusable(cause))
@@ -165,8 +177,14 @@ impl DataDir {
         self.mend_stamps().map(|()| opened)
     }
 
+    /// `config_folder` is where `cluster.toml` lies.
+    pub fn check_not_outlived(&self, config_folder: &Path) -> Result<(), NodeError> {
+        outlived::check(&self.path, config_folder)
+    }
+
     /// For a node that has opened its log. A founder's disk is not marked, since it is made to be copied.
-    pub fn mark_as_original(&self) {
+    pub fn mark_as_original(&self, config_folder: &Path) {
+        self.anchor.runs.get_or_init(|| Runs::begin(&self.path, config_folder));
         if let Err(error) = left::mark(&self.path) {
             warn!(%error, "cannot note where this node runs; never restore from a directory that it has left");
         }
@@ -256,8 +274,12 @@ impl DataDir {
         Ok(())
     }
 
-    /// For a running node: keeps up the two files that its start wrote.
+    /// For a running node: keeps up the files that its start wrote.
     pub fn mend_notes(&self) {
+        let keep = |runs: &Runs| runs.keep().and(left::note_place(&self.path));
+        if let Some(Err(error)) = self.anchor.runs.get().map(keep) {
+            warn!(%error, "cannot note where this node runs; stop it before you move its directory");
+        }
         if let Some(names) = self.gone.get().filter(|_| !self.path.join(GONE).exists()) {
             self.cache(GONE, names);
         }

@@ -57,6 +57,10 @@ pub enum NodeError {
         "{0} was moved, unmounted or mounted over while this node ran, and has all that the node saved; put it back, or start the node where it is now"
     )]
     DirectoryMoved(PathBuf),
+    #[error(
+        "{path} was copied or moved from {original} while this node ran, and lacks what the node saved afterwards; start it in {original}, and keep this copy until `hopwire status` shows no damage. If no other node's directory was moved, you may instead delete data/run here, and the node will catch up"
+    )]
+    OutlivedCopy { path: PathBuf, original: String },
     #[error("cannot set up the archive ({0}); check its `url`, and the AWS_ variables")]
     Archive(io::Error),
     #[error(transparent)]

@@ -113,6 +113,7 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
             required = peers.await_outdating() => Err(NodeError::BuildTooOld(required)),
             () = stop => {
                 info!("stopping");
+                running.directory.look_once_more().await;
                 Ok(())
             }
         }
@@ -161,8 +162,9 @@ impl Running {
         let (directory, peer_listener, http_listener) = claim_directory_and_ports(options)?;
         let waits_for_room = Arc::new(AtomicBool::new(false));
         let room = room(waits_for_room.clone());
+        directory.check_not_outlived(&options.config_folder)?;
         let (wal, logs) = directory.open_log(room.clone())?;
-        directory.mark_as_original();
+        directory.mark_as_original(&options.config_folder);
         directory.note_settings(&config);
         let cached = directory.cached_catalog();
         let has_lost_catalog = cached.is_none();

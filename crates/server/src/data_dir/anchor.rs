@@ -14,6 +14,7 @@ use hopwire_storage::fs::{self as storage, FileSystem, Lock, OsFileSystem};
 use parking_lot::RwLock;
 use tracing::warn;
 
+use super::outlived::Runs;
 use super::{DATA, LOG};
 use crate::NodeError;
 
@@ -23,6 +24,8 @@ pub struct Anchor {
     inner: [Held; 2],
     /// Stays set if the folder comes back, since a write may have missed it.
     moved: OnceLock<PathBuf>,
+    /// Set once a node runs here.
+    pub runs: OnceLock<Runs>,
 }
 
 struct Held {
@@ -53,14 +56,17 @@ impl Held {
         })
     }
 
-    /// `open` gives the successor of a folder that is nowhere.
-    fn has_moved(&self, open: impl Fn(&Path) -> io::Result<Option<File>>) -> io::Result<bool> {
+    /// `open` gives the successor of a folder that is nowhere, and is told whether that was deleted.
+    fn has_moved(
+        &self,
+        open: impl Fn(&Path, bool) -> io::Result<Option<File>>,
+    ) -> io::Result<bool> {
         let mut whereabouts = self.locate(self.folder.read().as_ref())?;
         if let Whereabouts::Nowhere = whereabouts {
             let mut folder = self.folder.write();
             whereabouts = self.locate(folder.as_ref())?;
             if let Whereabouts::Nowhere = whereabouts {
-                *folder = open(&self.path)?;
+                *folder = open(&self.path, folder.is_some())?;
             }
         }
         Ok(matches!(whereabouts, Whereabouts::Elsewhere))
@@ -76,20 +82,26 @@ impl Anchor {
         })?;
         let root = Held { path: path.into(), folder: RwLock::new(Some(lock)) };
         let inner = [path.join(DATA), path.join(DATA).join(LOG)].map(Held::new);
-        Ok(Self { root, inner, moved: OnceLock::new() })
+        Ok(Self { root, inner, moved: OnceLock::new(), runs: OnceLock::new() })
     }
 
     /// Fails if a folder has moved. A data directory that was deleted is made and locked again.
     pub fn check(&self) -> io::Result<()> {
-        let make_again = |path: &Path| {
+        let make_again = |path: &Path, _| {
             warn!("found damage: the data directory is gone; making it again");
             make_and_lock(path).map(Some)
         };
         if self.moved().is_none() && self.root.has_moved(make_again)? {
             self.moved.get_or_init(|| self.root.path.clone());
         }
+        let reopen = |path: &Path, was_deleted| {
+            if let Some(runs) = self.runs.get().filter(|_| was_deleted && path.ends_with(LOG)) {
+                runs.note_deletion();
+            }
+            if_found(File::open(path))
+        };
         for held in &self.inner {
-            if self.moved().is_none() && held.has_moved(|path| if_found(File::open(path)))? {
+            if self.moved().is_none() && held.has_moved(reopen)? {
                 self.moved.get_or_init(|| held.path.clone());
             }
         }

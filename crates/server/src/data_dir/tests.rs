@@ -353,7 +353,7 @@ fn a_folder_that_is_moved_under_a_running_node_gets_every_write_that_succeeds() 
 fn the_notes_of_a_start_are_written_again_if_they_are_deleted() {
     let ((folder, config), names) = (founded(), ["east-1".to_owned()]);
     let (directory, _) = start(folder.path(), &config, NODE).unwrap();
-    directory.mark_as_original();
+    directory.mark_as_original(folder.path());
     directory.note_gone(&names, true).unwrap();
     for name in [GONE, "origin"] {
         fs::remove_file(folder.path().join(name)).unwrap();
@@ -367,11 +367,62 @@ fn the_notes_of_a_start_are_written_again_if_they_are_deleted() {
 fn a_file_that_the_node_has_left_is_not_original_once_it_is_put_back() {
     let (folder, config) = founded();
     let (directory, _) = start(folder.path(), &config, NODE).unwrap();
-    directory.mark_as_original();
+    directory.mark_as_original(folder.path());
     let [end, away] = ["data/log.end", "away"].map(|name| folder.path().join(name));
     fs::rename(&end, &away).unwrap();
     fs::copy(&away, &end).unwrap();
     directory.mend_notes();
     fs::rename(&away, &end).unwrap();
     assert!(!origin::is_original(folder.path()));
+}
+
+/// As `mv` does between file systems.
+fn copy_and_delete(from: &Path, to: &Path, between: impl FnOnce()) {
+    for (path, bytes) in contents(from) {
+        let path = to.join(path.strip_prefix(from).unwrap());
+        fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap();
+    }
+    between();
+    fs::remove_dir_all(from).unwrap();
+}
+
+#[test]
+fn no_node_starts_in_a_directory_that_was_moved_to_another_disk_while_it_ran() {
+    for is_gone_later in ["disk", "config"] {
+        let (folder, config) = (tempfile::tempdir().unwrap(), example());
+        let [path, copy, beside] = ["disk", "copy", "config"].map(|it| folder.path().join(it));
+        fs::create_dir(&beside).unwrap();
+        let (directory, _) = start(&path, &config, NODE).unwrap();
+        directory.mark_as_original(&beside);
+        let check = |path| DataDir::lock(path, &config, NODE)?.check_not_outlived(&beside);
+        copy_and_delete(&path, &copy, || check(&copy).unwrap());
+        directory.file_system().create_dir(&path.join(DATA).join(LOG)).unwrap();
+        directory.mend_notes();
+        drop(directory);
+
+        check(&path).unwrap();
+        fs::remove_dir_all(folder.path().join(is_gone_later)).unwrap();
+        assert!(matches!(check(&copy), Err(NodeError::OutlivedCopy { .. })));
+    }
+}
+
+#[test]
+fn a_moved_directory_that_is_linked_back_at_once_gets_every_write() {
+    let (folder, config) = (tempfile::tempdir().unwrap(), example());
+    let [path, copy] = ["disk", "copy"].map(|it| folder.path().join(it));
+    let directory = DataDir::lock(&path, &config, NODE).unwrap();
+    let (mut wal, _) = directory.open_log(Room::default()).unwrap();
+    let log = || hopwire_consensus::founding_log(config.placement().replicas(GROUP).into());
+    wal.write(&[(GROUP, log())]).unwrap();
+    copy_and_delete(&path, &copy, || {});
+    symlink(&copy, &path).unwrap();
+
+    let later = GroupId::from(ControllerId(0));
+    let end = || fs::read(copy.join("data/log.end")).unwrap();
+    wal.check_names().unwrap();
+    let before = end();
+    wal.write(&[(later, log())]).unwrap();
+    assert!(end() != before, "the note of the log's end went to a deleted file");
+    drop((wal, directory));
+    assert!(groups_with_logs(&copy, &config).contains(&later));
 }

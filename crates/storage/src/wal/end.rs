@@ -114,9 +114,14 @@ impl EndNote {
         file.sync().synced(path)
     }
 
+    pub(super) fn is_unlinked(&self) -> bool {
+        lock(&self.0.pages).file.names().is_ok_and(|names| names == 0)
+    }
+
     /// Writes it again unless the device has every page, under its name. Returns whether it had to.
     pub(super) fn mend(&self) -> StoreResult<bool> {
         let Shared { fs, room, path, pages, .. } = &*self.0;
+        let is_unlinked = self.is_unlinked();
         let mut pages = lock(pages);
         let mut bytes = vec![0; (PAGES * PAGE_BYTES) as usize];
         let is_intact = |page| sealed::get(page, 0).is_some_and(|frame| frame.is_intact);
@@ -129,7 +134,9 @@ impl EndNote {
             Err(error) if is_refusal(&error) => false,
             read => {
                 read.at(path)?;
-                bytes.starts_with(&pages.latest) && bytes.chunks(PAGE_BYTES as usize).all(is_intact)
+                !is_unlinked
+                    && bytes.starts_with(&pages.latest)
+                    && bytes.chunks(PAGE_BYTES as usize).all(is_intact)
             }
         };
         if !is_sound {

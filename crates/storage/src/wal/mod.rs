@@ -213,14 +213,14 @@ impl Wal {
         self.unless_failed(|Self { segments, findings, .. }| {
             for (&number, segment) in &segments.needed {
                 let path = segment.path(&segments.dir);
-                if !segments.fs.exists(&path).unwrap_or(true) {
+                if segments.is_unlinked(number) || !segments.fs.exists(&path).unwrap_or(true) {
                     findings.note(number, format!("{}: it has been deleted", path.display()));
                 }
             }
             Ok(())
         })?;
         let Segments { fs, dir, .. } = &self.segments;
-        let has_note = fs.exists(&EndNote::path(dir)).unwrap_or(true);
+        let has_note = fs.exists(&EndNote::path(dir)).unwrap_or(true) && !self.note.is_unlinked();
         if has_note { Ok(()) } else { self.unless_failed(Self::mend_note) }
     }
 

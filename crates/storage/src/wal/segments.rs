@@ -131,6 +131,12 @@ impl Segments {
         self.active.as_ref().and(self.needed.values().next_back())
     }
 
+    /// Whether the file that is being written has been deleted, though a copy may have its name.
+    pub fn is_unlinked(&self, number: u64) -> bool {
+        let active = self.active.as_ref().filter(|_| number + 1 == self.next_number);
+        active.is_some_and(|it| it.file.names().is_ok_and(|names| names == 0))
+    }
+
     pub fn start(&mut self, first_batch: u64) -> StoreResult<()> {
         let number = self.next_number;
         self.next_number += 1;
