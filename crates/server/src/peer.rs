@@ -12,6 +12,7 @@ mod admission;
 mod clog;
 mod connection;
 mod handshake;
+mod inquiry;
 mod lending;
 mod link;
 mod membership;
@@ -24,6 +25,7 @@ mod rehearsal;
 mod tests;
 mod unproven;
 
+use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -37,12 +39,13 @@ use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{RwLock, mpsc, watch};
 use tracing::{info, warn};
 
 use self::connection::Connection;
 pub use self::handshake::PROTOCOL;
 use self::handshake::ProcessId;
+pub use self::inquiry::INQUIRY_TIMEOUT;
 use self::link::{Flushed, Link};
 use self::membership::{Peer, Table};
 pub use self::outbox::Outbox;
@@ -83,6 +86,10 @@ pub struct Peers {
     config: Arc<ClusterConfig>,
     tls: Option<Tls>,
     table: Table,
+    /// Held for writing until the peers have said whom they bar.
+    first_inquiry: RwLock<()>,
+    /// Their word holds until this node's own catalog is current.
+    said_to_be_barred: Mutex<BTreeSet<NodeId>>,
     /// A catalog that was lent, until the node takes it.
     loans: watch::Sender<Option<Catalog>>,
     cuts_every_way: AtomicBool,
@@ -115,6 +122,8 @@ impl Peers {
             resolver: Resolver::default(),
             tls,
             table: Table::new(catalog, edits),
+            first_inquiry: RwLock::default(),
+            said_to_be_barred: Mutex::default(),
             loans: watch::Sender::new(None),
             cuts_every_way: AtomicBool::new(false),
             drops_referrals: AtomicBool::new(false),

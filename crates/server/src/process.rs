@@ -33,7 +33,7 @@ use crate::http_threads::HttpThreads;
 use crate::listener::Listener;
 use crate::metrics::Metrics;
 use crate::observe::{Observer, TraceOptions};
-use crate::peer::{Downs, Peers};
+use crate::peer::{Downs, INQUIRY_TIMEOUT, Peers};
 use crate::pool::{Poller, Pool};
 use crate::renewal::Renewal;
 use crate::replicas::Replicas;
@@ -125,7 +125,7 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
 
 async fn start_when_there_is_room(options: &NodeOptions) -> Result<Running, NodeError> {
     loop {
-        match Running::start(options) {
+        match Running::start(options).await {
             Err(error) if error.is_lack_of_room() => {
                 warn!(%error, "cannot start without room; trying again");
                 tokio::time::sleep(START_AGAIN_AFTER).await;
@@ -156,7 +156,7 @@ pub(crate) struct Running {
 
 impl Running {
     /// Call it on the runtime that is to open connections.
-    pub fn start(options: &NodeOptions) -> Result<Self, NodeError> {
+    pub async fn start(options: &NodeOptions) -> Result<Self, NodeError> {
         let (me, config) = (options.node, Arc::new(options.config.clone()));
         let tls = Tls::load(&options.keys, &config, me)?;
         let (directory, peer_listener, http_listener) = claim_directory_and_ports(options)?;
@@ -222,6 +222,8 @@ impl Running {
         if has_lost_catalog {
             peers.note_lost_catalog();
         }
+        // Before the node begins, so that none of its own waits for peers is spent on this.
+        peers.learn_who_is_barred(INQUIRY_TIMEOUT).await;
         let renewal = tls.as_ref().map(|tls| {
             Renewal::new(me, config.clone(), options.keys.clone(), tls.identity.clone(), &directory)
         });
@@ -489,13 +491,13 @@ mod tests {
         crate::data_dir::found(folder.path(), &valid, options.node).unwrap();
         options.gone.push(options.config.name(NodeId(1)).into());
         std::fs::create_dir(folder.path().join("gone.new")).unwrap();
-        assert!(matches!(Running::start(&options), Err(NodeError::Directory { .. })));
+        assert!(matches!(Running::start(&options).await, Err(NodeError::Directory { .. })));
     }
 
     #[tokio::test]
     async fn a_stamp_that_is_deleted_under_a_running_node_is_written_again() {
         let folder = tempfile::tempdir().unwrap();
-        let _running = Running::start(&lone_node(&folder)).unwrap();
+        let _running = Running::start(&lone_node(&folder)).await.unwrap();
         let stamp = folder.path().join("stamp");
         let written = std::fs::read(&stamp).unwrap();
         std::fs::remove_file(&stamp).unwrap();

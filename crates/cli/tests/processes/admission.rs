@@ -7,7 +7,9 @@ use hopwire_client::Client;
 use hopwire_local::{ClusterFolder, PortPair, Shape};
 use hopwire_server::config::{ClusterConfig, NodeConfig};
 
-use crate::harness::{Background, TestCluster, committed, copy_dir, eventually, hopwire, packed};
+use crate::harness::{
+    Background, TestCluster, committed, copy_dir, eventually, hopwire, packed, run,
+};
 use crate::joining::{NewMachine, invite};
 use crate::ledger::Ledger;
 use crate::membership::await_demotions;
@@ -314,4 +316,21 @@ async fn a_founder_is_heard_at_its_former_address_until_it_has_moved() {
         pay_and_audit(&ledger, &cluster.client_of(name)).await;
         await_ready(&cluster.client_of("north-1")).await;
     }
+}
+
+#[tokio::test]
+async fn an_emptied_node_is_told_of_a_revocation_before_it_starts() {
+    let (cluster, ledger) = start().await;
+    run(hopwire(["revoke", "north-1", "--cluster"]).arg(cluster.folder().path())).expect_code(0);
+    pay_and_audit(&ledger, &cluster.client_of("west-1")).await;
+    // On a starved machine, the one peer that knows may answer too late.
+    eventually("a start at which it is told", async || {
+        cluster.kill("east-1").unwrap();
+        fs::remove_dir_all(cluster.folder().data_dir("east-1")).unwrap();
+        fs::write(cluster.folder().log_path("east-1"), "").unwrap();
+        cluster.restart("east-1").unwrap();
+        let before = async || Some(cluster.log_of("east-1").split_once("listening")?.0.to_owned());
+        eventually("it to start", before).await.contains("said to be revoked").then_some(())
+    })
+    .await;
 }

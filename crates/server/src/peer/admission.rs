@@ -44,6 +44,34 @@ pub struct Lender {
     pub addresses: Vec<String>,
 }
 
+/// What one node tells another of the machines that it lists.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Roll {
+    /// The key of each, by id, and whether it is barred.
+    machines: Vec<(Option<PublicKey>, bool)>,
+    pub is_current: bool,
+}
+
+impl Roll {
+    pub fn of(listed: &[Machine], is_current: bool) -> Self {
+        let machines = listed.iter().map(|it| (it.key.clone(), it.bar.is_some())).collect();
+        Self { machines, is_current }
+    }
+
+    pub fn bars(&self, node: NodeId) -> bool {
+        self.machines.get(usize::from(node.0)).is_some_and(|&(_, is_barred)| is_barred)
+    }
+
+    /// Whether the first listed key of a `lineage` is barred. `None` if none is listed.
+    ///
+    /// A catalog that bars a machine lists all that the machine brought in while it was welcome. So
+    /// whatever else a barred key has signed, it signed in the wrong hands.
+    pub fn bars_line<'a>(&self, mut lineage: impl Iterator<Item = &'a PublicKey>) -> Option<bool> {
+        let holder = |key| self.machines.iter().find(|(it, _)| it.as_ref() == Some(key));
+        lineage.find_map(holder).map(|&(_, is_barred)| is_barred)
+    }
+}
+
 impl Machine {
     pub fn of(node: NodeId, config: &ClusterConfig, catalog: &Catalog, edits: &Edits) -> Self {
         let is_retired = catalog.placement().standing(node) == Standing::Retired;
@@ -87,12 +115,20 @@ impl Lender {
         disputed.map_or(Ok(()), |it| Err(Refusal::Disputed(it.address.to_string())))
     }
 
-    /// A catalog that bars a machine lists all that the machine brought in while it was welcome. So
-    /// whatever else a barred key has signed, it signed in the wrong hands.
     fn check_descent(&self, key: &PublicKey, listed: &[Machine], cluster: ClusterId) -> Verdict {
-        let holder = |key: &PublicKey| listed.iter().find(|it| it.key.as_ref() == Some(key));
-        let nearest = self.sponsors.lineage(key, cluster).find_map(holder);
-        nearest.filter(|it| it.bar.is_none()).map(drop).ok_or(Refusal::Unsponsored)
+        let is_barred = Roll::of(listed, false).bars_line(self.sponsors.lineage(key, cluster));
+        (is_barred == Some(false)).then_some(()).ok_or(Refusal::Unsponsored)
+    }
+
+    /// The lender claims to be `node`. With TLS that cannot hide it, since it has proved its `key`.
+    pub fn is_barred_by(
+        &self,
+        roll: &Roll,
+        (node, key): (NodeId, Option<&PublicKey>),
+        cluster: ClusterId,
+    ) -> bool {
+        let by_key = key.and_then(|key| roll.bars_line(self.sponsors.lineage(key, cluster)));
+        roll.bars(node) || by_key == Some(true)
     }
 }
 

@@ -26,6 +26,8 @@ use crate::frame;
 pub const PROTOCOL: u32 = hopwire_protocol::VERSION;
 /// All that a stranger can make a node hold.
 const FRAME_BYTES_MAX: usize = 1024;
+/// Room for the addresses or the key of every node that there can be, and as many sponsors.
+pub const LIST_BYTES_MAX: usize = 4 << 20;
 
 type Nonce = [u8; 16];
 type Proof = [u8; 32];
@@ -45,6 +47,8 @@ pub enum Purpose {
     CallBack,
     /// Offers a catalog to a node that does not list the caller.
     Lend,
+    /// Asks which machines the called node bars.
+    Inquire,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,6 +121,8 @@ pub enum Refusal {
          [[joined]] table there"
     )]
     Disputed(String),
+    #[error("another node has told it that this machine is revoked or retired")]
+    SaidToBeBarred,
 }
 
 /// Whether the called node takes the caller for the machine that may speak for its node.

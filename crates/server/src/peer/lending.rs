@@ -7,22 +7,21 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_directory::Catalog;
+use hopwire_directory::{Catalog, PublicKey};
 use hopwire_model::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
-use super::admission::Lender;
-use super::handshake::{self, Purpose, Refusal, Verdict};
+use super::admission::{Lender, Roll};
+use super::handshake::{self, LIST_BYTES_MAX, Purpose, Refusal, Verdict};
+use super::inquiry::{self, INQUIRY_TIMEOUT};
 use super::opening::{self, HANDSHAKE_TIMEOUT};
 use super::{Channel, Peers, Route};
 use crate::frame;
 use crate::tls::{self, Stream};
 
 const OFFER_EVERY: Duration = Duration::from_secs(1);
-/// Room for the longest address of every node that there can be, and as many sponsors.
-const LENDER_BYTES_MAX: usize = 4 << 20;
 
 pub async fn offer_forever(peers: Arc<Peers>) {
     let has_joined = usize::from(peers.me.0) >= peers.config.nodes.len();
@@ -48,25 +47,21 @@ async fn offer(peers: &Peers, node: NodeId) -> io::Result<()> {
     let (mut stream, _) =
         opening::connect(peers, node, &peers.address(node), Purpose::Lend).await?;
     let catalog = peers.catalog();
-    let lender = Lender {
-        name: peers.config.name(peers.me).into(),
-        sponsors: peers.tls.as_ref().map(|tls| (*tls.sponsors).clone()).unwrap_or_default(),
-        addresses: peers.machines().iter().map(|it| it.address.to_string()).collect(),
-    };
-    handshake::write(&mut stream, &lender).await?;
+    handshake::write(&mut stream, &peers.as_lender()).await?;
     timeout(HANDSHAKE_TIMEOUT, handshake::read::<Verdict>(&mut stream)).await???;
     stream.write_all(&frame::encode_file(&*catalog)?).await?;
     stream.shutdown().await
 }
 
 /// The caller has proved only the cluster's secret so far.
-pub async fn borrow(peers: &Peers, mut stream: Stream) -> io::Result<()> {
-    let shown = handshake::read_within(&mut stream, LENDER_BYTES_MAX);
+pub async fn borrow(peers: &Arc<Peers>, from: NodeId, mut stream: Stream) -> io::Result<()> {
+    let shown = handshake::read_within(&mut stream, LIST_BYTES_MAX);
     let lender: Lender = timeout(HANDSHAKE_TIMEOUT, shown).await??;
     let key = tls::key_in(stream.certificates());
-    let verdict = peers
-        .check_certificate(stream.certificates(), &lender.name)
-        .and_then(|()| lender.check(key.as_ref(), &peers.machines(), peers.config.cluster_id));
+    let verdict = match peers.check_certificate(stream.certificates(), &lender.name) {
+        Ok(()) => judge(peers, &lender, (from, key.as_ref()), INQUIRY_TIMEOUT).await,
+        refused => refused,
+    };
     handshake::write(&mut stream, &verdict).await?;
     verdict.inspect_err(|refusal: &Refusal| {
         warn!(node = ?lender.name, told = %refusal, "refused the catalog of a node that is not listed here")
@@ -74,13 +69,48 @@ pub async fn borrow(peers: &Peers, mut stream: Stream) -> io::Result<()> {
     // It has every module, so a slow link may need any time. Keepalives notice a dead one.
     let mut bytes = Vec::new();
     stream.take(u32::MAX.into()).read_to_end(&mut bytes).await?;
+    // A thief could otherwise begin a loan while it is welcome, and end it long after its revocation.
+    if lender.is_barred_by(&peers.own_roll(), (from, key.as_ref()), peers.config.cluster_id) {
+        return Err(Refusal::Revoked.into());
+    }
     let catalog: Catalog = frame::decode(&bytes)?;
     info!(node = lender.name, "was lent a catalog by a node that has joined");
     peers.loans.send_replace(Some(catalog));
     Ok(())
 }
 
+pub async fn judge(
+    peers: &Arc<Peers>,
+    lender: &Lender,
+    (from, key): (NodeId, Option<&PublicKey>),
+    within: Duration,
+) -> Verdict {
+    let cluster = peers.config.cluster_id;
+    lender.check(key, &peers.machines(), cluster)?;
+    let said = inquiry::ask_all(peers, within).await.into_iter().map(|(_, roll)| roll);
+    let mut rolls = said.chain([peers.own_roll()]);
+    let is_barred = rolls.any(|roll| lender.is_barred_by(&roll, (from, key), cluster));
+    if is_barred { Err(Refusal::SaidToBeBarred) } else { Ok(()) }
+}
+
 impl Peers {
+    pub(super) fn as_lender(&self) -> Lender {
+        Lender {
+            name: self.config.name(self.me).into(),
+            sponsors: self.tls.as_ref().map(|tls| (*tls.sponsors).clone()).unwrap_or_default(),
+            addresses: self.machines().iter().map(|it| it.address.to_string()).collect(),
+        }
+    }
+
+    /// With what it has been told, which it passes on to nobody.
+    fn own_roll(&self) -> Roll {
+        let mut listed = self.machines();
+        for node in self.said_to_be_barred.lock().iter() {
+            listed[usize::from(node.0)].bar = Some(Refusal::SaidToBeBarred);
+        }
+        Roll::of(&listed, false)
+    }
+
     /// The next catalog that is lent to this node.
     pub async fn await_loan(&self) -> Catalog {
         drop(self.loans.subscribe().wait_for(Option::is_some).await);

@@ -192,7 +192,12 @@ impl Peers {
     pub fn trust_catalog(&self, is_current: bool) {
         if !self.table.is_current.swap(is_current, Relaxed) && is_current {
             self.table.has_forgotten.store(false, Relaxed);
+            self.said_to_be_barred.lock().clear();
         }
+    }
+
+    pub(super) fn is_catalog_current(&self) -> bool {
+        self.table.is_current.load(Relaxed)
     }
 
     /// Until the catalog is trusted, a peer also needs a certificate that has not expired.
@@ -228,6 +233,9 @@ impl Peers {
     ) -> Result<(), Refusal> {
         let peer = self.table.get(node).ok_or(Refusal::Unknown)?;
         peer.machine.lock().check(tls::key_in(certificates).as_ref())?;
+        if self.said_to_be_barred.lock().contains(&node) {
+            return Err(Refusal::SaidToBeBarred);
+        }
         match self.table.has_forgotten.load(Relaxed) {
             true => self.check_certificate(certificates, &peer.name),
             false => Ok(()),
@@ -255,10 +263,11 @@ impl Peers {
         }
         self.check_machine(hello.from, certificates)?;
         self.check_build(hello.process)?;
-        if hello.purpose == Purpose::Lend {
-            return Err(Refusal::Listed);
+        match hello.purpose {
+            Purpose::Lend => Err(Refusal::Listed),
+            Purpose::Inquire => Ok(()),
+            _ => self.check_address(hello, &self.table.followed.lock()),
         }
-        self.check_address(hello, &self.table.followed.lock())
     }
 
     pub(super) fn set_machine(&self, node: NodeId, machine: Machine) {

@@ -15,7 +15,7 @@ use tracing::{debug, warn};
 
 use super::handshake::{self, Hello, ProcessId, Purpose, Refusal, Verdict};
 use super::unproven::Unproven;
-use super::{Peers, Route, lending, probe};
+use super::{Peers, Route, inquiry, lending, probe};
 use crate::listener::Listener;
 use crate::tls::Stream;
 
@@ -56,6 +56,7 @@ pub async fn connect(
     address: &str,
     purpose: Purpose,
 ) -> io::Result<(Stream, ProcessId)> {
+    peers.await_first_inquiry().await;
     let (stream, process, verdict) = greet(peers, node, address, purpose).await?;
     match verdict {
         Err(Refusal::Retired) => peers.handle_retirement(),
@@ -65,7 +66,7 @@ pub async fn connect(
     Ok(verdict.map(|()| (stream, process))?)
 }
 
-async fn greet(
+pub async fn greet(
     peers: &Peers,
     node: NodeId,
     address: &str,
@@ -83,6 +84,7 @@ async fn greet(
             Refusal::Uncertified => {
                 "its certificate has expired, and this node has lost its catalog"
             }
+            Refusal::SaidToBeBarred => "another node says that it is revoked or retired",
             _ => "the machine there does not have that node's key",
         };
         io::Error::new(ErrorKind::PermissionDenied, reason)
@@ -162,8 +164,9 @@ pub async fn accept_all(peers: Arc<Peers>, listener: Listener) {
                 }
                 Purpose::Probe => drop(probe::echo(stream, peers.peer(hello.from)).await),
                 Purpose::Lend => {
-                    drop(lending::borrow(&peers, stream).await.inspect_err(turned_away))
+                    drop(lending::borrow(&peers, hello.from, stream).await.inspect_err(turned_away))
                 }
+                Purpose::Inquire => drop(inquiry::answer(&peers, stream).await),
                 Purpose::CallBack => {}
             }
         });
@@ -180,8 +183,12 @@ async fn admit(peers: &Peers, socket: TcpStream) -> io::Result<(Stream, Hello)> 
     let judge = |hello: &Hello| peers.check_caller(hello, &certificates);
     let confirm = async |hello: Hello| match hello.purpose {
         // It will speak for no node.
-        Purpose::Lend => Ok(()),
-        _ => call_back(peers, hello).await,
+        Purpose::Lend | Purpose::Inquire => Ok(()),
+        _ => {
+            peers.await_first_inquiry().await;
+            peers.check_machine(hello.from, &certificates)?;
+            call_back(peers, hello).await
+        }
     };
     let me = (peers.me, peers.process);
     let answer = handshake::answer(&mut stream, me, &peers.config, judge, confirm);

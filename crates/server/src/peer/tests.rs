@@ -2,6 +2,7 @@
 
 mod builds;
 mod connections;
+mod revoked;
 
 use std::ops::Deref;
 use std::time::Duration;
@@ -11,7 +12,6 @@ use tokio::io::AsyncWriteExt;
 use super::admission::Machine;
 use super::handshake::Refusal;
 use super::*;
-use crate::config::tests::example;
 use crate::pool::{Job, Pool};
 use crate::tls::tests::TestAuthority;
 
@@ -151,6 +151,13 @@ impl Drop for End {
     fn drop(&mut self) {
         self.pool.stop();
     }
+}
+
+/// Nothing can listen where its nodes are, until a test opens their ports.
+fn example() -> ClusterConfig {
+    let mut config = crate::config::tests::example();
+    config.listed_mut().for_each(|it| it.address.peer = "127.0.0.1:0".into());
+    config
 }
 
 /// Opens a port for `node`, and notes it in `config`.

@@ -30,6 +30,10 @@ impl TestAuthority {
         self.load(&self.config, node).unwrap()
     }
 
+    pub fn key(&self, node: NodeId) -> PrivateKey {
+        self.keys.key(self.config.name(node)).unwrap()
+    }
+
     /// A machine with a new key, and a certificate for it that is in order.
     pub fn impostor(&self, node: NodeId) -> Tls {
         let (folder, mut config) = (tempfile::tempdir().unwrap(), self.config.clone());
