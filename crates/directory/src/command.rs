@@ -14,8 +14,9 @@ const ADDRESS_BYTES_MAX: usize = 512;
 pub enum Command {
     /// Makes a module the current version of the program that it names.
     Deploy { module: Bytes },
-    /// Says where the machine that now runs a node is to be found.
-    Relocate { node: NodeId, address: Address },
+    /// Says where the machine that now runs a node is to be found. `from` is the peer address that it
+    /// leaves, if it moves by itself within a cluster that stays where it is.
+    Relocate { node: NodeId, address: Address, from: Option<String> },
     /// Invites, enrols, replaces or revokes a machine.
     Machine(MachineChange),
     /// Issues the credentials that are new, and expires or revokes those that are known.
@@ -53,6 +54,7 @@ pub(crate) enum Change {
     Relocate {
         node: NodeId,
         address: Address,
+        from: Option<String>,
     },
     Record(Vec<Credential>),
     Curtail(Credential),
@@ -189,14 +191,14 @@ impl Command {
             Self::RequireProtocol(to) if SPOKEN.contains(to) => Ok(Change::RequireProtocol(to)),
             Self::RequireProtocol(to) => Err(Rejection::UnspokenProtocol(to)),
             Self::UseProtocol(to) => Ok(Change::UseProtocol(to)),
-            Self::Relocate { node, address } => {
+            Self::Relocate { node, address, from } => {
                 let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());
                 if !catalog.placement().has_node(node) {
                     Err(Rejection::NoSuchNode)
                 } else if !fits(&address.peer) || !fits(&address.url) {
                     Err(Rejection::InvalidAddress)
                 } else {
-                    Ok(Change::Relocate { node, address })
+                    Ok(Change::Relocate { node, address, from })
                 }
             }
         }

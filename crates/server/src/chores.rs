@@ -55,7 +55,7 @@ pub fn keep_disk(
         if !joining::logged_peers(&catalog).eq(logged.iter().map(Option::as_ref)) {
             logged = joining::logged_peers(&catalog).map(|it| it.cloned()).collect();
             if let Err(error) = joining::follow_moves(config_folder, cluster, &catalog) {
-                warn!(%error, "cannot note a move in the `catalog` beside cluster.toml; make that folder writable, and restart this node");
+                warn!(%error, "cannot note a move in the `catalog` beside cluster.toml; copy the moved nodes' [[joined]] tables into that file, or this node may not return from an empty disk");
             }
         }
         let unsaved = host.unsaved_landmark.lock().take();
@@ -150,6 +150,9 @@ pub async fn keep_touch(host: &Host) {
             host.peers.follow(&host.node.catalog());
         }
         host.peers.trust_catalog(touch.is_some());
+        if host.peers.repeat_announcements() {
+            host.pool.announce(clock::now());
+        }
         tokio::time::sleep(EVERY).await;
     }
 }

@@ -16,7 +16,7 @@ use crate::clock;
 use crate::host::Host;
 use crate::indexing::Indexers;
 use crate::observe::{Glance, Parent, Wanted};
-use crate::peer::{Channel, Outbox, Rehearsal};
+use crate::peer::{Channel, Outbox, Peers, Rehearsal};
 use crate::wire::{Console, Wire};
 
 const LOOK_FOR_TOUCH_EVERY: Duration = Duration::from_millis(10);
@@ -123,6 +123,10 @@ impl NodeHandle {
 
     pub fn rehearse(&self, rehearsal: &Rehearsal) {
         self.host.peers.rehearse(rehearsal);
+    }
+
+    pub fn peers(&self) -> &Peers {
+        &self.host.peers
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {

@@ -107,6 +107,7 @@ impl Job for Host {
                 (Wire::Certification(message), Some(renewal)) => {
                     renewal.handle_message(self, from, message);
                 }
+                (Wire::ExpectMove { node, address }, _) => self.peers.expect_move(node, address),
                 (Wire::Certification(_) | Wire::Node(_), _) => {}
             }
         }

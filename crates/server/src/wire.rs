@@ -1,5 +1,6 @@
 //! What travels between nodes: the protocol's messages, the console's, the indexers', and certificates.
 
+use hopwire_model::NodeId;
 use hopwire_protocol::Message;
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +14,11 @@ pub enum Wire {
     Console(Console),
     Certification(Certification),
     Indexing(Indexing),
+    /// The operator has given the sender a new peer address for `node`, during an outage of the directory.
+    ExpectMove {
+        node: NodeId,
+        address: String,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

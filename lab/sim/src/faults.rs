@@ -343,7 +343,7 @@ impl Storm {
         let address = Address { url: format!("http://{peer}"), peer };
         world.request(
             self.any_node(world),
-            Request::Command(Command::Relocate { node, address }, FOUNDER),
+            Request::Command(Command::Relocate { node, address, from: None }, FOUNDER),
         );
         world.request(node, Request::Survey);
     }

@@ -25,7 +25,11 @@ pub enum Rule {
     ALenderAgreesOnAddresses,
     ALenderAgreesOnThoseOfBarredMachinesToo,
     ALenderDescendsFromAWelcomeMachine,
-    AListedMachineElsewhereLendsNothing,
+    ALenderMayAgreeOnAFormerAddress,
+    OnlyAMachineThatMovesByItselfKeepsItsFormerAddresses,
+    AnUnloggedMoveHidesFormerAddresses,
+    AListedMachineElsewhereMayLend,
+    ItsOwnCatalogPlacesNoMachine,
     ADirectedCallerMayBeElsewhere,
     NoOtherCallerMayBeElsewhere,
     EditsEndWithTheMove,
@@ -41,6 +45,8 @@ pub enum Rule {
 #[derive(Clone, Copy, Debug)]
 pub struct Admission {
     pub moves: bool,
+    /// How often one machine is moved by itself, through the directory of either side.
+    pub lone_moves: u8,
     pub copies: bool,
     pub emptyings: u8,
     /// Who may be barred. It narrows the search, as symmetry allows.
@@ -53,6 +59,9 @@ enum Site {
     First,
     Second,
     OfTheCopy,
+    /// Where a real machine goes by itself.
+    Apart,
+    ApartInTheCopy,
 }
 
 type Sites = [Option<Site>; NODES];
@@ -69,6 +78,8 @@ struct Catalog {
     nodes: Node,
     barred: Set,
     logged: Sites,
+    /// The sites from which each node has come by itself.
+    former: [Set; NODES],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -91,6 +102,7 @@ pub struct State {
     /// The lineage of each machine that has been barred.
     stolen: [Set; NODES],
     has_moved: bool,
+    lone_moves: u8,
     emptyings: u8,
     has_mixed: bool,
     has_believed_a_thief: bool,
@@ -107,6 +119,7 @@ pub enum Step {
     },
     Empty(Id),
     MoveAll,
+    MoveAlone(Id),
     Copy(Set),
     Call {
         from: Id,
@@ -125,6 +138,11 @@ impl Machine {
         let place = usize::from(node);
         need(node < self.catalog.nodes)?;
         self.overrides[place].or(self.catalog.logged[place]).or(self.file[place])
+    }
+
+    fn is_listed_as_logged(&self, node: Node) -> bool {
+        let place = usize::from(node);
+        self.lists(node) == self.catalog.logged[place].or(self.file[place])
     }
 
     fn bars(&self, node: Node) -> bool {
@@ -200,7 +218,15 @@ impl Admission {
     fn may_lend(&self, lender: &Machine, hearer: &Machine) -> bool {
         let is_excused =
             |node| hearer.bars(node) && !self.keeps(Rule::ALenderAgreesOnThoseOfBarredMachinesToo);
-        let agrees = |node| is_excused(node) || hearer.lists(node) == lender.lists(node);
+        let was_there = |node| {
+            let former = lender.catalog.former[usize::from(node)];
+            self.keeps(Rule::ALenderMayAgreeOnAFormerAddress)
+                && hearer.lists(node).is_some_and(|site| has(former, site as u8))
+                && (lender.is_listed_as_logged(node)
+                    || !self.keeps(Rule::AnUnloggedMoveHidesFormerAddresses))
+        };
+        let agrees =
+            |node| is_excused(node) || hearer.lists(node) == lender.lists(node) || was_there(node);
         self.keeps(Rule::AnUnlistedMachineMayLend)
             && self.is_sponsored(lender.lineage, hearer)
             && ((0..hearer.catalog.nodes).all(agrees)
@@ -219,9 +245,13 @@ impl Admission {
         if listed.is_none() {
             need(self.may_lend(&caller, &hearer))?;
         } else if listed != Some(caller.site) && !may_be_elsewhere {
-            need(!self.keeps(Rule::AListedMachineElsewhereLendsNothing))?;
-            need(caller.catalog.version > hearer.catalog.version)?;
-            need(caller.catalog.logged[place] == Some(caller.site))?;
+            let places_itself = !self.keeps(Rule::ItsOwnCatalogPlacesNoMachine)
+                && caller.catalog.version > hearer.catalog.version
+                && caller.catalog.logged[place] == Some(caller.site);
+            // It says where it really is, whatever its catalog has.
+            caller.overrides[place] = Some(caller.site);
+            let may_lend = self.keeps(Rule::AListedMachineElsewhereMayLend);
+            need(places_itself || (may_lend && self.may_lend(&caller, &hearer)))?;
         } else {
             if listed != Some(caller.site) {
                 hearer.overrides[place] = Some(caller.site);
@@ -230,6 +260,11 @@ impl Admission {
             *state.slot(from) = Some(caller);
             if state.if_current(from).is_some() && !is_logged(from, &caller) {
                 let mut next = Catalog { version: caller.catalog.version + 1, ..caller.catalog };
+                next.former[place] =
+                    match self.keeps(Rule::OnlyAMachineThatMovesByItselfKeepsItsFormerAddresses) {
+                        true => 0,
+                        false => next.logged[place].map_or(0, |it| bit(it as u8)),
+                    };
                 next.logged[place] = Some(caller.site);
                 caller.take(next);
             }
@@ -286,6 +321,26 @@ impl Admission {
                     .flatten()
                     .for_each(|it| it.move_with(all, Site::Second));
             }
+            Step::MoveAlone(id) => {
+                let (mut it, place) = (state.if_current(id)?, usize::from(id.node));
+                let is_settled =
+                    |by: &Machine| (0..by.catalog.nodes).all(|node| by.is_listed_as_logged(node));
+                let may_log = |&(by, ref machine): &(Id, Machine)| {
+                    by != id
+                        && state.if_current(by).is_some()
+                        && is_logged(by, machine)
+                        && is_settled(machine)
+                };
+                let (by, logger) = state.side(id.is_copy).find(may_log)?;
+                let mut next = Catalog { version: it.catalog.version + 1, ..it.catalog };
+                it.site = if id.is_copy { Site::ApartInTheCopy } else { Site::Apart };
+                next.former[place] |= bit(logger.lists(id.node)? as u8);
+                (next.logged[place], it.file[place]) = (Some(it.site), Some(it.site));
+                it.take(next);
+                *state.slot(id) = Some(it);
+                state.slot(by).as_mut()?.take(next);
+                state.lone_moves += 1;
+            }
             Step::Copy(nodes) => {
                 for node in each(nodes) {
                     let mut copy = state.get(Id { is_copy: false, node })?;
@@ -332,7 +387,8 @@ impl Model for Admission {
 
     fn init_states(&self) -> Vec<State> {
         let (site, none) = (Site::First, Sites::default());
-        let catalog = Catalog { version: 0, nodes: FOUNDERS, barred: 0, logged: none };
+        let catalog =
+            Catalog { version: 0, nodes: FOUNDERS, barred: 0, logged: none, former: [0; NODES] };
         let file: Sites = std::array::from_fn(|node| (node < FOUNDERS.into()).then_some(site));
         let founders = std::array::from_fn(|node| {
             let (lineage, first_catalog) = (bit(node as Node), catalog);
@@ -342,7 +398,15 @@ impl Model for Admission {
         });
         let (stolen, has_moved, emptyings, has_mixed, has_believed_a_thief) = Default::default();
         let machines = [founders, [None; NODES]];
-        vec![State { machines, stolen, has_moved, emptyings, has_mixed, has_believed_a_thief }]
+        vec![State {
+            machines,
+            stolen,
+            has_moved,
+            lone_moves: 0,
+            emptyings,
+            has_mixed,
+            has_believed_a_thief,
+        }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -359,6 +423,8 @@ impl Model for Admission {
             let is_too_late = self.moves && state.side(true).next().is_some();
             steps.extend((may_sponsor && !is_too_late).then_some(Step::Join { sponsor: id }));
             steps.extend(ids.clone().map(|to| Step::Call { from: id, to }));
+            let may_move = state.lone_moves < self.lone_moves && !is_moving;
+            steps.extend(may_move.then_some(Step::MoveAlone(id)));
             if !id.is_copy && !is_moving {
                 steps.extend(each(self.leavers & !stays).map(|node| Step::Bar { by: id, node }));
                 steps.extend((0..NODES as Node).map(|thief| Step::Pose { thief, to: id }));
@@ -399,15 +465,23 @@ mod tests {
     use super::*;
     use crate::explore::{assert_breaks, assert_sound};
 
-    const LOSSES: Admission =
-        Admission { moves: false, copies: false, emptyings: 3, leavers: 0b1111, without: None };
+    const LOSSES: Admission = Admission {
+        moves: false,
+        lone_moves: 0,
+        copies: false,
+        emptyings: 3,
+        leavers: 0b1111,
+        without: None,
+    };
     const MOVE: Admission = Admission { moves: true, ..LOSSES };
     const COPY: Admission = Admission { copies: true, emptyings: 1, leavers: 0b0010, ..LOSSES };
     const BOTH: Admission = Admission { moves: true, emptyings: 0, leavers: 0, ..COPY };
+    const LONE: Admission = Admission { lone_moves: 2, emptyings: 1, ..LOSSES };
+    const LONE_AND_COPY: Admission = Admission { lone_moves: 1, emptyings: 0, leavers: 0, ..COPY };
 
     #[test]
     fn real_nodes_find_each_other_and_hear_no_copy() {
-        [LOSSES, MOVE, COPY, BOTH].into_iter().for_each(assert_sound);
+        [LOSSES, MOVE, COPY, BOTH, LONE, LONE_AND_COPY].into_iter().for_each(assert_sound);
     }
 
     #[test]
@@ -417,7 +491,11 @@ mod tests {
             (Rule::ALenderAgreesOnAddresses, COPY, APART),
             (Rule::ALenderAgreesOnThoseOfBarredMachinesToo, COPY, APART),
             (Rule::ALenderDescendsFromAWelcomeMachine, LOSSES, SHUT_OUT),
-            (Rule::AListedMachineElsewhereLendsNothing, COPY, APART),
+            (Rule::ALenderMayAgreeOnAFormerAddress, LONE, HEALS),
+            (Rule::OnlyAMachineThatMovesByItselfKeepsItsFormerAddresses, LONE_AND_COPY, APART),
+            (Rule::AnUnloggedMoveHidesFormerAddresses, LONE_AND_COPY, APART),
+            (Rule::AListedMachineElsewhereMayLend, LONE, HEALS),
+            (Rule::ItsOwnCatalogPlacesNoMachine, COPY, APART),
             (Rule::ADirectedCallerMayBeElsewhere, MOVE, HEALS),
             (Rule::NoOtherCallerMayBeElsewhere, COPY, APART),
             (Rule::EditsEndWithTheMove, BOTH, APART),

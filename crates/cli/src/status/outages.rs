@@ -46,6 +46,7 @@ fn advise(outages: &[Outage]) {
     let needed = BTreeSet::from_iter(outages.iter().flat_map(|it| &it.needs));
     if !needed.is_empty() {
         say!("Start those nodes again.");
+        say!("If one now runs at another address, give that to `PUT /v1/members/NAME`.");
     }
     if outages.iter().any(|it| it.at_risk) {
         say!("Keep every disk of those groups: one may hold the only copy of a transaction.");

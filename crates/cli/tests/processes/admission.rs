@@ -5,7 +5,7 @@ use std::path::Path;
 
 use hopwire_client::Client;
 use hopwire_local::{ClusterFolder, PortPair, Shape};
-use hopwire_server::config::{ClusterConfig, NodeConfig};
+use hopwire_server::config::{ClusterConfig, NodeAddress, NodeConfig};
 
 use crate::harness::{
     Background, TestCluster, committed, copy_dir, eventually, hopwire, packed, run,
@@ -33,7 +33,8 @@ async fn pay_and_audit(ledger: &Ledger, node: &Client) {
 }
 
 async fn retire(client: &Client, name: &str) {
-    client.drain(name, false).await.unwrap();
+    // It is refused while an heir is slow to answer.
+    eventually("a drain to begin", async || client.drain(name, false).await.ok()).await;
     eventually("a node to be retired", async || {
         client.nodes().await.ok()?.nodes.iter().all(|it| it.name != name).then_some(())
     })
@@ -218,6 +219,11 @@ async fn await_all_at(cluster: &TestCluster, prefix: &str) {
 
 /// Gives a stopped machine's new address to its own file, and to the directory.
 async fn relocate(machine: &NewMachine, host: &str, through: &Client) {
+    let address = edit_own_host(machine, host);
+    through.relocate(machine.name, &address.peer, &address.url).await.unwrap();
+}
+
+fn edit_own_host(machine: &NewMachine, host: &str) -> NodeAddress {
     let mut address = None;
     edit_nodes(&machine.folder, |node| {
         if node.name == machine.name {
@@ -225,8 +231,7 @@ async fn relocate(machine: &NewMachine, host: &str, through: &Client) {
             address = Some(node.address.clone());
         }
     });
-    let address = address.unwrap();
-    through.relocate(machine.name, &address.peer, &address.url).await.unwrap();
+    address.unwrap()
 }
 
 #[tokio::test]
@@ -294,9 +299,9 @@ async fn an_emptied_node_returns_after_the_only_peer_that_it_first_knew_has_move
     relocate(&machines[0], "127.0.0.9", &client).await;
     let _moved = start_all(&machines[..1]);
     machines[0].ready(&cluster).await;
-    eventually("the move to be kept", async || fs::read(&kept).ok().filter(|it| *it != first))
-        .await;
     drop(processes.remove(0));
+    // As if it had been down since before the move, or could not write to that folder.
+    fs::write(kept, first).unwrap();
     fs::remove_dir_all(machines[1].folder.join("disk")).unwrap();
     let _emptied = start_all(&machines[1..2]);
     pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
@@ -333,4 +338,40 @@ async fn an_emptied_node_is_told_of_a_revocation_before_it_starts() {
         eventually("it to start", before).await.contains("said to be revoked").then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_directory_that_waits_for_a_node_can_be_given_its_new_address() {
+    let (cluster, ledger) = start().await;
+    let (machines, processes) = outlive_two_founders(&cluster).await;
+    let client = cluster.client_of("east-1");
+    let client = client.as_of(client.catalog_version().await.unwrap());
+    // The mover is the last to stop, so nobody takes its vote.
+    cluster.kill_all();
+    drop(processes);
+    let address = edit_own_host(&machines[1], "127.0.0.9");
+    cluster.restart("east-1").unwrap();
+    let _processes = start_all(&machines);
+    client.relocate(machines[1].name, &address.peer, &address.url).await.unwrap();
+    pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
+}
+
+#[tokio::test]
+async fn a_node_returns_although_every_peer_moved_while_it_was_away() {
+    let (cluster, ledger) = start().await;
+    let (machines, mut processes) = outlive_two_founders(&cluster).await;
+    let (disk, old) = (cluster.folder().data_dir("east-1"), tempfile::tempdir().unwrap());
+    cluster.while_paused(&["east-1".into()], async { copy_dir(&disk, old.path()) }).await;
+    let client = cluster.client_of("east-1");
+    for machine in &machines {
+        drop(processes.remove(0));
+        relocate(machine, "127.0.0.9", &client).await;
+        processes.push(Background::start(&mut machine.command("node")));
+        machine.ready(&cluster).await;
+    }
+    cluster.kill_all();
+    fs::remove_dir_all(&disk).unwrap();
+    copy_dir(old.path(), &disk);
+    cluster.restart("east-1").unwrap();
+    pay_and_audit(&ledger, &client).await;
 }

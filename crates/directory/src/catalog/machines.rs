@@ -5,14 +5,16 @@ use std::fmt;
 use std::str::FromStr;
 
 use bytes::Bytes;
-use hopwire_model::{Digest, GroupId, NodeId, Standing, Time};
+use hopwire_model::{Digest, GroupId, NodeId, Placement, ReplicaSet, Standing, Time};
 use serde::{Deserialize, Serialize};
 
-use super::Setting;
+use super::{Setting, set};
 use crate::{Address, Catalog, CatalogVersion, Rejection};
 
 /// That have not expired. They travel with every version of the catalog.
 pub const INVITATIONS_MAX: usize = 1_000;
+/// For each node.
+const FORMER_PEERS_MAX: usize = 16;
 
 /// A SubjectPublicKeyInfo, in DER.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +45,9 @@ pub enum MachineChange {
 pub(super) struct Machines {
     /// A founding machine is not listed until something happens to it.
     by_node: BTreeMap<NodeId, Setting<Machine>>,
+    former_peers: BTreeMap<NodeId, Vec<String>>,
+    /// What the directory has been ordered to since it was last at rest. Any of them may be its voters.
+    unconfirmed: Vec<ReplicaSet>,
     invitations: BTreeMap<Digest, Invitation>,
     /// Invitations that had expired by this time are forgotten, and cannot come back.
     forgotten_through: Time,
@@ -60,6 +65,17 @@ struct Invitation {
     issuer: Digest,
     expires: Time,
     is_spent: bool,
+}
+
+impl Machines {
+    pub fn note_orders(&mut self, before: &Placement, after: &Placement) {
+        let [before, after] = [before, after].map(|it| it.replicas(GroupId::Directory));
+        if !after.is_moving() {
+            self.unconfirmed.clear();
+        } else if !self.unconfirmed.contains(&before.wanted) {
+            self.unconfirmed.push(before.wanted);
+        }
+    }
 }
 
 impl Catalog {
@@ -88,6 +104,33 @@ impl Catalog {
     pub fn enrolled_by(&self, claim: &Digest) -> Option<NodeId> {
         let mut machines = self.listing.machines.by_node.iter();
         machines.find(|(_, it)| it.value.claim == Some(*claim)).map(|(&node, _)| node)
+    }
+
+    /// The peer addresses from which `node` has come by itself, the latest first. Any other move clears
+    /// them, since a copy of the cluster begins with such a move.
+    pub fn former_peers(&self, node: NodeId) -> &[String] {
+        self.listing.machines.former_peers.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    pub(super) fn relocate(
+        &mut self,
+        node: NodeId,
+        (from, to): (Option<String>, Address),
+        seen: CatalogVersion,
+    ) -> Result<(), Rejection> {
+        let stays = self.address(node).is_some_and(|it| it.peer == to.peer);
+        let listing = &mut self.listing;
+        set(&mut listing.addresses, node, (to, seen), &mut listing.version, "that node's address")?;
+        match from {
+            _ if stays => {}
+            None => _ = listing.machines.former_peers.remove(&node),
+            Some(from) => {
+                let former = listing.machines.former_peers.entry(node).or_default();
+                former.insert(0, from);
+                former.truncate(FORMER_PEERS_MAX);
+            }
+        }
+        Ok(())
     }
 
     pub fn check_invitation(&self, hash: &Digest, time: Time) -> Result<(), Rejection> {
@@ -172,7 +215,8 @@ impl Catalog {
     /// Only the directory can let a machine in, so it could never mend the loss of its majority.
     fn check_directory_survives(&self, without: NodeId) -> Result<(), Rejection> {
         let directory = self.placement().replicas(GroupId::Directory);
-        let survives = [directory.serving, directory.wanted].iter().all(|replicas| {
+        let mut possible = self.listing.machines.unconfirmed.iter().chain([&directory.wanted]);
+        let survives = possible.all(|replicas| {
             let left = replicas.nodes().filter(|&node| node != without && !self.is_revoked(node));
             2 * left.count() > replicas.len()
         });
@@ -211,6 +255,8 @@ impl FromStr for PublicKey {
 
 #[cfg(test)]
 mod tests {
+    use hopwire_model::{Reason, Step};
+
     use super::*;
     use crate::Credential;
     use crate::credentials::tests::credential;
@@ -315,6 +361,38 @@ mod tests {
         for replicas in map.groups_on(new).map(|group| map.replicas(group)) {
             assert!(replicas.wanted.on(old).is_none() && replicas.serves(old));
         }
+    }
+
+    #[test]
+    fn former_addresses_outlast_a_repeat_but_no_move_that_may_be_a_copys() {
+        let (mut catalog, node) = (Catalog::example(), NodeId(4));
+        let mut former_after = |from: Option<&str>, to| {
+            catalog
+                .relocate(node, (from.map(Into::into), machine(to).0), catalog.version())
+                .unwrap();
+            catalog.former_peers(node).concat()
+        };
+        assert_eq!(former_after(Some("a"), "b"), "a");
+        assert_eq!(former_after(Some("b"), "c"), "ba");
+        assert_eq!(former_after(None, "c"), "ba");
+        assert_eq!(former_after(None, "d"), "");
+    }
+
+    #[test]
+    fn the_directory_keeps_a_majority_of_an_order_that_was_overtaken() {
+        let map = Placement::even(9, 3, 1, Default::default()).unwrap().with_small_directory(true);
+        let (group, mut catalog) = (GroupId::Directory, Catalog::new(map.clone().into()));
+        let members = Vec::from_iter(map.replicas(group).nodes());
+        let free = Vec::from_iter(map.nodes().filter(|it| !members.contains(it)));
+        for (after, nodes) in (1..).zip([vec![members[0], free[0], free[1]], members.clone()]) {
+            let (leader, reason) = (members[0], Reason::Safety);
+            catalog.take_step(Step::Order { group, after, nodes, leader, reason }).unwrap();
+        }
+        let revoke = |catalog: &mut _, node| apply(catalog, MachineChange::Revoke { node }, 0);
+        revoke(&mut catalog, free[0]).unwrap();
+        assert_eq!(revoke(&mut catalog, free[1]), Err(Rejection::StrandsDirectory));
+        catalog.take_step(Step::Confirm { group, epoch: 3 }).unwrap();
+        revoke(&mut catalog, free[1]).unwrap();
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use hopwire_directory::{Catalog, Vouched};
-use hopwire_model::{StoredBytes, Time};
+use hopwire_model::{NodeId, StoredBytes, Time};
 use hopwire_node::{Request, Threshold};
 use hopwire_protocol::{Answer, Status};
 use tokio::sync::mpsc;
@@ -75,6 +75,11 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Replaces the faults that the node rehearses.
     fn rehearse(&self, rehearsal: &Rehearsal);
+
+    /// Has this node and its peers hear `node` at a new peer address, until the directory runs.
+    fn announce_move(&self, node: NodeId, address: String);
+
+    fn is_every_move_logged(&self) -> bool;
 }
 
 impl Backend for NodeHandle {
@@ -141,5 +146,13 @@ impl Backend for NodeHandle {
 
     fn rehearse(&self, rehearsal: &Rehearsal) {
         self.rehearse(rehearsal);
+    }
+
+    fn announce_move(&self, node: NodeId, address: String) {
+        self.peers().announce_move(node, address);
+    }
+
+    fn is_every_move_logged(&self) -> bool {
+        self.peers().is_every_move_logged()
     }
 }

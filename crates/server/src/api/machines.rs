@@ -12,6 +12,7 @@ use hopwire_node::Request;
 use http::HeaderMap;
 use http::request::Parts;
 use serde::{Deserialize, Serialize};
+use tracing::info;
 use utoipa::ToSchema;
 
 use super::input::{self, InPath};
@@ -120,6 +121,9 @@ async fn enrol(api: &Api, head: &Parts, body: Body) -> Reply {
 }
 
 /// Tells every node that a node's machine, with its disk, has other addresses.
+///
+/// The directory may be waiting for that very node. A node that cannot reach the directory therefore answers
+/// `unreachable`, but it and its peers listen for the machine there, which then saves the move itself.
 #[utoipa::path(
     put, path = "/v1/members/{name}", tag = "cluster",
     params(("name" = String, Path, example = "east-1"), input::Seen), request_body = NodeAddress,
@@ -134,8 +138,18 @@ pub async fn relocate(
     let moved: NodeAddress = json(body).await?;
     let node = node_named(&api.node.catalog(), &name)?;
     api.config.check_address(&moved).map_err(|error| Code::InvalidAddress.because(error))?;
-    let address = moved.clone().into();
-    catalog::replace(&api, &headers, Command::Relocate { node, address }).await?;
+    if !access::is_in_touch(&api) {
+        info!("expects node {name} at {:?}", moved.peer);
+        api.node.announce_move(node, moved.peer);
+        let why = format!(
+            "the directory cannot be reached, but this node and its peers will now hear {name} at \
+             that address; start it there, and send this again to a node that has not moved"
+        );
+        return Err(Code::Unreachable.because(why).at(None));
+    }
+    let (address, stays) = (moved.clone().into(), api.node.is_every_move_logged());
+    let from = stays.then(|| api.address(&api.node.catalog(), node).peer);
+    catalog::replace(&api, &headers, Command::Relocate { node, address, from }).await?;
     ok(&moved)
 }
 
@@ -153,7 +167,7 @@ pub async fn log_own_address(api: Arc<Api>) {
         if outdated.peer == own.peer || api.address(&catalog, node) != outdated {
             return;
         }
-        let command = Command::Relocate { node, address: own.clone().into() };
+        let command = Command::Relocate { node, address: own.clone().into(), from: None };
         let (token, seen) = (Digest::default(), catalog.version());
         api.node.ask(Request::Replace { command, token, seen }).await;
         tokio::time::sleep(LOOK_EVERY).await;

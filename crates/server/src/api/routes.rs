@@ -61,7 +61,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/v1/catalog", Operators, catalog::version),
         route(Method::POST, "/v1/programs", Operators, catalog::deploy),
         route(Method::POST, "/v1/modules/{hash}/rollback", Operators, catalog::roll_back),
-        route(Method::PUT, "/v1/members/{name}", Operators, machines::relocate),
+        route(Method::PUT, "/v1/members/{name}", Diagnosis, machines::relocate),
         route(Method::PUT, "/v1/members/{name}/machine", Operators, machines::replace),
         route(Method::DELETE, "/v1/members/{name}/machine", Operators, machines::revoke_machine),
         route(Method::POST, "/v1/invitations", Operators, machines::invite),
@@ -123,7 +123,9 @@ fn route<T: 'static>(
         let addressed = Addressed::of(&parts);
         let mut answer = match rule.enforce(&api, &mut parts).await {
             Ok(()) => {
-                let span = (rule == Rule::Operators).then(|| security_log::span(&api, &parts));
+                let is_command = rule == Rule::Diagnosis && !parts.method.is_safe();
+                let span = (rule == Rule::Operators || is_command)
+                    .then(|| security_log::span(&api, &parts));
                 let reader = rule.reader(&parts);
                 let request = Request::from_parts(parts, body.unwrap_or_default());
                 let answer = handler.call(request, api.clone());

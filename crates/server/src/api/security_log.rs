@@ -77,7 +77,7 @@ impl Changes {
                 vec![format!("deployed module {}", Digest::of(module))]
             }
             Command::RollBack { to, .. } => vec![format!("rolled back to module {to}")],
-            Command::Relocate { node, address } => {
+            Command::Relocate { node, address, .. } => {
                 let name = before.placement().name(*node);
                 vec![format!("moved node {name} to {:?} and {:?}", address.peer, address.url)]
             }

@@ -150,6 +150,12 @@ impl Backend for TestNode {
     }
 
     fn rehearse(&self, _: &Rehearsal) {}
+
+    fn announce_move(&self, _: NodeId, _: String) {}
+
+    fn is_every_move_logged(&self) -> bool {
+        true
+    }
 }
 
 fn status_without_replicas(node: NodeId) -> Status {

@@ -5,7 +5,7 @@
 //!
 //! The operator's word and the move itself do not come at one instant. In between, a node is *expected* at a
 //! second address: it is not dialled there, but is heard if it calls from there. Only this node's own file and
-//! disk supply such an address, so a copy cannot claim one.
+//! disk, the operator and peers that it hears already supply such an address, so a copy cannot claim one.
 
 use std::collections::BTreeMap;
 
@@ -30,6 +30,8 @@ pub struct Edits {
     overrides: BTreeMap<NodeId, Override>,
     /// Moves that are in this node's log of the directory, and were not in its catalog at the start.
     uncached: Vec<(NodeId, Override)>,
+    /// Moves that the operator has asked for while the directory could not be reached.
+    announced: BTreeMap<NodeId, Override>,
 }
 
 #[derive(Debug)]
@@ -78,6 +80,14 @@ impl Edits {
         self.uncached.push((node, Override { address, instead_of: logged(node, catalog) }));
     }
 
+    pub fn note_announced_move(&mut self, node: NodeId, address: String, catalog: &Catalog) {
+        self.announced.insert(node, Override { address, instead_of: logged(node, catalog) });
+    }
+
+    pub fn forget_announced_moves(&mut self) {
+        self.announced.clear();
+    }
+
     /// Whether `address` is one end of a move of `node` that the operator has begun.
     pub fn expects(
         &self,
@@ -87,10 +97,10 @@ impl Edits {
         catalog: &Catalog,
     ) -> bool {
         let former = self.saved.former.get(&node);
-        let mut uncached = self.uncached.iter().filter(|(it, _)| *it == node);
+        let uncached = self.uncached.iter().filter(|(it, _)| *it == node).map(|(_, it)| it);
+        let mut unlogged = uncached.chain(self.announced.get(&node));
         former.is_some_and(|it| it == address || is_in_file(node, address, config))
-            || uncached
-                .any(|(_, it)| it.address == address && it.instead_of == logged(node, catalog))
+            || unlogged.any(|it| it.address == address && it.instead_of == logged(node, catalog))
     }
 
     /// Once a node has arrived where the file says, whatever runs at its former address is a copy.

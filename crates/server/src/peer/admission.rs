@@ -4,8 +4,9 @@
 //! them.** A copy of a node has the same secret, key and disk, so only its address tells it apart.
 //! The list follows the catalog and `cluster.toml`, and a caller can add to it in two ways:
 //!
-//! - A machine that joined later than the catalog may *lend* a newer one, and say nothing else. It must
-//!   descend from a listed machine, and agree on where every listed machine is.
+//! - A machine that joined or moved later than the catalog may *lend* a newer one, and say nothing else.
+//!   It must descend from a listed machine, and agree on where every listed machine is, or was before
+//!   it moved by itself.
 //! - A machine that `cluster.toml` does not name may be at a new address if it is *directed*: the
 //!   operator has moved the called node too, and has given the caller that node's new address. A copy
 //!   knows the real nodes only at the addresses that it was copied with.
@@ -40,8 +41,8 @@ pub struct Lender {
     /// The name in its certificate.
     pub name: String,
     pub sponsors: Sponsors,
-    /// Where it lists each node, by id.
-    pub addresses: Vec<String>,
+    /// By id: where it lists each node, and then from where that one has come by itself.
+    pub addresses: Vec<Vec<String>>,
 }
 
 /// What one node tells another of the machines that it lists.
@@ -109,10 +110,15 @@ impl Lender {
     ) -> Verdict {
         key.map_or(Ok(()), |key| self.check_descent(key, listed, cluster))?;
         // Barred machines count, since a copy may be made of those alone.
-        let mut claimed = self.addresses.iter().map(String::as_str);
-        let is_disputed = |it: &&Machine| claimed.next() != Some(&it.address);
-        let disputed = listed.iter().find(is_disputed);
-        disputed.map_or(Ok(()), |it| Err(Refusal::Disputed(it.address.to_string())))
+        let mut nodes = (0..).map(NodeId).zip(listed);
+        let disputed = nodes.find(|(node, it)| !self.agrees(*node, &it.address));
+        disputed.map_or(Ok(()), |(_, it)| Err(Refusal::Disputed(it.address.to_string())))
+    }
+
+    pub fn agrees(&self, node: NodeId, address: &str) -> bool {
+        self.addresses
+            .get(usize::from(node.0))
+            .is_some_and(|all| all.iter().any(|it| it == address))
     }
 
     fn check_descent(&self, key: &PublicKey, listed: &[Machine], cluster: ClusterId) -> Verdict {
@@ -148,7 +154,7 @@ mod tests {
         let sponsors = line.windows(2).fold(Sponsors::default(), |sponsors, pair| {
             sponsors.extended(pair[0], &pair[1].public(), cluster).unwrap()
         });
-        Lender { name: "lender".into(), sponsors, addresses: vec!["here:1".into(); 3] }
+        Lender { name: "lender".into(), sponsors, addresses: vec![vec!["here:1".into()]; 3] }
     }
 
     fn keys<const N: usize>() -> [PrivateKey; N] {
@@ -189,7 +195,7 @@ mod tests {
     #[should_panic(expected = "it takes the copy's catalog")]
     fn a_copy_of_unlisted_machines_alone_lends_nothing() {
         let [founder, joined] = keys();
-        let addresses = ["here:1", "copy:1"].map(String::from).into();
+        let addresses = ["here:1", "copy:1"].map(|it| vec![it.into()]).into();
         let copy = Lender { addresses, ..lender(&[&founder, &joined], CLUSTER) };
         let verdict = copy.check(Some(&joined.public()), &[machine(&founder, None)], CLUSTER);
         assert!(verdict.is_err(), "it takes the copy's catalog");

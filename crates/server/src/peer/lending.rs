@@ -1,7 +1,7 @@
-//! Carries a catalog to a node whose own is too old to list the lender.
+//! Carries a catalog to a node whose own is too old to list the lender where it is.
 //!
 //! Such a node may list nobody that still runs, or only nodes as old as itself, and so cannot ask. Each node
-//! that joined therefore calls the older nodes that it has no connection to, in turn.
+//! that joined or moved therefore calls those that it has no connection to, in turn.
 
 use std::io;
 use std::sync::Arc;
@@ -18,24 +18,24 @@ use super::handshake::{self, LIST_BYTES_MAX, Purpose, Refusal, Verdict};
 use super::inquiry::{self, INQUIRY_TIMEOUT};
 use super::opening::{self, HANDSHAKE_TIMEOUT};
 use super::{Channel, Peers, Route};
+use crate::config::NodeConfig;
 use crate::frame;
 use crate::tls::{self, Stream};
 
 const OFFER_EVERY: Duration = Duration::from_secs(1);
 
 pub async fn offer_forever(peers: Arc<Peers>) {
-    let has_joined = usize::from(peers.me.0) >= peers.config.nodes.len();
     let is_unconnected = |&node: &NodeId| {
         peers.link(Route { node, channel: Channel::Main }).outlet.lock().connections() == 0
     };
-    if !has_joined {
-        return;
-    }
-    let mut last = NodeId(rand::random_range(0..peers.me.0));
+    let mut last = NodeId(rand::random_range(0..=peers.me.0));
     loop {
         sleep(OFFER_EVERY).await;
-        let older = peers.others().filter(|&node| node < peers.me).filter(is_unconnected);
-        let Some(node) = older.min_by_key(|&node| (node <= last, node)) else { continue };
+        if peers.catalog().address(peers.me).is_none() {
+            continue;
+        }
+        let unconnected = peers.others().filter(is_unconnected);
+        let Some(node) = unconnected.min_by_key(|&node| (node <= last, node)) else { continue };
         last = node;
         if let Err(cause) = offer(&peers, node).await {
             debug!(node = peers.peer(node).name, %cause, "a node took no catalog");
@@ -74,7 +74,7 @@ pub async fn borrow(peers: &Arc<Peers>, from: NodeId, mut stream: Stream) -> io:
         return Err(Refusal::Revoked.into());
     }
     let catalog: Catalog = frame::decode(&bytes)?;
-    info!(node = lender.name, "was lent a catalog by a node that has joined");
+    info!(node = lender.name, "was lent a catalog by a node that has joined or moved");
     peers.loans.send_replace(Some(catalog));
     Ok(())
 }
@@ -86,7 +86,16 @@ pub async fn judge(
     within: Duration,
 ) -> Verdict {
     let cluster = peers.config.cluster_id;
-    lender.check(key, &peers.machines(), cluster)?;
+    let mut listed = peers.machines();
+    // An empty disk cannot tell whether its file or its first catalog has the later word.
+    for NodeConfig { id, address, .. } in peers.config.listed().filter(|_| peers.has_forgotten()) {
+        if let Some(machine) = listed.get_mut(usize::from(id.0))
+            && lender.agrees(*id, &address.peer)
+        {
+            machine.address = address.peer.as_str().into();
+        }
+    }
+    lender.check(key, &listed, cluster)?;
     let said = inquiry::ask_all(peers, within).await.into_iter().map(|(_, roll)| roll);
     let mut rolls = said.chain([peers.own_roll()]);
     let is_barred = rolls.any(|roll| lender.is_barred_by(&roll, (from, key), cluster));
@@ -98,7 +107,7 @@ impl Peers {
         Lender {
             name: self.config.name(self.me).into(),
             sponsors: self.tls.as_ref().map(|tls| (*tls.sponsors).clone()).unwrap_or_default(),
-            addresses: self.machines().iter().map(|it| it.address.to_string()).collect(),
+            addresses: self.addresses_past_and_present(),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Who the peers are: the table follows the catalog and the operator's edits, and connections follow the table.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
@@ -12,11 +13,12 @@ use rustls::pki_types::CertificateDer;
 use tokio::sync::{Notify, watch};
 use tracing::info;
 
-use super::Peers;
 use super::admission::Machine;
 use super::handshake::{Hello, ProcessId, Purpose, Refusal, Verdict};
 use super::link::Link;
+use super::{Channel, Peers};
 use crate::config::{Edits, FileAddresses};
+use crate::wire::Wire;
 use crate::{clock, tls};
 
 pub struct Peer {
@@ -53,6 +55,8 @@ pub struct Table {
 struct Followed {
     catalog: Arc<Catalog>,
     edits: Edits,
+    /// The moves of which this node is to tell its peers, until the directory runs.
+    announced: BTreeMap<NodeId, String>,
 }
 
 impl Table {
@@ -60,7 +64,7 @@ impl Table {
         Self {
             peers: (0..NODES_MAX).map(|_| OnceLock::new()).collect(),
             count: AtomicUsize::new(0),
-            followed: Mutex::new(Followed { catalog, edits }),
+            followed: Mutex::new(Followed { catalog, edits, announced: BTreeMap::new() }),
             is_current: AtomicBool::new(false),
             has_forgotten: AtomicBool::new(false),
             retirement: Notify::new(),
@@ -101,15 +105,60 @@ impl Peers {
     }
 
     pub(super) fn note_heard(&self, node: NodeId, address: &str) {
-        let Followed { catalog, edits } = &mut *self.table.followed.lock();
+        let Followed { catalog, edits, .. } = &mut *self.table.followed.lock();
         edits.note_heard(node, address, &self.config, catalog);
     }
 
-    fn check_address(&self, hello: &Hello, Followed { catalog, edits }: &Followed) -> Verdict {
+    fn check_address(&self, hello: &Hello, Followed { catalog, edits, .. }: &Followed) -> Verdict {
         if edits.expects(hello.from, &hello.address, &self.config, catalog) {
             return Ok(());
         }
         self.peer(hello.from).machine.lock().check_address(&hello.address, hello.is_directed)
+    }
+
+    /// The operator has told this node of a move that the directory cannot log now.
+    pub fn announce_move(&self, node: NodeId, address: String) {
+        self.table.followed.lock().announced.insert(node, address.clone());
+        self.expect_move(node, address);
+    }
+
+    pub fn expect_move(&self, node: NodeId, address: String) {
+        let Followed { catalog, edits, .. } = &mut *self.table.followed.lock();
+        if !self.is_catalog_current() {
+            edits.note_announced_move(node, address, catalog);
+        }
+    }
+
+    /// Any peer may have only just started. Says whether there was something to tell.
+    pub fn repeat_announcements(&self) -> bool {
+        let announced = self.table.followed.lock().announced.clone();
+        for (&node, address) in &announced {
+            let message = Wire::ExpectMove { node, address: address.clone() };
+            self.others().for_each(|to| self.send(to, Channel::Main, &message, clock::now()));
+        }
+        !announced.is_empty()
+    }
+
+    /// Whether this node runs, and hears every other, where the directory or else the file says.
+    pub fn is_every_move_logged(&self) -> bool {
+        let Followed { catalog, edits, .. } = &*self.table.followed.lock();
+        let logged = |node| self.config.address_in(catalog, node).peer;
+        logged(self.me) == self.config.address(self.me).peer
+            && self.others().all(|it| logged(it) == edits.address(it, &self.config, catalog))
+    }
+
+    /// By node. One that is not where the directory says has not come there by itself.
+    pub(super) fn addresses_past_and_present(&self) -> Vec<Vec<String>> {
+        let Followed { catalog, edits, .. } = &*self.table.followed.lock();
+        let of = |node| {
+            let present = match node == self.me {
+                true => self.config.address(node).peer.clone(),
+                false => edits.address(node, &self.config, catalog),
+            };
+            let is_logged = catalog.address(node).is_some_and(|it| it.peer == present);
+            [&[present][..], if is_logged { catalog.former_peers(node) } else { &[] }].concat()
+        };
+        catalog.placement().node_ids().map(of).collect()
     }
 
     pub(super) fn is_directed_to(&self, node: NodeId) -> bool {
@@ -118,7 +167,7 @@ impl Peers {
 
     /// What the next start is to compare `cluster.toml` with.
     pub fn settle_edits(&self) -> FileAddresses {
-        let Followed { catalog, edits } = &mut *self.table.followed.lock();
+        let Followed { catalog, edits, .. } = &mut *self.table.followed.lock();
         if self.table.is_current.load(Relaxed) {
             edits.settle(self.me, &self.config, catalog);
         }
@@ -135,7 +184,7 @@ impl Peers {
         nodes.map(|node| self.peer(node).machine.lock().clone()).collect()
     }
 
-    fn list_machines(&self, Followed { catalog, edits }: &Followed) {
+    fn list_machines(&self, Followed { catalog, edits, .. }: &Followed) {
         let (is_news, map) = (self.table.len() > 0, catalog.placement());
         for node in map.node_ids() {
             let machine = Machine::of(node, &self.config, catalog, edits);
@@ -194,6 +243,11 @@ impl Peers {
             self.table.has_forgotten.store(false, Relaxed);
             self.said_to_be_barred.lock().clear();
         }
+        if is_current {
+            let Followed { edits, announced, .. } = &mut *self.table.followed.lock();
+            announced.clear();
+            edits.forget_announced_moves();
+        }
     }
 
     pub(super) fn is_catalog_current(&self) -> bool {
@@ -203,6 +257,10 @@ impl Peers {
     /// Until the catalog is trusted, a peer also needs a certificate that has not expired.
     pub fn note_lost_catalog(&self) {
         self.table.has_forgotten.store(true, Relaxed);
+    }
+
+    pub(super) fn has_forgotten(&self) -> bool {
+        self.table.has_forgotten.load(Relaxed)
     }
 
     /// Returns once the catalog or a peer has said that this node is retired.
@@ -236,7 +294,7 @@ impl Peers {
         if self.said_to_be_barred.lock().contains(&node) {
             return Err(Refusal::SaidToBeBarred);
         }
-        match self.table.has_forgotten.load(Relaxed) {
+        match self.has_forgotten() {
             true => self.check_certificate(certificates, &peer.name),
             false => Ok(()),
         }
@@ -263,10 +321,11 @@ impl Peers {
         }
         self.check_machine(hello.from, certificates)?;
         self.check_build(hello.process)?;
+        let at_address = self.check_address(hello, &self.table.followed.lock());
         match hello.purpose {
-            Purpose::Lend => Err(Refusal::Listed),
-            Purpose::Inquire => Ok(()),
-            _ => self.check_address(hello, &self.table.followed.lock()),
+            Purpose::Lend if at_address.is_ok() => Err(Refusal::Listed),
+            Purpose::Lend | Purpose::Inquire => Ok(()),
+            _ => at_address,
         }
     }
 

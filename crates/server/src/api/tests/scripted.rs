@@ -93,4 +93,10 @@ impl Backend for ScriptedNode {
     }
 
     fn rehearse(&self, _: &Rehearsal) {}
+
+    fn announce_move(&self, _: NodeId, _: String) {}
+
+    fn is_every_move_logged(&self) -> bool {
+        true
+    }
 }
