@@ -1,32 +1,37 @@
-# After one move, an emptied node refuses every peer and every loan
+# After one move, an emptied node refused every peer and every loan
 
-**Partly fixed.** Found by the tester of [whom a node hears](whom-a-node-hears.md), on real processes.
+**Fixed for a machine that moves by itself.** Found by the tester of [whom a node hears](whom-a-node-hears.md), on real processes. That change had caused it.
+A tester of the operator's tools then showed that the first fix did nothing under the Debian package, whose `/etc/hopwire` is read-only.
 
-**A regression:** 2 of 2. The build before passes 2 of 2, and the control passes.
+**How it showed.** The founders have been drained. east-2 moves as docs/machines.md says. At any later time west-2 comes back with an empty disk. It was not ready in 60 s, nor after another restart.
+A node that had itself moved disputed its *own* old address.
 
-The founders have been drained. east-2 moves as docs/machines.md says. At any later time west-2 comes back with an empty disk. It is not ready in 60 s, nor after another restart. The other two serve.
-It logs "it lists a node at 127.0.0.1:7603 ... correct that address in its cluster.toml", as does the documents' table. **That address is not in its `cluster.toml`.** It is in the binary `catalog` beside it.
+**Cause.** The emptied node lists addresses as of its first catalog, and a lender had to agree on every one.
 
-Also shown once each, and not run on the older build: the node that moved is itself emptied, and disputes its *own* old address, though its file is right.
-And one of five is emptied after the procedure "All, and no founder is left", with TLS.
+**Fix.** The catalog keeps the last 16 addresses from which each node has come *by itself*: by a PUT to a node that hears every machine where the directory has it.
+A lender agrees if it has the borrower's address among those. Any other move clears them. A copy can begin only with such another move, so it has none that lead to a real machine.
+A listed machine may now lend from a new address on the same terms, so a node also returns if all its peers moved while it was away. And on an empty disk a lender may agree with `cluster.toml` instead.
 
-**Promise.** faults.md: a disk that is "empty or old, after a restart" needs "nothing". The journal admits a cost if *every* listed node moved by PUT. Here one moved, and a lender that never moved is refused too.
+| Option | Against |
+|---|---|
+| Rewrite the `catalog` beside `cluster.toml` at each move, as the first fix did | The node may be down, or the folder read-only. It is kept only for moves that clear former addresses |
+| Have lenders agree on the founders alone | Once those have left, any copy could lend |
+| Keep every former address | The model: a copy logs its own, and lends to a real node |
+| Show former addresses before a move is logged | The model: a copy of a founder that once moved agrees with a node that missed that |
+| Let the package's nodes write to `/etc/hopwire` | Root runs `join` and `replace` in that folder |
 
-**Cause.** The first catalog is never brought up to date. `Lender::check` demands agreement on every listed address, barred machines and the borrower itself included, so one move spoils all later loans.
+**Cost.** One more field in the catalog and in the log's command. A node that has moved calls one unconnected node a second, as those that joined do.
 
-**The tester suggested.** Keep logged addresses beside `cluster.toml`, where they outlive the disk. Take the node's own address from its file. Have the refusal advise a current catalog, or a `[[joined]]` table.
-
-**Fix.** A running node replaces the `catalog` beside its `cluster.toml` when a node that it lists moves (`joining::follow_moves`). The refusal now names the `[[joined]]` table.
-Having lenders agree on the founders alone was passed over: once those have left, any copy could lend.
-
-**Cost.** A node writes in that folder, and warns if it cannot.
-
-**Test.** `admission::an_emptied_node_returns_after_the_only_peer_that_it_first_knew_has_moved`.
+**Tests.** In `admission`: `an_emptied_node_returns_after_the_only_peer_that_it_first_knew_has_moved`, which now puts the old `catalog` back, and `a_node_returns_although_every_peer_moved_while_it_was_away`.
+The model has such moves on both sides.
 
 ## What is left
-The file is still old if the node was down from before the move until it lost its disk, or if its folder is read-only. Copy the mover's `[[joined]]` table into its `cluster.toml`.
-Untried: sponsors could sign each logged move, so that a lender can prove it. `replicas/emptied_node_that_missed_a_move_refuses_all`, in `lab/cases`, is expected to fail.
+A move of all machines, or one during an outage, leaves no former addresses, since a copy begins in just that way. If the node could not note it, and no founder is left, it refuses every lender after the loss of its disk.
+Copy the movers' `[[joined]]` tables into its `cluster.toml`. `replicas/emptied_node_that_missed_a_move_refuses_all`, in `lab/cases`, is expected to fail.
 
 ## Wrong guesses
-The test first failed on the fixed build. It had retired every signer, so nobody could certify the emptied node, and it passes since another node is given `ca.key`.
-The case's control first failed too: it added the table before the empty disk's first start, when no edit is noticed. Add it afterwards, and restart.
+The test first failed on the fixed build. It had retired every signer, so nobody could certify the emptied node.
+The model first let a machine join a copy before its sponsor had logged its own address. That machine lists the real sponsor, and lends to it, with or without former addresses.
+A node logs its address within 100 ms of being in touch, which an invitation needs too, so the model now leaves that out.
+It also showed that a copied disk which has missed a founder's move drops its edit on hearing of it, and dials the real founder. That call no longer counts as directed.
+It can still lend to a real node that does not list it, which is one more way for [a copy made during a move](whom-a-node-hears.md#what-is-left).

@@ -5,9 +5,9 @@ it takes a newer catalog, and nothing else. Neither half asks whether its own ca
 
 | Question | Chosen | Passed over |
 |---|---|---|
-| An unlisted caller | It may lend a catalog, if it descends from a listed machine and agrees on every listed address | Refusing it: two hangs and a second cluster. Hearing it in full: a copy's newcomers would get in |
+| An unlisted caller | It may lend a catalog, if it descends from a listed machine and agrees on every listed address, or [a former one](bug-emptied-node-refuses-all-after-a-move.md) | Refusing it: two hangs and a second cluster. Hearing it in full: a copy's newcomers would get in |
 | How it proves itself, with TLS | Signatures from sponsor to newcomer, back to a listed key that is not barred, and a valid certificate | The certificate alone: a revoked machine with `ca.key` could make a key, and give any node a forged catalog |
-| Who begins a loan | Each node that joined calls one older, unconnected node a second | Lending when a dial is refused: nobody need dial a node whose replicas have all been made again elsewhere |
+| Who begins a loan | Each node that joined or moved calls one unconnected node a second | Lending when a dial is refused: nobody need dial a node whose replicas have all been made again elsewhere |
 | A listed caller at another address | Refused, unless the operator's edit has *directed* it to the called node | Admitting it if the listed address is silent, as before. Letting it show a catalog that places it there: a copy writes one |
 | The file or the catalog | Whichever changed last. A node saves the file's addresses to notice an edit | The catalog, as before: edits did nothing. The file: `PUT /v1/members` would do nothing for a founder |
 | Two voters that have both restarted | They wait for a third replica, or for `--gone` | Giving lenders a few seconds to call: safety would rest on a timeout |
@@ -47,19 +47,19 @@ Without the wait for a third it breaks in three steps: demote, copy, grow. The f
 ## What a tester then found
 Five hangs, in each of which a listed machine was refused at an address, while whatever would have listed that address needed the machine. The model missed them:
 its only move is of all machines at once, and its nodes save everything at once. The mends give a caller's word no more weight. They only keep a node from losing what the operator told *it*.
-They are tested on processes, and are not in the model. There was also [a second reading of the replaced tests](second-reading-of-admission.md).
+They are tested on processes, and only former addresses are in the model. There was also [a second reading of the replaced tests](second-reading-of-admission.md).
 
 | Hang | What the node had lost | State |
 |---|---|---|
 | [A power cut after a PUT](bug-power-cut-after-a-put-stops-the-cluster.md) | A move in its own log | Fixed |
 | [A founder moves](bug-moving-a-founder-stops-payments.md) | The address before the edit | Fixed |
 | [All move back](bug-moving-back-stops-the-cluster.md) | That it had started with an edit | Fixed |
-| [An emptied node, after a move](bug-emptied-node-refuses-all-after-a-move.md) | Every move since it joined | Fixed if it saw the move |
-| [One new address after an outage](bug-one-new-address-after-an-outage-stops-all.md) | Nothing: it was never told | Open |
+| [An emptied node, after a move](bug-emptied-node-refuses-all-after-a-move.md) | Every move since it joined | Fixed, but for moves during an outage |
+| [One new address after an outage](bug-one-new-address-after-an-outage-stops-all.md) | Nothing: it was never told | Fixed: the PUT tells it |
 
 ## What it costs
 - **Availability.** Three nodes, one long dead, and the other two restart together: they used to go on, and now wait for the third or for `--gone`. One of the two may still restart unaided.
-- A node that was away while *every* node that it lists was moved with `PUT /v1/members` needs an edit of its file. So does an emptied node whose file has a founder's old address.
+- An emptied node needs an edit of its file if a founder has moved by edits of the other files alone.
 - The handshake has a new field and a new purpose, a directory replica's report has one more bit, and a welcome has the sponsors. There are two small new files: `addresses` on the disk, and `tls/NAME.sponsors`.
 - A node that joined makes up to one more handshake a second. Nothing on a request's path changed, and no speed was measured.
 
@@ -70,7 +70,7 @@ They are tested on processes, and are not in the model. There was also [a second
 - **A copy with no founder** can lend its catalog to a real node that has forgotten every machine in it. `a_copy_of_unlisted_machines_alone_lends_nothing` is expected to fail.
   Sponsors could sign the address too, and sign again at each move. That is untried.
 - **A copy that is made during a move,** after the edits and before the nodes have logged their addresses, inherits the directions. So does a copy of disks from before a move with files from after it.
-- **A revoked machine** is still admitted by a node whose catalog predates the revocation. One that joined after that catalog used to be refused, and may now lend while its certificate holds.
+- **A revoked machine** is still heard, or may lend, if a node's catalog predates the revocation and [no peer that knows of it answers](bug-revoked-machine-is-heard-again.md).
   A key that the catalog bars gains nothing, even with `ca.key`.
 - Machines that joined before TLS was turned on have no sponsors, and cannot lend.
 - The directory still waits only 3 s for the nodes that remember its progress, and they still save that only every 5 s (`directory/src/told.rs`). A directory of three still commits on two disks.

@@ -1,10 +1,9 @@
-"""All three founders have been replaced, and the first replacement moves as docs/machines.md says. The second comes
-back with an empty disk, and with the `catalog` that was beside its cluster.toml before the move, as if it had been down
-since. It is never ready. CONTROL=1 copies the mover's [[joined]] table into its file, which is the way out."""
+"""All founders have been replaced, and the first replacement moves while the cluster is down. The second then comes
+back with an empty disk, and with the `catalog` that was beside its cluster.toml before the move, as if that folder were
+read-only. It is never ready. CONTROL=1 copies the mover's [[joined]] table into its file, which is the way out."""
 
 import os
 import shutil
-import time
 
 from cluster import until, verdict
 from machines import init, move_joined, replace
@@ -14,25 +13,21 @@ ways = [replace(cluster, node) for node in cluster.nodes]
 mover, emptied, _ = cluster.nodes
 catalog = ways[1]["config"].with_name("catalog")
 before = catalog.read_bytes()
-time.sleep(10)
-
-cluster.kill(mover)
-table = move_joined(mover, ways[0]["config"])
 seen = {"Hopwire-Seen": str(cluster.ask("GET", "/v1/catalog")[1]["version"])}
+
+cluster.down()
+table = move_joined(mover, ways[0]["config"])
+for node, way in zip(cluster.nodes, ways, strict=True):
+    cluster.start(node, **way)
 address = {"peer": mover["peer"], "url": mover["url"]}
 path = f"/v1/members/{mover['name']}"
 assert until(lambda: cluster.fetch(emptied, "PUT", path, address, headers=seen)[0] == 200, 60)
-cluster.start(mover, **ways[0])
 assert cluster.ready(mover)
 
 cluster.kill(emptied)
 shutil.rmtree(ways[1]["data"])
 catalog.write_bytes(before)
 if os.environ.get("CONTROL"):
-    # A node notices only the edits that follow its first start.
-    cluster.start(emptied, **ways[1])
-    assert until((ways[1]["data"] / "addresses").exists, 60)
-    cluster.kill(emptied)
     ways[1]["config"].write_text(ways[1]["config"].read_text() + table)
 cluster.start(emptied, **ways[1])
 is_ready = cluster.ready(emptied)

@@ -238,7 +238,9 @@ impl Admission {
         need(from.node != to.node && caller.lists(to.node) == Some(hearer.site))?;
         need(!caller.bars(to.node) && !hearer.bars(from.node))?;
         let (place, listed) = (usize::from(from.node), hearer.lists(from.node));
-        let may_be_elsewhere = match has(caller.edited, to.node) && hearer.file[place].is_none() {
+        let is_as_edited = caller.file[usize::from(to.node)] == Some(hearer.site);
+        let is_directed = has(caller.edited, to.node) && is_as_edited;
+        let may_be_elsewhere = match is_directed && hearer.file[place].is_none() {
             true => self.keeps(Rule::ADirectedCallerMayBeElsewhere),
             false => !self.keeps(Rule::NoOtherCallerMayBeElsewhere),
         };
@@ -421,7 +423,15 @@ impl Model for Admission {
             let may_sponsor = !is_moving && (!self.copies || first == Some(id));
             // With a move too, machines join only before the copy is made, which narrows the search.
             let is_too_late = self.moves && state.side(true).next().is_some();
-            steps.extend((may_sponsor && !is_too_late).then_some(Step::Join { sponsor: id }));
+            // Nor does any join a copy before that has logged its own addresses, which it does at once.
+            let is_unlogged = |(node, it): (Id, Machine)| {
+                let logged = state.get(id).and_then(|by| by.catalog.logged[usize::from(node.node)]);
+                logged.is_some_and(|site| site != it.site)
+            };
+            let is_too_soon = self.lone_moves > 0 && state.side(id.is_copy).any(is_unlogged);
+            steps.extend(
+                (may_sponsor && !is_too_late && !is_too_soon).then_some(Step::Join { sponsor: id }),
+            );
             steps.extend(ids.clone().map(|to| Step::Call { from: id, to }));
             let may_move = state.lone_moves < self.lone_moves && !is_moving;
             steps.extend(may_move.then_some(Step::MoveAlone(id)));
@@ -437,7 +447,16 @@ impl Model for Admission {
             let is_allowed = |nodes: &Set| {
                 each(*nodes).any(|it| it < FOUNDERS) || !self.keeps(Rule::ACopyHasAFounder)
             };
-            steps.extend((1..bit(NODES as Node)).filter(is_allowed).map(Step::Copy));
+            // A founder's move lasts until every disk that is copied has it.
+            let know_of_moves = |nodes: &Set| {
+                let mut copied = state.side(false).filter(|(id, _)| has(*nodes, id.node));
+                let founders = copied.clone().filter(|(id, _)| id.node < FOUNDERS);
+                copied.all(|(_, it)| {
+                    founders.clone().all(|(id, at)| it.lists(id.node) == Some(at.site))
+                })
+            };
+            let subsets = (1..bit(NODES as Node)).filter(is_allowed).filter(know_of_moves);
+            steps.extend(subsets.map(Step::Copy));
         }
     }
 

@@ -161,8 +161,10 @@ impl Peers {
         catalog.placement().node_ids().map(of).collect()
     }
 
-    pub(super) fn is_directed_to(&self, node: NodeId) -> bool {
+    /// A later catalog may have overridden the edit, and have given a copy the real machine's address.
+    pub(super) fn is_directed_to(&self, node: NodeId, address: &str) -> bool {
         self.table.followed.lock().edits.is_edited(node, &self.config)
+            && self.config.address(node).peer == address
     }
 
     /// What the next start is to compare `cluster.toml` with.

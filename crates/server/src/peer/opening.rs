@@ -90,7 +90,7 @@ pub async fn greet(
         io::Error::new(ErrorKind::PermissionDenied, reason)
     })?;
     let mut hello = Hello::new(&peers.config, (peers.me, peers.process), node, purpose);
-    hello.is_directed = peers.is_directed_to(node);
+    hello.is_directed = peers.is_directed_to(node, address);
     let greeting = handshake::greet(&mut stream, &hello, &peers.config);
     let (process, verdict) = timeout(HANDSHAKE_TIMEOUT, greeting).await??;
     Ok((stream, process, verdict))
