@@ -1,7 +1,6 @@
 # One member can fill the disks
 
-**Status.** Partly fixed. A member can still fill one disk that has less than half as much room as each of the other two. The group goes on, but
-if it then loses another replica it takes no new work. Judging by the fullest disk was tried, and [stopped every member](bug-one-full-follower.md).
+**Status.** Fixed, for the smallest disk of a group too.
 
 **Found by.** A reader who looked for security holes, and had written none of the code.
 
@@ -13,17 +12,29 @@ node, for ever. A full disk then stops everybody.
 
 **Fix.** The bytes cannot be taken back: histories are never pruned, and the audit needs a refusal's arguments. So they are bounded as
 memory and letters are. Each part of a prepare names its payer, and the ledger counts the entries and records that each member has
-stored (`owner/stored.rs`). If a disk that the group needs has less than that free above its reserve, that member alone gets
+stored (`owner/stored.rs`). If a disk of the group has less than that free above its reserve, that member alone gets
 `overloaded`, with the limit `disk_space`. One firm thus takes half at most, a second half of the rest, and so on. It is asked when a program
 or a fetch comes, and again at the vote, for a lane's work that never came there. Resends and reads are still answered.
 
 Such a firm's letters wait until there is room. One that [holds up another firm's](bug-full-share-blocks-a-line.md) goes, until its
 poster has four times what is free.
 
+**The smallest disk.** It used to take two disks to stop a member. So one member could fill a disk with less than half the room of the other two,
+and the group was then one fault from taking no work. Now one disk is enough (`task/src/room.rs`), unless the member has eight times what is free there.
+Its own sends end at one time, and its letters at four. So beyond eight something else has filled that disk, and the member can add an eighth to what it has at most.
+
+| Which disks count | Why not, or why |
+|---|---|
+| Any one | A disk just above its reserve [stopped every member for good](bug-one-full-follower.md), though one below it stopped none |
+| Any two | One member filled the smallest |
+| Any one, of which the member has a large part | Not built. It would not guard a disk that mostly holds other files |
+| **Any one that is not as good as full, or any two** | Chosen |
+
 **Test.** `a_member_that_has_stored_more_than_is_left_is_stopped_alone_and_after_a_restart_too`,
 `the_vote_stops_what_was_not_turned_away_sooner_and_the_next_try_says_why` and
 `its_letters_wait_for_room_too_and_hold_up_nobody_elses`, in crates/sim/tests/sim/shares.rs. `a_member_cannot_fill_a_disk_that_is_needed`, in
-crates/hopwire/tests/processes/full_disk.rs, which needs root. `a_member_cannot_fill_the_smallest_disk_either`, in the simulator, is expected to fail.
+crates/hopwire/tests/processes/full_disk.rs, which needs root. `a_member_cannot_fill_the_smallest_disk_either`, in the simulator, was the expected failure.
 
 **Cost.** `FORMAT` 10 and `PROTOCOL` 13: ten bytes in each part of a vote, and a count for each member in the checkpoint. An honest firm
-that has most of a controller's data is stopped when the second smallest disk is about half full, so disks must grow sooner.
+that has most of a controller's data is stopped when the smallest disk is about half full, so disks must grow sooner.
+If other files take one disk's room, each member that has between one and eight times what is left there is stopped, though the group could do without that disk.

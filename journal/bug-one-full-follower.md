@@ -15,7 +15,7 @@ appends.
 (crates/consensus/src/group/sparing.rs). It still votes and answers rejoins. A nearly full leader hands over. New work is refused
 only if two disks are nearly full, or the leader says that it needs the one. That one then catches up, out of its reserve.
 
-A [member's share](bug-member-fills-the-disks.md) of the disks leaves out the fullest too, while all three have room. At first it did not,
+A [member's share](bug-member-fills-the-disks.md) of the disks leaves out one that is as good as full too, while the others have room. At first it did not,
 so a disk just above its reserve stopped every member for good, though one below it stopped none.
 
 **Test.** `a_group_goes_on_without_one_full_replica_and_adds_nothing_to_its_log` and
@@ -24,5 +24,4 @@ beside them, and `one_disk_just_above_its_reserve_stops_no_member_unless_the_gro
 a refusal from one disk now use two.
 
 **Cost.** Meanwhile new commits are on two disks, as with a dead replica. If the other follower dies, reads wait for half a second
-and for the full one to catch up. One new message, in protocol 13. A member can fill a disk that has far less room than the other two,
-and each replica tells its group of its room ten times a second.
+and for the full one to catch up. One new message, in protocol 13. Each replica tells its group of its room ten times a second.

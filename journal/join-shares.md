@@ -8,7 +8,7 @@ mechanism of its own. Their tests now run against this one.
 | Memory for what waits | Once for a node, 256 MiB. Each thing counts as 8 KiB at least, so no payer can fill a queue with small ones | A program is turned away. A read or a prepare is dropped, and sent again |
 | A gateway's places | By caller, for sends and for reads | `overloaded` |
 | Letters and deliveries | By poster, on each controller | Its send gets No, and its letters wait |
-| Disks | By member in each state machine, and summed by each node against its own disk | `disk_space`, from a controller that has no two nodes with room for it |
+| Disks | By member in each state machine, and summed by each node against its own disk | `disk_space`, from each controller on [that disk](bug-member-fills-the-disks.md) |
 | A replica's turn | A megabyte of reads and large prepares, for one caller after another | It waits |
 
 The first 1,024 small programs in the executor's queue are not counted, since that would cost every transaction a lock.
@@ -37,4 +37,3 @@ One member could have another's object leased by reading it often, and each writ
 - No flood has been run against real processes since the join, so a node's memory under one is not known.
 - Callers take turns at a replica one read at a time, and not by cost. So each of a light caller's reads may wait for one heavy read of every other caller.
 - A request that a lagging controller has turned away is not remembered, so its resend runs as far as that controller again. No storm draws a lag, or a disk that one member fills.
-- [The smallest disk](bug-member-fills-the-disks.md) can still be filled.

@@ -3,7 +3,7 @@
 use hopwire_controller::BytesByMember;
 use hopwire_executor::Replicas;
 use hopwire_model::{Moment, Store, StoredBytes};
-use hopwire_protocol::{Overdraft, Payer};
+use hopwire_protocol::Overdraft;
 
 use crate::Node;
 use crate::tasks::{HOUSEKEEPING, Input};
@@ -45,7 +45,7 @@ fn overdrafts(written: &StoredBytes, room: DiskRoom) -> Vec<Overdraft> {
     let all: f64 = written.iter().map(|(_, bytes)| bytes as f64).sum();
     let kept = (room.used_bytes as f64 / all).min(1.0);
     let overdraft = |(member, bytes): (&str, u64)| {
-        let times = (bytes as f64 * kept / room.free_bytes as f64).min(Payer::LEEWAY_MAX as f64);
+        let times = (bytes as f64 * kept / room.free_bytes as f64).min(Overdraft::TIMES_MAX.into());
         (bytes > 0 && times > 1.0).then(|| Overdraft { member: member.into(), times: times as u8 })
     };
     written.iter().filter_map(overdraft).collect()

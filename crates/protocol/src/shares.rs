@@ -74,6 +74,12 @@ pub struct Portion {
     bytes: usize,
 }
 
+impl Overdraft {
+    /// A member is stopped long before it has this many times what is free. So something else has
+    /// taken that disk's room, and stopping the member would save next to none.
+    pub const TIMES_MAX: u8 = 2 * Payer::LEEWAY_MAX as u8;
+}
+
 impl Payer {
     /// The most that [`Self::leeway`] gives.
     pub const LEEWAY_MAX: usize = 4;

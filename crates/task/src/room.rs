@@ -38,22 +38,25 @@ impl View<'_> {
             && nodes().filter(|&node| is_full(node) || self.peers.is_suspect(node)).count() > 1
     }
 
-    /// Whether the payer has more than it leaves free on a disk that `controller` needs: no two of its
-    /// nodes have room for it. One that says nothing is dead, or has no room for anybody.
+    /// Whether the payer has more than it leaves free on a disk of `controller`. One disk that is as good
+    /// as full is left out, while the other two have room. A node that says nothing is dead, or has none.
     pub fn is_over_disk_share(&self, controller: ControllerId, payer: &Payer) -> bool {
         let Overdrafts { by_node, last_until } = &self.peers.overdrafts;
         if self.now.0 >= last_until.load(Relaxed) || payer.caller.role != Role::Member {
             return false;
         }
-        let lists_it = |all: &[Overdraft]| {
-            let place = all.binary_search_by(|it| it.member.cmp(&payer.caller.name));
-            place.is_ok_and(|place| usize::from(all[place].times) >= payer.leeway())
+        let times_over = |all: &[Overdraft]| {
+            let place = all.binary_search_by(|it| it.member.cmp(&payer.caller.name)).ok()?;
+            Some(all[place].times).filter(|&times| usize::from(times) >= payer.leeway())
         };
         let (by_node, mut over, mut silent) = (by_node.read(), 0, 0);
         for node in self.placement().replicas(controller).nodes() {
-            match by_node.get(&node).filter(|(until, _)| self.now < *until) {
-                Some((_, overdrafts)) => over += usize::from(lists_it(overdrafts)),
+            let said = by_node.get(&node).filter(|(until, _)| self.now < *until);
+            match said.map(|(_, overdrafts)| times_over(overdrafts)) {
                 None => silent += 1,
+                Some(None) => {}
+                Some(Some(Overdraft::TIMES_MAX..)) => over += 1,
+                Some(Some(_)) => return true,
             }
         }
         over > 0 && over + silent > 1

@@ -104,9 +104,7 @@ fn one_disk_just_above_its_reserve_stops_no_member_unless_the_group_needs_it() {
     assert!(is_over_disk_share(&write(&[MB, 1])), "the third is dead, or nearly full");
 }
 
-/// Open: see journal/bug-member-fills-the-disks.md.
 #[test]
-#[should_panic(expected = "it filled the smallest disk")]
 fn a_member_cannot_fill_the_smallest_disk_either() {
     let (mut world, [own, ..]) = stage_post(Plan::ordinary(1, 3));
     for writes in 0..20 {
