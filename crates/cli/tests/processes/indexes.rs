@@ -5,14 +5,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use hopwire_client::{
-    Client, Cursor, Error, Event, Method, Outcome, Search, Transaction, Watch, WatchOptions,
+    Client, Cursor, Error, Event, Method, Outcome, Quotas, Search, Transaction, Watch, WatchOptions,
 };
 use hopwire_local::Shape;
 use hopwire_model::Digest;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
-use crate::harness::{TestCluster, eventually, packed, run};
+use crate::harness::{TestCluster, committed, eventually, packed, run};
 use crate::splitting::split;
 use crate::typescript::module;
 
@@ -39,7 +39,7 @@ deal.message('charge', {{ args: {{ other: t.id('deal') }} }}, (self, {{ other }}
   self.fees.add(1n);
   db.find(other)?.fees.add(2n);
 }});
-note.create('many', {{ args: {{ count: t.i32, memo: t.i32 }} }}, (id, {{ count, memo }}) => {{
+note.create('many', {{ from: 'members', args: {{ count: t.i32, memo: t.i32 }} }}, (id, {{ count, memo }}) => {{
   const fields = {{ firm: 'acme', parties: ['acme'], memo: 'm'.repeat(memo) }};
   for (let rank = 0; rank < count; rank++)
     db.create(`deal:${{rank}}-${{id.slice(5)}}`, {{ ...fields, rank, open: rank === 0 }});
@@ -398,6 +398,25 @@ async fn over_the_budget_the_largest_index_says_so_and_all_else_goes_on() {
 }
 
 #[tokio::test]
+async fn a_stream_catches_up_on_transactions_that_are_each_larger_than_its_memory_quota() {
+    let cluster = start(packed(1), DECLARED).await;
+    let small = Quotas { memory_bytes: Some(1 << 20), ..Quotas::default() };
+    cluster.client.set_quotas(Some("acme"), small).await.unwrap();
+    let acme = member(&cluster, "acme").await;
+    let place = cluster.client.now().await.unwrap();
+    for number in 0..3 {
+        let large = json!({"count": 30, "memo": 40_000});
+        cluster.commit(&format!("note:{number}@acme"), "many", large).await;
+    }
+    let options = WatchOptions { member: None, after: Some(&place) };
+    let mut watch = acme.watch(&["deal"], options).await.unwrap();
+    for number in 0..3 {
+        let entries = next_change(&mut watch).await.unwrap().entries;
+        assert_eq!((entries.len(), &entries[0].object), (30, &format!("deal:0-{number}@acme")));
+    }
+}
+
+#[tokio::test]
 async fn a_member_that_overfills_an_index_spoils_it_for_no_other() {
     let cluster = start_with_a_small_budget().await;
     let (acme, bolt) = (member(&cluster, "acme").await, member(&cluster, "bolt").await);
@@ -412,6 +431,18 @@ async fn a_member_that_overfills_an_index_spoils_it_for_no_other() {
     cluster.commit("deal:2@bolt", "strike", json!({"firm": "bolt", "rank": 2})).await;
     assert_eq!(ids(&bolt, "own", &is("bolt")).await.unwrap().0, ["deal:1@bolt", "deal:2@bolt"]);
     assert_eq!(code(ids(&cluster.client, "own", &Search::default()).await), "index_too_large");
+}
+
+/// Open: see journal/indexes-and-streams.md.
+#[tokio::test]
+#[should_panic(expected = "a rival has spoilt its share")]
+async fn nor_does_one_that_makes_its_objects_under_anothers_name() {
+    let cluster = start_with_a_small_budget().await;
+    let (acme, bolt) = (member(&cluster, "acme").await, member(&cluster, "bolt").await);
+    committed(bolt.send("note:flood@bolt", "many", &json!({"count": 600, "memo": 250})).await);
+    let refusal = async || ids(&acme, "own", &is("acme")).await.err();
+    let refusal = code::<()>(Err(eventually("a share to be dropped", refusal).await));
+    assert_ne!(refusal, "index_too_large", "a rival has spoilt its share");
 }
 
 #[tokio::test]

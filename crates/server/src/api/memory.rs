@@ -42,7 +42,7 @@ struct Taken {
 
 struct Share {
     held: usize,
-    /// How many of its requests hold more than one block.
+    /// How many of its reservations hold more than one block.
     large: usize,
     loading: Arc<Semaphore>,
 }
@@ -57,6 +57,10 @@ struct Holding {
     quota_bytes: u64,
     /// A request does one thing at a time, so only one thread changes it at a time.
     count: AtomicUsize,
+    /// Its request's first holding, unless this is that.
+    first: Option<Arc<Holding>>,
+    /// In a first holding, how many of its request's hold more than one block. `taken` guards it.
+    large: AtomicUsize,
 }
 
 struct Unsent {
@@ -71,6 +75,25 @@ impl RequestMemory {
     }
 
     pub fn reserve(&self, caller: &Caller, catalog: &Catalog) -> Result<Reservation, Problem> {
+        let memory = self.empty(caller, None, catalog);
+        memory.make_room_for(0).map(|()| memory)
+    }
+
+    /// An empty reservation for the same request as `first`. Together they count as one answer.
+    pub fn reserve_beside(
+        &self,
+        Reservation(first): &Reservation,
+        catalog: &Catalog,
+    ) -> Reservation {
+        self.empty(&first.caller, Some(first.clone()), catalog)
+    }
+
+    fn empty(
+        &self,
+        caller: &Caller,
+        first: Option<Arc<Holding>>,
+        catalog: &Catalog,
+    ) -> Reservation {
         let quota_bytes = match caller.role {
             Role::Operator => u64::MAX,
             Role::Member | Role::Auditor | Role::Monitor => {
@@ -78,8 +101,8 @@ impl RequestMemory {
             }
         };
         let (taken, caller) = (self.taken.clone(), caller.clone());
-        let memory = Reservation(Arc::new(Holding { taken, caller, quota_bytes, count: 0.into() }));
-        memory.make_room_for(0).map(|()| memory)
+        let (count, large) = Default::default();
+        Reservation(Arc::new(Holding { taken, caller, quota_bytes, count, first, large }))
     }
 
     #[cfg(test)]
@@ -107,16 +130,20 @@ impl Reservation {
         self.make_room_for_answer(bytes).map(|()| self.shrink_to(bytes))
     }
 
+    /// How much its caller should load at once.
+    pub fn loading_bytes(&self) -> usize {
+        (self.0.quota_bytes / 4).clamp(1, LOADING_BYTES_MAX as u64) as usize
+    }
+
     /// Makes room for an answer that has yet to be loaded, in its turn among its caller's.
     pub async fn wait_to_load(
         &self,
         bytes: usize,
         deadline: Instant,
     ) -> Result<OwnedSemaphorePermit, Problem> {
-        let Holding { taken, caller, quota_bytes, .. } = &*self.0;
+        let Holding { taken, caller, .. } = &*self.0;
         let loading = taken.lock().by_caller[caller].loading.clone();
-        let at_once = (quota_bytes / 4).clamp(1, LOADING_BYTES_MAX as u64) as usize;
-        let parts = (bytes * LOADING_PARTS).div_ceil(at_once).min(LOADING_PARTS);
+        let parts = (bytes * LOADING_PARTS).div_ceil(self.loading_bytes()).min(LOADING_PARTS);
         let turn = timeout_at(deadline, loading.acquire_many_owned(parts as u32)).await;
         let turn = turn.map_err(|_| self.0.over("your fair share of memory"))?;
         self.make_room_for_answer(bytes)?;
@@ -137,6 +164,10 @@ impl Reservation {
 }
 
 impl Holding {
+    fn large_in_request(&self) -> &AtomicUsize {
+        &self.first.as_deref().unwrap_or(self).large
+    }
+
     fn grow_to(&self, count: usize, is_for_answer: bool) -> Result<(), Problem> {
         let had = self.count.load(Relaxed);
         if count <= had {
@@ -145,15 +176,17 @@ impl Holding {
         let (mut taken, lacking) = (self.taken.lock(), count - had);
         let left_free = taken.free.checked_sub(lacking).ok_or_else(full)?;
         let share = taken.by_caller.entry(self.caller.clone()).or_default();
-        let (held, other_large) = (share.held + lacking, share.large - usize::from(had > 1));
-        let is_excused = is_for_answer && other_large == 0;
+        let held = share.held + lacking;
+        let is_excused = is_for_answer && share.large == self.large_in_request().load(Relaxed);
         if (held * BLOCK_BYTES) as u64 > self.quota_bytes && !is_excused {
             return Err(self.over(format_args!("your memory quota of {} bytes", self.quota_bytes)));
         }
         if held > left_free && self.caller.role != Role::Operator {
             return Err(self.over("your fair share of memory"));
         }
-        (share.held, share.large) = (held, other_large + usize::from(count > 1));
+        let became_large = usize::from(had <= 1 && count > 1);
+        (share.held, share.large) = (held, share.large + became_large);
+        self.large_in_request().fetch_add(became_large, Relaxed);
         taken.free = left_free;
         self.count.store(count, Relaxed);
         Ok(())
@@ -166,7 +199,9 @@ impl Holding {
             taken.free += had - count;
             if let Some(share) = taken.by_caller.get_mut(&self.caller) {
                 share.held -= had - count;
-                share.large -= usize::from(had > 1 && count <= 1);
+                let became_small = usize::from(had > 1 && count <= 1);
+                share.large -= became_small;
+                self.large_in_request().fetch_sub(became_small, Relaxed);
             }
             self.count.store(count, Relaxed);
         }

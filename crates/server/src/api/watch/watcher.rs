@@ -51,10 +51,14 @@ impl Watcher {
         interest: Arc<Interest>,
         (place, now): (HistoryId, HistoryId),
     ) -> Result<Self, Problem> {
+        let _open = api.watchers.open(caller, &interest.member)?;
+        let memory = api.reserve_for(caller)?;
+        let for_inbox = api.memory.reserve_beside(&memory, &api.node.catalog());
+        for_inbox.make_room_for(0)?;
         Ok(Self {
-            _open: api.watchers.open(caller, &interest.member)?,
-            memory: api.reserve_for(caller)?,
-            subscription: Hub::subscribe(api, interest.clone(), api.reserve_for(caller)?, now),
+            _open,
+            memory,
+            subscription: Hub::subscribe(api, interest.clone(), for_inbox, now),
             api: api.clone(),
             caller: caller.clone(),
             token,
@@ -88,7 +92,7 @@ impl Watcher {
                 _ if is_due => break,
                 Next::CatchUpTo(start) => self.catch_up(start).await?,
                 Next::Subscribe => {
-                    let memory = self.api.reserve_for(&self.caller)?;
+                    let memory = self.more_memory();
                     let now = HistoryId::cut_at(self.api.node.said_time());
                     self.subscription =
                         Hub::subscribe(&self.api, self.interest.clone(), memory, now);
@@ -106,7 +110,12 @@ impl Watcher {
             false => self.unsent.write_some(&catalog),
         };
         self.empty_event_due = Instant::now() + EVENT_AT_LEAST_EVERY;
-        self.api.reserve_for(&self.caller)?.hold_until_sent(piece)
+        self.more_memory().hold_until_sent(piece)
+    }
+
+    /// A stream is one answer, so the changes that it holds cannot crowd out the pieces made of them.
+    fn more_memory(&self) -> Reservation {
+        self.api.memory.reserve_beside(&self.memory, &self.api.node.catalog())
     }
 
     fn look(&mut self) -> Result<Next, Problem> {
@@ -129,7 +138,8 @@ impl Watcher {
         let _turn = self.api.watchers.turn_to_catch_up(&self.caller).await;
         let members = round::tags_of([self.interest.member.as_str()]);
         let span = (self.place, Some(until));
-        let mut round = round::fetch(&self.api, members, span, CATCH_UP_BYTES).await?;
+        let bytes = CATCH_UP_BYTES.min(self.memory.loading_bytes());
+        let mut round = round::fetch(&self.api, members, span, bytes).await?;
         self.interest.check(&round.catalog)?;
         round.changes.retain(|changed| self.interest.covers(changed, &round.catalog));
         self.memory.make_room_for_answer(round.changes.iter().map(|it| it.bytes()).sum())?;
