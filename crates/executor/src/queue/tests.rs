@@ -63,6 +63,19 @@ fn a_newcomer_gets_half_of_the_threads_and_heavy_members_share_a_quarter() {
     assert_eq!(start_all(&mut queue), "nnnn");
 }
 
+/// Open: see journal/typescript.md.
+#[test]
+#[should_panic(expected = "long runs have every thread")]
+fn several_members_first_long_runs_leave_a_thread_for_a_light_one() {
+    let mut queue = Queue::new(4, 1_000);
+    for member in ["a", "b", "c", "d"] {
+        push(&mut queue, member, hopwire_vm::limits::SCRIPT_FUEL_MAX, 12);
+    }
+    start_all(&mut queue);
+    push(&mut queue, "l", 100, 1);
+    assert_eq!(start_all(&mut queue), "l", "long runs have every thread");
+}
+
 #[test]
 fn a_member_over_its_quota_is_remembered_until_it_has_paid() {
     let (mut queue, catalog) = (Costed::new(1, 1), catalog());
