@@ -1,28 +1,55 @@
-# Three old directory disks and a restart of everything went unnoticed, and answers were wrong
+# Every disk of the directory forgot its last seconds unnoticed, and revoked tokens worked again
 
-**Status.** Partly fixed.
-
-**In the joined node.** Nodes save what they were told within 250 ms when busy, and 5 s when idle: see [the directory](join-directory.md).
+**Status.** Fixed for tokens and programs, if most nodes outside the directory were up. [The rest leaves no trace](#what-is-left).
 
 **Found by.** A tester of the operator's tools.
 
-**How it showed.** Everything was stopped, the directory's three disks were restored from a backup, and everything was started without a flag. Nothing was said.
-A revocation and a deployment that were acknowledged *afterwards* were ignored by the controllers' nodes, whose copies of the catalog had a higher version. With one slow wall clock,
-time went back, and fresh reads missed a payment that no disk had lost.
+**How it showed.** Everything was stopped, the directory's disks were put back, and everything was started. Nothing was said. Acknowledged revocations and deployments were gone, and later
+ones were ignored by nodes whose copies of the catalog had a higher version. With one slow wall clock time went back, and fresh reads missed a payment that no disk had lost.
 
-**Cause.** A node wrote the directory's landmark to its disk only when asked, which a directory with three sound replicas has no need to do. So a restart of everything forgot it.
+**Cause.** Only the *outsiders*, the nodes that hold no replica of the directory, can notice such a loss. They saved the directory's landmark up to 5 s after a command had been answered.
 
-**Fix.** Every write to a controller's log carries the highest landmark of the directory that its node has heard (`Group::carry_landmark`). An idle controller logs the time every 10 s.
-A directory that comes back older than that stops with `CANNOT REPAIR`. Bring back a real disk, or accept the loss, which takes back the catalog and the time from the other nodes.
+**Fix.** One rule joins the answer to the next start (`directory/src/outsiders.rs`). A change of tokens or programs is acknowledged only once most outsiders have synced a landmark that covers it,
+and [a replica that starts waits for most outsiders](bug-founding-disks-found-it-again.md). Two majorities share a node, so no timeout comes into it. The node that has the answer asks the others itself (`directory/src/reminders.rs`).
 
-**What is left.** Disks that lack only what came after the last landmark that any controller's node wrote still go unnoticed, if every node restarts. That is the last 300 ms or so under load,
-and about 10 s if every controller is idle. Both wrong answers can follow. So always give `--accept-loss-of-commits` to a directory that is restored from a backup.
+| Answer | Waits for most outsiders, or else for | Why no more |
+|---|---|---|
+| Tokens, deployments and rollbacks | Every node that seems alive, for up to 1 s, but only if the missing outsiders are one machine or one region | One fault must stop no command |
+| `halt`, `open`, machines, quotas and other settings | Every node that seems alive, for up to 1 s | They are how an operator mends a cluster whose outsiders are dead |
+| The decision of a doubt | The same, or three of the directory's nodes | Objects are held meanwhile |
+| A move or a split | Nothing at all | Repairs are made of these |
 
-A write of its own for each change of the catalog was tried, at once and after 200 ms. It narrowed those 10 s to under one for commands, and was undone: with either,
-`lane::two_that_each_need_what_the_other_changes_settle_at_once` failed, probably since one more sync changes the course of its one seed. That was not looked into.
-It would not close the last moment. That needs the landmark in the `catalog` file itself, and a wait for a node's disk before a time is used, which were not tried.
+| Passed over | Because |
+|---|---|
+| The landmark in each write of a controller's log, or a write of its own soon after each change | Both narrow the window, and neither closes it |
+| Excusing any outsider that has been silent for a while | A pause of all of them would then lose a revocation |
+| Counting every node outside the directory | A drained node that retired just before an outage was awaited for ever, in two tests of `admission.rs`. Now none counts that is draining, or that has no replica though there are enough to go round |
+| A majority of all nodes | Up to nine nodes, the directory's own are one |
+| Having decisions wait as settings do | With two controllers lost, `doubt::the_others_decide_without_them…` found objects still held after its 1.2 s |
 
-**Test.** `sim/forgetting.rs`: `three_old_directory_disks_are_noticed_after_a_restart_of_everything…`, `so_they_are_if_they_lack_only_the_time_of_a_payment` and `so_they_are_if_the_cluster_was_idle`.
-`so_they_are_if_no_controller_has_written_since_the_answer` is expected to fail.
+**Cost.** A command or a decision takes one more round trip and a sync, up to 100 ms until a node's next round of chores, and two messages for each node. No speed was measured.
+While half of the outsiders or more are down, and they are not one machine or one region, a change of tokens or programs takes effect and is answered `undecided`. So a new token's secret is then not given out.
+Seven nodes with both outsiders dead are such a case. It ends once the dead are revoked or replaced, or their replicas have been made again elsewhere. The file `landmark` has one more field.
 
-**Cost.** About 20 bytes in each write of a controller's log, and no more syncs. A directory that is restored from a backup, or given the override on an old disk, now stops until the loss is accepted.
+**Test.** In `sim/forgetting/`: `so_they_are_if_everything_stops_at_the_instant_of_the_answer`, and `outsiders.rs` for the faults that must still heal. On processes, `old_disks.rs`.
+`lab/spec/src/outsiders.rs` is sound for three to six outsiders, and has a counterexample without each of its four rules.
+
+Six tests demanded an acknowledgement while every outsider was stopped, paused or cut off, which is the very run that loses it. `so_they_are_if_no_controller_has_written_since_the_answer` became the first test above.
+On processes, `returning::after_a_freeze…` now counts its 10 s from when the revocation is in force.
+The other four now demand that the change is *in force* within the same time: `the_directory_obeys_commands_while_no_controller_runs`, `so_do_five_that_obeyed_while_no_controller_ran`,
+`the_directory_does_not_forget_a_command_of_its_last_moment` and `a_directory_whose_logs_have_lost_its_last_command…`.
+
+## What is left
+In each pair of runs, every disk that can be heard ends up the same. So no rule can stop the first and serve the second, and the second is promised.
+
+| Loses a revocation | Its harmless twin |
+|---|---|
+| Six nodes. The sixth dies, a token is revoked, and the other five disks go back to the moment of that death | All six lose power at that moment |
+| The sixth is away when the five disks are copied. It returns, a token is revoked, and it is away again when the copies are put back | It has been dead throughout, and the others lose power |
+| Seven nodes. One outsider is away at the copy and at the start, and the other from the copy until the start | The first has been dead throughout, and the others lose power |
+
+A region that has half of the outsiders or more can play the part of that one machine. Refusing every revocation while one machine is down would close the first and the third.
+`two_old_disks_of_three_nodes_lose_no_command_in_silence` is the smallest case of the kind, and is expected to fail. The model pins the limits for one outsider and for two.
+
+The lower rows of the first table can still be lost with all the directory's disks, if no outsider that is heard had saved them. So can the time, and a controller's landmark or term, of the last 500 ms under load.
+The model does not have the outsiders change between the copy and the start. If most were dead from the copy on, were given up, and are back for the start, they know nothing of what is lost.

@@ -1,7 +1,7 @@
 # The joined directory
 
 **Decision.** The directory grants each controller's terms, logs its landmarks, and decides attempts that are referred to it. It commits on
-three of five machines, so nothing waits for other nodes to remember an answer. Nodes still remember how far it had come, in case
+three of five machines. Nodes also remember how far it had come, in case
 all of its disks go back.
 
 | Question | Chosen | Passed over |
@@ -12,7 +12,7 @@ all of its disks go back.
 | A split's child | It has a record from the order on | From its first request: the record would have had to be taken on the child's word |
 | A controller with no settled mark | It has settled nothing | Ignoring it: a child votes before every replica has heard of it, and its decision would be dropped |
 | What a node remembers | A committed position, with a mark that its term's leader drew | The position alone: old disks use a term again |
-| When it saves that | Every 250 ms while its controllers or its catalog change, and else every 5 s | Every 10 s, as in the released tree |
+| When it saves that | [Before an answer](bug-old-directory-goes-unnoticed.md), every 250 ms while its controllers or its catalog change, and else every 5 s | Every 10 s, as in the released tree |
 | A second copy of an order | Answered as the first was, for the last 1,024 | Rejected: the caller was told that a move had failed which had been made |
 
 ## The arbiter
@@ -20,7 +20,7 @@ It is [the released tree's](bug-doubt-decided-twice.md), less all that served ac
 stands. It is forgotten once every participant's settled mark covers it.
 
 ## Disks that have all gone back
-After a start a replica helps to elect nobody until most nodes have polled it, or for 3 s after the first that holds a controller. It then helps to
+After a start a replica helps to elect nobody until [most of the other nodes have polled it](bug-founding-disks-found-it-again.md). It then helps to
 elect no log that ends below a landmark, and stops if what it has applied contradicts one (`directory/src/told.rs`).
 
 ## Late commands
@@ -36,8 +36,5 @@ A node that starts then believes an operator's token only if a majority of the d
 With nodes' landmarks ignored, 11 of the 31 simulator tests of a forgetful directory fail. Without the rule for late commands, three of the crate's own do.
 
 ## What is left
-- If all the directory's disks forget their last 5 s, and every node restarts, that can go unnoticed. So can more, if the nodes that remember
-  are silent for over 3 s when it starts.
-- With under five nodes, two forgetful disks are enough. `two_old_disks_of_three_nodes_lose_no_command_in_silence` is expected to fail.
 - While controllers are short of a replica, their landmarks fill the directory's log. In one seed of 150 a replica that had been paused for 176 s
   was 12,000 entries behind. With one entry to a message and syncs of 20 ms, it had not caught up after 25 s.

@@ -73,4 +73,3 @@ They are tested on processes, and only former addresses are in the model. There 
 - **A revoked machine** is still heard, or may lend, if a node's catalog predates the revocation and [no peer that knows of it answers](bug-revoked-machine-is-heard-again.md).
   A key that the catalog bars gains nothing, even with `ca.key`.
 - Machines that joined before TLS was turned on have no sponsors, and cannot lend.
-- The directory still waits only 3 s for the nodes that remember its progress, and they still save that only every 5 s (`directory/src/told.rs`). A directory of three still commits on two disks.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::INVITATIONS_MAX;
 use crate::credentials::CREDENTIALS_MAX;
+use crate::reminders::Need;
 use crate::{Address, Catalog, Credential, MachineChange, Program, QuotaSettings, SPOKEN, Switch};
 
 const ADDRESS_BYTES_MAX: usize = 512;
@@ -92,6 +93,11 @@ pub enum DirectoryError {
         "the directory did not answer in time; check that most of its nodes are up, then retry"
     )]
     Unavailable,
+    /// It would be lost unnoticed if the directory's disks went back. Giving it again is safe.
+    #[error(
+        "the change is in force, but too few nodes outside the directory have saved that; start or revoke those that `hopwire status` shows as down, or free their disks, then retry"
+    )]
+    Unsaved,
 }
 
 /// Why a command is not in force.
@@ -136,6 +142,18 @@ pub enum Rejection {
 }
 
 impl Change {
+    /// Who must save its landmark before it is acknowledged.
+    pub fn need(&self) -> Option<Need> {
+        match self {
+            Self::Deploy(_) | Self::RollBack { .. } | Self::Record(_) | Self::Curtail(_) => {
+                Some(Need::Outsiders)
+            }
+            // Repairs are made of these, and must not wait for the nodes that they do without.
+            Self::Place(_) => None,
+            _ => Some(Need::WellNodes),
+        }
+    }
+
     /// Whether requests must go by it from the moment that it is answered.
     pub fn concerns_access(&self) -> bool {
         matches!(

@@ -25,7 +25,7 @@ impl StoppedDirectory {
     pub fn replay(&mut self, log: &Remains) -> StoreResult<()> {
         let commands = log.entries.iter().filter(|it| it.kind == EntryKind::Command);
         for entry in commands.filter(|entry| !entry.data.is_empty()) {
-            self.0.apply(Entry::read(&entry.data)?);
+            self.0.apply(Entry::read(&entry.data)?, None);
         }
         Ok(())
     }

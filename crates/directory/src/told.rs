@@ -3,22 +3,24 @@
 //! The directory remembers how far each controller had come. In return every node remembers a
 //! [`Landmark`] of the directory's, on its disk, and its polls say so. A replica then:
 //!
-//! 1. helps to elect nobody after a start, until the nodes have had their say. A term that is opened
-//!    on an old log would contradict the real disks for good;
+//! 1. helps to elect nobody after a start, until the nodes have had their say (see `outsiders`). A term
+//!    that is opened on an old log would contradict the real disks for good;
 //! 2. helps to elect no log that ends below a landmark;
 //! 3. stops, if what it has applied contradicts a landmark.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hopwire_consensus::{Group, Remains};
-use hopwire_model::{GroupId, LogPosition, Moment, NodeId};
+use hopwire_model::{LogPosition, Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Catalog;
+use crate::outsiders::{Absence, Missing, admitted, outsiders};
 
-/// A node that is gone must not stop the others. A node that runs polls many times in this.
-const STRAGGLERS_AWAITED: Duration = Duration::from_secs(3);
+/// A node that runs polls many times in this.
+const ABSENT_AFTER: Duration = Duration::from_secs(3);
+const COUNT_ABSENT_EVERY: Duration = Duration::from_millis(100);
 /// A replica that merely lags has reached a landmark by then.
 const CHECK_AFTER: Duration = Duration::from_secs(1);
 const TERMS_KEPT: usize = 1_024;
@@ -31,6 +33,8 @@ pub struct Landmark {
     position: LogPosition,
     /// Drawn by the leader of that term. Old disks may use a term again, but not its mark.
     mark: u64,
+    /// The outsiders that were lost by then. A start from here does not wait for them.
+    absence: Option<Absence>,
 }
 
 /// The latest terms whose leaders have logged a mark, each with that mark.
@@ -39,15 +43,24 @@ pub(crate) struct Lineage(VecDeque<(u64, u64)>);
 
 #[derive(Debug, Default)]
 pub(crate) struct Told {
-    /// Who has polled since the start, until that is enough.
-    by: BTreeSet<NodeId>,
-    gives_up_at: Option<Moment>,
-    is_enough: bool,
+    started_at: Moment,
+    polled_at: BTreeMap<NodeId, Moment>,
+    /// Whose polls it lacks, before it may help to elect. `None` until it has first looked.
+    awaited: Option<Vec<NodeId>>,
+    absence: Option<Absence>,
+    count_absent_at: Moment,
     has_been_ready: bool,
-    highest: LogPosition,
+    highest: Landmark,
     /// The first landmark from each node that this replica has yet to reach, and when to log it.
     unreached: BTreeMap<NodeId, (Landmark, Moment)>,
     contradicted: Option<Landmark>,
+}
+
+impl Landmark {
+    /// Whether a start from either would wait for the same nodes.
+    pub fn awaits_the_same_as(self, other: Self) -> bool {
+        self.absence == other.absence
+    }
 }
 
 impl Lineage {
@@ -61,19 +74,19 @@ impl Lineage {
     }
 
     /// Of the last entry that was applied. There is none until its term has a mark.
-    pub fn landmark(&self, position: LogPosition) -> Option<Landmark> {
+    fn landmark(&self, position: LogPosition, absence: Option<Absence>) -> Option<Landmark> {
         let &(_, mark) = self.0.back().filter(|(term, _)| *term == position.term)?;
-        Some(Landmark { position, mark })
+        Some(Landmark { position, mark, absence })
     }
 
-    pub fn is_in(&self, Landmark { position, mark }: Landmark, log: &Remains) -> bool {
+    pub fn is_in(&self, Landmark { position, mark, .. }: Landmark, log: &Remains) -> bool {
         log.holds(position)
             && self.0.iter().all(|&(term, own)| term != position.term || own == mark)
     }
 
     /// Whether `group` has applied it. `None` if it may yet.
     fn has(&self, landmark: Landmark, group: &Group) -> Option<bool> {
-        let Landmark { position, mark } = landmark;
+        let Landmark { position, mark, .. } = landmark;
         let is_forgotten = self.0.len() == TERMS_KEPT && position.term < self.0[0].0;
         let is_passed = group.applied() >= position;
         match self.0.iter().rfind(|(term, _)| *term == position.term) {
@@ -86,42 +99,63 @@ impl Lineage {
 }
 
 impl Told {
-    pub fn note_poll(&mut self, from: NodeId, landmark: Landmark, catalog: &Catalog, now: Moment) {
-        self.highest = self.highest.max(landmark.position);
+    pub fn new(now: Moment) -> Self {
+        Self { started_at: now, ..Self::default() }
+    }
+
+    pub fn note_poll(&mut self, from: NodeId, landmark: Landmark, now: Moment) {
+        self.highest = self.highest.max(landmark);
         self.unreached.entry(from).or_insert((landmark, now + CHECK_AFTER));
+        self.polled_at.insert(from, now);
+    }
+
+    /// Works out which nodes it still waits for, and which are lost.
+    pub fn count_nodes(&mut self, catalog: &Catalog, group: &Group, now: Moment) {
         let map = catalog.placement();
-        if self.is_enough || !self.by.insert(from) {
-            return;
+        let was_absent = |node| self.highest.absence.is_some_and(|it| it.covers(node, map));
+        let outsiders = || outsiders(catalog).filter(|node| !group.gone().contains(node));
+        if now >= self.count_absent_at {
+            self.count_absent_at = now + COUNT_ABSENT_EVERY;
+            let is_absent = |node| match self.polled_at.get(&node) {
+                Some(&at) => now.since(at) >= ABSENT_AFTER,
+                None => now.since(self.started_at) >= ABSENT_AFTER || was_absent(node),
+            };
+            self.absence = Missing::among(outsiders(), is_absent).absence(map);
         }
-        // Without a controller nothing could be served, so it costs nothing to wait for the first.
-        if map.groups_on(from).any(|group| group != GroupId::Directory) {
-            self.limit_wait(now);
+        let mut awaited = Vec::new();
+        if !self.has_been_ready {
+            let is_unheard = |node| !self.polled_at.contains_key(&node);
+            let unheard = Missing::among(outsiders(), is_unheard);
+            if !unheard.are_a_minority() {
+                awaited.extend(unheard.nodes.into_iter().filter(|&node| !was_absent(node)));
+            }
+            // A peer's node may have saved the landmark of an entry that never reached its log.
+            awaited
+                .extend(admitted(catalog).filter(|&it| is_unheard(it) && group.has_reported(it)));
         }
-        // What the directory's own nodes remember may have been restored with it.
-        let is_outside = |node: &NodeId| !map.replicas(GroupId::Directory).hosts(*node);
-        let nodes = map.nodes().filter(|&node| catalog.is_admitted(node));
-        let (heard, unheard): (Vec<_>, Vec<_>) = nodes.partition(|node| self.by.contains(node));
-        let [heard_outside, unheard_outside] =
-            [&heard, &unheard].map(|it| it.iter().copied().filter(is_outside).count());
-        self.is_enough = heard.len() > unheard.len()
-            && (heard_outside > unheard_outside || unheard_outside == 0);
+        self.awaited = Some(awaited);
     }
 
-    /// For an operator who may have no controller running.
-    pub fn limit_wait(&mut self, now: Moment) {
-        self.gives_up_at.get_or_insert(now + STRAGGLERS_AWAITED);
+    pub fn awaited(&self) -> &[NodeId] {
+        self.awaited.as_deref().unwrap_or_default()
     }
 
-    /// Whether it will wait for ever, unless a node with a controller polls it.
-    pub fn waits_for_a_controller(&self) -> bool {
-        !self.is_enough && self.gives_up_at.is_none()
+    /// Of what `group` has applied. Until it has been ready it only repeats who was absent, or a
+    /// start that waits for a node would come to excuse it.
+    pub fn landmark(&self, lineage: &Lineage, group: &Group) -> Option<Landmark> {
+        let absence = if self.has_been_ready { self.absence } else { self.highest.absence };
+        lineage.landmark(group.applied(), absence).filter(|_| self.has_heard_enough())
+    }
+
+    fn has_heard_enough(&self) -> bool {
+        self.has_been_ready || self.awaited.as_ref().is_some_and(Vec::is_empty)
     }
 
     /// Holds the landmarks against what has been applied, and tells `group` whom it may elect.
-    pub fn review(&mut self, lineage: &Lineage, group: &mut Group, now: Moment) {
+    pub fn review(&mut self, lineage: &Lineage, group: &mut Group) {
         self.has_been_ready |= group.is_ready();
-        self.is_enough |= self.has_been_ready || self.gives_up_at.is_some_and(|at| now >= at);
-        group.elect_only_from(if self.is_enough { self.highest } else { NOBODY });
+        let is_enough = self.has_heard_enough();
+        group.elect_only_from(if is_enough { self.highest.position } else { NOBODY });
         self.unreached.retain(|_, &mut (landmark, _)| {
             let has_it = lineage.has(landmark, group);
             self.contradicted = self.contradicted.or((has_it == Some(false)).then_some(landmark));
@@ -151,27 +185,8 @@ impl Told {
     /// A commit that the group has gone on without, or that no voter had when this replica asked
     /// them all at its start. The voters' logs then ended at `reported` or below.
     pub fn lost_commit(&self, reported: Option<LogPosition>) -> Option<LogPosition> {
-        let is_missing = !self.has_been_ready && reported.is_some_and(|last| last < self.highest);
-        self.contradicted.map(|it| it.position).or(is_missing.then_some(self.highest))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_directorys_own_nodes_are_not_enough_though_they_are_a_majority() {
-        let (catalog, mut told) = (Catalog::example(), Told::default());
-        let map = catalog.placement();
-        let (own, others): (Vec<_>, Vec<_>) =
-            map.nodes().partition(|&node| map.replicas(GroupId::Directory).hosts(node));
-        assert!(own.len() > others.len());
-        for (nodes, is_enough) in [(own, false), (others, true)] {
-            for node in nodes {
-                told.note_poll(node, Landmark::default(), &catalog, Moment::default());
-            }
-            assert_eq!(told.is_enough, is_enough);
-        }
+        let highest = self.highest.position;
+        let is_missing = !self.has_been_ready && reported.is_some_and(|last| last < highest);
+        self.contradicted.map(|it| it.position).or(is_missing.then_some(highest))
     }
 }

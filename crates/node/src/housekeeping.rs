@@ -226,6 +226,7 @@ impl Housekeeping {
                 self.subscriber.handle_link_down(peer);
                 self.liveness.handle_link_down(peer, &node.traffic, view)
             }
+            Input::Remembered(landmark) => self.subscriber.handle_saved(landmark),
             Input::ReplicaStarted => self.liveness.repeat_doubts(view.now),
             Input::DiskNearlyFull => {
                 // Any node may be asked to change the directory.
@@ -389,6 +390,7 @@ impl Housekeeping {
         out: &mut Outputs,
         io: &mut impl Io,
     ) {
+        self.subscriber.note_suspects(|peer| view.peers.is_suspect(peer));
         self.subscriber.advance(view.now, io.wall());
         // First, so that whoever hears of a change finds it there.
         if std::mem::take(&mut self.has_news) {
@@ -445,10 +447,11 @@ impl Housekeeping {
 
     fn remember_landmark<S>(&mut self, node: &Node<S>, now: Moment, io: &mut impl Io) {
         let (landmark, (saved, at)) = (self.subscriber.landmark(), self.remembered);
-        if landmark > saved
+        let is_urgent = self.subscriber.take_save_due() || !landmark.awaits_the_same_as(saved);
+        let is_due = landmark > saved
             && now >= at + REMEMBER_EVERY
-            && (node.has_changed.swap(false, Relaxed) || now >= at + IDLE_REMEMBER_EVERY)
-        {
+            && (node.has_changed.swap(false, Relaxed) || now >= at + IDLE_REMEMBER_EVERY);
+        if is_urgent || is_due {
             self.remembered = (landmark, now);
             io.obey(Output::Remember(landmark));
         }

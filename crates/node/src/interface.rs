@@ -127,7 +127,8 @@ pub enum Output {
     /// It should be saved for the next start. It must be, and synced, before a replica of the
     /// directory is opened or deleted: nobody else could then tell this node which it has.
     CatalogChanged(Arc<Catalog>),
-    /// It should be saved for the next start, so that a directory whose disks have gone back is noticed.
+    /// Save it for the next start, so that a directory whose disks have gone back is noticed. Sync it,
+    /// and then call [`crate::Node::handle_remembered`]. A later one may take its place.
     Remember(Landmark),
     /// Requests that do not pass this would be refused, and so had better wait outside.
     Threshold(Option<Threshold>),

@@ -275,6 +275,11 @@ impl<S: Store> Node<S> {
         self.post(self.replica_task(group), Input::Synced(number, took), now);
     }
 
+    /// An [`crate::Output::Remember`] is durable.
+    pub fn handle_remembered(&self, landmark: hopwire_directory::Landmark, now: Moment) {
+        self.scheduler.post(HOUSEKEEPING, Some(Input::Remembered(landmark)), now);
+    }
+
     /// The store of `group` has finished something in the background.
     pub fn handle_store_news(&self, group: GroupId, now: Moment) {
         self.post(self.replica_task(group), Input::StoreNews, now);

@@ -112,7 +112,7 @@ impl<S: Store> Hosted<S> {
                 let revoked = aim.hosted.nodes().filter(|&node| view.catalog().is_revoked(node));
                 revoked.for_each(|node| directory.group_mut().note_gone(node));
                 directory.forget_decisions(&view.directory().settled, view.now);
-                directory.advance(view.now, store)?;
+                directory.advance(view.catalog(), view.now, store)?;
                 std::iter::from_fn(|| directory.poll_event())
                     .for_each(|it| obey_directory(it, out));
                 directory.next_wakeup()
@@ -295,7 +295,9 @@ impl<S: Store> Hosted<S> {
             group: self.id,
             leader: group.leader(view.now).map(|leader| leader.node),
             consensus,
-            awaits_a_controller: self.directory().is_some_and(Directory::awaits_a_controller),
+            awaited_nodes: self
+                .directory()
+                .map_or(Vec::new(), |it| it.awaited_nodes(view.now).into()),
             disk,
             archive: controller.map(|it| it.archive_status(view.now)).unwrap_or_default(),
             pending: controller.map_or(0, Replica::pending),

@@ -28,6 +28,7 @@ pub enum Input {
     Peer(NodeId, PeerNews),
 
     LinkDown(NodeId),
+    Remembered(hopwire_directory::Landmark),
     DiskNearlyFull,
     DiskHasRoom(Vec<hopwire_protocol::Overdraft>),
     ReplicaStarted,

@@ -66,9 +66,9 @@ pub struct ReplicaStatus {
     pub group: GroupId,
     pub leader: Option<NodeId>,
     pub consensus: hopwire_consensus::Status,
-    /// The directory's replica elects nobody until a node that holds a controller has said how far
+    /// The directory's replica elects nobody until enough of these nodes have said how far
     /// the directory had come.
-    pub awaits_a_controller: bool,
+    pub awaited_nodes: Vec<NodeId>,
     pub disk: Health,
     pub archive: ArchiveStatus,
     /// Yes votes whose outcome is not yet known here.
@@ -164,5 +164,13 @@ impl Requests {
         if self.keys.len() < Self::NAMED_MAX {
             self.keys.push(key.clone());
         }
+    }
+}
+
+impl ReplicaStatus {
+    /// The nodes that it waits to hear from, before its group can have a leader.
+    pub fn waiting_for(&self) -> impl Iterator<Item = NodeId> + Clone {
+        let peers = self.consensus.waiting_for.iter().map(|peer| peer.node);
+        peers.chain(self.awaited_nodes.iter().copied())
     }
 }

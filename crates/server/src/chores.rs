@@ -59,7 +59,10 @@ pub fn keep_disk(
             }
         }
         let unsaved = host.unsaved_landmark.lock().take();
-        unsaved.into_iter().for_each(|landmark| directory.cache_landmark(landmark));
+        if let Some(saved) = unsaved.filter(|&landmark| directory.cache_landmark(landmark)) {
+            host.node.handle_remembered(saved, clock::now());
+            host.pool.announce(clock::now());
+        }
         if stamps_checked.elapsed() >= CHECK_STAMPS_EVERY {
             stamps_checked = Instant::now();
             match directory.mend_stamps() {

@@ -241,8 +241,9 @@ impl DataDir {
         frame::decode(&fs::read(self.path.join(LANDMARK)).ok()?).ok()
     }
 
-    pub fn cache_landmark(&self, landmark: Landmark) {
-        self.cache(LANDMARK, &landmark);
+    /// Returns whether it is durable.
+    pub fn cache_landmark(&self, landmark: Landmark) -> bool {
+        self.cache(LANDMARK, &landmark)
     }
 
     /// Those of the names given with `--gone` that the last start was not given too. A flag that is left

@@ -120,9 +120,10 @@ impl Progress {
                 waiting_for = ?oldest.waiting_for,
                 "objects are held for attempts in doubt until those controllers answer"
             ),
-            (None, Some(ReplicaStatus { group, consensus, .. })) => warn!(
+            (None, Some(ReplicaStatus { group, consensus, awaited_nodes, .. })) => warn!(
                 %group,
                 others = unready.count(),
+                ?awaited_nodes,
                 ?consensus,
                 "not ready yet: each replica needs to hear from both others once"
             ),

@@ -26,6 +26,7 @@ pub mod leases;
 mod logs;
 pub mod orders;
 pub mod outgrown;
+pub mod outsiders;
 pub mod quorum;
 pub mod receipt;
 pub mod rejoin;

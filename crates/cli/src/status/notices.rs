@@ -22,7 +22,6 @@ pub fn show(cluster: &Cluster) {
     explain_certificates(cluster);
     explain_detours(cluster);
     explain_rejoins(cluster);
-    explain_awaited_controllers(cluster);
     explain_drift(cluster);
     name_wrong_clocks(cluster);
     explain_wall_offset(cluster);
@@ -144,7 +143,7 @@ fn explain_rejoins(cluster: &Cluster) {
             format!("{name} waits to hear from {peers}, for {count} of its {all} replicas")
         })
     });
-    let why = "A node that has started cannot tell whether its disk is current, so each replica first asks its group's voters:";
+    let why = "A node that has started cannot tell whether its disk is current, so each replica first asks those that would know:";
     list(why, lines.collect());
 }
 
@@ -179,18 +178,6 @@ fn name_wrong_clocks(cluster: &Cluster) {
     let named = cluster.nodes.iter().filter_map(|node| node.rest.get("wrong_clock")?.as_str());
     for name in std::collections::BTreeSet::from_iter(named) {
         say!("\nThe monotonic clock of {name} seems wrong. If that lasts, replace its machine.");
-    }
-}
-
-fn explain_awaited_controllers(cluster: &Cluster) {
-    if replicas(cluster)
-        .any(|(_, it)| it.rest.get("awaits_a_controller").is_some_and(|it| it == true))
-    {
-        say!(
-            "
-The directory has restarted, and waits to hear how far it had come, in case its disks are old.
-Start a node that holds a controller."
-        );
     }
 }
 

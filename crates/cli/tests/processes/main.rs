@@ -60,6 +60,7 @@ mod monitoring;
 mod neighbours;
 mod now;
 mod objects;
+mod old_disks;
 mod past_times;
 mod payments;
 mod payroll;

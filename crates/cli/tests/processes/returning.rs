@@ -35,17 +35,13 @@ async fn appoint(cluster: &TestCluster) -> (String, Client) {
     (issued[0].about.id.clone(), client.with_silence(PATIENCE))
 }
 
-async fn sack(cluster: &TestCluster, token: (String, Client)) -> JoinHandle<Vec<()>> {
-    sack_for(cluster, token, ABSENCE).await
+async fn sack(cluster: &TestCluster, (id, client): (String, Client)) -> JoinHandle<Vec<()>> {
+    cluster.client_of("east-1").revoke_token(&id).await.unwrap();
+    knock_after(ABSENCE, client).await
 }
 
-/// Revokes the token, and later begins to send each request again and again until it gets a 401.
-async fn sack_for(
-    cluster: &TestCluster,
-    (id, client): (String, Client),
-    absence: Duration,
-) -> JoinHandle<Vec<()>> {
-    cluster.client_of("east-1").revoke_token(&id).await.unwrap();
+/// Begins to send each request again and again until it gets a 401.
+async fn knock_after(absence: Duration, client: Client) -> JoinHandle<Vec<()>> {
     sleep(absence).await;
     let mut knocks = JoinSet::new();
     for (method, path, body) in REQUESTS {
@@ -88,9 +84,19 @@ async fn after_a_freeze_a_pause_a_partition_or_a_restart() {
     cluster.heal().await;
 
     // They are cut off with it, so it could run what it is asked to, and nobody can warn it.
-    let token = appoint(&cluster).await;
+    let (id, client) = appoint(&cluster).await;
     cluster.isolate(&["east-2", "west-2", AWAY]).await;
-    let knocks = sack_for(&cluster, token, REVOKED_WITHIN).await;
+    // With no node outside the directory it is not acknowledged, so the time runs from when it is in force.
+    let operator = cluster.client_of("east-1");
+    let is_in_force = async || {
+        let tokens = operator.tokens().await.ok()?;
+        tokens.iter().all(|token| token.id != id || token.state == "revoked").then_some(())
+    };
+    tokio::select! {
+        answer = operator.revoke_token(&id) => assert!(answer.is_err(), "it was acknowledged"),
+        () = eventually("the revocation", is_in_force) => {}
+    }
+    let knocks = knock_after(REVOKED_WITHIN, client).await;
     cluster.heal().await;
     knocks.await.unwrap();
 

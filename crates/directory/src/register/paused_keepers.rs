@@ -40,7 +40,7 @@ impl Stage {
         running[place].1.advance(*now, Some((&state.roster, census)));
         while let Some(event) = running[place].1.poll_event() {
             match event {
-                KeeperEvent::Propose(motion) => _ = state.apply(Entry::Motion(motion)),
+                KeeperEvent::Propose(motion) => _ = state.apply(Entry::Motion(motion), None),
                 KeeperEvent::Poll(poll) => {
                     let readings = running.iter().flat_map(|(_, it)| it.readings(*now));
                     let readings = Vec::from_iter(readings);
@@ -80,7 +80,7 @@ fn with_three_paused() -> (Stage, NodeId, Time) {
     let command = Change::Machine(MachineChange::Revoke { node });
     let change = Some(Order { command, token: Digest::of(b"operator"), seen: CatalogVersion(0) });
     let origin = Origin { subscriber: node, taken_by: node };
-    stage.state.apply(Entry::Request { origin, id: RequestId(1), change });
+    stage.state.apply(Entry::Request { origin, id: RequestId(1), change }, None);
     assert!(stage.state.catalog.is_revoked(node));
     let newcomer = ReplicaId::founding(map.nodes().find(|&it| members.on(it).is_none()).unwrap());
     stage.census.members = members.into_iter().skip(1).chain([newcomer]).collect();

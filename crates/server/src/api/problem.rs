@@ -293,7 +293,7 @@ impl From<DirectoryError> for Problem {
     fn from(error: DirectoryError) -> Self {
         let code = match &error {
             // The command may yet take effect, so it must not be called aborted.
-            DirectoryError::Unavailable => Code::Undecided,
+            DirectoryError::Unavailable | DirectoryError::Unsaved => Code::Undecided,
             DirectoryError::Rejected(rejection) => match rejection {
                 Rejection::InvalidModule(_) => Code::InvalidModule,
                 Rejection::Incompatible(_) | Rejection::OneWay(_) | Rejection::KindTaken { .. } => {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use hopwire_directory::Landmark;
 use hopwire_model::encoding::decode;
 use hopwire_model::{Damage, GroupId, LogWrite, NodeId, WriteNumber};
 use hopwire_node::{Io, Node, Request, Worker};
@@ -38,6 +39,8 @@ pub struct Process {
     pub unsynced: Vec<(GroupId, LogWrite)>,
     /// When the disk began its work and finishes it, and how many unsynced writes that covers.
     pub syncing: Option<(Range<Duration>, usize)>,
+    /// The directory's landmark that is on its way to the disk, and when it gets there.
+    pub remembering: Option<(Duration, Landmark)>,
     pub next_turn: Duration,
     restlessness: Restlessness,
 }
@@ -66,6 +69,7 @@ pub enum Input {
     LinkDown(NodeId),
     Request { ticket: Ticket, request: Box<Request>, latest: Duration },
     Synced(GroupId, WriteNumber, Duration),
+    Remembered(Landmark),
     StoreNews(GroupId),
     LogDamaged(GroupId),
     DiskNearlyFull,
@@ -89,6 +93,7 @@ impl Process {
             wal,
             unsynced: Vec::new(),
             syncing: None,
+            remembering: None,
             next_turn: Duration::MAX,
             restlessness: Restlessness::default(),
         }
@@ -129,6 +134,7 @@ impl Process {
                 Input::Synced(group, write, took) => {
                     self.node.handle_synced(group, write, took, now);
                 }
+                Input::Remembered(landmark) => self.node.handle_remembered(landmark, now),
                 Input::StoreNews(group) => self.node.handle_store_news(group, now),
                 Input::LogDamaged(group) => self.node.handle_log_damaged(group, now),
                 Input::DiskNearlyFull => self.node.handle_disk_nearly_full(now),

@@ -76,6 +76,10 @@ impl World {
         if process.next_tick.take_if(|at| *at <= now).is_some() {
             process.storage.tick(machine.clocks.monotonic(now));
         }
+        if let Some((_, landmark)) = process.remembering.take_if(|(at, _)| *at <= now) {
+            machine.disk.landmark = landmark;
+            process.inbox.push_back(Input::Remembered(landmark));
+        }
         if let Some((sync, writes)) = process.syncing.take_if(|(sync, _)| sync.end <= now) {
             let synced = Vec::from_iter(process.unsynced.drain(..writes));
             let last = BTreeMap::from_iter(synced.iter().map(|(of, write)| (*of, write.number)));

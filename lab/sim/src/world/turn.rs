@@ -173,7 +173,12 @@ impl World {
                 self.revocations.note_answer(ticket, &answer, self.now);
                 self.notices.push_back(Notice::Answered(ticket, answer));
             }
-            Output::Remember(landmark) => self.machine_mut(node).disk.landmark = landmark,
+            Output::Remember(landmark) => {
+                let at = process.remembering.map_or(self.now + self.plan.sync_delay, |(at, _)| at);
+                if process.remembering.replace((at, landmark)).is_none() {
+                    self.schedule(at, node, Event::DiskDone);
+                }
+            }
             Output::CatalogChanged(catalog) => {
                 if catalog.placement().version() > self.placement.version() {
                     let serving = |map: &Placement| map.replicas(GroupId::Directory).serving;

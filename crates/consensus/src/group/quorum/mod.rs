@@ -106,6 +106,13 @@ impl Group {
         }
     }
 
+    /// Whether `node` holds this replica of the directory, or one that has answered it since its start.
+    pub fn has_reported(&self, node: NodeId) -> bool {
+        let has_answered = |it: &ReplicaId| it.node == node && self.quorum().rejoin.has_heard(*it);
+        node == self.settings.me.node
+            || (!self.gone().contains(&node) && self.contacts().iter().any(has_answered))
+    }
+
     /// The machines that this replica has been told are gone, by its owner or by a peer.
     pub fn gone(&self) -> &[NodeId] {
         match &self.rules {

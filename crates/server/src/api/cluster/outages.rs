@@ -38,10 +38,12 @@ impl<'a> OutageView<'a> {
 
     fn of(group: GroupId, map: &'a Placement, statuses: &[Status]) -> Option<Self> {
         let of_node = |node: NodeId| statuses.iter().find(|status| status.node == node);
-        let status = |id: ReplicaId| Some(&of_node(id.node)?.replica(group)?.consensus);
-        let is_down = |id: ReplicaId| of_node(id.node).is_none();
-        let awaited = |id| status(id).into_iter().flat_map(|it| it.waiting_for.iter().copied());
-        let is_waiting = |id| awaited(id).any(is_down);
+        let replica = |id: ReplicaId| of_node(id.node)?.replica(group);
+        let status = |id| Some(&replica(id)?.consensus);
+        let is_node_down = |node: NodeId| of_node(node).is_none();
+        let is_down = |id: ReplicaId| is_node_down(id.node);
+        let awaited = |id| replica(id).into_iter().flat_map(|it| it.waiting_for());
+        let is_waiting = |id| awaited(id).any(is_node_down);
 
         let replicas = map.replicas(group);
         let running = || replicas.hosted.into_iter().filter_map(status);
@@ -69,8 +71,8 @@ impl<'a> OutageView<'a> {
             }
         };
         let voters = || replicas.hosted.into_iter().filter(|&id| configuration.is_voter(id));
-        let needs = voters().chain(voters().flat_map(awaited)).filter(|&id| is_down(id));
-        let down = Vec::from_iter(needs.clone().map(|id| id.node));
+        let needed = voters().map(|id| id.node).chain(voters().flat_map(awaited));
+        let down = Vec::from_iter(needed.filter(|&node| is_node_down(node)));
         if !lacks_commits && (goes_on || down.is_empty()) {
             return None;
         }
@@ -85,9 +87,12 @@ impl<'a> OutageView<'a> {
             group != GroupId::Directory && running().any(|it| it.last.index > 0 && !is_unable(it));
         Some(Self {
             controller: group.controller().map(|controller| controller.0),
-            needs: names(needs, map),
+            needs: names(down.into_iter(), map),
             at_risk: lacks_commits || configuration.is_quorum(is_down),
-            waiting: names(voters().filter(|id| could_go_on && is_stuck(id)), map),
+            waiting: names(
+                voters().filter(|id| could_go_on && is_stuck(id)).map(|id| id.node),
+                map,
+            ),
             lacks_commits,
             has_survivor,
             mends_itself: has_survivor && will_get_a_second(group, map, statuses),
@@ -116,7 +121,7 @@ fn will_get_a_second(group: GroupId, map: &Placement, statuses: &[Status]) -> bo
 }
 
 /// A replica may know of a node that this map does not have yet.
-fn names(replicas: impl Iterator<Item = ReplicaId>, map: &Placement) -> Vec<&str> {
-    let nodes = BTreeSet::from_iter(replicas.map(|id| id.node).filter(|&node| map.has_node(node)));
+fn names(nodes: impl Iterator<Item = NodeId>, map: &Placement) -> Vec<&str> {
+    let nodes = BTreeSet::from_iter(nodes.filter(|&node| map.has_node(node)));
     nodes.into_iter().map(|node| map.name(node)).collect()
 }

@@ -132,9 +132,6 @@ struct ReplicaView<'a> {
     led_by: Option<&'a str>,
     /// The nodes that must answer before it may rejoin its group.
     waiting_for: Vec<&'a str>,
-    /// The directory's has restarted, and elects nobody until a node that holds a controller has
-    /// said how far the directory had come.
-    awaits_a_controller: bool,
     /// Yes votes whose outcome it does not know yet.
     pending: u32,
     /// Outcomes that it keeps in case another participant asks.
@@ -276,7 +273,7 @@ impl<'a> ReplicaView<'a> {
         let mut loads = of_node.iter().flat_map(|up| &up.load.replicas);
         let load = loads.find(|load| group == load.controller.into());
         let leader = status.and_then(|status| status.leader);
-        let awaited = status.iter().flat_map(|up| &up.consensus.waiting_for);
+        let awaited = status.iter().flat_map(|up| up.waiting_for());
         Self {
             controller: group.controller().map(|controller| controller.0),
             arriving: !placement.replicas(group).serves(node),
@@ -287,10 +284,9 @@ impl<'a> ReplicaView<'a> {
             leader: leader == Some(node),
             led_by: leader.map(|leader| placement.name(leader)),
             waiting_for: awaited
-                .filter(|replica| placement.has_node(replica.node))
-                .map(|replica| placement.name(replica.node))
+                .filter(|&node| placement.has_node(node))
+                .map(|node| placement.name(node))
                 .collect(),
-            awaits_a_controller: status.is_some_and(|status| status.awaits_a_controller),
             pending: status.map_or(0, |status| status.pending),
             remembered: status.map_or(0, |status| status.remembered),
             leases: status.map_or(0, |status| status.leases),

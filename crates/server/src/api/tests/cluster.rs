@@ -8,7 +8,7 @@ use super::*;
 
 fn replica(group: impl Into<GroupId>, leader: Option<u16>, term: u64) -> ReplicaStatus {
     ReplicaStatus {
-        awaits_a_controller: false,
+        awaited_nodes: Vec::new(),
         group: group.into(),
         leader: leader.map(NodeId),
         consensus: hopwire_consensus::Status { term, ready: true, ..Default::default() },

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use hopwire_model::{ControllerId, GroupId, Layout};
+use hopwire_directory::{Command, DirectoryError};
+use hopwire_model::{ControllerId, GroupId, Layout, NodeId};
 use hopwire_node::Request;
 use hopwire_protocol::Answer;
-use hopwire_sim::world::{Backup, Cut, Death, Notice, World};
+use hopwire_sim::world::{Backup, Cut, Death, FOUNDER, Notice, World};
 use hopwire_sim::{Cluster, Plan, await_drained, await_service};
 
 use super::{
-    GROUP, assert_serves, assert_stops_and_says_so, is_acknowledged_within, restart_everything,
-    stop_all, time, token,
+    GROUP, assert_serves, assert_stops_and_says_so, is_acknowledged_within, is_in_force_within,
+    restart_everything, stop_all, time, token,
 };
 use crate::stage::*;
 
@@ -59,12 +60,18 @@ fn a_node_that_talks_and_does_not_hear_holds_no_command_for_good() {
 
 /// The third replica is away too.
 #[test]
-fn the_directory_answers_commands_while_no_controller_runs() {
+fn the_directory_obeys_commands_while_no_controller_runs() {
     let (mut world, [a, b, _]) = (stage(), DIRECTORY);
     let others = world.others(&[a, b]);
     stop(&mut world, others);
     world.run_for(ms(3_000));
     world.record_token(a, 0, false);
+    assert!(is_in_force_within(&mut world, a, false, 1_000));
+    let answer = world.run_until(world.now() + ms(4_000));
+    let Some(Notice::Answered(_, Answer::Directory(result))) = answer else { panic!("{answer:?}") };
+    assert_eq!(result, Err(DirectoryError::Unsaved));
+
+    world.request(a, Request::Command(Command::SetClosed(true), FOUNDER));
     let answer = world.run_until(world.now() + ms(1_000));
     assert!(matches!(answer, Some(Notice::Answered(_, Answer::Directory(Ok(()))))), "{answer:?}");
 }
@@ -133,15 +140,15 @@ fn so_they_are_if_the_cluster_was_idle() {
     });
 }
 
-/// See journal/bug-old-directory-goes-unnoticed.md.
 #[test]
-#[should_panic(expected = "it went on")]
-fn so_they_are_if_no_controller_has_written_since_the_answer() {
-    assert_three_old_directory_disks_are_noticed(|world, _| {
-        world.others(&DIRECTORY).into_iter().for_each(|node| world.pause(node, ms(1_000)));
-        world.record_token(GATEWAY, 0, false);
-        assert!(is_acknowledged_within(world, 900));
-    });
+fn so_they_are_if_everything_stops_at_the_instant_of_the_answer() {
+    for pause_ms in [0, 1_000, 3_000] {
+        assert_three_old_directory_disks_are_noticed(|world, _| {
+            world.others(&DIRECTORY).into_iter().for_each(|node| world.pause(node, ms(pause_ms)));
+            world.record_token(GATEWAY, 0, false);
+            assert!(is_acknowledged_within(world, pause_ms + 900));
+        });
+    }
 }
 
 /// If it resumed behind, expired tokens would work, and the leap would cut short every span that was set meanwhile.
@@ -237,19 +244,33 @@ fn three_such_disks_found_no_directory_while_the_controllers_are_silent_for_a_mo
     assert_stops_and_says_so(&mut world, GroupId::Directory);
 }
 
-/// See journal/bug-founding-disks-found-it-again.md.
 #[test]
-#[should_panic(expected = "it went on")]
 fn nor_do_they_if_the_controllers_are_silent_for_longer() {
     let mut world = found_the_directory_again(ms(60_000));
     world.let_the_directory_diverge();
+    for _ in 0..59 {
+        world.run_for(ms(1_000));
+        assert_eq!(world.leader(GroupId::Directory), None, "it went on");
+    }
+    assert_eq!(replica_on(&world, GATEWAY).awaited_nodes, world.others(&DIRECTORY));
     assert_stops_and_says_so(&mut world, GroupId::Directory);
 }
 
+/// Only one node has seen what the directory forgets, and that stands still.
 #[test]
 fn a_late_landmark_stops_a_directory_that_has_since_got_further_in_another_history() {
-    let mut world = found_the_directory_again(ms(60_000));
+    let mut world = stage();
+    let witness = world.replicas(GROUP)[2];
+    let silent = world.others(&[&DIRECTORY[..], &[witness]].concat());
+    stop(&mut world, silent.clone());
+    let old = DIRECTORY.map(|node| (node, world.backup(node)));
+    world.run_for(ms(2_000));
+    world.pause(witness, ms(60_000));
+    stop(&mut world, DIRECTORY);
+    world.run_for(ms(300));
     world.let_the_directory_diverge();
+    old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
+    silent.into_iter().chain(DIRECTORY).for_each(|node| world.start_now(node));
     world.run_for(ms(10_000));
     for _ in 0..3 {
         world.crash(replica_on(&world, GATEWAY).leader.unwrap(), Death::Killed, ms(3_000));
@@ -271,15 +292,13 @@ fn the_directory_restarts_without_a_controller_that_is_gone() {
     assert!(is_committed(&world.ask(GATEWAY, append(&[&other], "after"))));
 }
 
-/// See journal/join-directory.md. No other node is there to remember.
-#[test]
-#[should_panic(expected = "it went on")]
-fn two_old_disks_of_three_nodes_lose_no_command_in_silence() {
+/// There is no other node to remember.
+fn assert_two_old_disks_of_three_nodes_lose_no_command(ail_third: impl Fn(&mut World, NodeId)) {
     let plan = Plan { cluster: Cluster::packed(1, Layout::Spread), ..Plan::ordinary(1, 1) };
     let (mut world, [a, b, c]) = (stage_planned(plan), DIRECTORY);
     world.run_for(ms(5_000));
     let old = [a, b].map(|node| (node, world.backup(node)));
-    stop(&mut world, [c]);
+    ail_third(&mut world, c);
     world.record_token(a, 0, false);
     assert!(is_acknowledged_within(&mut world, 2_000));
     stop_all(&mut world);
@@ -290,6 +309,18 @@ fn two_old_disks_of_three_nodes_lose_no_command_in_silence() {
     if token(&world, 0) != [Some(false); 3] {
         assert_stops_and_says_so(&mut world, GroupId::Directory);
     }
+}
+
+#[test]
+fn two_old_disks_of_three_nodes_lose_no_command_that_a_slow_third_could_save() {
+    assert_two_old_disks_of_three_nodes_lose_no_command(|world, it| world.stall_disk(it, ms(700)));
+}
+
+/// See journal/bug-two-of-three-directory-disks.md. No disk is left with a trace of the command.
+#[test]
+#[should_panic(expected = "it went on")]
+fn two_old_disks_of_three_nodes_lose_no_command_in_silence() {
+    assert_two_old_disks_of_three_nodes_lose_no_command(|world, it| stop(world, [it]));
 }
 
 /// See journal/join-backup.md.

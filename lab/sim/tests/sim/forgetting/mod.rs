@@ -2,10 +2,11 @@
 
 mod controller;
 mod directory;
-mod five;
+mod last_moment;
+mod outsiders;
 mod restored;
 
-use hopwire_model::{ControllerId, Digest, GroupId, Time};
+use hopwire_model::{ControllerId, Digest, GroupId, NodeId, Time};
 use hopwire_node::Request;
 use hopwire_protocol::Answer;
 use hopwire_sim::world::{Notice, World};
@@ -42,6 +43,14 @@ fn token(world: &World, number: u32) -> Vec<Option<bool>> {
 fn is_acknowledged_within(world: &mut World, span_ms: u64) -> bool {
     let answer = world.run_until(world.now() + ms(span_ms));
     matches!(answer, Some(Notice::Answered(_, Answer::Directory(Ok(())))))
+}
+
+/// Whether `node` comes to have token 0 in that state, whether or not the command is acknowledged.
+fn is_in_force_within(world: &mut World, node: NodeId, revoked: bool, span_ms: u64) -> bool {
+    (0..span_ms / 10).any(|_| {
+        world.run_for(ms(10));
+        token(world, 0)[usize::from(node.0)] == Some(revoked)
+    })
 }
 
 #[track_caller]

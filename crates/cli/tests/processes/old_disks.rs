@@ -1,0 +1,45 @@
+//! Every disk of the directory goes back by a moment, and every node restarts.
+
+use hopwire_local::Shape;
+use hopwire_model::GroupId;
+
+use crate::damage::erase;
+use crate::harness::{TestCluster, copy_dir, eventually, run};
+
+#[tokio::test]
+async fn the_directory_waits_for_the_sixth_node_and_then_stops_for_want_of_its_last_token() {
+    let shape = Shape { nodes: Some(6), controllers: 1, ..Shape::default() };
+    let cluster = TestCluster::start_shaped(shape).await;
+    let (folder, map) = (cluster.folder(), cluster.folder().config().unwrap().unwrap().placement());
+    let holds_it =
+        |name: &String| map.replicas(GroupId::Directory).hosts(map.node_named(name).unwrap());
+    let (directory, outsiders): (Vec<_>, Vec<_>) = cluster.names().into_iter().partition(holds_it);
+    let copy = |label: &str, name: &str| folder.path().join(format!("{label}-{name}"));
+    let swap = |keep_as: &str, start_on: &str| {
+        cluster.kill_all();
+        for name in &directory {
+            copy_dir(&folder.data_dir(name), &copy(keep_as, name));
+            erase(&folder.data_dir(name));
+            copy_dir(&copy(start_on, name), &folder.data_dir(name));
+            cluster.restart(name).unwrap();
+        }
+    };
+    let until_status_says = async |text: &str| {
+        let says_it =
+            async || run(&mut cluster.hopwire(["status"])).stdout.contains(text).then_some(());
+        eventually(text, says_it).await
+    };
+    let issue = async || cluster.client.issue_tokens("member", &["acme"], None).await.ok();
+
+    swap("old", "old");
+    cluster.restart(&outsiders[0]).unwrap();
+    eventually("a token", issue).await;
+    swap("real", "old");
+    until_status_says(&format!("for want of {}: directory", outsiders[0])).await;
+    until_status_says(&format!("--gone {}", outsiders[0])).await;
+    cluster.restart(&outsiders[0]).unwrap();
+    until_status_says("for want of a disk with all its commits: directory").await;
+    swap("stopped", "real");
+    cluster.restart(&outsiders[0]).unwrap();
+    eventually("another token", issue).await;
+}

@@ -1,0 +1,27 @@
+# Two forgetful disks of a directory of three lost commands and decisions unnoticed
+
+**Status.** Fixed whenever a third node is up. [The rest leaves no trace](#what-is-left).
+
+**Found by.** A reading of the promises against the released tree, whose tests of two forgetful disks had been moved from three replicas to five.
+
+**How it showed.** Two replicas committed a revocation that the third had yet to sync. Everything lost power, and those two disks came back old. The token worked again.
+
+**Cause.** A directory of three commits on two disks, and answered at once.
+
+**Fix.** [Answers wait until other nodes have saved a landmark](bug-old-directory-goes-unnoticed.md). With four nodes the fourth will do, and with three the third is awaited.
+[A start](bug-founding-disks-found-it-again.md) hears that node, and elects no log below its landmark. So the directory heals, or waits for a real disk.
+
+Committing on all three while all are up was passed over. Every grant of time would wait for the slowest disk, and it would not help four nodes while one replica is down.
+
+**Cost.** On three nodes, a command or a decision waits for up to 1.2 s for a node that is slow, or has just died.
+
+**Test.** `two_old_disks_of_three_nodes_lose_no_command_that_a_slow_third_could_save`. `sim/forgetting/last_moment.rs` runs on three replicas again, as well as on five.
+
+## What is left
+Three nodes, and two runs:
+
+1. The third node dies at a moment T. A token is revoked. The other two stop, and their disks go back to T.
+2. All three lose power at T.
+
+All three disks are then the same in both, and the second must heal by itself. So the first can be stopped only by refusing the revocation, and likewise every payment, while one machine of three is down.
+The same holds for four nodes with two down, and for a third disk that syncs nothing from T on. `two_old_disks_of_three_nodes_lose_no_command_in_silence` is the first run, and is expected to fail.

@@ -1,0 +1,90 @@
+//! Waiting for the nodes outside the directory stops no cluster after one ordinary fault.
+
+use hopwire_model::{GroupId, Layout, NodeId};
+use hopwire_sim::world::World;
+use hopwire_sim::{Cluster, Plan};
+
+use super::{assert_stops_and_says_so, is_acknowledged_within, stop_all};
+use crate::stage::*;
+
+/// Returns the outsiders too.
+fn stage_of(nodes: u16) -> (World, Vec<NodeId>) {
+    let cluster = Cluster { nodes, ..Cluster::packed(1, Layout::Spread) };
+    let world = stage_planned(Plan { cluster, has_small_directory: false, ..Plan::ordinary(1, 1) });
+    let outsiders = world.others(&world.members(GroupId::Directory));
+    (world, outsiders)
+}
+
+fn cut_power_and_start_all_but(world: &mut World, dead: &[NodeId]) {
+    stop_all(world);
+    world.run_for(ms(1_000));
+    world.others(dead).into_iter().for_each(|node| world.start_now(node));
+}
+
+fn assert_is_borne(mut world: World, dead: &[NodeId]) {
+    let survivor = world.others(dead)[0];
+    stop(&mut world, dead.to_vec());
+    world.record_token(survivor, 0, false);
+    assert!(is_acknowledged_within(&mut world, 4_000));
+    world.run_for(ms(8_000));
+    for _ in 0..2 {
+        cut_power_and_start_all_but(&mut world, dead);
+        world.run_for(ms(2_500));
+        assert!(world.leader(GroupId::Directory).is_some(), "it waits for {dead:?}");
+    }
+}
+
+#[test]
+fn a_dead_outsider_holds_up_no_command_and_no_later_start() {
+    for nodes in [4, 6, 7, 8] {
+        let (world, outsiders) = stage_of(nodes);
+        assert_is_borne(world, &outsiders[..1]);
+    }
+}
+
+#[test]
+fn nor_does_a_lost_region_that_has_half_of_the_outsiders() {
+    let (world, outsiders) = stage_of(9);
+    let map = world.placement();
+    let is_half =
+        |&region: &_| outsiders.iter().filter(|&&it| map.region(it) == region).count() == 2;
+    let region = map.regions().find(is_half).unwrap();
+    assert_is_borne(world, &Vec::from_iter(map.nodes_in(region)));
+}
+
+#[test]
+fn the_only_outsider_is_awaited_through_any_number_of_starts_even_if_it_was_once_absent() {
+    let (mut world, outsiders) = stage_of(6);
+    stop(&mut world, outsiders.clone());
+    world.run_for(ms(8_000));
+    world.heal();
+    world.run_for(ms(2_000));
+    let old = Vec::from_iter(world.others(&outsiders).into_iter().map(|it| (it, world.backup(it))));
+    world.record_token(GATEWAY, 0, true);
+    assert!(is_acknowledged_within(&mut world, 900));
+    stop_all(&mut world);
+    old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
+    for _ in 0..2 {
+        cut_power_and_start_all_but(&mut world, &outsiders);
+        world.run_for(ms(20_000));
+        assert_eq!(world.leader(GroupId::Directory), None, "it went on");
+    }
+    world.heal();
+    assert_stops_and_says_so(&mut world, GroupId::Directory);
+}
+
+#[test]
+fn one_that_died_in_the_power_cut_is_named_and_can_be_declared_gone() {
+    let (mut world, outsiders) = stage_of(6);
+    cut_power_and_start_all_but(&mut world, &outsiders);
+    world.run_for(ms(10_000));
+    assert_eq!(
+        Vec::from_iter(world.replica(GATEWAY, GroupId::Directory).unwrap().waiting_for()),
+        outsiders
+    );
+    stop(&mut world, [GATEWAY]);
+    world.start_without(GATEWAY, &outsiders);
+    world.run_for(ms(10_000));
+    world.record_token(GATEWAY, 0, false);
+    assert!(is_acknowledged_within(&mut world, 4_000));
+}
