@@ -422,3 +422,22 @@ fn a_cut_is_refused_as_future_only_in_a_batch_that_is_dated_before_it() {
     let (batch, _) = future.next_batch(at(100), NOW).unwrap();
     assert!(batch.now.is_some_and(|now| now < at(5_000)));
 }
+
+#[test]
+fn a_lane_without_the_clusters_time_releases_what_nobody_waits_for() {
+    let mut lane = lane();
+    for (number, object) in [(1, "cell:voting"), (2, "cell:open")] {
+        let request = request(number, "firm", object, at(1));
+        run(&mut lane, HandOver { wanted_until: request.id.deadline, ..request }, 0, at(1));
+        assert_eq!(lane.next_batch(at(2), NOW).is_some(), number == 1);
+    }
+    let mut released_after = |seconds| {
+        lane.advance(NOW + Duration::from_secs(seconds));
+        let asks = std::iter::from_fn(|| lane.poll_output()).flat_map(|output| match output {
+            Output::Reserve(_, reserve) => reserve.asks,
+            _ => Vec::new(),
+        });
+        asks.filter(|ask| ask.wanted.is_none() && ask.subject.object().is_some()).count()
+    };
+    assert_eq!([released_after(1), released_after(3)], [0, 2]);
+}

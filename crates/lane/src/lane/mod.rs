@@ -240,6 +240,7 @@ impl Lane {
     pub fn advance(&mut self, now: Moment) {
         self.abandon_stalled_speculations(now);
         self.send_back_overdue(now);
+        self.release_the_unwanted(now);
         self.ask_the_silent(now);
         let news = self.cache.take_news(now);
         self.outputs.extend(news.into_iter().map(|(to, reserve)| Output::Reserve(to, reserve)));
@@ -252,7 +253,7 @@ impl Lane {
     /// When [`Self::advance`] is next wanted. While a transaction waits, its objects are renewed, so
     /// that is never far off.
     pub fn next_wakeup(&self) -> Moment {
-        self.cache.next_news()
+        self.cache.next_news().min(self.votes.next_wakeup())
     }
 
     /// Whether it has nothing at all, and so may be dropped.
