@@ -37,6 +37,11 @@ pub enum IncompatibleSchema {
     )]
     LettersStranded { kind: CompactString, message: CompactString },
     #[error(
+        "the default of {parameter} in {kind}.{message} was changed, and with it every letter that was \
+         sent before that parameter was added; keep the default, and pass the new value"
+    )]
+    LettersChanged { kind: CompactString, message: CompactString, parameter: CompactString },
+    #[error(
         "objects written before {kind}.{field} was added lack it; give it a default, or make it optional"
     )]
     NoDefault { kind: CompactString, field: CompactString },
@@ -54,6 +59,8 @@ pub enum IncompatibleSchema {
     TallyUnknown { kind: CompactString, field: CompactString },
     #[error("{kind}.{field} has been renamed; keep `.was(\"{field}\")` in every later version")]
     NameForgotten { kind: CompactString, field: CompactString },
+    #[error("{kind}.{field} has been renamed, and cannot take that name back; choose a third")]
+    NameTakenBack { kind: CompactString, field: CompactString },
     #[error(
         "{kind}.{field} has been widened, so no version with the narrower type could be rolled back \
          to; to accept that, deploy with --one-way"
@@ -81,10 +88,12 @@ impl Schema {
             check_owner(new, always_stored)?;
             check_readers(new, always_stored)?;
             check_owner_is_kept(new, old)?;
+            check_names_are_new(new, old)?;
             past()
                 .filter(|earlier| old.extends(earlier))
                 .try_for_each(|it| check_names(new, it))?;
             past().try_for_each(|earlier| check_letters(new, earlier))?;
+            check_letters_defaults(new, &Vec::from_iter(past()))?;
         }
         Ok(())
     }
@@ -192,6 +201,14 @@ fn check_names(new: &Kind, earlier: &Kind) -> Checked {
     })
 }
 
+/// Otherwise two versions would each extend the other, and nothing would say which is the later.
+fn check_names_are_new(new: &Kind, old: &Kind) -> Checked {
+    let taken = old.renamed.iter().find(|it| new.fields.iter().any(|field| field.name == it.was));
+    taken.map_or(Ok(()), |it| {
+        Err(IncompatibleSchema::NameTakenBack { kind: new.name.clone(), field: it.was.clone() })
+    })
+}
+
 /// Every object has the first `always_stored` fields. For the rest it may rely on the default.
 fn check_fields(new: &Kind, old: &Kind, always_stored: usize) -> Checked {
     for (index, was) in old.fields.iter().enumerate() {
@@ -263,6 +280,30 @@ fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
     })
 }
 
+/// A letter lacks the parameters that were added after it was sent, and gets their defaults.
+fn check_letters_defaults(new: &Kind, past: &[&Kind]) -> Checked {
+    for now in &new.messages {
+        let earlier = || past.iter().filter_map(|kind| kind.message(&now.name));
+        let always_sent = earlier().filter(|was| was.posted).map(|was| was.parameters.len()).min();
+        for (index, added) in
+            now.parameters.iter().enumerate().skip(always_sent.unwrap_or(usize::MAX))
+        {
+            let known = earlier().filter_map(|was| was.parameters.get(index));
+            let known = known.filter(|was| was.name == added.name);
+            // Versions from an earlier release may differ among themselves.
+            let defaults = Vec::from_iter(known.filter_map(Field::default_json));
+            if !defaults.is_empty()
+                && !added.default_json().is_some_and(|it| defaults.contains(&it))
+            {
+                let (kind, message, parameter) =
+                    (new.name.clone(), now.name.clone(), added.name.clone());
+                return Err(IncompatibleSchema::LettersChanged { kind, message, parameter });
+            }
+        }
+    }
+    Ok(())
+}
+
 fn takes(now: &Field, was: &Field) -> bool {
     now.name == was.name && holds(&now.r#type, &was.r#type)
 }
@@ -320,12 +361,22 @@ mod tests {
         let after = |field, names| {
             last_after_the_rest(&[renamed("a", ""), renamed("b", "a"), renamed(field, names)])
         };
-        assert_eq!((after("c", "a b"), after("a", "b")), (Ok(()), Ok(())));
+        assert_eq!(after("c", "a b"), Ok(()));
+        assert!(matches!(after("a", "b"), Err(NameTakenBack { .. })));
         assert!(matches!(after("c", "a"), Err(FieldChanged { .. })));
         for (field, names) in [("b", ""), ("c", "b")] {
             assert!(matches!(after(field, names), Err(NameForgotten { .. })), "{field}");
         }
         assert_eq!(renamed("c", "a b").check_rolls_back_to(&renamed("a", ""), false), Ok(()));
+    }
+
+    #[test]
+    fn a_default_on_which_letters_may_rely_cannot_change() {
+        let after = |all: [&str; 3]| last_after_the_rest(&all.map(|it| version("a", Some(it))));
+        assert!(matches!(after(["!a", "!a b=0", "!a b=30"]), Err(LettersChanged { .. })));
+        assert!(matches!(after(["!a", "a b=0", "a b=30"]), Err(LettersChanged { .. })));
+        assert_eq!(after(["!a", "!a b=0", "!a b=0 c=30"]), Ok(()));
+        assert_eq!(after(["a", "!a b=0", "!a b=30"]), Ok(()));
     }
 
     #[test]
