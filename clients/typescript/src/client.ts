@@ -41,6 +41,8 @@ export interface Span {
  */
 export class Client {
   readonly #cluster: Cluster;
+  /** The places of new streams, while they are asked for. Later sends must come after those. */
+  readonly #openings = new Set<Promise<string>>();
 
   constructor(options: Options = {}) {
     this.#cluster = new Cluster(options);
@@ -69,6 +71,7 @@ export class Client {
       names: { id: object, key },
       message,
     };
+    if (this.#openings.size > 0) await Promise.allSettled(this.#openings);
     try {
       return committed(
         await this.#cluster.ask({ method: "POST", members: COMMITTED, ...request }),
@@ -227,7 +230,10 @@ export class Client {
     kinds: readonly string[],
     options: Watching = {},
   ): AsyncIterable<Event<Change<State>>> {
-    return watch(this.#cluster, kinds, options) as AsyncIterable<Event<Change<State>>>;
+    const start = options.after ?? this.#openNow();
+    return watch(this.#cluster, kinds, start, options.member) as AsyncIterable<
+      Event<Change<State>>
+    >;
   }
 
   /** The programs in force, with their schemas. */
@@ -239,6 +245,14 @@ export class Client {
   /** Closes the connections. Sends that are still open end as `Unknown`. */
   close(): void {
     this.#cluster.close();
+  }
+
+  #openNow(): Promise<string> {
+    const opening = this.now();
+    const end = (): boolean => this.#openings.delete(opening);
+    this.#openings.add(opening);
+    opening.then(end, end);
+    return opening;
   }
 
   async #fetch<Body>(path: string, members: string[], names: Names = {}): Promise<Body> {

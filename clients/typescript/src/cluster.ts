@@ -30,7 +30,8 @@ export class Cluster {
   #nodes: Node[];
   readonly #newNode: (url: string) => Node;
   readonly #seed = randomUUID();
-  #discoverAt: number;
+  /** It runs while nothing is sent too, since every node that it knows may leave meanwhile. */
+  readonly #following: NodeJS.Timeout | undefined;
   readonly #headers: Record<string, string>;
   readonly #timeoutMs: number;
   readonly #patienceMs: number;
@@ -49,7 +50,6 @@ export class Cluster {
     const silenceMs = options.silenceMs ?? (isAlone ? SILENCE_ALONE_MS : 1_000);
     this.#newNode = (url) => new Node(url.trim(), ca, silenceMs);
     this.#nodes = this.#given = urls.map(this.#newNode);
-    this.#discoverAt = options.followNodes ? -Infinity : Infinity;
     this.#timeoutMs = options.timeoutMs ?? 5_000;
     this.#patienceMs = options.patienceMs ?? 30_000;
     const token = options.token ?? variable("HOPWIRE_TOKEN");
@@ -57,6 +57,11 @@ export class Cluster {
       authorization: `Bearer ${headerText("token", token.trim())}`,
       "hopwire-timeout-ms": String(Math.ceil(this.#timeoutMs)),
     };
+    if (!options.followNodes) return;
+    // If it fails, the nodes that it has will do until the next time.
+    const follow = (): void => void this.#discover().catch(() => {});
+    this.#following = setInterval(follow, DISCOVER_EVERY_MS).unref();
+    follow();
   }
 
   /** Repeats a request until it has a lasting answer, or patience runs out. */
@@ -92,6 +97,7 @@ export class Cluster {
 
   close(): void {
     this.#isClosed = true;
+    clearInterval(this.#following);
     for (const node of this.#nodes) node.close();
   }
 
@@ -99,11 +105,7 @@ export class Cluster {
     let waitMs = 0;
     try {
       if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
-      if (this.#nodes.length > 1 || this.#discoverAt < Infinity) {
-        for (const node of this.#nodes) node.probeIfDue(this.#headers);
-      }
-      // If it fails, the nodes that it has will do until the next time.
-      if (performance.now() >= this.#discoverAt) this.#discover().catch(() => {});
+      if (this.#nodes.length > 1 || this.#following) this.#probe();
       const dates = request.message !== undefined && this.#dates.headers(tries);
       const signed = { ...request, headers: { ...this.#headers, ...request.headers, ...dates } };
       const node = this.#bestNode();
@@ -132,8 +134,12 @@ export class Cluster {
     }
   }
 
+  #probe(): void {
+    for (const node of this.#nodes) node.probeIfDue(this.#headers);
+  }
+
   async #discover(): Promise<void> {
-    this.#discoverAt = performance.now() + DISCOVER_EVERY_MS;
+    this.#probe();
     const request = { method: "GET", path: "/v1/nodes", headers: this.#headers } as const;
     const response = await this.#bestNode().exchange(request, DISCOVER_EVERY_MS);
     const list = success(response, { ...request, members: ["nodes"] }) as NodeList;

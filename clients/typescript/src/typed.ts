@@ -120,11 +120,17 @@ export class TypedClient<P extends Program> {
     return { ...page, objects: await Promise.all(objects) };
   }
 
-  async *watch<K extends Watched<P>>(
+  watch<K extends Watched<P>>(
     kinds: readonly K[],
     options?: Watching,
   ): AsyncIterable<Event<Change<P, K>>> {
-    for await (const event of this.untyped.watch(kinds, options)) {
+    return this.#withKinds<K>(this.untyped.watch(kinds, options));
+  }
+
+  async *#withKinds<K extends Watched<P>>(
+    events: AsyncIterable<Event>,
+  ): AsyncIterable<Event<Change<P, K>>> {
+    for await (const event of events) {
       const named = event.entries.map((entry) => ({ ...entry, kind: kindOf(entry.object) }));
       const entries = named.map((entry) => this.#withFields<Change<P, K>>(entry.kind, entry));
       yield { ...event, entries: await Promise.all(entries) };

@@ -6,21 +6,28 @@ import { failureOf, path, type Stream } from "./http.js";
 import { decode } from "./json.js";
 
 export interface Watching {
-  /** The last `historyId` that you dealt with, or a page's `at`. Without it, it starts now. */
+  /**
+   * The last `historyId` that you dealt with, or a page's `at`. Without it, the stream has all that
+   * this client sends after the call.
+   */
   after?: Cut | undefined;
   /** Whose changes. Operators and auditors must give it. */
   member?: string | undefined;
 }
 
+/** A place that the caller did not give is its first event. */
 export async function* watch(
   cluster: Cluster,
   kinds: readonly string[],
-  { after, member }: Watching,
+  start: Cut | Promise<string>,
+  member: string | undefined,
 ): AsyncIterable<Event> {
+  let after = await start;
+  let seen = start instanceof Promise ? undefined : start;
   for (;;) {
     const wanted = path(["watch"], { kinds: kinds.join(), after, member });
-    for await (const event of untilItBreaks(cluster, wanted, after)) {
-      after = event.historyId;
+    for await (const event of untilItBreaks(cluster, wanted, seen)) {
+      after = seen = event.historyId;
       yield event;
     }
   }

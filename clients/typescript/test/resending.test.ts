@@ -38,6 +38,9 @@ const token = "token";
 async function serve(script: Answer[], distanceMs = 0): Promise<{ url: string; keys: unknown[] }> {
   const keys: unknown[] = [];
   const server = createServer(async (request, response) => {
+    if (request.url === "/v1/now" && script[0][1].startsWith("data:")) {
+      return void response.end('{"history_id":"0a"}');
+    }
     const seen = request.method === "POST" && keys.push(request.headers["idempotency-key"]);
     const read: Answer = request.url.startsWith("/v1/") ? script[0] : [200, ""];
     const [status, body, headers] = seen ? script[Math.min(seen, script.length) - 1] : read;

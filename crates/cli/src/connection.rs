@@ -24,7 +24,8 @@ pub struct Connection {
     #[arg(long, value_name = "DIR")]
     cluster: Option<PathBuf>,
     /// How long to go on trying while nodes are unreachable or busy
-    #[arg(long, default_value = "5s", value_parser = hopwire_model::parse_span)]
+    // Longer than a try, so that a node that uses all of one is not the only one asked.
+    #[arg(long, default_value = "8s", value_parser = hopwire_model::parse_span)]
     patience: Duration,
 }
 

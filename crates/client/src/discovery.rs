@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use http::Method;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::client::trimmed;
 use crate::endpoint::{Endpoint, lock};
@@ -103,7 +103,7 @@ impl Endpoints {
 }
 
 impl Client {
-    /// Asks the cluster for its nodes, in the background and every 5 s while it is in use. It then
+    /// Asks the cluster for its nodes, in the background and every 5 s from its first use. It then
     /// prefers a near one of its own choosing, and falls back on those that it was given. So it
     /// outlives those, and clients spread over nodes that join.
     #[must_use]
@@ -116,12 +116,20 @@ impl Client {
         let (mut due, now) = (lock(&self.endpoints.next_asking), Instant::now());
         if now >= *due {
             *due = now + ASK_EVERY;
-            let client = self.clone();
+            let (client, due) = (self.clone(), *due);
             tokio::spawn(async move {
                 let node = client.best_endpoint();
-                let answer = client.ask(&node, Method::GET, "/v1/nodes", None, "".into()).await;
-                if let Ok(list) = answer.and_then(|answer| answer.success()?.json()) {
-                    client.endpoints.follow(list);
+                let asking = client.ask(&node, Method::GET, "/v1/nodes", None, "".into());
+                match timeout_at(due, asking).await.map(|answer| answer?.success()?.json()) {
+                    Ok(Ok(list)) => client.endpoints.follow(list),
+                    // Another clone may have a better token.
+                    Ok(Err(Error::Answered(problem))) if problem.status == Some(401) => return,
+                    _ => {}
+                }
+                sleep_until(due).await;
+                // Also while nothing is sent, since every node that it knows may leave meanwhile.
+                if Arc::strong_count(&client.endpoints) > 1 {
+                    client.discover_if_due();
                 }
             });
         }

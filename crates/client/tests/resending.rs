@@ -208,3 +208,19 @@ async fn the_answer_to_another_request_is_not_believed() {
         assert!(client.now().await.is_err());
     }
 }
+
+#[tokio::test]
+async fn an_idle_client_follows_the_nodes() {
+    let (asked, mut askings) = tokio::sync::mpsc::unbounded_channel();
+    let nodes = async move || asked.send(()).map(|()| r#"{"version": 0, "nodes": []}"#).unwrap();
+    let app = axum::Router::new().route("/v1/nodes", axum::routing::get(nodes));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, app).into_future());
+    let client = Client::new([url], "token").unwrap().following_nodes();
+    client.nodes().await.unwrap();
+    // That call, the first asking, and one more.
+    for _ in 0..3 {
+        assert!(tokio::time::timeout(Duration::from_secs(60), askings.recv()).await.is_ok());
+    }
+}

@@ -1,11 +1,9 @@
 //! The directory's state as a restore reads it from stopped disks, and writes it for a new cluster.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use hopwire_consensus::{GroupRecord, Remains};
 use hopwire_model::encoding::encode;
-use hopwire_model::{ControllerId, EntryKind, Placement, StoreResult, Time};
+use hopwire_model::{ControllerId, EntryKind, StoreResult, Time};
 
 use crate::state::{Entry, State};
 use crate::{Catalog, LEASE, Landmark};
@@ -13,8 +11,8 @@ use crate::{Catalog, LEASE, Landmark};
 pub struct StoppedDirectory(State);
 
 impl StoppedDirectory {
-    pub fn founded(placement: Arc<Placement>) -> Self {
-        Self(State::new(Catalog::new(placement)))
+    pub fn founded(catalog: Catalog) -> Self {
+        Self(State::new(catalog))
     }
 
     pub fn at_checkpoint(memory: &[u8]) -> StoreResult<Self> {

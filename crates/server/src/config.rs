@@ -237,7 +237,7 @@ impl ClusterConfig {
             .map_err(|cause| ConfigError::Write { path: path.into(), cause })
     }
 
-    pub(crate) fn founding_catalog(&self) -> Catalog {
+    pub fn founding_catalog(&self) -> Catalog {
         Catalog::new(self.placement().into()).founded_at(self.founding_protocol)
     }
 

@@ -1,5 +1,6 @@
 """The client for asyncio."""
 
+import asyncio
 import secrets
 from collections.abc import AsyncIterator, Iterable, Mapping
 from typing import Any, Self, TypedDict, Unpack
@@ -59,6 +60,8 @@ class AsyncClient:
         **options: Unpack[Options],
     ) -> None:
         self._cluster = Cluster(urls, token, options)
+        #: The places of new streams, while they are asked for. Later sends must come after those.
+        self._openings: set[asyncio.Task[str]] = set()
 
     async def send(
         self,
@@ -77,6 +80,7 @@ class AsyncClient:
         headers = {"Idempotency-Key": key, "Content-Type": "application/json"}
         target, body = path("objects", object, message), encode(dict(arguments or {}))
         request = Request("POST", target, headers, body, _COMMITTED, object, key, message)
+        await self._await_openings()
         try:
             return build(Committed, await self._cluster.ask(request), key=key)
         except HopwireError as failure:
@@ -200,10 +204,13 @@ class AsyncClient:
     ) -> AsyncIterator[Event]:
         """What each transaction changes of a member's objects of these kinds, once and in order.
 
-        `after` is the last `history_id` that you dealt with, or a page's `at`. It reconnects by
-        itself, and raises if it has made no progress when patience runs out.
+        `after` is the last `history_id` that you dealt with, or a page's `at`. Without it, the
+        stream has all that this client sends after the call. It reconnects by itself, and raises
+        if it has made no progress when patience runs out.
         """
-        return watch(self._cluster, ",".join(kinds), after, member)
+        return watch(
+            self._cluster, ",".join(kinds), self._open_now() if after is None else after, member
+        )
 
     async def close(self) -> None:
         """Closes the connections. Sends that are still open end as `Unknown`."""
@@ -214,6 +221,16 @@ class AsyncClient:
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+    def _open_now(self) -> asyncio.Task[str]:
+        opening = asyncio.create_task(self.now())
+        self._openings.add(opening)
+        opening.add_done_callback(self._openings.discard)
+        return opening
+
+    async def _await_openings(self) -> None:
+        if self._openings:
+            await asyncio.wait(self._openings)
 
     async def _fetch(
         self, path: str, *members: str, object: str | None = None, key: str | None = None

@@ -125,10 +125,17 @@ class Client:
     ) -> Iterator[Event]:
         """What each transaction changes of a member's objects of these kinds, once and in order.
 
-        `after` is the last `history_id` that you dealt with, or a page's `at`. It reconnects by
-        itself, and raises if it has made no progress when patience runs out.
+        `after` is the last `history_id` that you dealt with, or a page's `at`. Without it, the
+        stream has all that is sent after the call. It reconnects by itself, and raises
+        if it has made no progress when patience runs out.
         """
-        return self._iterate(self._client.watch(*kinds, after=after, member=member))
+
+        async def begin() -> AsyncIterator[Event]:
+            events = self._client.watch(*kinds, after=after, member=member)
+            await self._client._await_openings()
+            return events
+
+        return self._iterate(self._run(begin()))
 
     def close(self) -> None:
         """Closes the connections. Sends that are still open end as `Unknown`."""

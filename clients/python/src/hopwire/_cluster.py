@@ -70,7 +70,7 @@ class Cluster:
         #: All that it has ever used, by URL. Requests may still be open on any.
         self._known = {node.url: node for node in self._given}
         self._seed = os.urandom(16)
-        self._discover_at = -math.inf if follows else math.inf
+        self._is_to_follow = follows
         self._background: set[asyncio.Task[None]] = set()
         self._timeout = options.get("timeout", 5.0)
         self._patience = options.get("patience", 30.0)
@@ -82,6 +82,8 @@ class Cluster:
         ca = options.get("ca") or _trimmed(os.environ.get("HOPWIRE_CA", ""))
         self._trust = ssl.create_default_context(cafile=ca) if ca else None
         self._places = asyncio.Semaphore(_OPEN_REQUESTS_MAX)
+        #: Those that a lost controller has failed would otherwise pile up, and take every place.
+        self._places_of_the_stuck = asyncio.Semaphore(_OPEN_REQUESTS_MAX // 4)
         self._budget = ResendBudget()
         self._session: aiohttp.ClientSession | None = None
         #: The process that opened the session. Its children share its sockets.
@@ -96,8 +98,10 @@ class Cluster:
         deadline, longest = monotonic() + self._patience, _PAUSE_FIRST_SECONDS
         doubt: Unknown | None = None
         tries = Tries()
+        stuck: HopwireError | None = None
         while True:
-            answer, wait = await self._ask_once(request, tries, deadline)
+            async with self._place(deadline, stuck) if stuck else nullcontext():
+                answer, wait = await self._ask_once(request, tries, deadline)
             # A client that was idle is told the time this way. After a doubt, patience comes first.
             if isinstance(answer, Aborted) and answer.code == "too_old" and not doubt:
                 answer, wait = await self._ask_once(request, tries, deadline)
@@ -109,6 +113,8 @@ class Cluster:
                 raise answer
             if isinstance(answer, Unknown) and request.message is not None:
                 doubt, tries.doubt = answer, tries.doubt or tries.latest
+            is_stuck = answer.code == "unreachable" and answer.controller is not None
+            stuck = (doubt or answer) if is_stuck and not request.stream else None
             may_pass = isinstance(answer, Aborted | Unknown) and not self._is_closed
             if may_pass and answer.code == "overloaded":
                 if await self._budget.wait_for_turn(wait, deadline):
@@ -203,33 +209,43 @@ class Cluster:
         """It also starts the probes and the discovery that are due."""
         for node in () if self._is_alone else self._nodes:
             node.probe_if_due(session)
-        if monotonic() >= self._discover_at:
-            self._discover_at = monotonic() + _DISCOVER_EVERY_SECONDS
-            self.until_closed(self._discover(session))
+        if self._is_to_follow:
+            self._is_to_follow = False
+            self.until_closed(self._follow(session))
         return self._best_node()
+
+    async def _follow(self, session: aiohttp.ClientSession) -> None:
+        """Also while it sends nothing, since every node that it knows may leave meanwhile."""
+        while True:
+            await self._discover(session)
+            await asyncio.sleep(_DISCOVER_EVERY_SECONDS)
 
     async def _discover(self, session: aiohttp.ClientSession) -> None:
         """If it fails, the nodes that it has will do until the next time."""
         with suppress(HopwireError):
             request = Request("GET", "/v1/nodes", members=("nodes",))
-            response = await self._best_node().exchange(session, request, _DISCOVER_EVERY_SECONDS)
+            node = self._choose_node(session)
+            response = await node.exchange(session, request, _DISCOVER_EVERY_SECONDS)
             listed = response.success(request)["nodes"]
             urls = choose_urls(listed, URL(self._given[0].url).scheme, self._seed)
             chosen = [self._known.setdefault(url, Node(url, self._silence)) for url in urls]
             self._nodes = chosen + [node for node in self._given if node not in chosen]
 
     @asynccontextmanager
-    async def _place(self, deadline: float) -> AsyncIterator[None]:
+    async def _place(
+        self, deadline: float, stuck: HopwireError | None = None
+    ) -> AsyncIterator[None]:
         """Only the wait has this deadline, or a request that had left would be called aborted."""
+        places = self._places_of_the_stuck if stuck else self._places
         try:
             async with asyncio.timeout(self._wait_for_place(deadline)):
-                await self._places.acquire()
+                await places.acquire()
         except TimeoutError:
-            raise Aborted("overloaded", "this client has too many requests open") from None
+            raise stuck or Aborted("overloaded", "this client has too many requests open") from None
         try:
             yield
         finally:
-            self._places.release()
+            places.release()
 
     def _wait_for_place(self, deadline: float) -> float:
         return deadline - monotonic() if self._patience else self._timeout + _GRACE_SECONDS

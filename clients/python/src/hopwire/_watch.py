@@ -13,17 +13,20 @@ _EVENTS_READ_AHEAD = 64
 
 
 async def watch(
-    cluster: Cluster, kinds: str, after: Cut | None, member: str | None
+    cluster: Cluster, kinds: str, start: Cut | asyncio.Task[str], member: str | None
 ) -> AsyncIterator[Event]:
+    """A place that the caller did not give is its first event."""
+    seen: Cut | None
+    after, seen = (await start, None) if isinstance(start, asyncio.Task) else (start, start)
     while True:
-        stream = _Stream(after)
+        stream = _Stream(seen)
         wanted = path("watch", kinds=kinds, after=after, member=member)
         reading = cluster.until_closed(stream.read(cluster, wanted))
         reading.add_done_callback(stream.end)
         try:
             while isinstance(event := await stream.events.get(), Event):
                 stream.events.task_done()
-                after = event.history_id
+                after = seen = event.history_id
                 yield event
         finally:
             reading.cancel()

@@ -35,7 +35,11 @@ class Window:
     def leave(self, status: int | None, seconds: float) -> None:
         if status == 200:
             self._quickest = min(self._quickest, seconds)
-        if status == 429 or seconds > self._quickest + max(_QUEUEING_SECONDS, self._quickest):
+        # One that waited for a lost controller was in no queue.
+        is_slow = status != 503 and seconds > self._quickest + max(
+            _QUEUEING_SECONDS, self._quickest
+        )
+        if status == 429 or is_slow:
             self._size = max(self._size - 1, _OPEN_MIN)
         elif status == 200 and self._line:
             self._size = min(self._size + 1, _OPEN_MAX)

@@ -102,8 +102,8 @@ class Kind(Generic[State, Methods]):
         """A member's changes to this kind and to the `others`, as the client's `watch` has them."""
         states: dict[str, type] = {kind._name: kind._state for kind in others}
         states[self._name] = self._state
-        for event in self._client.watch(*states, after=after, member=member):
-            yield _with_entries(event, states)
+        events = self._client.watch(*states, after=after, member=member)
+        return (_with_entries(event, states) for event in events)
 
     def _page(self, index: str, values: Iterable[object], search: Search) -> Page[State]:
         given = (value for value in values if value is not OMITTED)
@@ -173,14 +173,14 @@ class AsyncKind(Generic[State, Methods]):
         async for found in self._client.list(self._name, at=at):
             yield _with_fields(found, self._state)
 
-    async def watch(
+    def watch(
         self, *others: "AsyncKind[Other, Any]", after: Cut | None = None, member: str | None = None
     ) -> AsyncIterator[Event[State | Other]]:
         """A member's changes to this kind and to the `others`, as the client's `watch` has them."""
         states: dict[str, type] = {kind._name: kind._state for kind in others}
         states[self._name] = self._state
-        async for event in self._client.watch(*states, after=after, member=member):
-            yield _with_entries(event, states)
+        events = self._client.watch(*states, after=after, member=member)
+        return (_with_entries(event, states) async for event in events)
 
     async def _page(self, index: str, values: Iterable[object], search: Search) -> Page[State]:
         given = (value for value in values if value is not OMITTED)

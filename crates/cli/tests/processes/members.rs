@@ -119,6 +119,23 @@ async fn each_owner_of_an_object_sees_its_own_time_and_no_other() {
 }
 
 #[tokio::test]
+async fn a_span_of_history_has_its_owners_entries_though_it_ends_while_another_had_the_object() {
+    let (cluster, deed) = (TestCluster::start_with_probe().await, "deed:farm@acme");
+    let acme = client_for(&cluster, "member", "acme").await;
+    let bolt = client_for(&cluster, "member", "bolt").await;
+    committed(acme.send(deed, "claim", &json!({})).await);
+    let lent = committed(acme.send(deed, "give", &json!({"to": "bolt"})).await).history_id;
+    let back = committed(bolt.send(deed, "give", &json!({"to": "acme"})).await).history_id;
+    for (firm, seq, at) in [(acme, 1, &back), (bolt, 2, &lent)] {
+        let path = format!("/v1/objects/{deed}/history?to={lent}&at={back}");
+        let page = firm.request(Method::GET, &path, None, "").await.unwrap().body;
+        let page: serde_json::Value = serde_json::from_slice(&page).unwrap();
+        let seen = Vec::from_iter(page["entries"].as_array().unwrap().iter().map(|it| &it["seq"]));
+        assert_eq!((seen, &page["at"]), (vec![&json!(seq)], &json!(at)));
+    }
+}
+
+#[tokio::test]
 async fn tokens_are_issued_listed_expired_and_revoked_by_command_and_never_stored() {
     let cluster = TestCluster::start().await;
     let token = |arguments: &[&str]| run(cluster.hopwire(["token"]).args(arguments));

@@ -1,11 +1,14 @@
 //! A controller without a majority stops only what needs it.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use hopwire_client::Outcome;
 use hopwire_local::Shape;
 
-use crate::harness::{TestCluster, apart, eventually, run};
+use crate::harness::{TestCluster, apart, eventually, hopwire, run};
 use crate::ledger::Ledger;
 
 #[tokio::test]
@@ -77,4 +80,27 @@ async fn holds_that_must_stay_are_listed_with_what_they_wait_for_and_then_drain(
     })
     .await;
     ledger.audit(&cluster.client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_command_tries_again_after_a_node_has_used_all_its_time() {
+    let is_first = Arc::new(AtomicBool::new(true));
+    let object = async move || {
+        if !is_first.swap(false, Ordering::Relaxed) {
+            return (
+                StatusCode::NOT_FOUND,
+                r#"{"id": "a:b", "outcome": "rejected", "code": "not_found", "message": "no such"}"#,
+            );
+        }
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        (
+            StatusCode::SERVICE_UNAVAILABLE,
+            r#"{"id": "a:b", "outcome": "aborted", "code": "unreachable", "message": "cut off"}"#,
+        )
+    };
+    let app = axum::Router::new().route("/v1/objects/{id}", axum::routing::get(object));
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, app).into_future());
+    run(hopwire(["get", "a:b", "--url", &url]).env("HOPWIRE_TOKEN", "t")).expect_code(3);
 }

@@ -66,14 +66,20 @@ pub fn not_found(object: &ObjectId) -> Problem {
     Code::NotFound.because("you have no such object").about(object)
 }
 
-/// The next entries that a member may see: none, unless it is the last owner at the cut.
+/// The next entries that a member may see: none, unless it is the last owner at `at`, where they end,
+/// or else at `latest`. It gives that cut too, at which to ask for more.
 pub async fn own_history(
     reading: &mut Reading,
     object: &ObjectId,
     (first, limit): (Seq, u32),
     at: Option<HistoryId>,
+    latest: Option<HistoryId>,
 ) -> Result<(HistoryId, Vec<Entry>), Problem> {
-    let (at, is_owner) = is_last_owner(reading, object, at).await?;
+    let (at, was_owner) = is_last_owner(reading, object, at).await?;
+    let (cut, is_owner) = match !was_owner && latest > Some(at) {
+        true => is_last_owner(reading, object, latest).await?,
+        false => (at, was_owner),
+    };
     if !is_owner {
         return Ok((at, Vec::new()));
     }
@@ -93,7 +99,7 @@ pub async fn own_history(
         // An empty page would say that the history ends here.
         let Some(last) = last.filter(|_| entries.is_empty()) else {
             entries.truncate(limit as usize);
-            return Ok((at, entries));
+            return Ok((cut, entries));
         };
         api.searches.note(&member, &searched, first..last);
         if reading.time_left().is_zero() {

@@ -170,9 +170,11 @@ pub async fn history(
 ) -> Reply {
     let object = input::object_id(&id)?;
     let limit = page.limit.unwrap_or(ENTRIES_DEFAULT).min(ENTRIES_MAX);
-    let (after, at) = span_of(&reading, &object, &page).await?;
+    let Span { after, through: at, latest } = span_of(&reading, &object, &page).await?;
     let (at, entries) = match reading.caller.role {
-        Role::Member => privacy::own_history(&mut reading, &object, (after, limit), at).await?,
+        Role::Member => {
+            privacy::own_history(&mut reading, &object, (after, limit), at, latest).await?
+        }
         Role::Monitor => return Err(privacy::not_found(&object)),
         Role::Operator | Role::Auditor => {
             entries(&mut reading, &object, (after, limit), at).await?
@@ -200,25 +202,30 @@ pub async fn history(
     reading.render(bytes, work).await
 }
 
-/// The entry after which a page begins, and its cut if that is not simply a fresh one.
-async fn span_of(
-    reading: &Reading,
-    object: &ObjectId,
-    page: &Page,
-) -> Result<(Seq, Option<HistoryId>), Problem> {
+/// Its cuts are `None` if they are simply a fresh one.
+struct Span {
+    /// The entry after which the page begins.
+    after: Seq,
+    through: Option<HistoryId>,
+    /// The cut of the request, which `to` may end before.
+    latest: Option<HistoryId>,
+}
+
+async fn span_of(reading: &Reading, object: &ObjectId, page: &Page) -> Result<Span, Problem> {
     let (after, at) = (Seq(page.after.unwrap_or(0)), reading.cut(page.at.as_deref()).await?);
     let from = reading.cut(page.from.as_deref()).await?;
     let to = reading.cut(page.to.as_deref()).await?;
     let latest = match at {
         Some(at) => at,
         None if from.or(to).is_some() => reading.now().await?,
-        None => return Ok((after, None)),
+        None => return Ok(Span { after, through: None, latest: None }),
     };
     let at = to.map_or(latest, |to| to.min(latest));
-    let Some(from) = from else { return Ok((after, Some(at))) };
+    let span = Span { after, through: Some(at), latest: Some(latest) };
+    let Some(from) = from else { return Ok(span) };
     // It makes no room, since failing to would tell a member of another's object.
     let (_, before) = reading.peek(Query::Object(object.clone()), Some(from.min(at))).await?;
-    Ok((first_entry(before).map_or(after, |entry| entry.seq.max(after)), Some(at)))
+    Ok(Span { after: first_entry(before).map_or(after, |entry| entry.seq.max(after)), ..span })
 }
 
 /// The stored answer to one of the caller's requests.

@@ -157,8 +157,7 @@ fn replay<K>(
     config: Option<&ClusterConfig>,
     cached: &BTreeMap<K, Catalog>,
 ) -> Result<StoppedDirectory> {
-    let unchanged = cached.values().map(Catalog::placement).find(|map| map.version().0 == 0);
-    let founding = config.map(|config| config.placement().into()).or(unchanged.cloned());
+    let founding = founding_catalog(config, cached);
     let mut directory = match &group.store.checkpoint.memory[..] {
         [] => {
             StoppedDirectory::founded(founding.ok_or_else(|| Error::NoConfig(group.path.clone()))?)
@@ -171,4 +170,33 @@ fn replay<K>(
 
 fn unreadable(path: &Path) -> impl FnOnce(std::io::Error) -> DiskError {
     move |cause| DiskError::Io { path: path.into(), cause }
+}
+
+fn founding_catalog<K>(
+    config: Option<&ClusterConfig>,
+    cached: &BTreeMap<K, Catalog>,
+) -> Option<Catalog> {
+    let unchanged = cached.values().map(Catalog::placement).find(|map| map.version().0 == 0);
+    config.map(ClusterConfig::founding_catalog).or(unchanged.cloned().map(Catalog::new))
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Layout, Placement};
+    use hopwire_server::config::NodeAddress;
+
+    use super::*;
+
+    #[test]
+    fn a_log_is_replayed_from_the_protocol_of_its_founding() {
+        let map = Placement::even(3, 3, 1, Layout::Spread).unwrap();
+        let address = |id: hopwire_model::NodeId| NodeAddress {
+            peer: format!("127.0.0.1:{}", 100 + id.0),
+            url: format!("http://127.0.0.1:{}", 200 + id.0),
+        };
+        let (config, _) = ClusterConfig::generate(&map, Layout::Spread, address).unwrap();
+        let config = ClusterConfig { founding_protocol: 7, ..config };
+        let cached = BTreeMap::from([((), Catalog::new(map.into()))]);
+        assert_eq!(founding_catalog(Some(&config), &cached).unwrap().protocol().in_force, 7);
+    }
 }

@@ -1,0 +1,69 @@
+"""The client against scripted servers, while part of a cluster is away."""
+
+import asyncio
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from hopwire import AsyncClient
+
+
+def test_an_idle_client_follows_the_nodes(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("hopwire._cluster._DISCOVER_EVERY_SECONDS", 0.01)
+    asked = asyncio.Queue[str]()
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        if request.path == "/v1/nodes":
+            asked.put_nowait(request.method)
+        return web.json_response({"history_id": "0a", "nodes": []})
+
+    async def run() -> None:
+        async with (
+            RawTestServer(answer) as server,
+            AsyncClient(str(server.make_url("/")), "t", follow_nodes=True) as client,
+            asyncio.timeout(30),
+        ):
+            await client.now()
+            assert [await asked.get() for _ in range(3)] == ["GET"] * 3
+
+    asyncio.run(run())
+
+
+def test_resends_to_a_lost_controller_leave_room_for_other_sends() -> None:
+    count, seen = 400, set[str]()
+    all_failed, mended = asyncio.Event(), asyncio.Event()
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        if request.path == "/v1/sends":
+            return web.json_response({"outcome": "rejected", "code": "unknown_route"}, status=404)
+        if request.method == "GET":
+            return web.Response()
+        key = request.headers["Idempotency-Key"]
+        names = {"id": "a:b", "key": key}
+        if key != "sound" and key not in seen:
+            seen.add(key)
+            if len(seen) == count:
+                all_failed.set()
+            lost = {"outcome": "aborted", "code": "unreachable", "controller": 2}
+            return web.json_response(names | lost, status=503)
+        if key != "sound":
+            await mended.wait()
+        rest = {"history_id": "0a", "result": None, "hops": 0, "attempts": 1}
+        return web.json_response({"outcome": "committed", **names, **rest})
+
+    async def run() -> None:
+        async with (
+            RawTestServer(answer) as server,
+            AsyncClient(str(server.make_url("/")), "t", timeout=99, patience=99) as client,
+            asyncio.timeout(40),
+        ):
+            stuck = asyncio.gather(*(client.send("a:b", "m", key=str(n)) for n in range(count)))
+            await all_failed.wait()
+            # The resends' pauses end meanwhile.
+            await asyncio.sleep(0.5)
+            assert (await client.send("a:b", "m", key="sound")).history_id == "0a"
+            mended.set()
+            assert len(await stuck) == count
+
+    asyncio.run(run())
