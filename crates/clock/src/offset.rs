@@ -8,7 +8,7 @@ use hopwire_model::{Moment, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::walls::AGREEMENT;
-use crate::{DRIFT_LIMIT_PPM, nanos_ahead};
+use crate::{DRIFT_LIMIT_PPM, LEAP_MAX, nanos_ahead};
 
 /// A wall clock's word is late by its trip, and good ones differ by tens of milliseconds.
 const NOISE_NANOS: i64 = 100_000_000;
@@ -17,6 +17,8 @@ const NANOS_PER_PPM: i64 = 1_000_000;
 const LEAP_MIN: Duration = Duration::from_secs(2);
 /// Outlasts the time that a witness whose clock stood still needs to mend itself.
 const LEAP_AFTER: Duration = Duration::from_secs(15);
+/// The words of wall clocks that were held up on their way make a lag seem smaller, for a moment.
+const CAUGHT_UP_AFTER: Duration = Duration::from_secs(2);
 
 /// How most wall clocks differ from the cluster's time, as one witness sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +88,19 @@ impl Offset {
     pub fn leap_due(&self, now: Moment) -> Option<Duration> {
         let by = Duration::from_nanos(self.nanos.try_into().ok()?);
         (by >= LEAP_MIN && !self.is_too_far && now.since(self.since) >= LEAP_AFTER).then_some(by)
+    }
+
+    /// How far time is behind, if that is far more than is `known`, or has for a while been less.
+    pub fn lag_to_note(
+        &self,
+        known: Duration,
+        trusts_walls: bool,
+        now: Moment,
+    ) -> Option<Duration> {
+        let lag = Duration::from_nanos(self.nanos.try_into().unwrap_or(0));
+        let has_grown = !trusts_walls && self.is_too_far && lag > known + LEAP_MAX;
+        let has_shrunk = lag + LEAP_MIN < known && now.since(self.since) >= CAUGHT_UP_AFTER;
+        (has_grown || has_shrunk).then_some(lag)
     }
 
     pub fn describe(&self) -> WallOffset {

@@ -18,6 +18,7 @@ class Nemesis:
     def __init__(self, cluster, plan, options):
         self.cluster, self.plan, self.options, self.random = cluster, plan, options, random.Random(options.seed)
         self.file, self.dealt_at = open(cluster.dir / "faults.jsonl", "w", buffering=1), 0
+        self.leapt_over = 0.0
         self.name, self.last, self.rules, self.muted, self.may_exit = "none", {}, [], {}, set()
         self.thawed, self.wall, self.furthest_wall = -99, 0, 0
         self.owners_among = cluster.controllers
@@ -289,16 +290,22 @@ class Nemesis:
         for node in self.nodes:
             node.set_clocks(wall=self.wall)
 
+    def gap(self) -> float:
+        """By how many seconds the cluster's time is behind the wall clocks."""
+        return time.time() + self.wall - self.cluster.ask("GET", "/v1/now")["milliseconds"] / 1000
+
     def allow_leap(self):
-        """More than a minute takes the operator's word."""
+        """More than a minute takes the operator's word. The cluster is closed until it has leapt."""
+        self.leapt_over = self.gap()
         self.operate("leap")
 
     def open_if_closed(self, halted=None):
         """As after a halt, which returned at `halted`, or a cold start with the wall clocks far ahead or behind."""
-        if self.cluster.ask("GET", "/v1/cluster")["closed"] or halted:
-            gap = time.time() + self.wall - self.cluster.ask("GET", "/v1/now")["milliseconds"] / 1000
+        if self.cluster.ask("GET", "/v1/cluster")["closed"] or halted or self.leapt_over > 59:
+            gap = self.gap()
             began, code = clock() - self.cluster.zero, self.operate("open", *["--keep-time"] * (gap < -30))
-            self.write("opened", since=self.dealt_at, halted=halted, gap=gap, began=began, code=code)
+            self.write("opened", since=self.dealt_at, halted=halted, gap=self.leapt_over or gap, began=began, code=code)
+        self.leapt_over = 0.0
 
     def operate(self, verb, *flags):
         """From a machine whose clock agrees with the nodes'."""

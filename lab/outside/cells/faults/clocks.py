@@ -76,10 +76,11 @@ def few_walls(nemesis):
 @fault
 def leap(nemesis):
     nemesis.advance_walls(step := nemesis.random.choice((5, 50, 4000, 10**6)))
-    nemesis.phase("F13", f"all wall clocks by {step} s", grace=0, leap=True)
+    closes = nemesis.gap() > 59
+    nemesis.phase(None if closes else "F13", f"all wall clocks by {step} s", grace=0, leap=True)
     time.sleep(14)
     nemesis.phase(None, "time may leap", leap=True)
-    if step > 50:
+    if closes:
         nemesis.allow_leap()
     time.sleep(12)
 

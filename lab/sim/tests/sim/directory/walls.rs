@@ -116,6 +116,62 @@ fn a_few_wrong_wall_clocks_do_not_close_a_cold_start() {
     assert!(cluster.tells_time() && !is_closed(&cluster));
 }
 
+/// Returns whether the cluster is closed once every node has had time to hear of it.
+fn is_closed_by(cluster: &mut Cluster, walls_ahead_nanos: i64) -> bool {
+    cluster.step_walls(everyone(), walls_ahead_nanos);
+    cluster.run_for(seconds(5));
+    is_closed(cluster)
+}
+
+#[test]
+fn a_cluster_that_falls_behind_is_closed_until_it_has_leapt_or_the_clocks_are_put_back() {
+    for seed in 0..4 {
+        let mut cluster = wary_cluster([3, 5][seed as usize % 2], seed);
+        cluster.step_walls(everyone().take(everyone().count() / 2), DAY_NANOS);
+        cluster.run_for(seconds(30));
+        assert!(!is_closed(&cluster), "seed {seed}: a minority closed it");
+        assert!(!is_closed_by(&mut cluster, -HOUR_NANOS));
+        assert!(!is_closed_by(&mut cluster, HOUR_NANOS / 90));
+        assert!(is_closed_by(&mut cluster, HOUR_NANOS), "seed {seed}: it is open, and behind");
+        assert!(!is_closed_by(&mut cluster, 0));
+
+        assert!(is_closed_by(&mut cluster, HOUR_NANOS));
+        allow_leap(&mut cluster, HOUR_NANOS + HOUR_NANOS / 60);
+        let has_opened = (0..3_000).any(|_| {
+            cluster.run_for(ms(10));
+            everyone().any(|node| !cluster.catalog(node).unwrap().is_closed())
+        });
+        assert!(has_opened, "seed {seed}");
+        assert_ahead_by(&cluster, HOUR_NANOS);
+        assert!(is_closed_by(&mut cluster, 2 * HOUR_NANOS));
+    }
+}
+
+#[test]
+fn wall_clocks_undo_neither_a_halt_nor_an_opening_nor_a_closed_start() {
+    let set_closed = |cluster: &mut Cluster, to| {
+        assert_eq!(ask(cluster, NodeId(4), Some(Command::SetClosed(to))), Ok(()));
+    };
+    let mut cluster = wary_cluster(5, 0);
+    set_closed(&mut cluster, true);
+    assert!(is_closed_by(&mut cluster, HOUR_NANOS) && is_closed_by(&mut cluster, 0));
+    set_closed(&mut cluster, false);
+
+    assert!(is_closed_by(&mut cluster, HOUR_NANOS));
+    set_closed(&mut cluster, true);
+    assert!(is_closed_by(&mut cluster, 0));
+    set_closed(&mut cluster, false);
+
+    assert!(is_closed_by(&mut cluster, HOUR_NANOS));
+    set_closed(&mut cluster, false);
+    assert!(!is_closed_by(&mut cluster, HOUR_NANOS));
+    assert!(is_closed_by(&mut cluster, 2 * HOUR_NANOS), "the operator knew only of the first hour");
+
+    cluster.step_walls(everyone(), 3 * HOUR_NANOS);
+    restart_all(&mut cluster);
+    assert!(is_closed_by(&mut cluster, 0));
+}
+
 #[test]
 fn wall_clocks_alone_move_a_running_cluster_by_a_minute_at_most() {
     const SECOND_NANOS: i64 = 1_000_000_000;

@@ -323,9 +323,7 @@ fn two_old_disks_of_three_nodes_lose_no_command_in_silence() {
     assert_two_old_disks_of_three_nodes_lose_no_command(|world, it| stop(world, [it]));
 }
 
-/// See journal/join-backup.md.
 #[test]
-#[should_panic(expected = "it is open")]
 fn a_cluster_whose_clocks_stood_still_through_an_outage_closes_once_they_are_put_right() {
     let mut world = stage_planned(Plan { trusts_wall_clocks: false, ..Plan::ordinary(1, 3) });
     let (before, outage, all) = (time(&mut world), ms(3_600_000), world.others(&[]));
