@@ -3,11 +3,12 @@
 use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use hopwire_client::Client;
 use hopwire_model::{PublicId, Time};
 
 use crate::connection::Connection;
+use crate::exit;
 use crate::leap::MARGIN;
 use crate::status::wall_offset;
 
@@ -36,18 +37,23 @@ pub struct OpenArgs {
 }
 
 pub async fn halt(Args { connection }: Args) -> Result<ExitCode> {
-    let unsettled = connection.client()?.halt().await?;
+    let (client, began) = (connection.client()?.as_of_now().await?, Instant::now());
+    let mut unsettled = client.halt().await?;
     say!("The cluster is closed. Only operators and auditors can read. `hopwire open` ends this.");
+    // These are copies of the first order, so they cannot undo another operator's `open`.
+    while !unsettled.is_empty() && began.elapsed() < connection.patience() {
+        unsettled = client.halt().await.context(exit::Begun)?;
+    }
     if unsettled.is_empty() {
         say!("Nothing more can commit.");
-    } else {
-        say!(
-            "These controllers are silent or have a vote in doubt: {}. What had begun there may still commit.
-See `hopwire status`, or run `hopwire halt` again to ask them again.",
-            Vec::from_iter(unsettled.iter().map(u16::to_string)).join(", ")
-        );
+        return Ok(ExitCode::SUCCESS);
     }
-    Ok(ExitCode::SUCCESS)
+    say!(
+        "These controllers are silent or have a vote in doubt: {}. What had begun there may still commit.
+See `hopwire status`, or run `hopwire halt` again to ask them again. A restore need not wait for them.",
+        Vec::from_iter(unsettled.iter().map(u16::to_string)).join(", ")
+    );
+    Ok(exit::UNKNOWN.into())
 }
 
 pub async fn open(OpenArgs { keep_time, connection }: OpenArgs) -> Result<ExitCode> {

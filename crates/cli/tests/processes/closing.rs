@@ -32,7 +32,7 @@ async fn every_node_shuts_members_out_once_halt_returns_and_lets_them_in_once_op
     let (object, pay) = (format!("/v1/objects/{ACME}"), format!("/v1/objects/{ACME}/pay"));
     let payment = json!({"to": BOLT, "amount": 30});
 
-    run(&mut cluster.hopwire(["halt"])).expect_code(0);
+    run(&mut cluster.hopwire(["halt", "--patience=90s"])).expect_code(0);
     for name in cluster.names() {
         let operator = cluster.client_of(&name);
         let member = operator.clone().with_token(&token).unwrap();
@@ -66,6 +66,7 @@ async fn a_cluster_can_be_halted_while_a_controller_is_gone() {
     cluster.replicas(0).iter().for_each(|name| cluster.kill(name).unwrap());
     let survivor = cluster.client_of(&cluster.replicas(1)[0]);
     assert!(survivor.halt().await.unwrap().contains(&0));
+    run(&mut cluster.hopwire(["halt"])).expect_code(5).expect_text("may still commit");
     let (pay, payment) = (format!("/v1/objects/{payer}/pay"), json!({"to": payee, "amount": 1}));
     assert_eq!(told(&survivor, Method::POST, &pay, payment).await, closed());
 }
@@ -83,10 +84,13 @@ async fn letters_wait_while_the_cluster_is_closed_even_through_a_power_cut() {
     for tag in 1..=5 {
         cluster.commit(&from, RUN, json!({"tag": tag, "steps": steps})).await;
     }
-    let has_settled = async || cluster.client.halt().await.unwrap().is_empty().then_some(());
-    eventually("every controller to settle", has_settled).await;
     let seq = async || cluster.client.get(&to, None).await.unwrap().unwrap().seq;
+    let has_settled = async || cluster.client.halt().await.unwrap().is_empty().then_some(());
+    let may_yet_end = u64::from(has_settled().await.is_none());
+    let at_first_halt = seq().await;
+    eventually("every controller to settle", has_settled).await;
     let at_halt = seq().await;
+    assert!(at_halt <= at_first_halt + may_yet_end, "only a delivery that had begun may end");
     assert!(at_halt < 450, "too few letters were left to show anything");
 
     cluster.kill_all();

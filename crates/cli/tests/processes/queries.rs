@@ -116,7 +116,7 @@ async fn a_query_is_answered_only_to_those_who_may_ask_and_leaves_no_record() {
     command("pot:acme coin").expect_code(2).expect_text("it has: coins, asOf, sums");
     assert_eq!(audit(&cluster, &[])["replayed"], 3);
 
-    run(&mut cluster.hopwire(["halt"])).expect_code(0);
+    run(&mut cluster.hopwire(["halt", "--patience=90s"])).expect_code(0);
     assert_eq!(ask(&auditor, "pot:acme", "coins", json!({}), None).await, 99);
     let acme = acme.with_patience(Duration::ZERO);
     eventually("a member to be shut out", async || {

@@ -120,7 +120,9 @@ async fn a_controller_whose_disks_are_all_old_stops_and_is_restored() {
     drill.put_old_disks_back(&group);
     drill.start(&group);
     drill.stops("controller 0").await;
-    run(&mut drill.cluster.hopwire(["halt", "--patience=90s"])).expect_code(0);
+    run(&mut drill.cluster.hopwire(["halt", "--patience=20s"]))
+        .expect_code(5)
+        .expect_text("The cluster is closed");
     drill.restore(Sources::Both, Loses::TheLastSeconds).await.reopen().await;
 }
 

@@ -8,7 +8,7 @@ use hopwire_directory::Command;
 use hopwire_protocol::Status;
 use http::request::Parts;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::ToSchema;
 
 use super::reading::Reading;
@@ -28,7 +28,7 @@ struct Closed {
 #[derive(Serialize, ToSchema)]
 struct Closing {
     closed: bool,
-    /// The controllers that have not shown within 3 s that nothing more can commit on them.
+    /// The controllers that have not shown within 3 s, or the timeout, that nothing more can commit on them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     unsettled: Vec<u16>,
 }
@@ -60,29 +60,39 @@ struct EraView {
 ///
 /// Closing waits until nothing more can commit, and names any controller that does not show that.
 #[utoipa::path(
-    put, path = "/v1/closed", tag = "cluster", params(input::Seen), request_body = Closed,
+    put, path = "/v1/closed", tag = "cluster", params(input::Seen, input::Timeout),
+    request_body = Closed,
     responses((status = 200, body = Closing, description = "The directory has saved it")),
 )]
 pub async fn set(State(api): Shared, head: Parts, body: Body) -> Reply {
+    let deadline = Instant::now() + input::timeout(&head.headers)?;
     let wanted: Closed = input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     catalog::replace(&api, &head.headers, Command::SetClosed(wanted.closed)).await?;
-    ok(&Closing { closed: wanted.closed, unsettled: await_settling(&api).await })
+    let unsettled = if wanted.closed { await_settling(&api, deadline).await } else { Vec::new() };
+    ok(&Closing { closed: wanted.closed, unsettled })
 }
 
 /// A cluster is halted when a controller is lost, so this cannot wait for all. Returns those that are left.
-async fn await_settling(api: &Api) -> Vec<u16> {
-    let began = Instant::now();
-    while let catalog = api.node.catalog()
-        && catalog.is_closed()
-    {
-        let statuses = cluster::survey(api).await.unwrap_or_default();
-        let unsettled = Status::unsettled(&statuses, &catalog);
-        if unsettled.is_empty() || began.elapsed() >= SETTLED_WITHIN {
-            return unsettled.iter().map(|controller| controller.0).collect();
+async fn await_settling(api: &Api, deadline: Instant) -> Vec<u16> {
+    let mut statuses = Vec::new();
+    let unsettled = |statuses: &[Status]| {
+        // No reply proves anything if another operator has opened it meanwhile.
+        let catalog = api.node.catalog();
+        Status::unsettled(if catalog.is_closed() { statuses } else { &[] }, &catalog)
+    };
+    let surveying = async {
+        loop {
+            statuses = cluster::survey(api).await.unwrap_or_default();
+            if unsettled(&statuses).is_empty() {
+                break;
+            }
+            sleep(SURVEY_EVERY).await;
         }
-        sleep(SURVEY_EVERY).await;
+    };
+    match timeout_at(deadline.min(Instant::now() + SETTLED_WITHIN), surveying).await {
+        Ok(()) => Vec::new(),
+        Err(_) => unsettled(&statuses).iter().map(|controller| controller.0).collect(),
     }
-    Vec::new()
 }
 
 /// The restores that led to this cluster.

@@ -1,6 +1,7 @@
 //! The routes, with the test standing where the node would.
 
 mod access;
+mod closing;
 mod cluster;
 mod connections;
 mod holdings;
