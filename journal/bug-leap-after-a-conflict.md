@@ -24,4 +24,4 @@ The gateway remembers that time for all its sends (`gateway/lately.rs`), so it d
 `nor_are_those_that_come_within_a_second_after_the_leap` and `nor_at_a_gateway_that_has_not_heard_of_the_leap`, in the simulator.
 
 **Cost.** A send that really lost to others, just as its node lost the time, is told that the directory is `unreachable`.
-One that came within a second after a jump, and really lost to others, is told `too_old`.
+One that came within a second after a jump, and really lost to others, is told `too_old` if it has [no time for a later try](bug-unreachable-during-a-leap.md).

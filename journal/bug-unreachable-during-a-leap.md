@@ -1,6 +1,6 @@
 # A send that gave up during a leap of time was told `unreachable`
 
-**Status.** Fixed, but for a send that first loses during a long leap, and whose timeout ends in it.
+**Status.** Fixed.
 
 **Found by.** The simulator.
 
@@ -13,17 +13,23 @@ There were two twins. A try that was due in that moment put the want of the time
 And in a long leap the send was told `too_old` before any node had the new time.
 
 **Fix.** A gateway that is without the time, and has been told of a leap that explains it, keeps the contention as the send's obstacle.
-If the send gives up then, its answer waits for the new time, for a second at most and not past its deadline. It is then `contended`, or `too_old` after a
+If the send gives up then, its answer waits for the new time, for 2 s at most and not past its deadline. It is then `contended`, or `too_old` after a
 long leap. No further try is made. A gateway that has heard of no leap answers as before.
 
 **A timeout that ends during the leap.** A send with a timeout of 700 ms or less could reach its deadline while it waited, and was told `too_old` before any node had the new time.
 If it had lost to others while its gateway still had the time, no leap caused that, and it is now told `contended`.
 
-**What is left.** For a send that first loses while its gateway is without the time, the leap may be the cause. It is still told `too_old`, which the test's sends never meet.
-It applied nothing, and the leap is by then in the directory's log. `contended` would break [promise F14a](../lab/outside/promise-list.md) if another node already has the new time, which the gateway cannot tell.
+For a send that first loses while its gateway is without the time, the leap may be the cause. It was told `too_old` before any node had the new time, which timeouts of 100 to 300 ms showed.
+`contended` would break [promise F14a](../lab/outside/promise-list.md) if another node already has the new time, which the gateway cannot tell. So it is told `unknown`, which is true of any send whose timeout ends.
 
-**Test.** `retention::a_send_that_gives_up_during_a_short_leap_is_told_of_the_contention` and
+**A leap that was only due.** A tester of the fix suspected, rightly, that a gateway which had been told of a leap, and then lost the directory, said `contended`.
+If the new time has not come when the wait ends, it now names the directory.
+
+**A send that came just after a leap.** For a second, one that really lost to others [was told `too_old`](bug-leap-after-a-conflict.md), and the simulator's judge of new work had been softened to allow that.
+That second now counts back from its latest try and not from its arrival, and it is tried until a try lies clear of it. Only one whose timeout leaves no room for that is still `too_old`. The judge is as it was.
+
+**Test.** `leaps::a_send_that_gives_up_during_a_short_leap_is_told_of_the_contention` and
 `one_that_gives_up_during_a_long_leap_is_not_too_old_before_time_has_leapt`, in the simulator. In each, a post gives up every 10 ms around the leap.
-`nor_is_one_whose_timeout_ends_during_the_leap` does the same with short timeouts.
+`nor_is_one_whose_timeout_ends_during_the_leap` does the same with short timeouts. That, `a_leap_that_is_only_due_does_not_hide_a_lost_directory` and `nor_are_those_that_come_within_a_second_after_the_leap` failed before their fixes.
 
-**Cost.** Such an abort comes up to a second later. No message or format changed.
+**Cost.** Such an abort comes up to 2 s later. No message or format changed.

@@ -160,6 +160,8 @@ They were only read, except where a row tells of a run.
 |---|---|---|
 | The simulator's `demand_new_work` | A post that the full room is seen to turn away may end `too_old`, if it came within a second of its gateway's seeing a leap | It was already excused if it ended `contended`. But just after a leap the promise is `too_old`, and `retention::nor_are_those_that_come_within_a_second_after_the_leap` demands that of this very scene, so no system could pass both. Seed 8800001036 of `storms_that_fill_the_room_for_letters_keep_every_promise` met it. Nothing that had to commit is excused |
 
+That change [has been undone](bug-unreachable-during-a-leap.md). The scripted test now demands `too_old` of a post with a timeout of 900 ms, and `contended`, which is the true cause, of those with 5 s.
+
 ## One judge that took work for spinning
 
 | Test | Change | Why |

@@ -316,7 +316,6 @@ impl Simulation {
                 self.call();
             }
             let (began, began_by_cluster) = (self.world.now(), self.world.cluster_time());
-            let follows_a_leap = self.world.recent_leap() > LEAP_MIN;
             self.await_answers(0);
             // In the midst of a leap no node tells the time, so it shows only afterwards.
             if self.world.cluster_time() < began_by_cluster {
@@ -330,10 +329,6 @@ impl Simulation {
                 continue;
             }
             let lacks_room = may_be_full && turned_away(&self.world) > turned_away_before;
-            // For a second after a leap, `too_old` is said in place of `contended`.
-            if lacks_room && follows_a_leap && is_post_told("too_old", exchange) {
-                continue;
-            }
             calls_taken += 1;
             let is_conclusive = matches!(exchange.reply, Reply::Http { status: ..429, .. });
             let is_excused = lacks_room && is_post_told("contended", exchange);

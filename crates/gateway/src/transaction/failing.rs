@@ -14,8 +14,8 @@ use crate::blame::seems_lost;
 
 /// Cluster time that has gained this much on the monotonic clock has leapt.
 const LEAP_SEEN_FROM: Duration = Duration::from_secs(1);
-/// A leap leaves a node without the time for less than this.
-const LEAP_TAKES: Duration = Duration::from_secs(1);
+/// Twice as long as a leap leaves a node without the time. After that the directory is to blame.
+const LEAP_TAKES: Duration = Duration::from_secs(2);
 
 /// It is answered in the same step, unless it has lost to others while time leaps.
 pub struct Failing {
@@ -26,27 +26,37 @@ pub struct Failing {
 
 impl Failing {
     /// Invariant: every failure is answered here, and is `Unknown` if an attempt may have committed.
-    pub fn conclude(mut self, request: &Request, turn: &Turn) -> Phase {
+    pub fn conclude(mut self, request: &mut Request, turn: &mut Turn) -> Phase {
         let view = turn.view;
         let has_lost = matches!(self.failure, Failure::Contended(_)) && !request.may_have_committed;
-        if has_lost && request.is_in_a_leap(view) && self.waits(request, view) {
+        let is_in_a_leap = has_lost
+            && request.is_in_a_leap(view)
+            && view.now < *self.until.get_or_insert(view.now + view.stretched(LEAP_TAKES));
+        if is_in_a_leap && view.now < request.patience.deadline() {
             return Phase::Failing(self);
+        }
+        let meets_a_long_jump = has_lost && request.meets_a_jump_of(view.timing.grace() / 2, view);
+        // It came after the jump. A try that begins once all have got over that will show the cause.
+        if meets_a_long_jump
+            && request.times.gain_since_first_reading(view) < LEAP_SEEN_FROM
+            && !request.patience.is_too_late_to_try(view.now)
+        {
+            return request.back_off(self.failure, turn);
         }
         let failure = match self.failure {
             _ if request.may_have_committed => Failure::Unknown,
             // Its timeout has ended before this node has the new time, so nothing shows that it is old.
-            lost @ Failure::Contended(_)
-                if request.has_met_contention && request.is_in_a_leap(view) =>
-            {
-                lost
-            }
-            Failure::Contended(_) if request.meets_a_jump_of(view.timing.grace() / 2, view) => {
-                Failure::TooOld
+            lost @ Failure::Contended(_) if is_in_a_leap => {
+                // Nor can this node tell whether the leap, which others may have made, is why it lost.
+                if request.has_met_contention || !meets_a_long_jump {
+                    lost
+                } else {
+                    Failure::Unknown
+                }
             }
             // It may have missed a leap, and another try would wait for the directory in any case.
-            Failure::Contended(_) if view.fresh_time().is_none() && !request.is_in_a_leap(view) => {
-                Failure::NoClock
-            }
+            Failure::Contended(_) if view.fresh_time().is_none() => Failure::NoClock,
+            Failure::Contended(_) if meets_a_long_jump => Failure::TooOld,
             // A dispatcher waits for the controller in either case.
             Failure::Unreachable(controller) if !request.call.is_delivery() => {
                 turn.memory.blame.of(controller, view)
@@ -62,10 +72,6 @@ impl Failing {
             failure => failure,
         };
         Phase::Answered(Answered { answer: Answer::Failed(failure), after: None })
-    }
-
-    fn waits(&mut self, request: &Request, view: &View) -> bool {
-        view.now < request.patience.deadline().min(*self.until.get_or_insert(view.now + LEAP_TAKES))
     }
 }
 

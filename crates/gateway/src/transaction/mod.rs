@@ -244,7 +244,7 @@ impl Transaction {
     ) {
         let phase = std::mem::replace(&mut self.phase, Phase::Refreshing);
         self.phase = match step(phase, &mut self.request, turn) {
-            Phase::Failing(failing) => failing.conclude(&self.request, turn),
+            Phase::Failing(failing) => failing.conclude(&mut self.request, turn),
             phase @ Phase::Undated(_) => {
                 turn.memory.witnesses.want_date(self.request.serial);
                 phase

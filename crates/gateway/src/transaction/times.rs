@@ -24,7 +24,7 @@ pub struct Times {
     came_at: Moment,
     /// No later than it came, however long this machine may stand still before the first launch.
     came: Time,
-    /// When it came, had time not jumped just before.
+    /// When it came, had time not jumped just before its latest try.
     steady: Option<Time>,
     began: Option<Time>,
     /// The lowest fresh time since it came. Any from here on is above all that was acknowledged before.
@@ -101,6 +101,7 @@ impl Times {
     pub fn read_clock(&mut self, Turn { view, out, .. }: &mut Turn) -> Result<Reading, Hindrance> {
         let (fresh, horizon) = view.fresh_time().zip(view.horizon()).ok_or(Hindrance::NoClock)?;
         self.earliest = self.earliest.min(fresh);
+        self.steady = view.steady_time().map(|steady| steady - view.now.since(self.came_at));
         if self.earliest > horizon {
             out.count(Counter::ClockBlurred);
             return Err(Hindrance::Blurred);
@@ -252,7 +253,13 @@ impl Times {
         self.gain(self.began.unwrap_or(self.came), view.fresh_time().unwrap_or(Time::MAX), view)
     }
 
-    /// The same since a second before it came, counting a leap that this node has only been told of.
+    /// The same since it was first told the time.
+    pub fn gain_since_first_reading(&self, view: &View) -> Duration {
+        self.gain(self.earliest, view.fresh_time().unwrap_or(Time::MAX), view)
+    }
+
+    /// The same, or since a second before its latest try if that is earlier, and counting
+    /// a leap that this node has only been told of.
     pub fn jump(&self, view: &View) -> Duration {
         let before = self.earliest.min(self.steady.unwrap_or(Time::MAX));
         self.gain(before, view.fresh_time().unwrap_or(view.directory().outlook), view)

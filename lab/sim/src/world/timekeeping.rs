@@ -39,15 +39,6 @@ impl World {
         view.passed_time().zip(view.fresh_time())
     }
 
-    /// The furthest that any node's time has jumped in the last second.
-    pub fn recent_leap(&self) -> Duration {
-        let leap = |node| {
-            let view = self.process(node)?.node.view(|| self.moment(node));
-            Some(view.fresh_time()?.since(view.steady_time()?))
-        };
-        self.running().filter_map(leap).max().unwrap_or_default()
-    }
-
     pub fn has_current_catalog(&self, node: NodeId) -> bool {
         self.process(node).is_some_and(|it| it.node.time_if_current(|| self.moment(node)).is_some())
     }

@@ -165,6 +165,7 @@ fn nor_at_a_gateway_that_has_not_heard_of_the_leap() {
 }
 
 /// The gateway has the new time before they come. Each keeps losing, for want of room for its letter.
+/// Only those that have time for a try after that second can tell that the leap was not the cause.
 #[test]
 fn nor_are_those_that_come_within_a_second_after_the_leap() {
     let plan = with_retention(RETENTION, with_room_for_letters(5, Plan::ordinary(4, 3)));
@@ -183,10 +184,9 @@ fn nor_are_those_that_come_within_a_second_after_the_leap() {
         }));
     }
     let mut notices = Vec::new();
-    let tickets = [10, 800, 700].map(|pause| {
+    let tickets = [(10, 900), (0, 5_000), (800, 5_000), (700, 900)].map(|(pause, timeout)| {
         notices.extend(world.run_for(ms(pause)));
-        assert_eq!(world.recent_leap() > ms(1_000), pause != 700, "storms are judged by this");
-        world.request(GATEWAY, post(pause))
+        world.request(GATEWAY, within(ms(timeout), post(pause)))
     });
     notices.extend(world.run_for(ms(6_000)));
     let failures = tickets.map(|ticket| {
@@ -196,7 +196,13 @@ fn nor_are_those_that_come_within_a_second_after_the_leap() {
         })
     });
     use Failure::{Contended, TooOld};
-    assert!(matches!(failures, [Some(TooOld), Some(TooOld), Some(Contended(_))]), "{failures:?}");
+    assert_eq!(failures[0], Some(&TooOld));
+    assert!(failures[1..].iter().all(|it| matches!(it, Some(Contended(_)))), "{failures:?}");
+}
+
+fn within(timeout: Duration, send: Request) -> Request {
+    let Request::Send { call, priority, .. } = send else { panic!("it is no send") };
+    Request::Send { call, priority, timeout, is_traced: false }
 }
 
 /// Posts without room use up their patience, one every 10 ms, while time leaps by `seconds`. Returns
@@ -210,13 +216,9 @@ fn posts_that_give_up_around_a_leap(seconds: u32, timeout: Duration) -> Vec<(Ans
     let post = |key: usize| {
         let cell = &posters[key % posters.len()];
         let steps = [format!("post {cell} 36000000 read {cell}")];
-        let Request::Send { call, priority, .. } = send(cell, probe::RUN, &steps, &key.to_string())
-        else {
-            panic!()
-        };
-        Request::Send { call, priority, timeout, is_traced: false }
+        within(timeout, send(cell, probe::RUN, &steps, &key.to_string()))
     };
-    (0..4).for_each(|key| _ = settled(world.ask(GATEWAY, post(key))));
+    (0..4).for_each(|key| _ = settled(world.ask(GATEWAY, within(ms(5_000), post(key)))));
     let (began, before) = (world.now(), world.cluster_time());
     let has_leapt =
         |world: &World| world.cluster_time() > before + (world.now() - began) + ms(2_000);
@@ -264,10 +266,36 @@ fn one_that_gives_up_during_a_long_leap_is_not_too_old_before_time_has_leapt() {
 /// Its deadline comes while it waits for the new time. See journal/bug-unreachable-during-a-leap.md.
 #[test]
 fn nor_is_one_whose_timeout_ends_during_the_leap() {
-    for timeout in [400, 500, 600, 700].map(ms) {
+    for timeout in [100, 150, 200, 250, 300, 400, 500, 600, 700].map(ms) {
         for (answer, has_leapt) in posts_that_give_up_around_a_leap(50, timeout) {
             let is_too_old = matches!(answer, Answer::Failed(Failure::TooOld));
             assert!(has_leapt || !is_too_old, "too old before time had leapt");
         }
+    }
+}
+
+/// The gateway has been told that a leap is due, and then loses the time for good. Posts keep losing
+/// until then, for want of room for their letters.
+#[test]
+fn a_leap_that_is_only_due_does_not_hide_a_lost_directory() {
+    for seconds in [4, 50] {
+        let mut plan = with_room_for_letters(5, Plan::ordinary(4, 3));
+        plan.timing.give_up_after = ms(10_000);
+        let mut world = stage_planned(plan);
+        let [cell, ..] = open_cells(&mut world);
+        let steps = [format!("post {cell} 36000000 read {cell}")];
+        let post = |key: u64| within(ms(30_000), send(&cell, probe::RUN, &steps, &key.to_string()));
+        (0..4).for_each(|key| _ = settled(world.ask(GATEWAY, post(key))));
+        let (gateway, error) = (leader(&world, 1), seconds * 1_000_000_000);
+        world.placement().nodes().for_each(|node| world.set_wall_error(node, error));
+        world.run_for(ms(16_500));
+        let ticket = world.request(gateway, post(4));
+        world.run_for(ms(1_000));
+        world.isolate(&DIRECTORY, Cut { until: world.now() + ms(60_000), holds_messages: false });
+        let answer = world.run_for(ms(30_000)).into_iter().find_map(|notice| match notice {
+            Notice::Answered(to, answer) if Some(to) == ticket => Some(answer),
+            _ => None,
+        });
+        assert!(matches!(answer, Some(Answer::Failed(Failure::NoClock))), "{answer:?}");
     }
 }
