@@ -29,7 +29,7 @@ pub struct OpenArgs {
     // Gains service while no clock can be trusted; there is no figure to measure. Off because expired
     // tokens then work, and a later leap cuts short every timer that is set meanwhile. Turn it on
     // only if the clocks cannot be mended first. See journal/bug-wall-clocks-fire-timers.md.
-    /// Open it even if its time is behind, and do not let that leap
+    /// Open it even if its time is off, and do not let that leap
     #[arg(long)]
     keep_time: bool,
     #[command(flatten)]
@@ -78,7 +78,8 @@ async fn make_up_for_an_outage(client: &Client) -> Result<()> {
     // Wall clocks that are far behind the cluster's time say nothing of how long it was down.
     let offset = offset.filter(|it| it.ahead_ms >= -(MARGIN.as_millis() as i64) / 2);
     let stopped_at = time_of(client).await?;
-    let by_own_clock = SystemTime::now().duration_since(stopped_at).unwrap_or_default();
+    let own = SystemTime::now().duration_since(stopped_at);
+    let (is_own_ahead, by_own_clock) = (own.is_ok(), own.unwrap_or_else(|it| it.duration()));
     let by_nodes = offset.map(|it| Duration::from_millis(it.ahead_ms.max(0).unsigned_abs()));
     let gap = by_nodes.unwrap_or(by_own_clock);
     if gap <= MARGIN {
@@ -89,15 +90,22 @@ async fn make_up_for_an_outage(client: &Client) -> Result<()> {
         .map_or("are behind or do not agree".into(), |gap| format!("are {} ahead", spell(gap)));
     let time = humantime::format_rfc3339_seconds(stopped_at);
     say!(
-        "The cluster's time is {time}. Its wall clocks {nodes}, and this machine's is {} ahead.",
-        spell(by_own_clock)
+        "The cluster's time is {time}. Its wall clocks {nodes}, and this machine's is {} {}.",
+        spell(by_own_clock),
+        if is_own_ahead { "ahead" } else { "behind" }
     );
     // `hopwire leap` may have given the word already.
     if offset.is_none_or(|it| it.needs_operator) {
-        let agree = by_nodes.is_some() && gap.abs_diff(by_own_clock) <= MARGIN / 2;
+        let agree = by_nodes.is_some() && is_own_ahead && gap.abs_diff(by_own_clock) <= MARGIN / 2;
         if !agree && by_own_clock <= MARGIN {
             say!("So its wall clocks seem wrong, and its time stays as it is. Mend them.");
             return Ok(());
+        } else if by_nodes.is_none() && !is_own_ahead {
+            bail!(
+                "its time seems to be ahead, which would fire timers early, so it stays closed; mend \
+                 the clocks, or restore it again if the clock of that restore was wrong, or give \
+                 --keep-time"
+            );
         } else if !agree {
             bail!(
                 "the clocks disagree, so the cluster stays closed; mend those that are wrong, or \

@@ -120,6 +120,7 @@ async fn after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_sa
         run(open.env("CLOCK_SHIFTS", folder.join("own.shifts")))
     };
     open(1).expect_code(1).expect_text("the clocks disagree");
+    open(-2).expect_code(1).expect_text("stays closed");
     assert!(cluster.client.cluster().await.unwrap().closed);
     assert_eq!(cluster.field(&account, "balance").await, 0);
     open(2).expect_code(0).expect_text("Waiting for its time to leap");
@@ -139,6 +140,8 @@ async fn after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_sa
     cold_start(&cluster, |_| 0).await;
     assert!(cluster.client.cluster().await.unwrap().closed, "tokens that have expired would work");
     open(5).expect_code(1).expect_text("the clocks disagree");
+    // As after a restore on a machine whose clock was ahead.
+    open(0).expect_code(1).expect_text("its time seems to be ahead");
     open(2).expect_code(0);
 }
 

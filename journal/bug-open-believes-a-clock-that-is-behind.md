@@ -1,0 +1,19 @@
+# `open` took a clock that was behind for one that agreed
+
+**Status.** Fixed.
+
+**Found by.** A tester of the operator's tools, in two ways.
+
+**How it showed.** After an outage of 100 s, `hopwire open` on a machine that was 2 h behind called the nodes' clocks wrong, and opened with no leap. An expired token worked.
+And after a `restore` on a machine that was 40 days ahead, `open` with a right clock opened without a word. A timer for 30 days fired at once.
+
+**Cause.** `open` counted any clock that was behind the cluster's time as zero ahead of it.
+
+**Fix.** It uses the difference with its sign. So it leaves both clusters closed, and says of the second that it should be restored again.
+
+A restore still starts no earlier than its own machine's clock. Leaving that out was weighed and not built: the old cluster may have run on after its sources end,
+and a new one that was opened with no leap would tell those times again. Nothing fires while it is closed, and the sources are unchanged, so a wrong clock costs one more restore.
+
+**Test.** `clocks::after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_same_time_opens_it`, on real processes.
+
+**Cost.** A halted cluster whose time is over a minute ahead of every clock opens only with `--keep-time`. `PUT /v1/closed` looks at no clock, as before.
