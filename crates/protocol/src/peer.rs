@@ -1,5 +1,6 @@
 //! Messages between nodes as such, whatever replicas they hold.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{ControllerId, NodeId, Split, StoredBytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{Message, Overdraft, Status};
+use crate::{Message, Overdraft, Portion, Status};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToNode {
@@ -90,12 +91,14 @@ pub struct Forwarded {
     pub hops: u8,
     pub is_bulk: bool,
     contents: Bytes,
+    #[serde(skip)]
+    pub(crate) portion: Option<Arc<Portion>>,
 }
 
 impl Forwarded {
     pub fn wrap(from: NodeId, to: NodeId, message: &Message, may_detour: bool) -> Self {
         let (is_bulk, contents) = (message.is_bulk(), encode(message).into());
-        Self { from, to, may_detour, hops: 0, is_bulk, contents }
+        Self { from, to, may_detour, hops: 0, is_bulk, contents, portion: message.portion() }
     }
 
     /// Nothing is ever wrapped twice.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use hopwire_model::{Caller, Claim, ControllerId, NodeId, Record, Verdict, Version, Write};
 
 use crate::{
-    Ending, Failure, Fetched, Job, LeaderRequest, Message, Part, Pool, Run, RunResult, Stay,
+    Ending, Failure, Fetched, Job, LeaderRequest, Message, Part, Pool, Portion, Run, RunResult,
+    Stay,
 };
 
 /// Whatever waits counts as at least this much, so no payer can fill a queue with small things.
@@ -69,6 +70,17 @@ impl Job {
     /// Whether its program can go on without the answer.
     pub fn is_hint(&self) -> bool {
         matches!(self, Self::Fetch(fetch) if !fetch.is_awaited)
+    }
+}
+
+impl Message {
+    /// What a program counts as against its payer. Whoever keeps its encoding keeps this too.
+    pub fn portion(&self) -> Option<Arc<Portion>> {
+        match self {
+            Self::Job(Job::Run(run)) => run.stay.portion.clone(),
+            Self::Forwarded(forwarded) => forwarded.portion.clone(),
+            _ => None,
+        }
     }
 }
 

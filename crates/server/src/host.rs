@@ -156,7 +156,8 @@ impl Io for ThreadIo<'_> {
             Output::Send { message, .. } if host.peers.withholds(&message) => {}
             Output::Send { to, message } => {
                 let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Main };
-                self.outbox.add(&host.peers, to, channel, &Wire::Node(message));
+                let portion = message.portion();
+                self.outbox.add(&host.peers, to, channel, &Wire::Node(message), portion);
             }
             Output::Write { group, write } => host.log.write(group, write),
             Output::Answer { ticket, answer, trace } => {

@@ -35,6 +35,7 @@ use foldhash::HashMap;
 use hopwire_client::Resolver;
 use hopwire_directory::{Catalog, Protocols};
 use hopwire_model::{Moment, NodeId};
+use hopwire_protocol::Portion;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -146,12 +147,19 @@ impl Peers {
     /// Queues a message. A thread outside the pool must then see to it that a worker comes by.
     pub fn send(&self, to: NodeId, channel: Channel, message: &impl Serialize, now: Moment) {
         let mut outbox = Outbox::default();
-        outbox.add(self, to, channel, message);
+        outbox.add(self, to, channel, message, None);
         outbox.dispatch(self, now);
     }
 
     /// Takes so many frames, or none of them. They are all of the sort that has this `length`.
-    fn enqueue(&self, route: Route, (frames, count): (&[u8], u64), length: usize, now: Moment) {
+    fn enqueue(
+        &self,
+        route: Route,
+        (frames, count): (&[u8], u64),
+        length: usize,
+        portion: Option<Arc<Portion>>,
+        now: Moment,
+    ) {
         let Some(peer) = self.table.get(route.node) else { return };
         if count == 0 || peer.is_cut.load(Relaxed) || peer.is_barred.load(Relaxed) {
             return;
@@ -159,7 +167,8 @@ impl Peers {
         self.metrics.messages_sent.inc_by(count);
         let link = &peer.links[route.channel as usize];
         let (interval, mut queue) = (self.cadence.interval(), link.queue.lock());
-        let (is_taken, due) = (queue.push(frames, length, interval, now), queue.next_due());
+        let (is_taken, due) =
+            (queue.push(frames, length, portion, interval, now), queue.next_due());
         drop(queue);
         self.schedule(link, due);
         if !is_taken {

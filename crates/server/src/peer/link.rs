@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use hopwire_model::Moment;
+use hopwire_protocol::Portion;
 use parking_lot::Mutex;
 
 use super::clog::Clog;
@@ -51,6 +52,8 @@ struct Writer {
     connection: Arc<Connection>,
     /// Frames that were begun on this connection, and so cannot go on another.
     frames: Vec<u8>,
+    /// Of the programs among them.
+    portions: Vec<Arc<Portion>>,
     written: usize,
     /// All that the socket has ever taken.
     taken: u64,
@@ -71,8 +74,15 @@ impl Outlet {
 
     pub fn add(&mut self, connection: Arc<Connection>) {
         self.failed_dials = 0;
-        let frames = Vec::new();
-        self.writers.push(Writer { connection, frames, written: 0, taken: 0, is_full: false });
+        let (frames, portions) = Default::default();
+        self.writers.push(Writer {
+            connection,
+            frames,
+            portions,
+            written: 0,
+            taken: 0,
+            is_full: false,
+        });
     }
 
     /// Whether that was the last connection.
@@ -97,7 +107,7 @@ impl Outlet {
         }
         let Some(favoured) = self.writers.last_mut() else { return Flushed::Unconnected };
         if !favoured.is_full {
-            queue.lock().take_due(now, &mut favoured.frames);
+            favoured.portions = queue.lock().take_due(now, &mut favoured.frames);
             favoured.write(metrics);
         }
         match self.writers.iter().rfind(|writer| writer.is_full) {
@@ -120,6 +130,7 @@ impl Writer {
         self.is_full = self.try_write(metrics).is_err_and(|e| e.kind() == ErrorKind::WouldBlock);
         if !self.is_full {
             self.written = 0;
+            self.portions.clear();
             self.frames.clear();
             self.frames.shrink_to(IDLE_BUFFER_BYTES_MAX);
         }

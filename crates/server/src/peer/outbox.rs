@@ -3,7 +3,10 @@
 //! Encoding a program can take microseconds, and other threads send on the same links. So a link's
 //! lock is taken only to copy frames into its queue, once for all of a turn's.
 
+use std::sync::Arc;
+
 use hopwire_model::{Moment, NodeId};
+use hopwire_protocol::Portion;
 use serde::Serialize;
 use tracing::error;
 
@@ -28,8 +31,15 @@ struct Parcel {
 }
 
 impl Outbox {
-    /// Follow with [`Self::dispatch`].
-    pub fn add(&mut self, peers: &Peers, to: NodeId, channel: Channel, message: &impl Serialize) {
+    /// Follow with [`Self::dispatch`]. `portion` is kept until the message is written or dropped.
+    pub fn add(
+        &mut self,
+        peers: &Peers,
+        to: NodeId,
+        channel: Channel,
+        message: &impl Serialize,
+        portion: Option<Arc<Portion>>,
+    ) {
         let parcel = self.parcel_for(Route { node: to, channel });
         let start = parcel.frames.len();
         match frame::append(message, &mut parcel.frames) {
@@ -37,8 +47,8 @@ impl Outbox {
             Ok(length) => {
                 // A queue counts large messages apart.
                 let ((earlier, last), now) = (parcel.frames.split_at(start), clock::now());
-                peers.enqueue(parcel.route, (earlier, parcel.count), 0, now);
-                peers.enqueue(parcel.route, (last, 1), length, now);
+                peers.enqueue(parcel.route, (earlier, parcel.count), 0, None, now);
+                peers.enqueue(parcel.route, (last, 1), length, portion, now);
                 parcel.frames.clear();
                 parcel.count = 0;
             }
@@ -52,7 +62,7 @@ impl Outbox {
 
     pub fn dispatch(&mut self, peers: &Peers, now: Moment) {
         for Parcel { route, frames, count } in &mut self.parcels[..std::mem::take(&mut self.used)] {
-            peers.enqueue(*route, (frames, std::mem::take(count)), 0, now);
+            peers.enqueue(*route, (frames, std::mem::take(count)), 0, None, now);
             frames.clear();
         }
     }

@@ -4,9 +4,11 @@
 //! when it would have been written, and is held for the delay from then.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_model::Moment;
+use hopwire_protocol::Portion;
 
 use crate::batching::{Interval, Throttle};
 use crate::frame;
@@ -47,6 +49,7 @@ pub struct Queue {
 struct Batch {
     due: Moment,
     frames: Vec<u8>,
+    portions: Vec<Arc<Portion>>,
     bytes: [usize; SORTS.len()],
 }
 
@@ -56,7 +59,14 @@ impl Queue {
     }
 
     /// The frames are all of the sort that has this `length`. False if there is no room for them.
-    pub fn push(&mut self, frames: &[u8], length: usize, interval: Interval, now: Moment) -> bool {
+    pub fn push(
+        &mut self,
+        frames: &[u8],
+        length: usize,
+        portion: Option<Arc<Portion>>,
+        interval: Interval,
+        now: Moment,
+    ) -> bool {
         let sort = SORTS.partition_point(|&(largest, _)| largest < length);
         if self.bytes[sort] >= SORTS[sort].1 {
             return false;
@@ -64,6 +74,7 @@ impl Queue {
         self.open_batch(interval, now);
         let batch = self.batches.back_mut().expect("one was just opened");
         batch.frames.extend_from_slice(frames);
+        batch.portions.extend(portion);
         self.bytes[sort] += frames.len();
         batch.bytes[sort] += frames.len();
         true
@@ -80,18 +91,25 @@ impl Queue {
             },
         };
         let frames = std::mem::take(&mut self.spare);
-        self.batches.push_back(Batch { due, frames, bytes: Default::default() });
+        self.batches.push_back(Batch {
+            due,
+            frames,
+            portions: Vec::new(),
+            bytes: Default::default(),
+        });
     }
 
     pub fn next_due(&self) -> Moment {
         self.batches.front().map_or(Moment::MAX, |batch| batch.due)
     }
 
-    /// Replaces `frames` with all that is due.
-    pub fn take_due(&mut self, now: Moment, frames: &mut Vec<u8>) {
+    /// Replaces `frames` with all that is due. Keep what it returns for as long as those.
+    pub fn take_due(&mut self, now: Moment, frames: &mut Vec<u8>) -> Vec<Arc<Portion>> {
+        let mut portions = Vec::new();
         frames.clear();
         while let Some(mut batch) = self.batches.pop_front_if(|batch| batch.due <= now) {
             self.bytes.iter_mut().zip(batch.bytes).for_each(|(waiting, taken)| *waiting -= taken);
+            portions.append(&mut batch.portions);
             if frames.is_empty() {
                 std::mem::swap(frames, &mut batch.frames);
             } else {
@@ -101,5 +119,6 @@ impl Queue {
                 self.spare = batch.frames;
             }
         }
+        portions
     }
 }

@@ -235,7 +235,7 @@ async fn a_turns_messages_of_any_size_arrive_in_order_and_only_where_they_were_s
     let texts = [1, 2, 20_000, 3, 15_000, 15_001, 15_002, 4, 5].map(|length| "x".repeat(length));
     for order in [[B, C], [C, B]] {
         for (text, to) in texts.iter().flat_map(|text| order.map(|to| (text.as_str(), to))) {
-            outbox.add(&a, to, Channel::Main, &if to == B { text } else { "for another" });
+            outbox.add(&a, to, Channel::Main, &if to == B { text } else { "for another" }, None);
         }
         outbox.dispatch(&a, clock::now());
         a.poller.wake();
@@ -269,6 +269,24 @@ async fn nor_do_other_bulky_frames_shut_small_ones_out() {
         assert!(b.next().await == message(A, &prepare));
     }
     assert_eq!(b.next().await, message(A, "heartbeat"));
+}
+
+#[tokio::test]
+async fn a_program_counts_against_its_payer_until_it_is_written() {
+    let ((a, mut b), mut outbox) = (pair(&mut example()), Outbox::default());
+    let (pool, program) = (hopwire_protocol::Pool::new(1 << 20), "x".repeat(100_000));
+    {
+        let _stalled = a.link(Route { node: B, channel: Channel::Main }).outlet.lock();
+        outbox.add(&a, B, Channel::Main, &program, pool.take(None, program.len()).map(Arc::new));
+        assert_eq!(pool.payers(), 1);
+    }
+    // The second is taken from the queue only once the program has been written.
+    a.say(B, "first");
+    assert!(b.next().await == message(A, &program));
+    assert_eq!(b.next().await, message(A, "first"));
+    a.say(B, "second");
+    assert_eq!(b.next().await, message(A, "second"));
+    assert_eq!(pool.payers(), 0);
 }
 
 #[tokio::test]

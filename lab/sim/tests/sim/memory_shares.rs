@@ -64,6 +64,24 @@ fn so_do_those_that_wait_for_their_turn() {
     assert!(crowd(&mut world, &cell) >= 24);
 }
 
+/// They all leave the gateway in one turn, and the replica is in no state to turn any away.
+#[test]
+fn so_do_those_that_wait_for_a_link() {
+    let (mut world, [cell, ..]) = stage_post(Plan { threads: 1, ..small_room() });
+    world.pause(near(&world, 0), DATING + ms(200));
+    let large = json!({"ballast": "x".repeat(LARGE_BYTES)});
+    for key in 0..30 {
+        world.request(GATEWAY, by("flood", &cell, "look", large.clone(), &key.to_string()));
+    }
+    let is_turned_away = |notice: &&Notice| {
+        matches!(notice, Notice::Answered(_, Answer::Failed(Failure::OverMemoryShare(_))))
+    };
+    let turned_away = world.run_for(DATING + ms(100)).iter().filter(is_turned_away).count();
+    assert!(turned_away >= 20, "{turned_away}");
+    assert!(is_committed(&world.ask(GATEWAY, by("other", &cell, "look", large, "k"))));
+    await_drained(&mut world);
+}
+
 /// One prepare comes again and again to a replica that has no leader to take it.
 #[test]
 fn errands_that_find_no_leader_take_half_of_the_room_at_most() {
