@@ -152,6 +152,43 @@ fn one_firms_heaviest_programs_leave_room_for_another_firms_rush() {
     assert_eq!(returned(&mut lane), []);
 }
 
+fn sweep(number: u64, firm: &str, accounts: usize) -> HandOver {
+    let mut sweep = request(number, firm, &format!("cell:{firm}"), at(1));
+    let account = |it| Subject::Object(format!("account:{firm}{it}").parse().unwrap());
+    sweep.needs.extend((0..accounts).map(|it| (account(it), Reservation::Exclusive)));
+    sweep
+}
+
+/// Each is run at once, so none of them ever waits.
+#[test]
+fn a_firm_cannot_fill_the_batches_that_others_share_with_very_large_transactions() {
+    let mut lane = lane();
+    for number in 0..10 {
+        run(&mut lane, sweep(number, "modest", 600), 0, at(1));
+    }
+    for number in 10..13 {
+        run(&mut lane, sweep(number, "greedy", 10_000), 0, at(1));
+    }
+    run(&mut lane, sweep(13, "modest", 600), 0, at(1));
+    run(&mut lane, sweep(14, "third", 10_000), 0, at(1));
+    let shed = returned(&mut lane);
+    assert!(matches!(shed[..], [(11, Return::Shed(_)), (12, Return::Shed(_))]), "{shed:?}");
+
+    // A deployment sends them all back, and so frees their room.
+    let later = |request| HandOver { deployment: CatalogVersion(1), ..request };
+    run(&mut lane, later(sweep(15, "modest", 600)), 0, at(1));
+    assert_eq!(returned(&mut lane).len(), 13);
+    run(&mut lane, later(sweep(16, "greedy", 10_000)), 0, at(1));
+    assert_eq!(returned(&mut lane), []);
+}
+
+#[test]
+fn a_firm_that_has_the_lane_to_itself_may() {
+    let mut lane = lane();
+    (0..3).for_each(|number| run(&mut lane, sweep(number, "greedy", 10_000), 0, at(1)));
+    assert_eq!(returned(&mut lane), []);
+}
+
 /// Each add copies its object into the history, and a replica applies a batch in one turn.
 #[test]
 fn a_batch_of_adds_to_a_large_object_stores_only_so_much() {

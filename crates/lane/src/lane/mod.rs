@@ -1,5 +1,6 @@
 //! A lane's transactions, from their hand-over to their reply.
 
+mod large;
 mod postponed;
 mod queues;
 mod roomless;
@@ -21,6 +22,7 @@ use hopwire_model::{
 };
 use hopwire_vm::Need;
 
+use self::large::Large;
 use self::postponed::Postponed;
 use self::queues::Queues;
 use self::roomless::Roomless;
@@ -72,6 +74,7 @@ pub struct Lane {
     cache: Cache,
     queues: Queues,
     load: Load,
+    large: Large,
     /// Those that are not in a batch.
     waiting: BTreeMap<Ticket, Box<Member>>,
     /// Those of them that are worth a look.
@@ -147,6 +150,7 @@ impl Lane {
             cache: Cache::new(id, placement, timing, time.0),
             queues: Queues::default(),
             load: Load::new(limits.capacity),
+            large: Large::default(),
             waiting: BTreeMap::new(),
             ready: VecDeque::new(),
             postponed: Postponed::default(),
@@ -179,10 +183,11 @@ impl Lane {
         if self.keys.contains_key(&key) {
             return self.reply(request.id, Reply::Returned(Return::Blocked(call.object.clone())));
         }
-        if !self.load.admits(&request) {
+        let ticket = self.next_ticket;
+        if !self.load.admits(&request) || !self.large.admit(ticket, &request, self.keys.len()) {
             return self.reply(request.id, Reply::Returned(Return::Shed(request.cause)));
         }
-        let (ticket, copies) = (self.next_ticket, std::mem::take(&mut request.copies));
+        let copies = std::mem::take(&mut request.copies);
         self.next_ticket += 1;
         self.keys.insert(key.clone(), ticket);
         let work = self.load.work(&request);
@@ -381,6 +386,7 @@ impl Lane {
     fn dismiss(&mut self, ticket: Ticket, member: &Member, reply: Reply) {
         member.pins.iter().for_each(|pin| self.cache.unpin(ticket, pin));
         self.keys.remove(&member.key);
+        self.large.remove(ticket);
         self.reply(member.request.id, reply);
     }
 

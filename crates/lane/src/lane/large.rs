@@ -1,0 +1,47 @@
+//! Shares a lane out among the payers of transactions that touch very many objects.
+//!
+//! Each object is reserved, renewed, voted on and applied, and a batch commits whole. So such a
+//! transaction slows every other until its reply, and not only while it waits and counts as load.
+
+use std::collections::BTreeMap;
+
+use hopwire_model::Caller;
+
+use super::Ticket;
+use crate::HandOver;
+
+/// A transaction with more objects than this is large.
+const SMALL_OBJECTS_MAX: usize = 500;
+/// Of this many, a payer may hold no more than it leaves free.
+const OBJECTS_MAX: usize = 32_768;
+
+/// The payer and the number of objects of each, from its hand-over to its reply.
+#[derive(Default)]
+pub struct Large(BTreeMap<Ticket, (Caller, usize)>);
+
+impl Large {
+    /// Counts `request` in, unless its payer has too much. A payer's first always fits, and so does
+    /// any while its large ones are all that is `in_lane`, since those slow nobody else.
+    pub fn admit(&mut self, ticket: Ticket, request: &HandOver, in_lane: usize) -> bool {
+        let objects = request.needs.len();
+        if objects <= SMALL_OBJECTS_MAX {
+            return true;
+        }
+        let (mut earlier, mut own, mut all) = (0, objects, objects);
+        for (payer, objects) in self.0.values() {
+            all += objects;
+            if *payer == request.payer {
+                (earlier, own) = (earlier + 1, own + objects);
+            }
+        }
+        let fits = earlier == 0 || earlier == in_lane || own <= OBJECTS_MAX.saturating_sub(all);
+        if fits {
+            self.0.insert(ticket, (request.payer.clone(), objects));
+        }
+        fits
+    }
+
+    pub fn remove(&mut self, ticket: Ticket) {
+        self.0.remove(&ticket);
+    }
+}
