@@ -67,6 +67,7 @@ survivor is being drained, and moves on four nodes. Every group must end with al
 Before the change, all five sweeps with two deaths failed, and so did the one on four nodes.
 
 The storms' random moves now overtake splits too, and 150 fresh seeds passed. So did 300 on a build that aimed those moves at splits, in which a newcomer made a child 59 times.
+Another test draws fresh seeds, each with eight random moves and splits on 24 nodes, amid which four nodes die for good. 500 passed.
 
 ## What it costs
 
@@ -76,13 +77,19 @@ The storms' random moves now overtake splits too, and 150 fresh seeds passed. So
 - A leader that lists a newcomer just as the directory drops it commits nothing until it lists the next, or resigns after six election timeouts.
 - A node's report has one more flag, and the map one more step, which is never logged. No stored encoding changes.
 
+## What was left at first, and is mended
+
+- [A replica was sent to disks on which it could not fit](bug-replica-sent-to-a-disk-too-small.md), and [a drain gave up a region](bug-drain-gives-up-a-region.md).
+- `check_directory_survives` counted only the first and the last order, though an overtaken one may be the voters. The catalog now keeps them all until one is confirmed, and a revocation must leave each a majority.
+  `the_directory_keeps_a_majority_of_an_order_that_was_overtaken` shows it.
+- An order that is taken back into a region that is then lost stands until the region returns or is drained. That proved harmless: at every step of the move the group commits meanwhile, as any other in a lost region does.
+  See `a_group_commits_while_the_region_is_lost_into_which_its_move_was_taken_back`.
+
 ## What is left
 
-These are reasoned from the code, and none has been seen.
+Neither has been seen in the simulator or on processes. Each has a test in the balancer's `plans` that is expected to fail.
 
 - A controller's map still fills if seven heirs in a row each become a member and die before the group has once had three, or if seven fail during one split.
-- A replica that fits on no free disk is tried on one after another for ever. Each is nearly full until its abandoned copy is deleted, one or two minutes later.
-  The balancer would need to know sizes to avoid that.
-- If an order is taken back onto a node that the group's log has already let go, and that node's region is then lost, the order waits for the region or for a drain.
-- A newcomer that reports and has room, but never catches up, is waited for. A drain of that group waits with it, though a death does not.
-- `check_directory_survives` counts the map's replicas, which differ from the voters while an order is overtaken.
+  The model forbids dropping a replica that a landmark has listed, since it may have the only second copy. One of them must return.
+- A newcomer that reports and has room, but never catches up, is waited for. A drain of that group waits with it, though a death does not. Draining the newcomer now sends the copy elsewhere.
+  A time limit was passed over, since it would end every large copy on a slow link. Reports would have to carry a transfer's progress.

@@ -1,6 +1,7 @@
 //! The cluster as it will be once every order has been carried out, with room to try more.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::iter::successors;
 
 use hopwire_model::{GroupId, NodeId, Placement, Reason, Standing, Step};
 
@@ -16,6 +17,8 @@ pub struct Board<'a> {
     pub map: Placement,
     pub loads: &'a Loads,
     pub silence: &'a Silence,
+    /// The nodes that are being drained without force.
+    pub unforced: &'a BTreeSet<NodeId>,
     nodes: BTreeMap<NodeId, Tally>,
     /// Those that have had a step in this plan.
     touched: BTreeSet<GroupId>,
@@ -34,11 +37,16 @@ struct Tally {
 }
 
 impl<'a> Board<'a> {
-    pub fn new(map: &Placement, loads: &'a Loads, silence: &'a Silence) -> Self {
+    pub fn new(
+        map: &Placement,
+        loads: &'a Loads,
+        silence: &'a Silence,
+        unforced: &'a BTreeSet<NodeId>,
+    ) -> Self {
         let tally = |node| (node, Tally { work: loads.of_gateway(node), ..Tally::default() });
         let (nodes, touched, steps) =
             (map.nodes().map(tally).collect(), BTreeSet::new(), Vec::new());
-        let mut board = Self { map: map.clone(), loads, silence, nodes, touched, steps };
+        let mut board = Self { map: map.clone(), loads, silence, unforced, nodes, touched, steps };
         map.groups().for_each(|group| board.count(group, 1));
         board
     }
@@ -82,6 +90,22 @@ impl<'a> Board<'a> {
 
     pub fn may_take(&self, node: NodeId) -> bool {
         self.map.standing(node) == Standing::Active && self.silence.is_well(node)
+    }
+
+    /// Whether the disk of `node` can take a replica of `group`, beside those that are on their way. One
+    /// that filled up would stop its other groups too, if they lacked a member.
+    pub fn has_disk_for(&self, group: GroupId, node: NodeId) -> bool {
+        let Some(free) = self.loads.free_bytes(node) else { return true };
+        let founder = |it: GroupId| successors(it.controller(), |&it| self.map.parent(it)).last();
+        let bytes = |it: GroupId| self.loads.disk_bytes(it);
+        let (here, coming): (Vec<_>, Vec<_>) =
+            self.groups_on(node).partition(|&it| self.map.replicas(it).serves(node));
+        // At best, it shares all its files with another part of the same controller.
+        let needed = |new: GroupId| {
+            let relatives = here.iter().copied().filter(|&it| founder(it) == founder(new));
+            bytes(new).saturating_sub(relatives.map(bytes).max().unwrap_or(0))
+        };
+        bytes(group) == 0 || coming.into_iter().chain([group]).map(needed).sum::<u64>() <= free
     }
 
     pub fn groups_on(&self, node: NodeId) -> impl Iterator<Item = GroupId> {

@@ -151,7 +151,7 @@ fn best_move(
         }
         for &to in targets.iter().filter(|&&to| !replicas.hosts(to)) {
             let Some(gain) = gain(to, work) else { continue };
-            if board.gain_in_fitness(group, from, to) >= 0 {
+            if board.gain_in_fitness(group, from, to) >= 0 && board.has_disk_for(group, to) {
                 let merit = gain * (1.0 + AFFINITY_BONUS * board.affinity(group, from, to) as f64);
                 moves.push(Move { group, to, is_only_the_lead: false, merit });
             }

@@ -21,6 +21,7 @@ mod repair;
 mod silence;
 mod split;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopwire_model::{ControllerId, NodeId, Placement, RegionId, Step};
@@ -29,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use crate::board::Board;
 use crate::level::Fatigue;
 use crate::loads::Loads;
-pub use crate::loads::{ReplicaLoad, Report};
+pub use crate::loads::{DiskUse, ReplicaLoad, Report};
 pub use crate::repair::{Objection, objection_to_draining};
 use crate::silence::Silence;
 use crate::split::Splits;
@@ -70,6 +71,7 @@ pub struct Balancer {
     silence: Silence,
     splits: Splits,
     fatigue: Fatigue,
+    unforced: BTreeSet<NodeId>,
     rounds_led: u32,
     /// Rounds in a row in which some move would have evened the load.
     rounds_uneven: u32,
@@ -94,6 +96,7 @@ impl Balancer {
             silence: Silence::new(patience),
             splits: Splits::default(),
             fatigue: Fatigue::default(),
+            unforced: BTreeSet::new(),
             rounds_led: 0,
             rounds_uneven: 0,
         }
@@ -113,6 +116,11 @@ impl Balancer {
         self.silence.write_off(node);
     }
 
+    /// Names the draining nodes that keep a replica sooner than have its group lose a region.
+    pub fn keep_layout_for(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.unforced = nodes.into_iter().collect();
+    }
+
     /// Call it once a round, whether or not this node leads. Silence is counted in rounds, so a
     /// pause of this node is not blamed on the others.
     pub fn observe(&mut self, map: &Placement, leads: bool) {
@@ -126,7 +134,7 @@ impl Balancer {
         if self.rounds_led < WARM_UP_ROUNDS {
             return Vec::new();
         }
-        let mut board = Board::new(map, &self.loads, &self.silence);
+        let mut board = Board::new(map, &self.loads, &self.silence, &self.unforced);
         let retirements = repair::plan(&mut board);
         // A controller cannot split while it moves, and its parts are easier to place.
         let may_split = may_level && self.silence.are_regions_settled();

@@ -54,6 +54,16 @@ pub struct Report {
     pub requests_per_second: u32,
     /// Those that did anything.
     pub replicas: Vec<ReplicaLoad>,
+    /// `None` until it has been measured.
+    pub disk: Option<DiskUse>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DiskUse {
+    /// Above the reserve.
+    pub free_bytes: u64,
+    /// A file that two replicas share counts for both.
+    pub replica_bytes: Vec<(ControllerId, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,6 +79,8 @@ pub struct Loads {
     latest: BTreeMap<NodeId, Report>,
     nodes: BTreeMap<NodeId, NodeLoad>,
     groups: BTreeMap<ControllerId, GroupLoad>,
+    /// Of each controller's largest replica.
+    disk_bytes: BTreeMap<ControllerId, u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -98,8 +110,8 @@ pub struct GroupLoad {
 
 impl Loads {
     pub fn new(idle_work: u64) -> Self {
-        let (latest, nodes, groups) = Default::default();
-        Self { idle_work: idle_work.max(1) as f64, latest, nodes, groups }
+        let (latest, nodes, groups, disk_bytes) = Default::default();
+        Self { idle_work: idle_work.max(1) as f64, latest, nodes, groups, disk_bytes }
     }
 
     pub fn hear(&mut self, from: NodeId, mut report: Report) {
@@ -107,8 +119,22 @@ impl Loads {
         self.latest.insert(from, report);
     }
 
+    pub fn free_bytes(&self, node: NodeId) -> Option<u64> {
+        Some(self.latest.get(&node)?.disk.as_ref()?.free_bytes)
+    }
+
+    pub fn disk_bytes(&self, group: GroupId) -> u64 {
+        group.controller().and_then(|it| self.disk_bytes.get(&it).copied()).unwrap_or(0)
+    }
+
     pub fn count_round(&mut self, map: &Placement, silence: &Silence) {
         self.latest.retain(|&node, _| !silence.is_away(node));
+        self.disk_bytes.clear();
+        let disks = self.latest.values().flat_map(|it| &it.disk);
+        for &(controller, bytes) in disks.flat_map(|it| &it.replica_bytes) {
+            let most = self.disk_bytes.entry(controller).or_default();
+            *most = bytes.max(*most);
+        }
         map.controllers().for_each(|controller| self.smooth_group(controller, map));
         for (&node, report) in &self.latest {
             let (busy, requests) = (sane(report.busy), f64::from(report.requests_per_second));

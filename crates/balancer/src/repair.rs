@@ -5,6 +5,7 @@
 //! is overtaken, and none is ever given onto a node that is silent.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use hopwire_model::{GroupId, NodeId, Placement, REPLICAS, Reason, ReplicaSet, Standing};
 
@@ -30,11 +31,12 @@ pub fn objection_to_draining(
     map: &Placement,
     node: NodeId,
     is_up: impl Fn(NodeId) -> bool,
+    is_full: impl Fn(NodeId) -> bool,
 ) -> Option<Objection> {
     let stays = |&it: &NodeId| it != node && map.standing(it) == Standing::Active;
     let objection = |group| {
         let replicas = map.replicas(group);
-        let is_free = |&it: &NodeId| is_up(it) && replicas.wanted.on(it).is_none();
+        let is_free = |&it: &NodeId| is_up(it) && !is_full(it) && replicas.wanted.on(it).is_none();
         let heirs = Vec::from_iter(map.nodes().filter(stays).filter(is_free));
         let leaving = replicas.wanted.nodes().filter(|it| !stays(it));
         let fitness = |heir| {
@@ -48,13 +50,20 @@ pub fn objection_to_draining(
         } else if replicas.wanted.len() - leaving.clone().count() + heirs.len() < REPLICAS.into() {
             Some(Objection::NoRoom(group))
         } else {
-            let may_shrink = replicas.wanted.len() > REPLICAS.into();
+            let left = replicas.wanted.nodes().filter(stays).chain(heirs.iter().copied());
+            let may_shrink = replicas.wanted.len() > REPLICAS.into()
+                && spread(map, left) >= spread(map, replicas.wanted.nodes());
             let is_worse = heirs.iter().filter(is_as_fit).count() < rivals && !may_shrink;
             is_worse.then_some(Objection::WorseLayout(group))
         }
     };
     let objections = Vec::from_iter(map.groups_on(node).filter_map(objection));
     objections.into_iter().min_by_key(|it| matches!(it, Objection::WorseLayout(_)))
+}
+
+/// How many regions these lie in, up to the three that let a group lose any one.
+fn spread(map: &Placement, nodes: impl IntoIterator<Item = NodeId>) -> usize {
+    BTreeSet::from_iter(nodes.into_iter().map(|it| map.region(it))).len().min(REPLICAS.into())
 }
 
 /// How good a place a node is for a replica of one group.
@@ -76,7 +85,8 @@ fn prospect(group: GroupId, node: NodeId, board: &Board) -> Prospect {
     let is_active = board.map.standing(node) == Standing::Active;
     let is_useless = match replicas.wanted.on(node) {
         Some(_) => silence.is_given_up(node) || (is_awaited && silence.has_stalled(node)),
-        None => !silence.can_store(node) || !(is_active || replicas.hosts(node)),
+        None if replicas.hosts(node) => !silence.can_store(node),
+        None => !(silence.can_store(node) && is_active && board.has_disk_for(group, node)),
     };
     // A host may be unready only because this very group is stopped.
     let is_ready = silence.is_ready(node) || replicas.hosts(node);
@@ -117,12 +127,14 @@ fn replace_useless(group: GroupId, board: &mut Board) -> bool {
         && swap(group, board, |from, to, _| from == Prospect::Useless && to > from)
 }
 
-/// It lets a copy that is under way finish, since a group takes in all its newcomers together.
+/// It lets a copy that is under way finish, since a group takes in all its newcomers together. One to a
+/// node that is itself being drained is of no use, and may be one that never ends.
 fn drain(group: GroupId, board: &mut Board) -> bool {
     let replicas = *board.map.replicas(group);
     let is_urgent = replicas.is_moving() || replicas.nodes().any(|it| board.silence.is_away(it));
-    replicas.serving == replicas.wanted
-        && replicas.nodes().any(|node| board.map.standing(node) == Standing::Draining)
+    let newcomers = replicas.wanted.without(&replicas.serving);
+    let first_to_go = if newcomers.is_empty() { replicas.wanted } else { newcomers };
+    first_to_go.nodes().any(|node| board.map.standing(node) == Standing::Draining)
         && (is_urgent || !board.has_enough_moving())
         && swap(group, board, |from, to, _| from == Prospect::Stopgap && to > from)
 }
@@ -142,14 +154,16 @@ fn swap(group: GroupId, board: &mut Board, is_due: fn(Prospect, Prospect, isize)
     let replicas = *board.map.replicas(group);
     let has_room =
         |&to: &NodeId| replicas.hosts(to) || replicas.hosted.len() < ReplicaSet::CAPACITY;
-    let heirs = Vec::from_iter(
-        board.map.nodes().filter(|&to| replicas.wanted.on(to).is_none()).filter(has_room),
-    );
-    let merit = |(from, to)| {
-        let (heir, gain) = (prospect(group, to, board), board.gain_in_fitness(group, from, to));
+    let heirs = board.map.nodes().filter(|&to| replicas.wanted.on(to).is_none()).filter(has_room);
+    let heirs = Vec::from_iter(heirs.map(|to| (to, prospect(group, to, board))));
+    let merit = |(from, (to, heir))| {
+        let (holder, gain) = (prospect(group, from, board), board.gain_in_fitness(group, from, to));
+        // Without force, the layout counts for more than the drain.
+        let is_kept = holder == Prospect::Stopgap && board.unforced.contains(&from) && gain < 0;
+        let is_as_good = heir == Prospect::Good || board.unforced.contains(&to);
         // A host has the log already.
-        let merit = (heir, gain, replicas.hosts(to));
-        is_due(prospect(group, from, board), heir, gain).then_some((merit, (from, to)))
+        let merit = (is_as_good, gain, heir, replicas.hosts(to));
+        (is_due(holder, heir, gain) && !is_kept).then_some((merit, (from, to)))
     };
     let moves = replicas.wanted.nodes().flat_map(|from| heirs.iter().map(move |&to| (from, to)));
     let moves = Vec::from_iter(moves.filter_map(merit));
@@ -199,6 +213,14 @@ fn repair_directory(board: &mut Board) {
         _ = replicas.is_moving() && replace_useless(group, board);
         return;
     };
+    let may_stay = |&it: &NodeId| {
+        board.unforced.contains(&it) && prospect(group, it, board) == Prospect::Stopgap
+    };
+    let with_those = nodes.iter().copied().chain(replicas.hosted.nodes().filter(may_stay));
+    if spread(&board.map, with_those) > spread(&board.map, nodes.iter().copied()) {
+        replace_useless(group, board);
+        return;
+    }
     let wanted = Vec::from_iter(replicas.wanted.nodes());
     let is_fitter = board.map.fitness(group, &nodes) > board.map.fitness(group, &wanted)
         && !wanted.iter().any(|&node| board.silence.is_away(node));

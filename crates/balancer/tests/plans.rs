@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopwire_balancer::{
-    Action, Balancer, Objection, ReplicaLoad, Report, Rules, objection_to_draining,
+    Action, Balancer, DiskUse, Objection, ReplicaLoad, Report, Rules, objection_to_draining,
 };
 use hopwire_model::{
     ControllerId, GroupId, Key, Layout, NodeId, Placement, Reason, Split, Standing, Step,
@@ -26,6 +26,9 @@ struct Cluster {
     lags_above: BTreeMap<NodeId, f64>,
     dead: BTreeSet<NodeId>,
     unready: Option<NodeId>,
+    full: Option<NodeId>,
+    /// How many replicas fit on each small disk.
+    small_disks: BTreeMap<NodeId, u64>,
     is_paused: bool,
     copies_never_end: bool,
     under_way: BTreeMap<GroupId, u32>,
@@ -49,6 +52,8 @@ impl Cluster {
             lags_above: BTreeMap::new(),
             dead,
             unready: None,
+            full: None,
+            small_disks: BTreeMap::new(),
             is_paused,
             copies_never_end: false,
             under_way,
@@ -84,7 +89,11 @@ impl Cluster {
         let has_lagged = self.lags_above.get(&node).is_some_and(|&most| self.busy(node) > most);
         let requests_per_second = self.requests_per_second.get(&node).copied().unwrap_or_default();
         let is_ready = self.unready != Some(node);
-        let cannot_store = false;
+        let cannot_store = self.full == Some(node);
+        let held = self.map.controllers().filter(|&it| self.map.replicas(it).hosts(node));
+        let replica_bytes = Vec::from_iter(held.map(|it| (it, 1)));
+        let size = self.small_disks.get(&node).copied().unwrap_or(u64::MAX);
+        let free_bytes = size.saturating_sub(replica_bytes.len() as u64);
         Report {
             is_ready,
             cannot_store,
@@ -93,6 +102,7 @@ impl Cluster {
             busy,
             requests_per_second,
             replicas,
+            disk: Some(DiskUse { free_bytes, replica_bytes }),
         }
     }
 
@@ -468,7 +478,7 @@ fn machines_that_lagged_under_a_full_controller_are_not_slow_once_it_has_split()
 fn draining_is_refused_where_a_controller_would_be_less_safe() {
     let objection = |nodes, node, down: &[u16]| {
         let map = Placement::even(nodes, 3, 6, Layout::Spread).unwrap();
-        objection_to_draining(&map, NodeId(node), |it| !down.contains(&it.0))
+        objection_to_draining(&map, NodeId(node), |it| !down.contains(&it.0), |_| false)
     };
     assert!(matches!(objection(3, 0, &[]), Some(Objection::NoRoom(_))));
     assert!(matches!(objection(4, 1, &[]), Some(Objection::WorseLayout(_))));
@@ -511,4 +521,106 @@ fn a_new_node_that_is_not_busy_gets_replicas_although_it_takes_all_the_requests(
     cluster.run(200);
     assert!(added.iter().all(|&node| cluster.map.groups_on(node).count() > 0));
     assert_eq!(moves(cluster.run(200)), 0);
+}
+
+#[test]
+fn a_full_disk_is_no_heir_to_a_drain() {
+    let map = Placement::even(6, 3, 6, Layout::Spread).unwrap();
+    let objection = objection_to_draining(&map, NodeId(2), |_| true, |it| it == NodeId(5));
+    assert!(matches!(objection, Some(Objection::WorseLayout(_))));
+}
+
+#[test]
+fn a_drain_without_force_waits_for_its_region_whenever_its_heir_fails() {
+    let [drained, heir] = [2, 5].map(NodeId);
+    for (rounds_before, is_dead) in (0..8).flat_map(|it| [(it, false), (it, true)]) {
+        let mut cluster = Cluster::new(6, 6, Layout::Spread);
+        cluster.is_paused = true;
+        cluster.run(10);
+        cluster.map.set_standing(drained, Standing::Draining).unwrap();
+        cluster.balancer.keep_layout_for([drained]);
+        cluster.run(rounds_before);
+        cluster.full = Some(heir).filter(|_| !is_dead);
+        cluster.dead.extend(is_dead.then_some(heir));
+        for _ in 0..50 {
+            cluster.round();
+            for group in cluster.map.groups() {
+                let regions = cluster.map.replicas(group).wanted.nodes();
+                let regions = BTreeSet::from_iter(regions.map(|it| cluster.map.region(it)));
+                assert_eq!(regions.len(), 3, "{group} loses a region");
+            }
+        }
+        (cluster.full, cluster.dead) = Default::default();
+        cluster.run(50);
+        assert_eq!(cluster.map.standing(drained), Standing::Retired);
+    }
+}
+
+#[test]
+fn a_copy_that_never_ends_is_given_up_when_its_target_is_drained() {
+    let (mut cluster, group) = endless_drain();
+    let target = newcomer(&cluster, group);
+    cluster.map.set_standing(target, Standing::Draining).unwrap();
+    cluster.run(10);
+    assert_ne!(newcomer(&cluster, group), target);
+}
+
+/// Open: see journal/orders-that-end.md.
+#[test]
+#[should_panic(expected = "it still waits")]
+fn a_copy_that_never_ends_is_given_up_unasked() {
+    let (mut cluster, group) = endless_drain();
+    let epoch = cluster.map.replicas(group).epoch;
+    cluster.run(3_600);
+    assert!(cluster.map.replicas(group).epoch > epoch, "it still waits");
+}
+
+fn endless_drain() -> (Cluster, GroupId) {
+    let (mut cluster, group) = (Cluster::new(12, 1, Layout::Spread), ControllerId(0).into());
+    (cluster.is_paused, cluster.copies_never_end) = (true, true);
+    cluster.map.set_standing(cluster.map.replicas(group).node(0), Standing::Draining).unwrap();
+    cluster.run(10);
+    (cluster, group)
+}
+
+fn newcomer(cluster: &Cluster, group: GroupId) -> NodeId {
+    let replicas = cluster.map.replicas(group);
+    replicas.wanted.without(&replicas.serving)[0].node
+}
+
+/// Open: see journal/orders-that-end.md.
+#[test]
+#[should_panic(expected = "no heir follows the 7th")]
+fn a_repair_goes_on_though_each_heir_dies_as_soon_as_it_is_a_member() {
+    let (mut cluster, group) = (Cluster::new(36, 1, Layout::Spread), ControllerId(0).into());
+    (cluster.is_paused, cluster.copies_never_end) = (true, true);
+    let mut victim = cluster.map.replicas(group).node(0);
+    for heirs in 0..9 {
+        cluster.dead.insert(victim);
+        for _ in 0..70 {
+            // The group never has three disks, so its move is never confirmed.
+            cluster.under_way.clear();
+            cluster.round();
+        }
+        let replicas = *cluster.map.replicas(group);
+        assert!(replicas.wanted.on(victim).is_none(), "no heir follows the {heirs}th");
+        victim = newcomer(&cluster, group);
+        cluster.map.take(Step::Serve { group, epoch: replicas.epoch }).unwrap();
+    }
+}
+
+#[test]
+fn no_replica_is_sent_to_a_disk_that_it_would_fill() {
+    let (mut cluster, dead) = (Cluster::new(3, 6, Layout::Spread), NodeId(0));
+    let small = cluster.map.add_node("east-2", "east").unwrap();
+    cluster.small_disks.insert(small, 1);
+    cluster.run(100);
+    assert_eq!(cluster.controllers_on(small), 1, "for the sake of load");
+    cluster.small_disks.insert(small, 4);
+    cluster.dead.insert(dead);
+    cluster.run(100);
+    assert_eq!(cluster.controllers_on(small), 4, "in a repair");
+    cluster.small_disks.clear();
+    cluster.run(20);
+    assert_eq!(cluster.controllers_on(dead), 0);
 }

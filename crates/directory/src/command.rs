@@ -32,6 +32,8 @@ pub enum Command {
     Place(Step),
     /// Begins or ends the draining of a node, or retires it.
     SetStanding { node: NodeId, standing: Standing },
+    /// Begins a drain that waits, where the one above would make a group lose a region.
+    DrainKeepingLayout(NodeId),
     /// Turns something on or off, for the whole cluster.
     SetSwitch { switch: Switch, is_on: bool },
     /// Closes the cluster, or opens it.
@@ -68,6 +70,7 @@ pub(crate) enum Change {
     SetStanding {
         node: NodeId,
         standing: Standing,
+        keeps_layout: bool,
     },
     Machine(MachineChange),
     SetSwitch {
@@ -203,7 +206,12 @@ impl Command {
             Self::Machine(change) => Ok(Change::Machine(change)),
             Self::AllowLeap(time) => Ok(Change::AllowLeap(time)),
             Self::Place(step) => Ok(Change::Place(step)),
-            Self::SetStanding { node, standing } => Ok(Change::SetStanding { node, standing }),
+            Self::SetStanding { node, standing } => {
+                Ok(Change::SetStanding { node, standing, keeps_layout: false })
+            }
+            Self::DrainKeepingLayout(node) => {
+                Ok(Change::SetStanding { node, standing: Standing::Draining, keeps_layout: true })
+            }
             Self::SetClosed(closed) => Ok(Change::SetClosed(closed)),
             Self::SetSwitch { switch, is_on } => Ok(Change::SetSwitch { switch, is_on }),
             Self::RequireProtocol(to) if SPOKEN.contains(to) => Ok(Change::RequireProtocol(to)),

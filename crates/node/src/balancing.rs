@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use hopwire_balancer::{Action, Balancer, Findings, ReplicaLoad, Report, Rules};
+use hopwire_balancer::{Action, Balancer, DiskUse, Findings, ReplicaLoad, Report, Rules};
 use hopwire_directory::{Command, Switch};
 use hopwire_model::{GroupId, Moment, NodeId, Standing, Store};
 use hopwire_protocol::{Message, ToNode};
@@ -54,6 +54,13 @@ impl Published {
     }
 }
 
+impl<S: Store> Node<S> {
+    /// For its next reports.
+    pub fn note_disk_use(&self, disk: DiskUse) {
+        self.load.0.lock().0.disk = Some(disk);
+    }
+}
+
 impl Balancing {
     pub fn new(rules: Rules, now: Moment) -> Self {
         Self { balancer: Balancer::new(rules), last_round: now, has_lagged: false }
@@ -97,6 +104,7 @@ impl Balancing {
         if !leads || !may_plan {
             return Vec::new();
         }
+        self.balancer.keep_layout_for(view.catalog().drains_keeping_layout());
         let actions = self.balancer.plan(map, view.catalog().is_on(Switch::Balancer));
         let command = |action| match action {
             Action::Place(step) => Command::Place(step),
@@ -127,5 +135,6 @@ fn measure<S: Store>(node: &Node<S>, span: Duration, has_lagged: bool, view: &Vi
         busy: threads / f32::from(cores),
         requests_per_second: requests as u32,
         replicas: replicas.collect(),
+        disk: node.load.0.lock().0.disk.clone(),
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use hopwire_balancer::DiskUse;
 use hopwire_model::{StoreError, StoreResult};
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Build};
@@ -19,6 +20,7 @@ use crate::handle::{NodeHandle, Touch};
 use crate::host::Host;
 use crate::metrics::Metrics;
 use crate::progress::Progress;
+use crate::replica_sizes::ReplicaSizes;
 use crate::{NodeError, clock, joining};
 
 const EVERY: Duration = Duration::from_millis(100);
@@ -40,13 +42,19 @@ pub fn keep_disk(
     let mut cached = directory.cached_catalog().map(|catalog| catalog.version());
     let mut logged = Vec::new();
     let mut stamps_checked = Instant::now();
+    let mut sizes = ReplicaSizes::default();
     while !host.pool.is_stopping() {
-        match space.room(&host.metrics) {
+        let room = space.room(&host.metrics);
+        match room {
             Some(room) => host.node.handle_disk_room(room, clock::now()),
             None => host.node.handle_disk_nearly_full(clock::now()),
         }
         host.pool.announce(clock::now());
         let catalog = host.node.catalog();
+        host.node.note_disk_use(DiskUse {
+            free_bytes: room.map_or(0, |it| it.free_bytes),
+            replica_bytes: sizes.get(directory, catalog.placement()),
+        });
         // To have a cache at all is to remember every revocation up to some time.
         let is_worth_it = cached.is_some() || host.last_touch.lock().is_some();
         if is_worth_it && cached.replace(catalog.version()) != Some(catalog.version()) {

@@ -43,6 +43,7 @@ mod process;
 mod progress;
 mod readiness;
 mod renewal;
+mod replica_sizes;
 mod replicas;
 pub mod stderr;
 pub mod tls;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use hopwire_client::{Method, Outcome};
+use hopwire_client::{Method, Outcome, Trust};
 use serde_json::json;
 
 use crate::clock_shim::Shimmed;
@@ -127,4 +127,26 @@ async fn a_certificate_that_a_wrong_clock_has_dated_in_the_future_is_replaced() 
     cluster.restart(SIGNER).unwrap();
     eventually("a valid certificate", async || is_believed(&cluster, SIGNER).await.then_some(()))
         .await;
+}
+
+#[tokio::test]
+async fn the_authority_of_a_stolen_signer_is_changed_one_node_at_a_time() {
+    let cluster = secure_cluster().await;
+    cluster.client.revoke_machine(SIGNER).await.unwrap();
+    let fresh = cluster.folder().path().join("fresh");
+    run(hopwire(["init", "--tls", "--dir"]).arg(&fresh)).expect_code(0);
+    let trust = Trust::load(Some(&fresh.join("tls/ca.pem"))).unwrap();
+    for name in cluster.names().into_iter().filter(|it| it != SIGNER) {
+        let keys = cluster.folder().path().join(format!("keys-of-{name}"));
+        copy_dir(&cluster.folder().keys().0, &keys);
+        for file in ["ca.pem", "ca.key"] {
+            fs::copy(fresh.join("tls").join(file), keys.join(file)).unwrap();
+        }
+        fs::remove_file(keys.join(format!("{name}.pem"))).unwrap();
+        cluster.kill(&name).unwrap();
+        let own_keys = format!("--keys={}", keys.display());
+        cluster.restart_with(&name, |command| command.extend([own_keys])).unwrap();
+        let client = cluster.client_of(&name).with_trust(&trust);
+        eventually("it to be believed", async || client.is_ready().await.then_some(())).await;
+    }
 }

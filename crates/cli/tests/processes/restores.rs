@@ -505,3 +505,19 @@ async fn with_hosts_it_is_for_other_machines_and_has_a_new_identity() {
     assert_eq!(again.report["whole"], true, "{}", again.report);
     assert_eq!(cluster.start_another(again.dir).await.field("account:acme", "balance").await, 7);
 }
+
+/// Open: see journal/bug-restore-misses-a-late-revocation.md.
+#[tokio::test]
+#[should_panic(expected = "the revoked token works again")]
+async fn a_token_that_was_revoked_after_the_last_backup_does_not_return() {
+    let cluster = TestCluster::start_small().await;
+    let issued = cluster.client.issue_tokens("auditor", &["gone"], None).await.unwrap().remove(0);
+    let backup = cluster.folder().path().join("backup");
+    run(cluster.hopwire(["backup", "--to"]).arg(&backup)).expect_code(0);
+    cluster.client.revoke_token(&issued.about.id).await.unwrap();
+    cluster.kill_all();
+    let restored = restore(&[], &["--from", backup.to_str().unwrap()]);
+    let new = cluster.start_another(restored.dir).await;
+    let answer = new.client.clone().with_token(&issued.token).unwrap().now().await;
+    assert!(answer.is_err(), "the revoked token works again");
+}

@@ -50,7 +50,12 @@ pub async fn drain(
     if map.standing(node) == Standing::Active {
         let statuses = survey(&api).await?;
         let is_up = |node| statuses.iter().any(|status| status.node == node);
-        let why = match objection_to_draining(map, node, is_up) {
+        let is_full = |node| {
+            statuses
+                .iter()
+                .any(|it| it.node == node && (it.is_disk_nearly_full || it.load.cannot_store))
+        };
+        let why = match objection_to_draining(map, node, is_up, is_full) {
             Some(Objection::NoRoom(group)) => Some(format!(
                 "no working node is left to take {name}'s replica of {group}; have another join first"
             )),
@@ -65,8 +70,13 @@ pub async fn drain(
             _ => None,
         };
         why.map_or(Ok(()), |why| Err(Code::Unsafe.because(why)))?;
+    }
+    let is_active = map.standing(node) == Standing::Active;
+    if force && (is_active || before.drains_keeping_layout().any(|it| it == node)) {
         let command = Command::SetStanding { node, standing: Standing::Draining };
         catalog::replace(&api, &headers, command).await?;
+    } else if is_active {
+        catalog::replace(&api, &headers, Command::DrainKeepingLayout(node)).await?;
     }
     progress(&api, node)
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
 use hopwire_directory::{Catalog, Command, Credential, MachineChange};
-use hopwire_model::{Digest, Moment, Time};
+use hopwire_model::{Digest, Moment, Standing, Time};
 use http::request::Parts;
 use tracing::{Span, info, info_span, warn};
 
@@ -85,6 +85,12 @@ impl Changes {
                 return Self::of(&Command::Record(vec![credential.clone()]), before);
             }
             Command::Place(step) => vec![format!("changed the placement: {step:?}")],
+            &Command::DrainKeepingLayout(node) => {
+                return Self::of(
+                    &Command::SetStanding { node, standing: Standing::Draining },
+                    before,
+                );
+            }
             Command::SetStanding { node, standing } => {
                 let standing = format!("{standing:?}").to_lowercase();
                 vec![format!("made node {} {standing}", before.placement().name(*node))]

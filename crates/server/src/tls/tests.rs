@@ -149,3 +149,13 @@ fn a_companys_own_authority_signs_whatever_its_name_and_its_place_in_the_file() 
         assert!(matches!(certify_all(&keys, &mut config), Err(KeyError::NoAuthorityFor(_))));
     }
 }
+
+/// Open: see journal/bug-revoked-signer-still-signs.md. Clients check only this much, and no revocation changes `ca.pem`.
+#[test]
+#[should_panic(expected = "clients would believe it")]
+fn a_signers_files_cannot_certify_a_key_that_the_cluster_does_not_list() {
+    let authority = TestAuthority::new(example());
+    let (forged, name) = (authority.impostor(NODE).identity.chain(), authority.config.name(NODE));
+    let verdict = authority.tls(NODE).identity.check(&forged, name, clock::wall());
+    assert!(verdict.is_err(), "clients would believe it");
+}

@@ -9,7 +9,10 @@ use hopwire_model::{ControllerId, GroupId, Key, Layout, NodeId, ObjectId, Reason
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, ReplicaStatus};
 use hopwire_sim::world::{FOUNDER, Notice, World};
-use hopwire_sim::{Cluster, Plan, await_drained};
+use hopwire_sim::{Cluster, Plan, await_drained, fresh_seeds};
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::stage::*;
 
@@ -33,11 +36,15 @@ struct Scene {
 
 impl Scene {
     fn new(nodes: u16, directory: usize, replace_after: Duration) -> Self {
+        Self::seeded(1, nodes, directory, replace_after)
+    }
+
+    fn seeded(seed: u64, nodes: u16, directory: usize, replace_after: Duration) -> Self {
         let mut world = stage_planned(Plan {
             cluster: Cluster { nodes, ..Cluster::apart(1, Layout::Spread) },
             balancing: Rules { replace_after, ..Rules::default() },
             has_small_directory: directory == 3,
-            ..Plan::ordinary(1, 1)
+            ..Plan::ordinary(seed, 1)
         });
         let is_upper = |cell: &String| cell.parse::<ObjectId>().unwrap().key() >= MIDDLE;
         let cells = [false, true].map(|it| cells(&world, 0).find(|c| is_upper(c) == it).unwrap());
@@ -377,5 +384,80 @@ fn a_move_ends_at_whichever_step_another_overtakes_it() {
             scene.command(Command::Place(order));
             scene.assert_heals();
         }
+    }
+}
+
+/// The group's log may have let that node go. A lost region is never given up, so the order may stand
+/// until it returns, but the other two must go on.
+#[test]
+fn a_group_commits_while_the_region_is_lost_into_which_its_move_was_taken_back() {
+    let (scene, nodes) = move_of_a_leader(REPLACE_AFTER[0]);
+    for at in scene.steps(&nodes) {
+        let (mut scene, _) = move_of_a_leader(REPLACE_AFTER[0]);
+        scene.world.run_for(at - scene.world.now());
+        let lost = region(&scene.world, region_of(&scene.world, nodes[2]));
+        let (nodes, leader, reason) = (nodes[..3].to_vec(), nodes[2], Reason::Stalled);
+        scene.command(Command::Place(Step::Order {
+            group: GROUP,
+            after: 2,
+            nodes,
+            leader,
+            reason,
+        }));
+        lost.iter().for_each(|&node| scene.world.pause(node, ms(40_000)));
+        scene.run_for(ms(20_000));
+        let third = cells(&scene.world, 0).find(|it| !scene.cells.contains(it)).unwrap();
+        let answer = scene.world.ask(CLIENTS_NODE, send(&third, probe::OPEN, &[], "meanwhile"));
+        assert!(is_committed(&answer), "{answer:?} after {at:?}: {}", scene.describe());
+        scene.run_for(ms(20_000));
+        scene.assert_heals();
+    }
+}
+
+#[test]
+fn every_order_ends_though_fresh_seeds_leave_nodes_dead_for_good_amid_them() {
+    let seeds = std::env::var("ORDER_SEED").map(|it| it.parse().unwrap());
+    for seed in seeds.map_or(fresh_seeds(20), |seed| seed..seed + 1) {
+        println!("replay with ORDER_SEED={seed}");
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        // No region loses half its nodes, and no group more than two between its repairs.
+        let mut scene = Scene::seeded(seed, 24, 5, REPLACE_AFTER[random.random_range(0..2)]);
+        for _ in 0..2 {
+            let deaths = (1..6).choose_multiple(random, 2);
+            for turn in 0..6 {
+                match deaths.contains(&turn) {
+                    true => scene.kill(&[scene.any_host(random)]),
+                    false => scene.order_anything(random),
+                }
+                let longest = [200, 1_000, 6_000][random.random_range(0..3)];
+                scene.run_for(ms(random.random_range(0..longest)));
+            }
+            scene.run_until("every group is whole", Scene::is_whole);
+        }
+        scene.assert_heals();
+    }
+}
+
+impl Scene {
+    /// A live member or newcomer of some group.
+    fn any_host(&self, random: &mut ChaCha8Rng) -> NodeId {
+        let map = self.world.placement();
+        let hosts = map.groups().flat_map(|group| map.replicas(group).hosted.nodes());
+        hosts.filter(|it| *it != CLIENTS_NODE && !self.dead.contains(it)).choose(random).unwrap()
+    }
+
+    /// A split, or a move of one replica to any node, dead or alive.
+    fn order_anything(&mut self, random: &mut ChaCha8Rng) {
+        let map = self.world.placement();
+        let group = map.groups().choose(random).unwrap();
+        if let Some(parent) = group.controller().filter(|_| random.random_bool(0.4)) {
+            return self
+                .command(Command::Place(map.split_step(parent, Some(Key(random.random())))));
+        }
+        let mut nodes = Vec::from_iter(map.replicas(group).wanted.nodes());
+        let place = random.random_range(0..nodes.len());
+        nodes[place] = self.world.others(&nodes).into_iter().choose(random).unwrap();
+        let (after, leader, reason) = (map.replicas(group).epoch, nodes[0], Reason::Safety);
+        self.command(Command::Place(Step::Order { group, after, nodes, leader, reason }));
     }
 }
