@@ -1,11 +1,16 @@
-# Many objects cannot be read at an older cut
+# Many objects could not be read at an older cut
 
-**Open.** Found by a tester of the transaction core. No fix has been tried.
+**Status.** Fixed.
 
-**How it shows.** On a busy machine, a program that prefetches 10,000 objects at a cut of 90 s ago gets `unreachable`, if each has changed since.
+**Found by.** A tester of the transaction core.
 
-**Cause,** from the code. `copy`, in `crates/executor/src/fetch.rs`, stops at the first object that is not in memory, waits for it, and starts again. It gives up after a second, though it makes progress.
+**How it showed.** On a busy machine, a program that prefetched 10,000 objects at a cut of 90 s ago got `unreachable`, if each had changed since.
 
-**Left to try.** Ask for many cold objects at once. Answer with the copies that are ready, and leave the other hints out.
+**Cause.** `copy`, in `crates/executor/src/fetch.rs`, stopped at the first object that was not in memory, waited for it, and started again. It gave up after a second, though it made progress.
 
-**Test.** Expected to fail, in `lab/cases`: `commit/many_objects_cannot_be_read_at_an_older_cut`.
+**Fix.** A request has eight such reads under way at once. After 100 ms it answers with the copies that are ready, once the program's next object is among them. The program asks again when it gets to one that was left out.
+So only a single read that takes a second still fails. Eight were chosen so that the ten requests of the largest program stay below the 128 reads that a store lets wait for its archive.
+
+**Test.** `cold_reads::a_program_reads_many_changed_objects_at_an_older_cut_from_slow_disks`, in the simulator, which failed before.
+
+**Cost.** Such a program is resumed several times, and pays for each gathering.

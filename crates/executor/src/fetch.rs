@@ -10,6 +10,16 @@ use crate::{Replicas, hop};
 
 /// How many are read in one visit, for which the replica's own turn waits.
 const OBJECTS_PER_VISIT: usize = 64;
+/// How many reads of history one request has under way. They share the disk and the archive with everybody's.
+const COLD_READS_MAX: usize = 8;
+
+#[derive(Default)]
+struct Copies {
+    /// Of the first needs, in order.
+    made: Vec<Option<ObjectCopy>>,
+    /// How many of those are left out because they are still being read.
+    cold: usize,
+}
 
 /// Returns what it cost.
 pub fn serve(
@@ -25,9 +35,10 @@ pub fn serve(
     fetch.needs.truncate(owned);
     fetch.controller = controller;
     let began = *fetch.stay.began.get_or_insert(view.now);
-    let mut copies = Vec::new();
+    let mut copies = Copies::default();
     let is_shut_out = |deployment| replicas.visit(controller, |it| it.shuts_out(deployment));
-    let answer = match copy_all(&fetch, &mut copies, replicas, view, out) {
+    let (copied, copies) = (copy_all(&fetch, &mut copies, replicas, view, out), copies.made);
+    let answer = match copied {
         Ok(_) if fetch.unvoted_under.is_some_and(|it| is_shut_out(it) != Some(false)) => {
             Err(Failure::OutOfDate)
         }
@@ -60,7 +71,7 @@ pub fn serve(
 /// It is turned away if the program would be, which may write to what it is given without ever coming here.
 fn copy_all(
     fetch: &Fetch,
-    copies: &mut Vec<Option<ObjectCopy>>,
+    copies: &mut Copies,
     replicas: &impl Replicas,
     view: &View,
     out: &mut Outputs,
@@ -75,31 +86,44 @@ fn copy_all(
         let visit = |replica: &mut _| copy(replica, needs, (left, fetch), copies, out);
         room = replicas.visit(fetch.controller, visit).ok_or(Halt::Detour)??;
     }
+    // What is ready goes before the asker turns to another replica. It will ask again for the rest.
+    let is_early = fetch.stay.began.is_some_and(|it| view.now < it + view.timing.resend_after / 2);
+    if copies.cold > 0 && (is_early || fetch.is_awaited && copies.made[0].is_none()) {
+        return Err(Halt::Wait(Obstacle::NotReady));
+    }
     Ok(Ok(stop))
 }
 
-/// Returns the room that is left, if any.
+/// Returns the room that is left, if it may go on.
 fn copy(
     replica: &mut Replica<impl Store>,
     needs: &[Need],
     (mut room, fetch): (usize, &Fetch),
-    copies: &mut Vec<Option<ObjectCopy>>,
+    copies: &mut Copies,
     out: &mut Outputs,
 ) -> Result<Option<usize>, Halt> {
     replica.store().anticipate(&Vec::from_iter(needs.iter().map(|need| &need.object)));
     for need in needs {
-        let is_hint = !(fetch.is_awaited && copies.is_empty());
+        let is_hint = !(fetch.is_awaited && copies.made.is_empty());
         let copy = match replica.copy(&need.object, need.at, fetch.may_wait, out) {
             Err(Halt::Wait(Obstacle::Pending(..) | Obstacle::Damage) | Halt::ArchiveFailed)
                 if is_hint =>
             {
-                copies.push(None);
+                copies.made.push(None);
+                continue;
+            }
+            Err(Halt::Wait(Obstacle::NotReady)) if need.at.is_some() => {
+                copies.made.push(None);
+                copies.cold += 1;
+                if copies.cold == COLD_READS_MAX {
+                    return Ok(None);
+                }
                 continue;
             }
             copy => copy?,
         };
         room = room.saturating_sub(copy.version.state.as_ref().map_or(0, |it| it.plain.len()));
-        copies.push(Some(copy));
+        copies.made.push(Some(copy));
         if room == 0 {
             return Ok(None);
         }

@@ -1,5 +1,6 @@
 //! Reads of history that is on the disk and not in memory.
 
+use hopwire_check::probe;
 use hopwire_model::{ControllerId, HistoryId};
 use hopwire_node::{Priority, Request};
 use hopwire_protocol::{Answer, Query};
@@ -51,4 +52,26 @@ fn a_program_goes_on_to_the_next_replica_if_one_is_slow_to_read() {
     world.slow_disk(slow, ms(100_000), ms(5_000));
     let [_, _, program, _] = needing_the_past(&cell, first);
     settled(world.ask(slow, program));
+}
+
+/// One after another, these reads would take longer than a program waits at a replica.
+#[test]
+fn a_program_reads_many_changed_objects_at_an_older_cut_from_slow_disks() {
+    let mut world =
+        stage_planned(Plan { storage: StoragePlan::forgetful(), ..Plan::ordinary(1, 3) });
+    world.deploy(probe::INTERPRETER);
+    let home = owned(&world, 0, "gen_page").next().unwrap();
+    let pages = Vec::from_iter(owned(&world, 1, "gen_page").take(500));
+    let each = |step: &str| Vec::from_iter(pages.iter().map(|it| step.replace('%', it))).join("; ");
+    let run = |message, script, key| send(&home, message, &[format!("do {script}")], key);
+    let cut = settled(world.ask(GATEWAY, run(probe::OPEN, each("make %; store % a 1"), "first")));
+    settled(world.ask(GATEWAY, run(probe::RUN, each("store % a 2"), "second")));
+    world.run_for(ms(3_000));
+    for node in world.replicas(ControllerId(1)) {
+        world.slow_disk(node, ms(100), FOR_GOOD);
+    }
+    let script = [each(&format!("fetch % {cut}")), each(&format!("past % a x {cut}"))].join("; ");
+    let answer = world.ask(GATEWAY, run(probe::RUN, script, "read"));
+    assert!(is_committed(&answer), "{answer:?}");
+    assert!(world.reads_deferred(ControllerId(1).into()) >= 500, "they were in memory");
 }
