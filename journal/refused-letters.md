@@ -26,3 +26,9 @@ These were reasoned, and not measured. **The problem** was that in a trial as a 
 - The seeds and the checks from outside use no retry. [The squalls](trying-to-break-the-late-date.md) do, and tests on real processes, through a killed leader, a split and a restore.
 - Listing the refused letters reads all the waiting ones too.
 - A delivery that succeeds does not name its target or message in the feed. Its letter's first entry does.
+
+## A refusal needs no room
+
+A tester suspected that a firm with its full share of letters might be told `contended` in place of its refusal, since a refusal claims the letters that it would have sent.
+It is not: those claims write nothing, and both the vote and the lane count only letters that are written. A lane may return such a run together with its firm's posts when they fell a batch, and it is then tried again.
+In `refused_posts::a_refusal_settles_though_its_callers_room_for_letters_is_full`, all of 100 settle among such posts.

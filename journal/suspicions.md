@@ -11,5 +11,4 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | In a lane, a speculating offer that fits joins its book's queue, and a refusal does not. Those behind it may see which, and so learn [the room in a rival's escrow](bug-escrow-room.md) | A tester of the fix for the escrow's room |
 | The override logs no loss, since it is meant to have none. If it does lose [a controller's last two seconds](bug-override-leaves-transactions-half-done.md), that controller later says `Unopposed` of a vote or a doubt that it lost. A seal elsewhere heeds that only after an accepted loss, there or in the directory, and might then commit a half, or what was aborted | [A restored seal](bug-restore-aborts-a-sealed-vote.md), by a tester of its fix |
 | When all three replicas of a controller take 240 ms or more to sync, many sends get `overloaded`. That was seen in the simulator, and its cause was not sought | The fix for a dated send that was held back |
-| A refusal claims the letters that it would have sent, so a firm with its full share of letters may be told `contended` in place of its refusal | A tester of the core |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |

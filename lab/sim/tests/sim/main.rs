@@ -53,6 +53,7 @@ mod packed;
 mod provisional;
 mod quotas;
 mod reads;
+mod refused_posts;
 mod replaced_versions;
 mod restarts;
 mod retention;
