@@ -1,6 +1,6 @@
 # A time that had passed was refused as future
 
-**Status.** Fixed, but for a cut that the program makes from its own `now()`.
+**Status.** Fixed, but for a cut that the program makes from its own `now()`. That gets a verdict, but it is a refusal.
 
 **Found by.** A tester of the transaction core.
 
@@ -15,17 +15,20 @@ again with a later time, which its record keeps. So no record replays otherwise.
 
 In a lane the refusal dates its batch, as `now()` does. Giving the batch the deadline would let any caller fell batches, by naming a cut just ahead.
 
-**What is left.** `now()` is ahead of the request's time, so `db.at(now(), id)` in a message would be run again for ever. The gateway lets the refusal stand once the cut has moved twice while the objects have not
-(`gateway/src/refused_cuts.rs`). On an object that keeps changing, such a send can fail with no verdict. Letting that read through was weighed and not built: it must wait until the cut is closed,
-and the transaction must then still commit in that very millisecond.
+**A cut that moves with `now()`.** That is ahead of the request's time, so `db.at(now(), id)` in a message would be run again for ever. At first the gateway let the refusal stand once the cut had moved twice while the objects had not.
+On an object that kept changing, such a send was `contended` for good. Now whoever made the run, a lane too, repeats it on the same reads with a later `now()`. If the cut moves too, the refusal stands (`gateway/src/refused_cuts.rs`).
+A cut that lies a little before `now()` first gets three launches, since another may reach it.
 
 **A bug that the fix caused.** A tester of the fix posted a letter whose handler read `db.at(now(), id)`. It was run for ever, on a quiet object, and held up the letters behind it.
-Moves were counted only between runs with equal claims, and a refused delivery writes a new revision of its letter each time. Claims are now compared without their writes.
-The second test in `past_times.rs` failed before.
+Moves were counted only between runs with equal claims, and a refused delivery writes a new revision of its letter each time. The second test in `past_times.rs` failed before.
 
 Letting a refusal stand at once, if its cut is at or after the run's own `now()`, was tried and dropped. It brought back the first bug in 5 of 5 runs,
 probably because another transaction can store the very millisecond that this run is told.
 
-**Test.** `crates/cli/tests/processes/past_times.rs`, which failed before, and `a_cut_is_refused_as_future_only_in_a_batch_that_is_dated_before_it` in `crates/lane/tests/lane.rs`.
+**Test.** `crates/cli/tests/processes/past_times.rs`, whose tests each failed before their fix, and `a_cut_is_refused_as_future_only_in_a_batch_that_is_dated_before_it` in `crates/lane/tests/lane.rs`.
 
 **Cost.** Such a send takes another run and vote. On a hot object these sends do not share a lane's batch, so many at once may be told `contended`. A run's result has one more field in the protocol.
+
+## What is left
+
+A message cannot read at its own `now()`, or less than its lead before that. On a hot object, a read up to about a second before `now()` may be refused or `contended`.

@@ -22,6 +22,7 @@ use hopwire_vm::{Machine, Step, World};
 use self::pause::Pause;
 use self::vote::Votes;
 use crate::coordinator::Reminders;
+use crate::judge_refused_cut;
 
 pub struct Lanes {
     host: ControllerId,
@@ -234,7 +235,7 @@ impl Runner for Ration<'_> {
 
     fn run(
         &mut self,
-        HandOver { invocation, payer, .. }: &HandOver,
+        HandOver { id, invocation, payer, .. }: &HandOver,
         world: &mut impl World,
     ) -> Step {
         if !self.view.programs.install(invocation.program, self.machine) {
@@ -242,7 +243,13 @@ impl Runner for Ration<'_> {
                 "its version has been replaced, and dropped".into(),
             ));
         }
-        let step = self.machine.start(invocation, self.view.draw_revision(invocation.time), world);
+        let mut step =
+            self.machine.start(invocation, self.view.draw_revision(invocation.time), world);
+        judge_refused_cut(
+            (invocation, &mut step),
+            (id.launch, self.view.attempt_time()),
+            self.machine,
+        );
         let burnt = self.machine.take_fuel_burnt();
         let cost = burnt + fuel::for_data(&invocation.call, &step);
         self.burnt += cost;
