@@ -67,6 +67,7 @@ impl Storage {
             next_serial: AtomicU64::new(0),
             counters: Default::default(),
             opened: Mutex::default(),
+            twins: Default::default(),
         });
         Self(Arc::new(Inner { node, stores: Mutex::default(), scrubber: Arc::default() }))
     }

@@ -10,3 +10,4 @@ pub mod manifest;
 mod remote;
 pub mod stored;
 pub mod table;
+pub mod twins;

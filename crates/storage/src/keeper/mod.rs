@@ -37,7 +37,7 @@ use crate::files::catalog::Catalog;
 use crate::files::folder::Folder;
 use crate::files::manifest::{Manifest, Snapshot};
 use crate::files::stored::Stored;
-use crate::format::contents::Span;
+use crate::format::contents::{Description, Span};
 
 pub enum Task {
     /// The next block of the open segment.
@@ -66,6 +66,8 @@ pub enum Task {
         /// With the last chunk: the name that the file then takes.
         finishes: Option<PathBuf>,
     },
+    /// A sealed file has been staged whole. Another store of this node may have it too.
+    Share(PathBuf, Box<Description>),
     /// Tries again what has failed, and deletes what is no longer read.
     Tick,
 }
@@ -100,6 +102,7 @@ pub struct Keeper {
 impl Keeper {
     pub fn new(folder: Arc<Folder>, durable: Option<Arc<Snapshot>>) -> Self {
         let catalog: Catalog = durable.as_ref().map(|it| it.catalog.clone()).unwrap_or_default();
+        durable.iter().for_each(|it| folder.offer_as_twins(it));
         Self {
             scrub: Scrub::new(&catalog, folder.node.options.seed),
             folder,
@@ -116,7 +119,7 @@ impl Keeper {
 
     /// Does `task`, and a step of whatever is under way. True if there is more of that.
     fn step(&mut self, task: Option<Task>, shared: &Arc<Shared>) -> StoreResult<bool> {
-        let is_news = !matches!(task, Some(Task::Write(..) | Task::Stage { .. }));
+        let is_news = !matches!(task, Some(Task::Write(..) | Task::Stage { .. } | Task::Share(..)));
         if let Some(task) = task {
             self.handle(task, shared)?;
         }
@@ -164,6 +167,7 @@ impl Keeper {
             Task::Stage { path, offset, bytes, finishes } => {
                 self.stage(&path, offset, &bytes, finishes.as_deref())?
             }
+            Task::Share(staged, file) => self.folder.share_with_twin(&staged, &file)?,
             Task::Tick => self.retry(),
         }
         Ok(())
@@ -173,9 +177,13 @@ impl Keeper {
     fn ensure_manifest(&mut self) -> StoreResult<()> {
         if self.durable.is_none() {
             Manifest::default().save(&self.folder)?;
-            self.durable = Some(Arc::default());
+            self.note_durable(Snapshot::default());
         }
         Ok(())
+    }
+
+    fn note_durable(&mut self, snapshot: Snapshot) {
+        self.folder.offer_as_twins(self.durable.insert(Arc::new(snapshot)));
     }
 
     fn save_again(&mut self, shared: &Arc<Shared>) -> StoreResult<()> {
@@ -220,7 +228,7 @@ impl Keeper {
         self.folder.sync_names()?;
         snapshot.manifest().save(&self.folder)?;
         let sealed = snapshot.catalog.progress.sealed;
-        self.durable = Some(Arc::new(snapshot));
+        self.note_durable(snapshot);
         if shared.has_repairs() {
             return Ok(());
         }

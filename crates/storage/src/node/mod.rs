@@ -17,6 +17,7 @@ use self::cache::Cache;
 use self::descriptors::Descriptors;
 use self::jobs::Jobs;
 use self::options::Options;
+use crate::files::twins::Twins;
 use crate::fs::FileSystem;
 
 pub struct Resources {
@@ -32,6 +33,7 @@ pub struct Resources {
     pub counters: Counters,
     /// The folder of every store that this process has opened.
     pub opened: Mutex<BTreeSet<PathBuf>>,
+    pub twins: Twins,
 }
 
 /// Since the node started.

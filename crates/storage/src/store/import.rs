@@ -147,8 +147,13 @@ impl Plan {
             }
             let bytes = payload.bytes;
             let offset = label.range(number - stream.chunks.start, stream.size).start;
-            let finishes = (number + 1 == stream.chunks.end).then(|| path.clone());
+            let is_whole = number + 1 == stream.chunks.end;
+            let finishes = is_whole.then(|| path.clone());
             shared.post_or_help(Task::Stage { path: unfinished(path), offset, bytes, finishes });
+            let (file, on_disk) = &self.manifest.files[stream.file];
+            if is_whole && on_disk.is_some_and(|it| it.contents.is_some()) {
+                shared.post(Task::Share(path.clone(), file.clone().into()));
+            }
         }
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use hopwire_disk::Fault;
 use hopwire_model::*;
+use hopwire_storage::FileStore;
 
 use crate::reference::{close_index, id_at, seal};
 use crate::replica::*;
@@ -147,4 +148,77 @@ fn a_page_of_a_half_that_has_no_past_does_not_read_all_of_the_others() {
     };
     let [usual, empty] = [KeyRange::ALL, unused].map(&mut gets_for_a_page);
     assert!(empty <= 10 * usual, "{empty} reads of the archive, where {usual} are usual");
+}
+
+/// More stores of `node`, which take the sender's checkpoint in step, as the parts of a split would.
+fn fill_parts(
+    node: &mut Replica,
+    numbers: &[u32],
+    sender: &mut Replica,
+) -> StoreResult<Vec<FileStore>> {
+    let open = |it| Ok(node.storage.open(Path::new(&format!("/data/controller-{it}")), || {})?.0);
+    let mut parts = numbers.iter().map(open).collect::<StoreResult<Vec<_>>>()?;
+    sender.store.begin_export(PEER)?;
+    for (number, chunk) in (0..).map_while(|it| Some((it, sender.chunk(it)?))) {
+        parts.iter_mut().try_for_each(|part| part.import(number, &chunk).map(drop))?;
+        while node.run_a_job() {}
+    }
+    parts.iter_mut().try_for_each(|part| part.finish_import().map(drop)).map(|()| parts)
+}
+
+fn second_part_after_a_power_cut(node: &Replica, sender: &Replica, luck: u64) -> Replica {
+    let disk = node.disk.snapshot();
+    disk.power_cut(luck);
+    Replica::open_in(CHILD_DIR, disk, tiny(), sender.reference.clone(), luck).unwrap()
+}
+
+#[test]
+fn parts_that_are_sent_to_one_node_together_or_in_turn_share_their_files_there_too() {
+    let (mut sender, mut node) = (Replica::filled(1, 1, 2000), Replica::new(1, 2));
+    let together = fill_parts(&mut node, &[2, 3, 4, 5], &mut sender).unwrap();
+    node.catch_up(&mut sender).unwrap();
+    let [one, five] = [&sender, &node].map(|it| it.disk.used_bytes());
+    assert!(five < 2 * one, "five parts take {five} bytes, and one takes {one}");
+
+    drop(together);
+    node.fill(2000);
+    node.check();
+    let mut part = second_part_after_a_power_cut(&node, &sender, 0);
+    part.fill(500);
+    part.check();
+    assert_eq!(part.store.health().found, 0);
+}
+
+#[test]
+fn a_part_keeps_the_file_that_it_was_sent_if_its_neighbours_is_damaged() {
+    let (mut sender, mut node) = (Replica::filled(1, 1, 500), Replica::filled(1, 2, 500));
+    for path in node.files_named("segment-") {
+        node.disk.file_system().open(&path).unwrap().write_at(b"rotten", 20).unwrap();
+    }
+    fill_parts(&mut node, &[2], &mut sender).unwrap();
+    let mut part = second_part_after_a_power_cut(&node, &sender, 0);
+    part.store.scrub();
+    assert_eq!(part.store.health().found, 0);
+    part.check();
+}
+
+#[test]
+fn a_power_cut_at_any_step_of_sharing_harms_neither_part() {
+    let mut sender = Replica::filled(1, 1, 100);
+    for step in 0.. {
+        let mut node = Replica::filled(1, step, 100);
+        node.disk.fail_after(step, Fault::Stop);
+        let is_done = fill_parts(&mut node, &[2], &mut sender).is_ok();
+        let mut node = node.restarted();
+        let mut part = second_part_after_a_power_cut(&node, &sender, step);
+        part.catch_up(&mut sender).unwrap();
+        for replica in [&mut node, &mut part] {
+            replica.store.scrub();
+            replica.check();
+            assert_eq!(replica.store.health().found, 0, "at step {step}");
+        }
+        if is_done {
+            return;
+        }
+    }
 }
