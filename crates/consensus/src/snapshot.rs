@@ -170,6 +170,9 @@ impl Import {
                 break;
             }
             let next = store.import(self.taken, &chunk)?;
+            if next == self.taken {
+                break;
+            }
             self.has_skipped |= next > self.taken + 1;
             (self.taken, self.early) = (next, self.early.split_off(&next));
             if chunk.is_last {

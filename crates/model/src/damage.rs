@@ -76,6 +76,11 @@ pub trait Repairs {
         false
     }
 
+    /// Whether it holds all that it may in memory for a full disk. Nothing should be applied meanwhile.
+    fn is_congested(&self) -> bool {
+        false
+    }
+
     fn health(&self) -> Health;
 
     /// A piece as it is stored here, or nothing. It is not checked: a copy that is damaged in one

@@ -226,7 +226,8 @@ pub trait Checkpoints {
     /// Takes a peer's chunk, and returns the number of the one that it needs next. That skips
     /// whatever is here already, so a transfer that was interrupted resumes. Chunk zero starts
     /// afresh, and the last is never skipped. The store is unchanged until [`Self::finish_import`].
-    /// After the last it needs chunk zero again if some of what it took has been deleted.
+    /// After the last it needs chunk zero again if some of what it took has been deleted. On a full disk
+    /// it takes nothing, and needs the same chunk again.
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<u64>;
 
     /// After the last chunk: becomes the peer's checkpoint, atomically and durably.

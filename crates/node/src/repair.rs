@@ -34,8 +34,8 @@ impl Repairer {
         group.set_warming(store.is_warming());
         let health = store.health();
         self.awaited.retain(|&part| health.is_damaged(part) && !group.has_taken_checkpoint());
-        group.set_suspended(!self.awaited.is_empty());
-        if health.repairs.iter().any(|repair| repair.is_stuck) {
+        group.set_suspended(!self.awaited.is_empty() || store.is_congested());
+        if !self.awaited.is_empty() && health.repairs.iter().any(|repair| repair.is_stuck) {
             group.note_stranded();
         }
         self.asked.retain(|(_, again_at)| view.now < *again_at);

@@ -44,6 +44,11 @@ impl Room {
         self.0.writes_waiting.load(Relaxed) > 0
     }
 
+    /// Whether a write that finds no room waits, and does not fail.
+    pub(crate) fn is_patient(&self) -> bool {
+        self.0.pause.is_some()
+    }
+
     /// Merges leave this much free.
     pub fn set_reserve(&self, bytes: u64) {
         self.0.reserve_bytes.store(bytes, Relaxed);

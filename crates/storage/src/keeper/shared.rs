@@ -92,7 +92,21 @@ impl Shared {
     /// For tasks that carry bytes.
     pub fn post_or_help(self: &Arc<Self>, task: Task) {
         self.post(task);
-        while lock(&self.inbox).bytes > BACKLOG_BYTES_MAX && self.step().is_some() {}
+        while self.is_backlogged() && !self.would_wait_for_room(0) && self.step().is_some() {}
+    }
+
+    pub fn is_backlogged(&self) -> bool {
+        lock(&self.inbox).bytes > BACKLOG_BYTES_MAX
+    }
+
+    /// Whether the keeper would, to do its tasks and write `more_bytes`. A replica must then neither help
+    /// it nor wait for it, since its thread serves the whole node. It is woken when there may be room.
+    pub fn would_wait_for_room(&self, more_bytes: u64) -> bool {
+        let (room, backlog) = (&self.folder.node.options.room, lock(&self.inbox).bytes as u64);
+        let would_wait = room.is_patient()
+            && (room.is_awaited() || self.folder.spare_bytes(backlog) <= more_bytes);
+        self.wants_tick.fetch_or(would_wait, Relaxed);
+        would_wait
     }
 
     /// Does all that has been posted, on this thread. Only its store posts much, so this ends.

@@ -42,6 +42,12 @@ impl Import {
         shared: &Arc<Shared>,
     ) -> StoreResult<u64> {
         let (label, payload) = Label::unwrap(number, chunk)?;
+        // The adoption writes two manifests, and a draft.
+        if shared.would_wait_for_room(
+            label.manifest_bytes.saturating_mul(3).saturating_add(label.chunk_bytes),
+        ) {
+            return Ok(number);
+        }
         if number == 0 {
             *import = Some(Self { label, next: 0, encoded: Vec::new(), plan: None });
         }

@@ -258,6 +258,10 @@ impl Repairs for FileStore {
         self.warmed_through.is_some()
     }
 
+    fn is_congested(&self) -> bool {
+        self.shared.is_backlogged() && self.shared.would_wait_for_room(0)
+    }
+
     fn health(&self) -> Health {
         let mut health = self.shared.health();
         // A replica that waits for a repair must not see it end before the store has heard of that.

@@ -91,3 +91,44 @@ fn a_merge_that_cannot_write_loses_no_key() {
     replica.disk.set_capacity(Some(replica.disk.used_bytes() + 100));
     assert_merged_once_there_is_room(replica);
 }
+
+/// Its jobs run only when the test says, so whoever waits for room is the replica's own thread.
+fn replica_that_must_not_wait() -> Replica {
+    let room = Room::awaited_by(|| panic!("the replica's thread waits for room"));
+    let mut replica = Replica::with(Options { room, ..tiny() }, 1, 1);
+    replica.fill(10);
+    replica
+}
+
+#[test]
+fn a_transfer_pauses_at_whichever_chunk_finds_the_disk_full_and_its_replica_does_not_wait() {
+    let (mut sender, mut replica) = (Replica::filled(1, 0, 300), replica_that_must_not_wait());
+    sender.store.begin_export(PEER).unwrap();
+    let mut next = 0;
+    while let Some(chunk) = sender.chunk(next) {
+        replica.disk.set_capacity(Some(replica.disk.used_bytes()));
+        assert_eq!(replica.store.import(next, &chunk).unwrap(), next);
+        replica.disk.set_capacity(None);
+        next = replica.store.import(next, &chunk).unwrap();
+    }
+    replica.store.finish_import().unwrap();
+    replica.reference = sender.reference.clone();
+    replica.check();
+}
+
+#[test]
+fn a_replica_with_a_backlog_for_a_full_disk_is_told_to_stop_applying_and_does_not_wait() {
+    let (mut replica, state) = (replica_that_must_not_wait(), "x".repeat(1 << 20));
+    replica.disk.set_capacity(Some(replica.disk.used_bytes()));
+    let numbers = 100_000..100_070;
+    for number in numbers.clone() {
+        put(&mut replica.store, &object(number), &state, number.into());
+    }
+    assert!(replica.store.is_congested());
+
+    replica.disk.set_capacity(None);
+    let wakes = replica.wakes();
+    replica.settle().unwrap();
+    assert!(replica.wakes() > wakes && !replica.store.is_congested());
+    assert!(numbers.map(object).all(|it| replica.store.version(&it).unwrap().state.is_some()));
+}
