@@ -53,6 +53,11 @@ pub(crate) fn contradicts(ends: &[LogPosition], entry: LogPosition) -> bool {
     is_covered && !ends.iter().any(|end| end.term == entry.term && end.index >= entry.index)
 }
 
+/// Whether such a log can never show that `entry` was committed: it lacks it, or no longer lists its term.
+pub(crate) fn disowns(ends: &[LogPosition], entry: LogPosition) -> bool {
+    contradicts(ends, entry) || ends.first().is_some_and(|first| entry.term < first.term)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -10,7 +10,7 @@ use super::Group;
 use crate::log::Log;
 use crate::message::{Piece, Rpc};
 use crate::snapshot::{Export, Import};
-use crate::summary::{Summary, contradicts};
+use crate::summary::{Summary, disowns};
 use crate::{Event, SnapshotProgress};
 
 /// Of the patience with a transfer that makes no progress.
@@ -23,7 +23,7 @@ pub(super) struct Snapshots {
     transfers_begun: u64,
     recipients: BTreeMap<ReplicaId, Recipient>,
     import: Option<Import>,
-    /// The first entry of this log beyond its commits, if the leader's log is known to lack that.
+    /// The first entry of this log beyond its commits, if the leader cannot show that it was committed.
     pub superseded: Option<LogPosition>,
 }
 
@@ -256,6 +256,11 @@ impl Group {
                 return Ok(());
             }
             self.counters.snapshots_shortened += u64::from(import.has_skipped());
+            if replaces_log && import.has_hole() {
+                // They cannot be applied, but may be the last trace of the lost history.
+                let unapplied = Vec::from_iter(self.log().entries_after(self.applied.index));
+                store.keep_entries(&unapplied)?;
+            }
             match replaces_log {
                 true => self.install(position, store)?,
                 false => self.skip_to(position, store)?,
@@ -269,7 +274,7 @@ impl Group {
     pub(super) fn note_superseded(&mut self, ends: &[LogPosition]) {
         let next = self.position_of(self.raft.raft_log.committed + 1);
         self.snapshots.superseded =
-            next.filter(|&next| next.term < self.raft.term && contradicts(ends, next));
+            next.filter(|&next| next.term < self.raft.term && disowns(ends, next));
     }
 
     /// Whether or not that entry has been written.

@@ -223,6 +223,7 @@ fn takes_a_hole_in(mut world: World, spoil: impl FnOnce(&mut World), applies: bo
         world.run(30_000);
     }
     spoil(&mut world);
+    let unproven = world.disk(0).log.entries.last().map(|entry| entry.position);
     world.start(0);
     let process = world.machine(0).process.as_mut().unwrap();
     process.store.is_sent_holes = true;
@@ -231,7 +232,9 @@ fn takes_a_hole_in(mut world: World, spoil: impl FnOnce(&mut World), applies: bo
     }
     world.run(10_000);
     let is_taken = world.status(0).counters.snapshots_installed > 0;
-    world.machine(0).process.as_mut().unwrap().store.is_sent_holes = false;
+    let store = &mut world.machine(0).process.as_mut().unwrap().store;
+    assert!(!is_taken || unproven.is_none_or(|it| store.kept.contains(&it)), "its log is lost");
+    store.is_sent_holes = false;
     let has_one = |world: &World| world.status(0).counters.snapshots_installed > 0;
     world.run_until(60_000, has_one).expect("it takes no sound checkpoint either");
     is_taken
@@ -340,9 +343,7 @@ fn entries_after_a_gap_are_kept_when_a_checkpoint_with_a_hole_replaces_them() {
     }
 }
 
-/// Open: see journal/bug-lost-entry-keeps-disks-empty.md.
 #[test]
-#[should_panic(expected = "it waits")]
 fn a_laggard_that_has_missed_a_thousand_elections_catches_up_past_a_lost_entry() {
     let elect_again_and_again = |world: &mut World| {
         for _ in 0..1100 {
@@ -353,6 +354,11 @@ fn a_laggard_that_has_missed_a_thousand_elections_catches_up_past_a_lost_entry()
         }
     };
     assert!(takes_a_hole(elect_again_and_again, true), "it waits");
+    let with_a_gap = |world: &mut World| {
+        elect_again_and_again(world);
+        gap_before_end(1)(world);
+    };
+    assert!(takes_a_hole(with_a_gap, true), "it waits");
 }
 
 /// Open: see journal/join-groups.md. Two disks still have every commit.
