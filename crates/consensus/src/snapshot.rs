@@ -7,6 +7,7 @@ use hopwire_model::{Checkpoints, Chunk, LogPosition, Moment, ReplicaId, StoreRes
 
 use crate::SnapshotProgress;
 use crate::message::Piece;
+use crate::resending::Resender;
 
 /// The most pieces in flight, and so the most that a receiver keeps out of order.
 pub(crate) const WINDOW: u64 = 8;
@@ -15,14 +16,9 @@ pub(crate) struct Export {
     peer: ReplicaId,
     transfer: u64,
     position: LogPosition,
-    taken: u64,
     sent: u64,
     has_sent_last: bool,
-    progressed_at: Moment,
-    /// When the first missing piece goes again.
-    resend_at: Moment,
-    /// Pieces below this were in flight at the last timeout. Any still missing are taken for lost.
-    suspect_below: u64,
+    resender: Resender,
 }
 
 impl Export {
@@ -36,27 +32,27 @@ impl Export {
             peer,
             transfer,
             position: store.begin_export(peer)?,
-            taken: 0,
             sent: 0,
             has_sent_last: false,
-            progressed_at: now,
-            resend_at: Moment::MAX,
-            suspect_below: 0,
+            resender: Resender::new(now),
         })
     }
 
     pub fn handle_taken(&mut self, transfer: u64, count: u64, now: Moment) {
-        if transfer == self.transfer && count > self.taken {
+        if transfer == self.transfer {
             // The receiver skips what it has.
-            (self.taken, self.sent) = (count, self.sent.max(count));
-            self.progressed_at = now;
-            self.resend_at = if count < self.suspect_below { now } else { Moment::MAX };
+            self.sent = self.sent.max(count);
+            self.resender.note_arrival(count, now);
+            // No later piece is left to overtake one that was lost.
+            if self.has_sent_last {
+                self.resender.presume_loss();
+            }
         }
     }
 
     /// The next piece that the window has room for.
     pub fn fresh_piece(&mut self, store: &mut impl Checkpoints) -> StoreResult<Option<Piece>> {
-        if self.has_sent_last || self.sent >= self.taken + WINDOW {
+        if self.has_sent_last || self.sent >= self.resender.taken() + WINDOW {
             return Ok(None);
         }
         let piece = self.piece(self.sent, store)?;
@@ -72,25 +68,25 @@ impl Export {
         &mut self,
         now: Moment,
         timeout: Duration,
+        longest: Duration,
         store: &mut impl Checkpoints,
     ) -> StoreResult<Option<Piece>> {
-        if now < self.resend_at {
-            self.resend_at = self.resend_at.min(now + timeout);
-            return Ok(None);
+        match self.resender.is_due(self.sent, now, timeout, longest) {
+            true => self.piece(self.resender.taken(), store),
+            false => Ok(None),
         }
-        self.resend_at = now + timeout;
-        if self.taken >= self.suspect_below {
-            self.suspect_below = self.sent;
-        }
-        self.piece(self.taken, store)
     }
 
     pub fn idle_for(&self, now: Moment) -> Duration {
-        now.since(self.progressed_at)
+        self.resender.idle_for(now)
     }
 
     pub fn progress(&self) -> SnapshotProgress {
-        SnapshotProgress { peer: self.peer, position: self.position, chunks_done: self.taken }
+        SnapshotProgress {
+            peer: self.peer,
+            position: self.position,
+            chunks_done: self.resender.taken(),
+        }
     }
 
     fn piece(&self, number: u64, store: &mut impl Checkpoints) -> StoreResult<Option<Piece>> {

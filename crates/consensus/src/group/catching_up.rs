@@ -2,6 +2,7 @@
 //! stranded: it has the log, but damage that no peer can repair keeps it from applying that.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hopwire_model::{Checkpoints, LogPosition, Moment, Part, ReplicaId, StoreError, StoreResult};
 use raft::ProgressState;
@@ -11,7 +12,7 @@ use crate::log::Log;
 use crate::message::{Piece, Rpc};
 use crate::snapshot::{Export, Import};
 use crate::summary::{Summary, disowns};
-use crate::{Event, SnapshotProgress};
+use crate::{Event, SnapshotProgress, Tuning};
 
 /// Of the patience with a transfer that makes no progress.
 const DOUBLINGS_MAX: u32 = 5;
@@ -47,6 +48,10 @@ struct Recipient {
 }
 
 impl Recipient {
+    fn patience(&self, tuning: &Tuning) -> Duration {
+        tuning.snapshot_patience * (1 << self.abandoned)
+    }
+
     fn cancel(&mut self) {
         (self.is_cancelled, self.is_heard, self.backlog) = (self.export.is_some(), false, 0);
         self.stranded_at = None;
@@ -179,7 +184,7 @@ impl Group {
             self.checkpoints.hasten(self.now);
         }
         let has_successor = is_spoiled && self.checkpoints.durable() > export.progress().position;
-        let patience = self.settings.tuning.snapshot_patience * (1 << recipient.abandoned);
+        let patience = recipient.patience(&self.settings.tuning);
         if recipient.is_cancelled {
             *recipient = Recipient::default();
         } else if !is_needed || reached >= export.progress().position.index {
@@ -203,6 +208,7 @@ impl Group {
 
     fn send_pieces(&mut self, peer: ReplicaId, store: &mut impl Checkpoints) -> StoreResult<()> {
         let recipient = self.snapshots.recipient(peer);
+        let patience = recipient.patience(&self.settings.tuning);
         let mut export = match (recipient.export.take(), recipient.is_heard) {
             (Some(export), _) => export,
             (None, false) => return Ok(()),
@@ -213,7 +219,9 @@ impl Group {
             }
         };
         let timeout = self.settings.tuning.election_timeout;
-        if let Some(piece) = export.overdue_piece(self.now, timeout, store)? {
+        // A peer that answers no heartbeat either is cut off, and not merely slow.
+        let longest = if self.has_heard_lately(peer) { patience / 4 } else { timeout };
+        if let Some(piece) = export.overdue_piece(self.now, timeout, longest, store)? {
             self.counters.chunks_resent += 1;
             self.send_rpc(peer, Rpc::Piece(piece));
         }

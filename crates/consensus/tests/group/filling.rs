@@ -119,3 +119,36 @@ fn a_stranded_follower_keeps_the_entries_beyond_the_checkpoint_that_it_takes() {
         assert_eq!(world.status(0).counters.snapshots_begun, 1);
     }
 }
+
+/// Node 2 returns far behind, on `disk`. It must be filled in a quarter more time than the link needs.
+fn fill_over_slow_links(disk: fn(Disk) -> Disk) {
+    for piece_ms in [300, 700, 1500, 3000] {
+        let mut world = World::new(1).granted();
+        (world.tuning.retain_bytes, world.snapshot_chunks) = (0, 200);
+        let mut world = world.settle();
+        world.commit(5);
+        world.crash(2);
+        for _ in 0..3 {
+            world.commit(1);
+            world.run(30_000);
+        }
+        world.piece_ms = piece_ms;
+        world.restart_with(2, disk(world.disk(2)));
+        let took = world.run_until(1000 * piece_ms, |world| world.applied(2) == 8);
+        let pieces = took.map(|it| it / piece_ms);
+        assert!(pieces.is_some_and(|it| (200..250).contains(&it)), "{pieces:?} of {piece_ms} ms");
+    }
+}
+
+#[test]
+fn a_slow_link_is_not_spent_on_resends() {
+    fill_over_slow_links(|_| Disk::default());
+}
+
+#[test]
+fn nor_is_it_by_a_replica_with_a_gap() {
+    fill_over_slow_links(|disk| {
+        let last = disk.log.entries.last().unwrap().position.index;
+        disk.with_hole(last - 1..last)
+    });
+}

@@ -135,6 +135,9 @@ pub struct World {
     /// Whether the machines watch each other, and let the group sleep.
     pub may_sleep: bool,
     pub snapshot_chunks: usize,
+    /// Unless it is zero, pieces of checkpoints cross one link in turn, and each takes this long.
+    pub piece_ms: u64,
+    link_free_at: u64,
     pub history: History,
     pub messages_sent: u64,
     pub held: Vec<Packet>,
@@ -164,6 +167,8 @@ impl World {
             grantor: None,
             may_sleep: false,
             snapshot_chunks: 20,
+            piece_ms: 0,
+            link_free_at: 0,
             history: History::default(),
             messages_sent: 0,
             held: Vec::new(),
@@ -543,7 +548,11 @@ impl World {
     }
 
     fn launch(&mut self, packet: Packet) {
-        let at = self.arrival();
+        let mut at = self.arrival();
+        if self.piece_ms > 0 && format!("{:?}", packet.message).contains("Piece(") {
+            at = at.max(self.link_free_at) + self.piece_ms;
+            self.link_free_at = at;
+        }
         self.in_flight.entry(at).or_default().push(packet);
     }
 }

@@ -116,9 +116,11 @@ impl Export {
         };
         let file = catalog.get(kept.id()).filter(is_alike).unwrap_or(kept).clone();
         chunks.insert(number, Reading::Running);
-        let (label, chunks, shared) = (self.label, self.chunks.clone(), shared.clone());
+        let (label, chunks, shared) = (self.label, Arc::downgrade(&self.chunks), shared.clone());
         let range = label.range(number - stream.chunks.start, stream.size);
         kept.folder.node.jobs.add(Pool::Disk, move || {
+            // The export may have ended meanwhile.
+            let Some(chunks) = chunks.upgrade() else { return };
             let reading = match shared.reporting(file.read_checked(range.clone())) {
                 Err(StoreError::Damaged(_)) if may_have_hole => Reading::Done(
                     file.read_as_it_is(range).map(|bytes| label.wrap_with_hole(number, &bytes)),

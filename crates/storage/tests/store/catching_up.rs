@@ -267,3 +267,15 @@ fn a_transfer_does_not_resume_from_files_that_a_slow_keeper_is_about_to_delete()
     assert_eq!(follower.store.health().repairs, []);
     assert!(follower.contents() == leader.contents());
 }
+
+#[test]
+fn the_reads_of_a_transfer_that_was_given_up_are_not_made() {
+    let mut sender = Replica::filled(1, 0, 500);
+    sender.store.begin_export(PEER).unwrap();
+    sender.store.export(PEER, 20).unwrap();
+    assert!(sender.storage.usage().disk_jobs_waiting > 0);
+    sender.store.end_export(PEER);
+    let wakes = sender.wakes();
+    sender.storage.run_jobs();
+    assert_eq!(sender.wakes(), wakes, "each read wakes the replica");
+}
