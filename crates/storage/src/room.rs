@@ -1,14 +1,19 @@
-//! What happens when the disk is full: a write that cannot be refused waits, and a merge gives way.
+//! What happens when the disk is full: a write that cannot be refused draws on the *cushion*, and waits once
+//! that is gone. A merge gives way.
 //!
 //! A failed *sync* is never tried again, whatever its error, since a second one would succeed without
 //! writing.
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, Mutex};
 
 use tracing::{info, warn};
+
+use crate::fs::{File, FileSystem, PAGE_BYTES};
+use crate::node::lock;
 
 /// A clone is the same room. By default nothing waits, and a write fails with
 /// [`hopwire_model::StoreError::Full`].
@@ -21,6 +26,9 @@ struct Inner {
     writes_waiting: AtomicUsize,
     reserve_bytes: AtomicU64,
     promised_bytes: AtomicU64,
+    /// A file that only takes room. It has no name, so the end of the process frees that for the next.
+    cushion: Mutex<Option<Arc<dyn File>>>,
+    is_cramped: AtomicBool,
 }
 
 /// Room that a merge under way may still take.
@@ -58,11 +66,48 @@ impl Room {
         self.0.reserve_bytes.load(Relaxed)
     }
 
+    /// Call it now and then. Once the disk of `dir` has twice `bytes` free, the cushion grows to that size.
+    /// Returns how much it holds.
+    pub fn keep_cushion(&self, fs: &dyn FileSystem, dir: &Path, bytes: u64) -> u64 {
+        let mut cushion = lock(&self.0.cushion);
+        let size =
+            |it: &Option<Arc<dyn File>>| it.as_ref().and_then(|it| it.size().ok()).unwrap_or(0);
+        if size(&cushion) < bytes && fs.free_bytes(dir).is_ok_and(|free| free >= 2 * bytes) {
+            let path = dir.join("cushion");
+            let create = || fs.create(&path).and_then(|file| fs.remove(&path).map(|()| file)).ok();
+            *cushion = cushion.take().or_else(create);
+            // After a failure it is merely too small, until the next call.
+            _ = cushion.as_ref().map(|file| file.preallocate(bytes));
+        }
+        let held = size(&cushion);
+        self.0.is_cramped.store(held < bytes, Relaxed);
+        held
+    }
+
+    /// Whether the disk is too full for a whole cushion. The log then makes do with the files that it has.
+    pub(crate) fn is_cramped(&self) -> bool {
+        self.0.is_cramped.load(Relaxed)
+    }
+
+    /// False if nothing is left of it.
+    fn draw_on_cushion(&self, bytes: u64) -> bool {
+        let Some(file) = &*lock(&self.0.cushion) else { return false };
+        if !self.0.is_cramped.swap(true, Relaxed) {
+            warn!("the disk is full; using the room that was kept for this");
+        }
+        file.size().is_ok_and(|size| size > 0 && file.truncate(size.saturating_sub(bytes)).is_ok())
+    }
+
     /// Does `write` until there is room for it. It must be harmless to repeat after any part of it, and
     /// must not sync.
     pub fn wait_for<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         let mut result = write();
         let is_refused = |result: &io::Result<T>| result.as_ref().is_err_and(is_lack_of_room);
+        // A little at first, since whatever filled the disk may take what is left over.
+        let mut drawn = PAGE_BYTES;
+        while is_refused(&result) && self.draw_on_cushion(drawn) {
+            (result, drawn) = (write(), drawn.saturating_mul(2));
+        }
         let Some(pause) = self.0.pause.as_ref().filter(|_| is_refused(&result)) else {
             return result;
         };

@@ -105,23 +105,33 @@ async fn two_nearly_full_disks_refuse_new_work_until_there_is_room() {
 
 #[tokio::test]
 async fn disks_that_something_else_has_filled_end_no_node_and_lose_nothing() {
+    serve_on_filled_disks(&[], "using the room that was kept").await;
+}
+
+#[tokio::test]
+async fn nor_do_they_without_a_cushion_when_writes_must_wait() {
+    serve_on_filled_disks(&["--disk-reserve", "0"], "waiting for room").await;
+}
+
+async fn serve_on_filled_disks(flags: &[&str], warning: &str) {
     let cluster = TestCluster::start_shaped_with_probe(apart(3)).await;
     let (nodes, mut disks) = (cluster.replicas(0), Vec::new());
     for node in &nodes {
         let Some(disk) = cluster.stop_for_a_small_disk(node) else { return };
         disks.push(disk);
-        restart(&cluster, node, &[]).await;
+        restart(&cluster, node, flags).await;
+        cluster.wait_ready().await.unwrap();
     }
     let (page, later) = (cluster.id_on(0, "page:a").await, cluster.id_on(0, "page:b").await);
     let text = json!({"text": "x".repeat(60_000)});
     let receipt = committed(cluster.client.send_with_key(&page, "open", &text, "first").await);
     // The checkpoint that is now due finds no room.
     for node in &nodes {
-        eventually("a write to wait", async || {
+        eventually("a write to find no room", async || {
             cluster.assert_no_node_stopped();
             disks.iter().for_each(|disk| fill(disk));
             drop(cluster.client.get(&page, None).await);
-            cluster.log_of(node).contains("waiting for room").then_some(())
+            cluster.log_of(node).contains(warning).then_some(())
         })
         .await;
     }
@@ -134,7 +144,8 @@ async fn disks_that_something_else_has_filled_end_no_node_and_lose_nothing() {
     };
     serves().await;
     for node in &nodes {
-        restart(&cluster, node, &[]).await;
+        restart(&cluster, node, flags).await;
+        cluster.wait_ready().await.unwrap();
     }
     serves().await;
 

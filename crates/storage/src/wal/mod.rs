@@ -267,7 +267,7 @@ impl Wal {
 
     fn begin_batch(&mut self) -> StoreResult<Batch> {
         let is_usable = self.segments.active().is_some_and(|active| {
-            active.end < self.segments.options.segment_bytes
+            active.end < self.segments.limit(self.index.live_bytes())
                 && Some(active.number) > self.findings.last_segment()
         });
         if !is_usable {
@@ -320,8 +320,10 @@ impl Wal {
     /// The oldest segment, if it is in the way.
     fn segment_to_empty(&self) -> Option<u64> {
         let oldest = self.index.oldest_segment()?;
-        let WalOptions { segment_bytes, slack_bytes, .. } = self.segments.options;
-        let allowed = slack_bytes.max(2 * segment_bytes) + 2 * self.index.live_bytes();
+        let WalOptions { segment_bytes, slack_bytes, ref room, .. } = self.segments.options;
+        let slack =
+            if room.is_cramped() { segment_bytes } else { slack_bytes.max(2 * segment_bytes) };
+        let allowed = slack + 2 * self.index.live_bytes();
         let is_due = Some(oldest) <= self.findings.last_segment()
             || self.segments.bytes_from(oldest) > allowed;
         (is_due && self.segments.active().is_none_or(|it| oldest < it.number)).then_some(oldest)

@@ -19,7 +19,7 @@ use crate::{Owner, is_lack_of_room};
 /// A new file is preallocated this much at a time, so that no one write waits for all of it.
 const GROWTH_BYTES: u64 = 256 << 10;
 /// It is kept this far ahead of its last batch. On a disk that something else has filled, that lasts
-/// for a thousand of the small batches that reads and elections add.
+/// for a thousand of the small batches that reads and elections add, before the cushion is needed.
 const AHEAD_BYTES: u64 = 4 << 20;
 
 /// All but `end` is in the file's name, where damage to the contents cannot reach it.
@@ -131,6 +131,16 @@ impl Segments {
         self.active.as_ref().and(self.needed.values().next_back())
     }
 
+    /// Where the active segment ends. On a cramped disk its file grows only until it is worth copying the
+    /// log's `live_bytes` out of it.
+    pub fn limit(&self, live_bytes: u64) -> u64 {
+        let cramped = self.active.as_ref().filter(|_| self.options.room.is_cramped());
+        // The last batch and the mark after it should fit in the file too.
+        let limit =
+            |it: &Active| it.size.saturating_sub(GROWTH_BYTES).max(GROWTH_BYTES + 2 * live_bytes);
+        cramped.map_or(u64::MAX, limit).min(self.options.segment_bytes)
+    }
+
     /// Whether the file that is being written has been deleted, though a copy may have its name.
     pub fn is_unlinked(&self, number: u64) -> bool {
         let active = self.active.as_ref().filter(|_| number + 1 == self.next_number);
@@ -177,7 +187,7 @@ impl Segments {
         let end = self.active().map_or(0, |active| active.end);
         let Some(Active { path, file, size }) = &mut self.active else { return Ok(false) };
         let goal = (*size + 1).next_multiple_of(GROWTH_BYTES).min(self.options.segment_bytes);
-        if goal <= *size || *size > end + AHEAD_BYTES {
+        if goal <= *size || *size > end + AHEAD_BYTES || self.options.room.is_cramped() {
             return Ok(false);
         }
         match file.preallocate(goal) {

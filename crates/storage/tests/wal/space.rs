@@ -1,6 +1,10 @@
-use hopwire_model::LogWrite;
+use std::path::Path;
 
-use crate::node::{Node, PAGE, SEGMENT_BYTES, appending, entry, group};
+use hopwire_disk::Disk;
+use hopwire_model::LogWrite;
+use hopwire_storage::{Room, Wal, WalOptions};
+
+use crate::node::{DIR, Node, PAGE, SEGMENT_BYTES, appending, entry, group};
 
 const NOTE_BYTES: u64 = 3 * PAGE as u64;
 
@@ -58,4 +62,27 @@ fn a_log_that_shrinks_gives_its_files_back() {
     node.idle();
     assert!(node.files().len() <= 5);
     assert_eq!(node.restart().into_keys().collect::<Vec<_>>(), [group(2)]);
+}
+
+#[test]
+fn the_log_goes_round_on_a_disk_that_something_else_keeps_full() {
+    const CUSHION_BYTES: u64 = 1 << 20;
+    let (disk, room, dir) = (Disk::new(), Room::default(), Path::new(DIR));
+    let options = WalOptions { room: room.clone(), ..WalOptions::new(0) };
+    let wal = Wal::open(disk.file_system(), dir, options).unwrap().0;
+    let mut node = Node { wal, disk: disk.clone(), ..Node::new(0) };
+    node.write(&[(group(1), appending(entry(1, "idle")))]).unwrap();
+    let cushion = || room.keep_cushion(&*disk.file_system(), dir, CUSHION_BYTES);
+    let mut left = vec![cushion()];
+    for index in 1..=6000 {
+        disk.set_capacity(Some(disk.used_bytes()));
+        let trim_below = (index % 100 == 0).then_some(index);
+        node.write(&[(group(0), LogWrite { trim_below, ..appending(entry(index, "x")) })]).unwrap();
+        node.idle();
+        left.extend((index % 3000 == 0).then(cushion));
+    }
+    assert!(left[2] > 0 && left[2] == left[1], "the cushion wears away: {left:?}");
+    disk.set_capacity(None);
+    assert_eq!(cushion(), CUSHION_BYTES);
+    assert_eq!(node.restart(), node.logs);
 }
