@@ -419,7 +419,9 @@ fn open_storage(
         storage.seal_every = archive.seal_every;
         storage.close_index_every = archive.close_index_every;
     }
-    Ok(Storage::new(directory.file_system(), storage))
+    let storage = Storage::new(directory.file_system(), storage);
+    directory.copies_set_aside().iter().for_each(|copy| storage.note_set_aside(&copy.store()));
+    Ok(storage)
 }
 
 /// Nothing on disk changes unless both ports are free. An existing directory is checked first,

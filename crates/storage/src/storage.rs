@@ -116,7 +116,13 @@ impl Storage {
                 options.room.wait_for(|| fs.rename(&from, &to.join(name))).at(&from)?;
             }
         }
+        dir.file_name().into_iter().for_each(|name| self.note_set_aside(&to.join(name)));
         [to].into_iter().chain(dir.parent()).try_for_each(|it| fs.sync_dir(it).synced(it))
+    }
+
+    /// The store in `dir` no longer runs. Another that is sent one of its files will keep no second copy.
+    pub fn note_set_aside(&self, dir: &Path) {
+        self.0.node.twins.note_set_aside(dir);
     }
 
     /// Deletes the store in `dir`, which must have been dropped. A crash leaves it whole, or gone.

@@ -28,6 +28,10 @@ pub struct SetAside {
 }
 
 impl SetAside {
+    pub fn store(&self) -> PathBuf {
+        self.path.join(folder_name(self.group))
+    }
+
     /// Whether `statuses` show enough replicas to do without it. A transfer that never ended holds no
     /// commit, and may have filled the very disk that a third replica needs.
     pub fn is_superseded(&self, statuses: &[Status]) -> bool {

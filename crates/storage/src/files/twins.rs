@@ -2,14 +2,15 @@
 //!
 //! The parts of a split share their parent's files by hard link, but each is sent them whole. So a file
 //! that has arrived is exchanged for a link to its *twin*: another store's file with the same bytes.
+//! A replica that returns to a node finds its twins in the copy that was set aside there.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 
-use hopwire_model::StoreResult;
+use hopwire_model::{FileId, StoreResult};
 
 use super::folder::Folder;
 use super::manifest::{STAGED, Snapshot};
@@ -23,8 +24,26 @@ const COMPARED_BYTES: u64 = 1 << 20;
 pub struct Twins {
     /// Each store's durable checkpoint, by its folder. A segment that was sealed since may yet be cut back.
     checkpoints: Mutex<BTreeMap<PathBuf, Weak<Snapshot>>>,
+    /// The folders of stores that no longer run. Some may have been deleted since.
+    set_aside: Mutex<BTreeSet<PathBuf>>,
     /// Or two stores could each take the other's copy.
     choosing: Mutex<()>,
+}
+
+impl Twins {
+    pub fn note_set_aside(&self, dir: &Path) {
+        lock(&self.set_aside).insert(dir.into());
+    }
+
+    fn set_aside_as(&self, id: FileId, fs: &dyn FileSystem) -> Vec<PathBuf> {
+        let (prefix, mut paths) = (format!("{id}."), Vec::new());
+        lock(&self.set_aside).retain(|dir| {
+            let names = fs.list(dir).unwrap_or_default();
+            paths.extend(names.iter().filter(|it| it.starts_with(&prefix)).map(|it| dir.join(it)));
+            fs.exists(dir).unwrap_or(true)
+        });
+        paths
+    }
 }
 
 impl Folder {
@@ -50,7 +69,8 @@ impl Folder {
     }
 
     fn likely_twins(&self, staged: &Path, file: &Description) -> Vec<PathBuf> {
-        let (name, mut paths) = (staged.file_name().expect("a file has a name"), Vec::new());
+        let name = staged.file_name().expect("a file has a name");
+        let mut paths = self.node.twins.set_aside_as(file.id, &*self.node.fs);
         for (folder, durable) in lock(&self.node.twins.checkpoints).iter() {
             let Some(durable) = durable.upgrade().filter(|_| *folder != self.path) else {
                 continue;
@@ -77,6 +97,9 @@ impl Folder {
 fn are_alike(fs: &dyn FileSystem, staged: &Path, twin: &Path) -> io::Result<bool> {
     let (staged, twin) = (fs.open(staged)?, fs.open(twin)?);
     let size = staged.size()?;
+    if twin.size()? != size {
+        return Ok(false);
+    }
     for offset in (0..size).step_by(COMPARED_BYTES as usize) {
         let length = COMPARED_BYTES.min(size - offset) as usize;
         let (mut own, mut theirs) = (vec![0; length], vec![0; length]);
@@ -86,5 +109,5 @@ fn are_alike(fs: &dyn FileSystem, staged: &Path, twin: &Path) -> io::Result<bool
             return Ok(false);
         }
     }
-    Ok(twin.size()? == size)
+    Ok(true)
 }

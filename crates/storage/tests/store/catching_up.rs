@@ -1,5 +1,7 @@
 //! One replica's checkpoint, carried to another that lags.
 
+use std::path::Path;
+
 use hopwire_model::*;
 use hopwire_storage::fs::FileSystem;
 use rand::Rng;
@@ -278,4 +280,23 @@ fn the_reads_of_a_transfer_that_was_given_up_are_not_made() {
     let wakes = sender.wakes();
     sender.storage.run_jobs();
     assert_eq!(sender.wakes(), wakes, "each read wakes the replica");
+}
+
+#[test]
+fn a_replica_that_returns_takes_little_room_beside_its_old_copy_and_either_outlives_the_other() {
+    let (mut leader, mut node) = (Replica::filled(1, 0, 2000), Replica::filled(1, 1, 2000));
+    let (old, before) = (node.reference.clone(), node.disk.used_bytes());
+    node.store = node.storage.open(Path::new("/data/controller-2"), || {}).unwrap().0;
+    node.disk.create_dir(Path::new("/aside")).unwrap();
+    node.storage.move_into(Path::new(DIR), Path::new("/aside")).unwrap();
+    node.store = node.storage.open(Path::new(DIR), || {}).unwrap().0;
+    leader.fill(20);
+    node.catch_up(&mut leader).unwrap();
+    let after = node.disk.used_bytes();
+    assert!(4 * after < 5 * before, "two copies take {after} bytes, and one takes {before}");
+
+    let mut node = node.restarted();
+    node.fill(1000);
+    Replica::open_in("/aside/controller-1", node.disk.snapshot(), tiny(), old, 0).unwrap().check();
+    node.restarted_after(|disk| disk.remove(Path::new("/aside")).unwrap()).check();
 }
