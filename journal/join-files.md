@@ -67,4 +67,3 @@ A backup that was moved over a file whose repair was stuck went unnoticed until 
 - A run that all three have lost is [not made again](bug-index-across-a-lost-entry.md) across a block that all three have lost. A follower that alone lacks the run
   [is sent a checkpoint](bug-follower-stranded-by-lost-history.md), unless it has yet to seal that block's segment.
 - A hole in a segment that has no runs yet is not sent, since the receiver could not learn its heads.
-- A laggard that has missed over 64 terms, and has entries that were never applied, takes no hole in history that it lacks.

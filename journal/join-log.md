@@ -47,7 +47,6 @@ nothing to repair have applied that index. A retired node's data goes to `set-as
 The directory's replica is not opened or set aside until the map that says so has been saved.
 
 ## What is left
-- A worker thread that finishes an import, or adds to a backlog of 64 MB, waits for a keeper that is waiting for room. With as many such
-  replicas as workers, the node is silent until there is room. The released tree's one replica waited for its import in the same way.
+- A worker thread [can still wait for room](bug-reads-stop-on-full-disks.md#what-is-left), if the disk fills while it finishes an import.
 - A sector is not asked for again after a pause, as the released tree did at a start. Nothing is written over it, so the next start reads it if it has come back.
 - The cost of the note and of direct reads was not measured under load.

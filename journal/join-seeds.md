@@ -203,5 +203,4 @@ trial, 26 stopped for three disks, said so, and went on with every commit once t
 A profile is flat: copying takes 6%, allocating about as much, and no other function 3%. There is no cheap way to make seeds much faster.
 
 ## What is left
-- A replica with a gap gives up a peer's checkpoint after 2 s without progress, and that does not double.
-- Nothing cancels the reads of a transfer that was given up.
+Nothing: the patience of a replica with a gap, and the reads of a transfer that was given up, [were mended later](bug-resends-fill-a-slow-link.md).

@@ -27,13 +27,6 @@ def mount(node, size):
     )
 
 
-def leave_free(node, mebibytes):
-    room = os.statvfs(node.disk)
-    subprocess.run(
-        ["fallocate", "-l", str(room.f_bavail * room.f_frsize - (mebibytes << 20)), node.disk / "ballast"], check=True
-    )
-
-
 def open_accounts(cluster):
     cluster.command(
         "deploy", os.environ["PROJECT"] + "/programs/tallyhall/tallyhall.wasm", "--patience", "30s"
