@@ -60,6 +60,8 @@ They are tested on processes, and only former addresses are in the model. There 
 ## What it costs
 - **Availability.** Three nodes, one long dead, and the other two restart together: they used to go on, and now wait for the third or for `--gone`. One of the two may still restart unaided.
 - An emptied node needs an edit of its file if a founder has moved by edits of the other files alone.
+- The last release had the directory's nodes move first, and the others' files edited only once those were ready. They are now not ready before that edit, though the cluster serves after it (nine nodes, two runs).
+  The directory must hear the others, and to them it is a copy until the operator says otherwise.
 - The handshake has a new field and a new purpose, a directory replica's report has one more bit, and a welcome has the sponsors. There are two small new files: `addresses` on the disk, and `tls/NAME.sponsors`.
 - A node that joined makes up to one more handshake a second. Nothing on a request's path changed, and no speed was measured.
 
