@@ -1,6 +1,6 @@
 # A backup went on into zeros
 
-**A backup now stops when its folder is moved or unmounted, or when a file of it is missing or has changed in size. That holds in a folder and in S3.**
+**A backup now stops when its folder is moved or unmounted, or when a file of it is missing or damaged. That holds in a folder and in S3.**
 
 ## How it showed
 
@@ -14,29 +14,32 @@ The writer made a missing folder or file again, and `set_len` padded the file wi
 ## The fix
 
 - `backup/src/folder.rs` holds the folder open. Before each write, and after each manifest, the path must still lead to it. It creates only a file that has no history yet.
-- Before a manifest is saved, each range's last file, the catalog and the modules must be there.
+- Before a manifest is saved, every file of a folder must be there. A range's files are listed again only if their folder's time has changed.
 - `backup/src/inventory.rs` checks every file's size, by a listing in a bucket. A single backup does that before it says that it is complete. A follower does it again and again, on a thread.
   In a folder it also refuses a file that begins with zeros, as those do that an earlier release padded.
-- A writer that finds a bucket damaged says so in the manifest. The next then lists everything before it goes on, and clears the mark if the object is back.
+- `backup/src/scrub.rs` reads all history, by the same rule. A follower gives it a tenth of another thread.
+- A writer that finds damage says so in the manifest. The next then reads everything before it goes on, and clears the mark if the file is sound again.
 
 | Option | Verdict |
 |---|---|
 | Follow the folder, by `openat` | No. After an unmount nobody can reach what it writes, and the path that the operator would restore from has nothing |
 | List the whole bucket at every start | No. A follower makes up to 10 million objects a day, and would save nothing for hours |
 | List beside the copying, and only stop | No. Under a supervisor, each restart would report cuts until its own listing had ended. Hence the mark |
-| Read all history again | Not built. Each backup would cost as much as a full one |
+| Check only sizes | The first fix. A backup with a flipped bit exited with 0 |
+| Read all history at every start | No. A follower that restarts would save nothing for hours |
 
 ## What it costs
 
-A few `stat` calls for each page, and one for each range and module at each commit. In S3, a request for every 1,000 objects, for at most a tenth of a follower's time. We did not measure either.
+A few `stat` calls for each page, and one for each range and module at each commit. In S3, a request for every 1,000 objects, for at most a tenth of a follower's time. A single backup now reads as much as a full one would write, and a follower never stops reading, which S3 charges for. We measured none of this.
 The manifest gains an optional field. A backup whose disk is mounted again under another device number stops, and must be started again.
 
 ## Tests
 
 In `backup/tests/folder.rs`: `a_writer_whose_folder_is_moved_or_unmounted_stops_and_makes_nothing`, `a_writer_commits_nothing_once_a_file_is_deleted_or_emptied`,
-`a_writer_does_not_build_on_a_file_of_zeros` and `an_old_object_that_is_lost_or_short_is_found_and_stops_later_writers_until_it_is_back`. On real processes, `a_backup_in_s3_that_has_lost_an_old_object_stops`.
+`a_writer_does_not_build_on_a_file_of_zeros` and `an_old_object_that_is_lost_or_short_is_found_and_stops_later_writers_until_it_is_back`. `a_writer_commits_nothing_once_an_older_file_is_deleted` and `a_writer_does_not_build_on_a_damaged_file_of_the_right_size` are there too.
+On real processes, `a_backup_in_s3_that_has_lost_an_old_object_stops` and `neither_a_single_backup_nor_a_follower_goes_on_over_a_flipped_bit`.
 
 ## What is left
 
-A follower reports cuts until its next check has found an older file gone. Damage that keeps a file's size shows only in a restore.
-`a_writer_commits_nothing_once_an_older_file_is_deleted` and `a_writer_does_not_build_on_a_damaged_file_of_the_right_size` are expected to fail.
+A follower reports cuts until its scrub reaches a damaged file, or its listing a lost object. No design can close that window. A file may rot just after it was read, and nothing tells the writer.
+Even to narrow it to one commit, the writer would have to read all of history for each cut, four times a second.

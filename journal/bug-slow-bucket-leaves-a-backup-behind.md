@@ -31,4 +31,5 @@ A commit uploads history and then the manifest, and a cut stands until the next 
 | Upload history and its manifest together | 2 | No. A kill could leave a manifest that names what is not there |
 | Put the rows in the manifest, or have a restore look beyond it | 1 to 2 | Not built. It is a new format of backups |
 
-No design keeps within 5 s of a server that takes 5 s for one upload.
+No design keeps within 5 s of every server. A transaction is in the bucket only once an upload that began after its commit has ended, so the lag is at least one upload.
+The options above only move the limit. To remove it, the cluster would have to hold back its answers until the backup had caught up, and S3's outages would then be its own.

@@ -2,20 +2,23 @@
 //!
 //! Neither the folder nor a file that has history is ever made again: what was in it would be missing.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File, Metadata, Permissions, TryLockError};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::thread;
+use std::time::{Duration, Instant, SystemTime};
 
 use crate::error::At;
 use crate::manifest::Manifest;
 use crate::place::if_found;
-use crate::{Catalog, Error, Identity, Place, Result, document, files};
+use crate::{Catalog, Error, Identity, KeyRange, Place, Result, document, files};
 
 /// A disk takes several syncs in the time of one.
 const SYNCING_THREADS: usize = 8;
+/// Two changes within this may give a folder the same time.
+const TIME_STEP_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) struct Folder {
     path: PathBuf,
@@ -23,6 +26,15 @@ pub(crate) struct Folder {
     held: File,
     lock: File,
     unsynced: BTreeMap<PathBuf, File>,
+    listings: BTreeMap<KeyRange, Listing>,
+}
+
+/// The last time that a range's folder was seen to have all its files.
+struct Listing {
+    modified: SystemTime,
+    first_seen: Instant,
+    /// Any later deletion changes `modified`.
+    is_final: bool,
 }
 
 impl Folder {
@@ -41,8 +53,13 @@ impl Folder {
         if Manifest::read(place)?.is_some_and(|manifest| manifest.claim.is_some()) {
             return Err(Error::Copied(path.into()));
         }
-        let mut folder =
-            Self { path: path.into(), held, lock: take_lock(path)?, unsynced: BTreeMap::new() };
+        let mut folder = Self {
+            path: path.into(),
+            held,
+            lock: take_lock(path)?,
+            unsynced: BTreeMap::new(),
+            listings: BTreeMap::new(),
+        };
         if Manifest::read(place)?.is_none() {
             folder.commit(&Manifest::empty(identity), None)?;
         }
@@ -95,7 +112,7 @@ impl Folder {
         file.write_all_at(rows, offset + head.len() as u64).at(&path)
     }
 
-    /// Saves `manifest`, if the catalog, its modules and each range's last file are still there.
+    /// Saves `manifest`, if the catalog, its modules and each range's files are still there.
     pub fn commit(&mut self, manifest: &Manifest, catalog: Option<&Catalog>) -> Result<()> {
         let written = Vec::from_iter(std::mem::take(&mut self.unsynced));
         sync_all(&written)?;
@@ -108,6 +125,7 @@ impl Folder {
         for range in &manifest.ranges {
             if let Some(end) = range.end {
                 check_reaches(&files::history(&self.path, range.keys, end.file), end.length)?;
+                self.check_names(range.keys, end.file)?;
             }
         }
         if let Some(catalog) = catalog {
@@ -117,6 +135,25 @@ impl Folder {
             }
         }
         self.replace(&self.path.join(files::MANIFEST), &document::encode(manifest))
+    }
+
+    /// Fails unless the range has every file before `last`. It lists them only if their folder has changed.
+    fn check_names(&mut self, keys: KeyRange, last: u32) -> Result<()> {
+        let folder = files::range(&self.path, keys);
+        let modified = fs::metadata(&folder).and_then(|it| it.modified()).promised_at(&folder)?;
+        let first_seen = match self.listings.get(&keys).filter(|it| it.modified == modified) {
+            Some(Listing { is_final: true, .. }) => return Ok(()),
+            known => known.map_or_else(Instant::now, |it| it.first_seen),
+        };
+        let is_final = first_seen.elapsed() > TIME_STEP_MAX;
+        let paths = fs::read_dir(&folder).at(&folder)?.map(|entry| Ok(entry.at(&folder)?.path()));
+        let found: HashSet<_> = paths.collect::<Result<_>>()?;
+        let mut wanted = (0..last).map(|number| files::history(&self.path, keys, number));
+        if let Some(path) = wanted.find(|path| !found.contains(path)) {
+            return Err(Error::damaged(&path, "it is missing"));
+        }
+        self.listings.insert(keys, Listing { modified, first_seen, is_final });
+        Ok(())
     }
 }
 

@@ -1,4 +1,4 @@
-//! Checks that every file of history is there, at its size. To read them would make each backup a full one.
+//! Checks that every file of history is there, at its size. That is far quicker than a scrub.
 
 use std::collections::BTreeMap;
 use std::fs::File;

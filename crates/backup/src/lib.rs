@@ -30,6 +30,7 @@ mod manifest;
 mod page;
 mod place;
 mod reader;
+mod scrub;
 mod transfer;
 mod uploader;
 mod writer;
@@ -42,6 +43,7 @@ pub use manifest::{Expiry, Identity, Range};
 pub use page::{Page, Row};
 pub use place::{Bucket, ETag, Place, Put};
 pub use reader::{Backup, Rows};
+pub use scrub::Scrub;
 pub use transfer::{Delivery, Holder, Offer, Report};
 pub use writer::Writer;
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use crate::error::At;
 use crate::manifest::Manifest;
 use crate::{
-    Catalog, Error, Hash, Id, Identity, Pages, Place, Range, Result, Row, document, files,
+    Catalog, Error, Hash, Id, Identity, Pages, Place, Range, Result, Row, Scrub, document, files,
     inventory,
 };
 
@@ -40,6 +40,10 @@ impl Backup {
     pub fn check_inventory(&self) -> Result<()> {
         inventory::check(&self.place, &self.manifest)?;
         self.catalog.programs.iter().try_for_each(|it| self.module(it.hash).map(drop))
+    }
+
+    pub fn scrub(&self) -> Scrub {
+        Scrub::new(&self.place, &self.manifest)
     }
 
     pub fn identity(&self) -> Identity {

@@ -10,8 +10,8 @@ use crate::manifest::{End, Manifest};
 use crate::reader::read_catalog;
 use crate::uploader::{Claim, Uploader};
 use crate::{
-    Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Page, Place, Range, Result, document,
-    files, history, inventory,
+    Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Page, Place, Range, Result, Scrub,
+    document, files, history, inventory,
 };
 
 /// A file that has reached this size is never written again.
@@ -76,9 +76,13 @@ impl Writer {
             }
             Output::Bucket(uploader) => uploader.claim(offered)?,
         };
-        match place.is_folder() || std::mem::take(&mut manifest.is_suspect) {
+        let is_suspect = std::mem::take(&mut manifest.is_suspect);
+        match place.is_folder() || is_suspect {
             true => inventory::check(place, &manifest)?,
             false => check_last_objects(place, &manifest.ranges)?,
+        }
+        if is_suspect {
+            Scrub::new(place, &manifest).collect::<Result<()>>()?;
         }
         let catalog = manifest.catalog_version.map(|_| read_catalog(place, &manifest));
         self.catalog = catalog.transpose()?;
@@ -86,11 +90,13 @@ impl Writer {
         Ok(())
     }
 
-    /// For when [`crate::Backup::check_inventory`] has found damage. The next writer of a bucket then
-    /// checks every object before it goes on, as that of a folder always does.
+    /// For when a check has found damage. The next writer then reads all of history before it goes on.
     pub fn mark_as_suspect(&mut self) -> Result<()> {
-        let Output::Bucket(uploader) = &mut self.output else { return Ok(()) };
-        uploader.commit(&Manifest { is_suspect: true, ..self.committed.clone() })
+        let manifest = Manifest { is_suspect: true, ..self.committed.clone() };
+        match &mut self.output {
+            Output::Bucket(uploader) => uploader.commit(&manifest),
+            Output::Folder(folder) => folder.commit(&manifest, None),
+        }
     }
 
     pub fn place(&self) -> &Place {

@@ -340,9 +340,7 @@ fn only_its_owner_can_read_a_backup() {
     }
 }
 
-/// Open: see journal/bug-backup-goes-on-into-zeros.md.
 #[test]
-#[should_panic(expected = "it went on")]
 fn a_writer_commits_nothing_once_an_older_file_is_deleted() {
     let folder = filled();
     let (mut writer, files) = (begin(folder.path()), folder.path().join(format!("history/{LOW}")));
@@ -353,15 +351,24 @@ fn a_writer_commits_nothing_once_an_older_file_is_deleted() {
     assert!(writer.commit().is_err() || writer.cut() == Some(id(12)), "it went on");
 }
 
-/// Open: see journal/bug-backup-goes-on-into-zeros.md.
 #[test]
-#[should_panic(expected = "it passed the check")]
 fn a_writer_does_not_build_on_a_damaged_file_of_the_right_size() {
     let folder = filled();
     let path = folder.path().join(format!("history/{LOW}/00000000"));
-    let mut bytes = fs::read(&path).unwrap();
-    let middle = bytes.len() / 2;
-    bytes[middle..].iter_mut().for_each(|byte| *byte = !*byte);
-    fs::write(&path, bytes).unwrap();
-    assert!(Writer::open(folder.path(), IDENTITY).is_err(), "it passed the check");
+    let flip = || {
+        let mut bytes = fs::read(&path).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle..].iter_mut().for_each(|byte| *byte = !*byte);
+        fs::write(&path, bytes).unwrap();
+    };
+    let (mut writer, mut scrub) =
+        (begin(folder.path()), Backup::open(folder.path()).unwrap().scrub());
+    flip();
+    assert!(matches!(scrub.by_ref().collect::<Result<()>>(), Err(Error::Damaged { .. })));
+    writer.mark_as_suspect().unwrap();
+    drop(writer);
+    assert!(matches!(Writer::open(folder.path(), IDENTITY), Err(Error::Damaged { .. })));
+    flip();
+    scrub.collect::<Result<()>>().unwrap();
+    Writer::open(folder.path(), IDENTITY).unwrap();
 }

@@ -1,22 +1,28 @@
-//! Looks again and again whether a follower's backup still has all its files. A large bucket takes
-//! hours to list, so this has a thread of its own.
+//! Looks again and again whether a follower's backup can still be restored. One thread sees that all files
+//! are there, and another reads them, which may take days.
 
-use std::sync::mpsc::{Receiver, channel};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use hopwire_backup::{Backup, Place, Result};
 
 const REST_MIN: Duration = Duration::from_secs(5);
-/// It rests for so many times as long as the last look took.
+/// Each rests for so many times as long as its last step took.
 const REST_FACTOR: u32 = 10;
 
 /// Sends each verdict, until the receiver is dropped.
 pub fn start(place: Place) -> Receiver<Result<()>> {
     let (sender, verdicts) = channel();
+    let (scrubbed, scrub_sender) = (place.clone(), sender.clone());
+    thread::spawn(move || {
+        while scrub_sender.send(scrub(&scrubbed, &scrub_sender)).is_ok() {
+            thread::sleep(REST_MIN);
+        }
+    });
     thread::spawn(move || {
         let mut began = Instant::now();
-        while sender.send(inspect(&place)).is_ok() {
+        while sender.send(Backup::open_at(&place).and_then(|it| it.check_inventory())).is_ok() {
             thread::sleep(REST_MIN.max(began.elapsed() * REST_FACTOR));
             began = Instant::now();
         }
@@ -24,6 +30,22 @@ pub fn start(place: Place) -> Receiver<Result<()>> {
     verdicts
 }
 
+/// One pass, which outlasts outages.
+fn scrub(place: &Place, errors: &Sender<Result<()>>) -> Result<()> {
+    let mut began = Instant::now();
+    for step in Backup::open_at(place)?.scrub() {
+        let rest = if step.is_ok() { began.elapsed() * REST_FACTOR } else { REST_MIN };
+        if step.is_err() && errors.send(step).is_err() {
+            break;
+        }
+        thread::sleep(rest);
+        began = Instant::now();
+    }
+    Ok(())
+}
+
+/// Both checks, with no rest.
 pub fn inspect(place: &Place) -> Result<()> {
-    Backup::open_at(place)?.check_inventory()
+    let backup = Backup::open_at(place)?;
+    backup.check_inventory().and_then(|()| backup.scrub().collect())
 }

@@ -346,3 +346,24 @@ async fn the_benchmark_settles_again_after_one_controllers_disks_are_deleted() {
 async fn the_benchmark_settles_again_and_nothing_is_lost_if_every_disk_is_kept() {
     settles_again(|_| Vec::new(), Sources::Both, Loses::Nothing).await;
 }
+
+#[tokio::test]
+async fn neither_a_single_backup_nor_a_follower_goes_on_over_a_flipped_bit() {
+    let cluster = TestCluster::start_shaped(crate::harness::packed(1)).await;
+    cluster.commit("account:acme", "open", serde_json::json!({"balance": 1})).await;
+    for flags in [&[][..], &["--follow"]] {
+        let folder = tempfile::tempdir().unwrap();
+        let back_up = |flags: &[&str]| {
+            run(cluster
+                .hopwire(["backup", "--patience=90s", "--to"])
+                .arg(folder.path())
+                .args(flags))
+        };
+        back_up(&[]).expect_code(0);
+        let path = hopwire_local::files_under(&folder.path().join("history")).unwrap().remove(0);
+        let mut bytes = fs::read(&path).unwrap();
+        *bytes.last_mut().unwrap() ^= 1;
+        fs::write(path, bytes).unwrap();
+        back_up(flags).expect_code(1).expect_text("fails its checksum");
+    }
+}
