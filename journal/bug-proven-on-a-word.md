@@ -17,7 +17,8 @@ What an earlier copy lacked was then missing below the cut, under identifiers th
 | **Any source that is ahead of a group's disks voids the word** | Built. Before, it made only that group short, and the others were still believed |
 | **A node that starts in a copy empties the original's `origin`** | Built. It notes its path for that, and touches only a directory whose `origin` is the one that it has a copy of |
 
-**Cost.** After a true `--stopped`, transactions above the earliest end of any controller get the new era's tag. `hopwire halt` and then `hopwire backup` before the stop leave none there.
+**Cost.** After a true `--stopped`, transactions above the earliest end of any controller get the new era's tag. `hopwire halt` and then `hopwire backup` before the stop leave none there, if the restore is given that backup.
+The manual at first left that out. A tester who stopped the nodes at once had 23 of 40 transactions above the cut, presumably since no disk yet showed its last entry to be committed.
 A stopped cluster whose copy is started on the same machine, as for a test, loses its proof until it starts again. With `--stopped` the end of history is checked twice.
 
 ## What is left
@@ -26,9 +27,12 @@ A stopped cluster whose copy is started on the same machine, as for a test, lose
   No restore from those folders alone can know better: a run in which the copies were started and a run in which they were not leave the same bytes, times and inodes there. A backup that is ahead of them does show it.
   `nor_are_they_if_no_node_could_reach_them` is expected to fail.
 - In a migration the word still raises the cut, since the released formats promise that every identifier stays. It is not called proven.
+  Take a controller whose last entry is at time 10, beside one that goes on to 20. In one run it was idle, and a member holds a cursor at 15. In another its disks were copied at 10, and it committed at 12.
+  The copies can be the same, if the directory's last note of that controller is from before 12. The first run demands that the cursor resolves, and the second that it does not. Only the operator knows which it was, and those formats can gain no new evidence.
 
 **Tests.** `the_operators_word_proves_nothing_and_does_not_raise_the_cut` and `folders_that_every_node_has_left_for_a_copy_are_not_called_whole`.
 `damage_to_a_shared_log_or_a_store_is_named_and_a_salvage_does_without_it` harmed copies, and demanded a cut above the last payment on the word alone. It now harms the originals, and demands that cut with a proof.
 
 **A second reader** agreed that no restore can tell left folders from the last ones, but not that no fix exists. The false claim can be withheld: keep *proven* for evidence that a copy cannot outlive.
-Ordinary crashed disks would then lose that word. This has not been tried, so the bug stays open.
+Ordinary crashed disks would then lose that word. We looked for such evidence, and there is none while a node may start in a copy, as it must after a disk is replaced: whatever a stopped folder holds, it holds whether or not its copy is started later.
+So nothing would ever be proven, or whole without `--stopped`. But `89f71486` promises `whole`, and a cut above all that was acknowledged, for disks as their nodes last left them. Its scripts would fail, so we kept the claim, and the bug stays listed.

@@ -20,6 +20,7 @@ Otherwise it must be the only unrevoked one that any note, backup or catalog kno
 
 **Cost.** A node writes one more small file when it starts. Where the sources leave two tokens possible, neither works, and the restore says so. It always makes a new one.
 
-**What is left.** Disks of an earlier format have no note. There an outdated `cluster.toml` still revives a token, if every token that replaced it was itself revoked.
+Disks of an earlier format have no note. At first an outdated `cluster.toml` still revived a token there, if every token that replaced it was itself revoked.
+Now a token that only the file names carries over only if the catalog lists no other. So a migration also ends a good token that had replaced a revoked one.
 
-**Test.** `an_outdated_configuration_revives_no_founding_token_and_shortens_no_retention`.
+**Test.** `an_outdated_configuration_revives_no_founding_token_and_shortens_no_retention` and `a_configuration_alone_revives_no_founding_token_whose_successor_was_revoked`.

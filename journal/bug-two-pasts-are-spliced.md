@@ -20,6 +20,7 @@ It had the end of the first past followed by the second, which is no serial hist
 A snapshot from after the backup's last transaction leaves no trace in either source.
 
 At first any failure to compare ended the restore. The fix's tester showed that this refused a whole backup and all disks, once the archive was lost and a quiet range's last transaction had left the disks.
-That range is now passed over, with a warning, and the restore is not called whole.
+To pass that range over with a warning could join two pasts again. It is now compared from the latest transaction that any other range has shown both sources to have, since the pasts cannot have parted before that.
+If that needs the archive too, the restore is refused, unless it is a `--salvage`.
 
-**Tests.** `a_backup_is_not_joined_to_disks_that_went_on_from_before_its_end`, and the case `replicas/restore_needs_a_lost_archive`.
+**Tests.** `a_backup_is_not_joined_to_disks_that_went_on_from_before_its_end`, `nor_is_it_if_only_a_lost_archive_would_show_that_their_pasts_differ`, and the case `replicas/restore_needs_a_lost_archive`.

@@ -68,12 +68,14 @@ fn founding_token_in_force(
     if !nodes_know {
         possible.extend(backup.map(|backup| backup.catalog().settings.founding_token));
     }
-    let named = possible.clone();
+    let has_run_with = backup.is_some() || disks.is_some_and(|disks| disks.are_settings_noted);
+    let witnessed = if has_run_with { possible.clone() } else { BTreeSet::new() };
     let listed = tokens.values().filter(|token| is_founding(token)).map(|token| token.hash);
     possible.extend(listed.filter(|_| !nodes_know));
     let is_only_one = possible.len() == 1;
     possible.retain(|hash| is_only_one || tokens.get(hash).is_none_or(|token| !token.revoked));
-    possible.pop_first().filter(|it| possible.is_empty() && (is_only_one || named.contains(it)))
+    // A `cluster.toml` alone may be older than an edit to a token that has since been revoked.
+    possible.pop_first().filter(|it| possible.is_empty() && (is_only_one || witnessed.contains(it)))
 }
 
 fn listed(backup: &Backup) -> Result<Listed> {

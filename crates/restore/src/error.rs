@@ -43,6 +43,12 @@ pub enum Error {
          node's folder, and see that the archive that it names can be read from here"
     )]
     NoArchive { path: PathBuf, cause: String },
+    #[error(
+        "{path} needs history from the archive ({cause}) to show that it is of the backup's past; bring \
+         the archive back, or restore from the backup alone, or give --salvage if the disks were never \
+         put back to a snapshot"
+    )]
+    UnseenSeam { path: PathBuf, cause: String },
     #[error("cannot read {path}: {cause}")]
     Unreadable { path: PathBuf, cause: String },
     #[error("--at: {0}")]

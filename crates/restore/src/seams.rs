@@ -17,34 +17,57 @@ use crate::{Error, Result, Sources};
 /// An entry with its hash, or a record.
 type Name = (Id, ObjectId, Option<Digest>);
 
-/// Returns whether every seam could be compared. A quiet range's may lie in an archive that is lost.
-pub fn check(sources: &Sources) -> Result<bool> {
+/// A quiet range's last transaction may lie in an archive that is lost. It is then compared from the latest
+/// that any other range has shown both to have. If that fails too, only a `salvage` goes on, and gets false.
+pub fn check(sources: &Sources, salvage: bool) -> Result<bool> {
     let Some(disks) = sources.disks.as_ref().filter(|_| sources.backup.is_some()) else {
         return Ok(true);
     };
-    let mut has_seen_all = true;
+    let (mut shared, mut unread) = (Id::default(), Vec::new());
     // With every share taken for short, only what is known to be committed counts.
     let settled = disks.votes.settle(&(0..sources.shares.len()).collect())?;
     for (share, settled) in settled.iter().enumerate() {
         let (Some(settled), Some(disk)) = (settled, &sources.shares[share].disk) else { continue };
         for (keys, copied_through) in sources.copied_parts(share) {
             let seam = copied_through.min(disk.surely_complete_through);
-            match compare(sources, &*settled.history, keys, seam) {
-                Err(Error::NoArchive { .. }) => has_seen_all = false,
-                compared => compared?,
+            let last = last_copied(sources, keys, seam)?;
+            let after = last.map(Id::previous).unwrap_or_default();
+            match compare(sources, &*settled.history, keys, (after, seam)) {
+                Ok(()) => shared = shared.max(last.unwrap_or_default()),
+                Err(Error::NoArchive { .. }) => unread.push((settled, keys, seam)),
+                Err(error) => return Err(error),
             }
+        }
+    }
+    let mut has_seen_all = true;
+    for (settled, keys, seam) in unread.into_iter().filter(|&(.., seam)| shared < seam) {
+        match compare(sources, &*settled.history, keys, (shared, seam)) {
+            Err(Error::NoArchive { .. }) if salvage => has_seen_all = false,
+            Err(Error::NoArchive { path, cause }) => return Err(Error::UnseenSeam { path, cause }),
+            compared => compared?,
         }
     }
     Ok(has_seen_all)
 }
 
+fn last_copied(sources: &Sources, keys: KeyRange, seam: Id) -> Result<Option<Id>> {
+    let backup = sources.backup().expect("there is a seam");
+    sources
+        .copied(keys)
+        .try_fold(None, |last, range| Ok(backup.last_transaction(range, seam)?.max(last)))
+}
+
 /// Both sources are complete for `keys` through `seam`.
-fn compare(sources: &Sources, disk: &dyn History, keys: KeyRange, seam: Id) -> Result<()> {
+fn compare(
+    sources: &Sources,
+    disk: &dyn History,
+    keys: KeyRange,
+    (after, seam): (Id, Id),
+) -> Result<()> {
     let (path, backup) = sources.backup.as_ref().expect("there is a seam");
-    let mut after = Id::default();
-    for range in sources.copied(keys) {
-        after = after.max(backup.last_transaction(range, seam)?.map(Id::previous).unwrap_or(after));
-    }
+    // Before the backup is read, of which all may lie above `after`.
+    let mut pages = disk.pages(after);
+    let first = pages.next().transpose()?;
     let is_compared =
         |(id, object, _): &Name| *id <= seam && keys.contains(key_in(sources.key_space, object));
     let mut copied = BTreeSet::new();
@@ -59,7 +82,7 @@ fn compare(sources: &Sources, disk: &dyn History, keys: KeyRange, seam: Id) -> R
         }
     }
     let differs = |(id, object, _): Name| Error::BrokenChain { object: object.to_string(), id };
-    for page in disk.pages(after) {
+    for page in first.map(Ok).into_iter().chain(pages) {
         let page = page?;
         let mut names = page.iter().map(name_of).filter(is_compared);
         if let Some(only_on_disk) = names.find(|name| !copied.remove(name)) {

@@ -81,7 +81,7 @@ impl Sources {
             is_of_one_past: false,
             paths,
         };
-        seams::check(&sources).map(|is_of_one_past| Self { is_of_one_past, ..sources })
+        seams::check(&sources, salvage).map(|is_of_one_past| Self { is_of_one_past, ..sources })
     }
 
     pub fn settings(&self) -> Settings {

@@ -122,6 +122,12 @@ async fn damage_to_a_shared_log_or_a_store_is_named_and_a_salvage_does_without_i
         assert!(restored.report["damage"].to_string().contains(name), "{}", restored.report);
         assert_eq!(restored.report["proven"], true, "{}", restored.report);
         assert!(restored.cut() >= last_paid, "{}", restored.report);
+        let copies = tempfile::tempdir().unwrap();
+        copy_dir(cluster.folder().path(), copies.path());
+        let vouched = restore(&[copies.path().into()], &["--salvage", "--stopped"]).report;
+        assert_eq!([&vouched["whole"], &vouched["proven"]], [true, false], "{vouched}");
+        assert_eq!(vouched["transactions"], restored.report["transactions"], "{vouched}");
+        assert!(vouched["damage"].to_string().contains(name), "{vouched}");
         for harmed in [STORE, "data/log"] {
             drop(fs::remove_dir_all(disk.join(harmed)));
             copy_dir(&copy.path().join(harmed), &disk.join(harmed));

@@ -2,10 +2,13 @@
 
 use std::fs;
 
+use hopwire_backup::Row;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, copy_dir, eventually, hopwire, packed, run};
-use crate::restoring::{assert_refused, digest, restore, start_again};
+use crate::restoring::{
+    assert_refused, crash_with_segments, digest, restore, rewrite_backup, start_again,
+};
 
 /// The copy of an idle controller looks like an earlier copy of a busy one.
 #[tokio::test]
@@ -91,4 +94,30 @@ async fn a_backup_is_not_joined_to_disks_that_went_on_from_before_its_end() {
     }
     cluster.kill_all();
     assert_refused(&disks, &["--from", backup], "account:forgotten".as_ref(), "different pasts");
+}
+
+/// The backup's past has no transaction, and the disks' first ones have left them.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_is_it_if_only_a_lost_archive_would_show_that_their_pasts_differ() {
+    let (cluster, _) = crash_with_segments(true).await;
+    start_again(&cluster).await;
+    let [whole, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    run(cluster.hopwire(["backup", "--patience=90s", "--to"]).arg(whole.path())).expect_code(0);
+    for name in cluster.names() {
+        eventually("the first segment to leave", async || {
+            let mut files = fs::read_dir(cluster.replica_dir(&name, 1)).unwrap().flatten();
+            (!files.any(|it| it.file_name().to_string_lossy().starts_with("segment-0.")))
+                .then_some(())
+        })
+        .await;
+    }
+    cluster.kill_all();
+    rewrite_backup(whole.path(), other.path(), |range, rows: &mut Vec<Row>| {
+        rows.clear();
+        range.complete_through
+    });
+    let folder = cluster.folder().path();
+    fs::remove_dir_all(folder.join("archive")).unwrap();
+    let from = ["--from", other.path().to_str().unwrap()];
+    assert_refused(&[folder.into()], &from, "".as_ref(), "past");
 }

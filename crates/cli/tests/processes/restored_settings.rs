@@ -6,6 +6,7 @@ use std::time::Duration;
 use hopwire_client::Method;
 use hopwire_local::Shape;
 use hopwire_model::Digest;
+use hopwire_server::config::ClusterConfig;
 use serde_json::json;
 
 use crate::audits::audit;
@@ -58,8 +59,8 @@ async fn an_export_names_its_window_and_its_digest_covers_that() {
     audit().expect_code(6).expect_text("is not the one in the kept digest");
 }
 
-#[tokio::test]
-async fn an_outdated_configuration_revives_no_founding_token_and_shortens_no_retention() {
+/// Its founding token is now `new`, and its retention longer. With the configuration from before that.
+async fn edited_cluster() -> (TestCluster, ClusterConfig) {
     let cluster = TestCluster::start_shaped(packed(1)).await;
     cluster.commit("account:acme", "open", json!({"balance": 1})).await;
     let (path, outdated) = (cluster.folder().config_path(), cluster.folder().config().unwrap());
@@ -73,18 +74,51 @@ async fn an_outdated_configuration_revives_no_founding_token_and_shortens_no_ret
         let client = cluster.client_of(&name).with_token("new").unwrap();
         eventually("the new token to work", async || client.tokens().await.ok()).await;
     }
+    (cluster, outdated.unwrap())
+}
+
+/// As in a migration, no node has noted its settings.
+#[tokio::test]
+async fn a_configuration_alone_revives_no_founding_token_whose_successor_was_revoked() {
+    let (cluster, outdated) = edited_cluster().await;
+    let token = |secret: &str, words: &[&str]| {
+        let mut command = cluster.hopwire(["token"]);
+        run(command.args(words).arg("--patience=90s").env("HOPWIRE_TOKEN", secret)).expect_code(0)
+    };
+    let issued = token("new", &["issue", "operator", "other", "--json"]).json();
+    let successor =
+        &Digest::of(b"new").to_string()[..issued["tokens"][0]["id"].as_str().unwrap().len()];
+    token(issued["tokens"][0]["token"].as_str().unwrap(), &["revoke", successor]);
     cluster.kill_all();
-    outdated.unwrap().save(&path).unwrap();
+    outdated.save(&cluster.folder().config_path()).unwrap();
+    for name in cluster.names() {
+        fs::remove_file(cluster.folder().data_dir(&name).join("settings")).unwrap();
+    }
+    let restored = restore(&[cluster.folder().path().into()], &["--nodes", "3"]);
+    let new = cluster.start_another(restored.dir).await;
+    assert_eq!(status_with(&new, &cluster.manifest().token).await, 401);
+}
+
+async fn status_with(cluster: &TestCluster, token: &str) -> u16 {
+    let client = cluster.client.clone().with_token(token).unwrap();
+    eventually("an answer", async || {
+        let reply = client.request(Method::GET, "/v1/tokens", None, String::new()).await;
+        Some(reply.ok()?.status).filter(|&status| status < 429)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn an_outdated_configuration_revives_no_founding_token_and_shortens_no_retention() {
+    let (cluster, outdated) = edited_cluster().await;
+    let edited = cluster.folder().config().unwrap().unwrap();
+    cluster.kill_all();
+    outdated.save(&cluster.folder().config_path()).unwrap();
 
     let restored = restore(&[cluster.folder().path().into()], &["--nodes", "3"]);
     let new = cluster.start_another(restored.dir).await;
     for (token, status) in [(cluster.manifest().token.as_str(), 401), ("new", 200)] {
-        let client = new.client.clone().with_token(token).unwrap();
-        let answered = eventually("an answer", async || {
-            let reply = client.request(Method::GET, "/v1/tokens", None, String::new()).await;
-            Some(reply.ok()?.status).filter(|&status| status < 429)
-        });
-        assert_eq!(answered.await, status, "{token}");
+        assert_eq!(status_with(&new, token).await, status, "{token}");
     }
     assert_eq!(new.folder().config().unwrap().unwrap().receipt_retention, edited.receipt_retention);
 }
