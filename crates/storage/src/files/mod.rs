@@ -7,7 +7,7 @@ pub mod folder;
 mod kept;
 pub mod leftovers;
 pub mod manifest;
-mod remote;
+pub mod remote;
 pub mod stored;
 pub mod table;
 pub mod twins;

@@ -15,9 +15,12 @@ use crate::Storage;
 use crate::files::catalog::Progress;
 use crate::files::copies::{fetch, upload};
 use crate::files::manifest::{Manifest, OnDisk, STAGED};
-use crate::files::stored::Stored;
+use crate::files::remote;
+use crate::files::stored::{Reach, Stored};
 use crate::format::contents::Description;
 use crate::keeper::Source;
+
+const FILES_AT_ONCE: usize = 256;
 
 /// Where the archive has each of a store's files. The default is an empty store's.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -97,7 +100,29 @@ impl FileStore {
         manifest.check_consistency()?;
         self.adopt(manifest, sources)?;
         let repair = self.shared.health().repairs.pop();
-        repair.map_or(Ok(()), |repair| Err(StoreError::Damaged(repair.damage)))
+        repair
+            .map_or_else(|| self.check_archived(), |repair| Err(StoreError::Damaged(repair.damage)))
+    }
+
+    /// Reads the table of contents, which comes last, of each file that stays in the archive.
+    fn check_archived(&self) -> StoreResult<()> {
+        let catalog = &self.catalog;
+        let indexes = catalog.of(FileKind::Index).iter().cloned().map(Ok);
+        let segments = catalog.spans().flat_map(|(numbers, _)| numbers);
+        let mut files = indexes
+            .chain(segments.map(|number| catalog.segment(number, Reach::Archive)))
+            .peekable();
+        while files.peek().is_some() {
+            let some: Vec<_> = files.by_ref().take(FILES_AT_ONCE).collect::<StoreResult<_>>()?;
+            let archived = some.iter().filter(|file| file.local.is_none());
+            let tables = Vec::from_iter(
+                archived.map(|it| (&**it, it.contents_extent().unwrap_or_default())),
+            );
+            for ((file, _), table) in tables.iter().zip(remote::get_all(&tables)) {
+                file.decode_contents(&table?)?;
+            }
+        }
+        Ok(())
     }
 
     fn stage(&self, description: &Description, copy: &Archived) -> StoreResult<Source> {

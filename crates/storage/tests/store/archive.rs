@@ -340,6 +340,13 @@ fn a_store_goes_on_from_an_image_and_fetches_none_of_its_segments() {
     follower.catch_up(&mut replica).unwrap();
     [replica, follower].into_iter().for_each(|replica| replica.restarted().check());
 
+    for name in ["6/segment-0", "1/index"] {
+        let whole = bucket.objects.lock().unwrap().clone();
+        spoil(&bucket, &[name.into()], |_| false);
+        let loaded = Replica::with(options.clone(), 0, 3).store.load_image(&image);
+        assert!(matches!(loaded, Err(StoreError::Unavailable(_))), "{name} was not missed");
+        *bucket.objects.lock().unwrap() = whole;
+    }
     bucket.objects.lock().unwrap().values_mut().for_each(|bytes| bytes[0] ^= 1);
     let loaded = Replica::with(options, 0, 3).store.load_image(&image);
     assert!(matches!(loaded, Err(StoreError::Unavailable(_))));
