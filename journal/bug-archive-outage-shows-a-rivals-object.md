@@ -1,12 +1,22 @@
 # An archive's outage shows when a rival's object changed
 
-**Open.** Found by a tester of the guards. No fix has been tried.
+**Partly fixed.** Found by a tester of the guards.
 
-**How it shows.** With `drop_local_copies` and the archive down, a read at an old cut gets 404 for an unused id, and `archive_unavailable` for another firm's object.
-At or above its last change that gets 404 too, so 35 reads find the time of the change.
+**How it showed.** With `drop_local_copies` and the archive down, a read at an old cut got 404 for an unused id, and `archive_unavailable` for another firm's object.
+At or above its last change that got 404 too, so 35 reads found the time of the change.
 
-**Cause,** from the code. `read::object` and `privacy::is_last_owner`, in `crates/server/src/api`, pass on a failed read before they know whose the object is.
+**Cause.** An entry says whose it is, so a read that fails cannot know that.
 
-**Left to try.** Make a member's answer depend only on the cut: while the archive fails, give 503 in place of every 404 at a cut whose files have left the disk.
+**Fix.** Before a member is told that it has no such object or history, the replica reads from the archive, if any object might have needed it at that cut. So in an outage all such answers become `archive_unavailable`.
+A member's read of the present never needs the archive, even for a destroyed object.
 
-**Test.** Expected to fail, in `lab/cases`: `archive/archive_outage_shows_a_rivals_object`.
+| Passed over | Why |
+|---|---|
+| Answer 404 unless the member owns the object now | That is a wrong answer to a former owner |
+| Go by the last failure that the node saw | The first reads of an outage would still tell |
+
+**Cost.** One more round trip for each 404 at a given cut, and for each history that is not the member's. With dropped history, one small read of the archive too. The protocol has two more queries.
+
+**What is left.** If the archive lacks only some files, a read that needs one still fails where others do not. And a read from the archive takes longer.
+
+**Tests.** `no_read_of_the_living_needs_the_archive_at_a_cut_where_the_probe_does_not`, in `storage`, and `a_failing_archive_fails_a_members_old_read_of_an_unused_id_as_it_would_a_rivals`, in `server`.

@@ -1,11 +1,11 @@
 # Building an index needs the archive
 
-**Open.** Found by a tester of the clients. No fix has been tried.
+**Fixed.** Found by a tester of the clients.
 
-**How it shows.** With `drop_local_copies`, the archive away, and a controller's three replicas restarted together, pages get `index_building` until the archive returns.
+**How it showed.** With `drop_local_copies`, the archive away, and a controller's three replicas restarted together, pages got `index_building` until the archive returned.
 
-**Cause,** from the code. `scan::list`, in `crates/controller`, reads the last entry of each destroyed object, only to discard it. `Follower::build` tries again for ever, and logs nothing.
+**Cause.** `scan::list`, in `crates/controller`, read the last entry of each destroyed object, only to discard it.
 
-**Left to try.** Pass over an id whose tombstone is older than the cut, with no read. Have a build that fails say why.
+**Fix.** It now asks `living_at`, which passes over an id whose tombstone is older than the cut, with no read. That costs nothing.
 
-**Test.** Expected to fail, in `lab/cases`: `indexes/index_needs_the_archive_to_be_built`.
+**Test.** `no_read_of_the_living_needs_the_archive_at_a_cut_where_the_probe_does_not`, in `storage`.

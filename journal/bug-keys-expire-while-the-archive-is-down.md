@@ -17,8 +17,11 @@ It counts no time after such a read has failed, or once none has succeeded for 1
 | Drop no segment before its receipts have expired | A node would keep a day of history, where it now keeps two hours |
 | Go by failed uploads or resends | An idle controller has neither, and a resend may fail at another replica |
 
-**What is left.** The read shows an outage of the archive, and not the loss of one older file in it. Up to 10 s of each outage still count.
+That read shows an outage, and not the loss of one older file. So each replica also remembers the blocks that it could not read for a resend, and the leader tries each of those until it reads, or its receipts have expired.
+A resend is told `archive_unavailable` once all three replicas have failed it, or its time is up. Up to 10 s of each outage still count, which the retention's grace covers.
 
-**Test.** `archive::a_key_does_not_age_while_its_receipt_is_in_an_archive_that_fails`, in the simulator.
+**What is left.** Time counts until a resend meets the lost file, and again from a restart of the leader until the next does.
 
-**Cost.** With `drop_local_copies`, a small read of the archive every 5 s for each controller that has receipts there. Receipts pile up during an outage.
+**Test.** `archive::a_key_does_not_age_while_its_receipt_is_in_an_archive_that_fails`, in the simulator, and `the_probe_of_receipts_fails_while_a_resend_lacks_one_old_file`, in `storage`.
+
+**Cost.** With `drop_local_copies`, a small read of the archive every 5 s for each controller that has receipts there. Receipts pile up during an outage. If such a file is lost for good, they do so until its controller's nodes restart.

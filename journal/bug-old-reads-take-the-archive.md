@@ -1,11 +1,16 @@
 # One firm's old reads take every place at the archive
 
-**Open.** Found by a tester of the guards. No fix has been tried.
+**Partly fixed.** Found by a tester of the guards.
 
-**How it shows.** With `drop_local_copies`, a firm asks each node 500 times a second for a rival's account at old cuts. A third firm's own old reads got `archive_unavailable` in 17 of 40 tries, from a sound archive.
+**How it showed.** With `drop_local_copies`, a firm asked each node 500 times a second for a rival's account at old cuts. A third firm's own old reads got `archive_unavailable` in 17 of 40 tries, from a sound archive.
 
-**Cause,** from the code. `start`, in `crates/storage/src/store/cold.rs`, fails any read once 128 wait, whoever they are for. And an entry is fetched before its owner is checked.
+**Cause.** `start`, in `crates/storage/src/store/cold.rs`, failed any read once 128 waited, whoever they were for. And the archive's threads took them in order of arrival.
 
-**Left to try.** Give callers shares of those places, and turns at the archive's threads. Tell the one that is over its share `overloaded`.
+**Fix.** The replica tells its store whom each read is for. A caller with under 8 places may use 64 more, and callers take turns at the threads.
+We passed over a small fixed share for each, which would fail a lone reader's page of 32 objects.
 
-**Test.** Expected to fail, in `lab/cases`: `archive/old_reads_fail_another_firms`.
+**Cost.** A hash of the caller's name for each read, and a search of up to 192 places for each that needs the archive. Not measured.
+
+**What is left.** Reads at old cuts that programs make all count as one caller's. The flooder's own failures make `hopwire status` say that the archive is failing.
+
+**Test.** `a_caller_that_takes_every_place_at_the_archive_neither_fails_nor_delays_anothers_read`, in `storage`.

@@ -152,6 +152,9 @@ pub trait Archiving {
     /// Each `round` asks the archive anew. May be pending.
     fn probe_receipts(&mut self, round: u64) -> StoreResult<()>;
 
+    /// The same, if reading some object at `cut` might need the archive. No object changes the answer.
+    fn probe_past(&mut self, cut: crate::HistoryId, round: u64) -> StoreResult<()>;
+
     /// Why a file that is due to leave this disk stays: its copy does not read back.
     fn drop_failure(&self) -> Option<String>;
 }

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{decode_prefix, encode};
 use crate::{
-    Archiving, Claim, Damage, Entry, Gathering, HistoryId, KeyRange, LogEntry, LogPosition, Moment,
-    ObjectId, ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, Splitting, Stretch, Time,
-    Upkeep, Version,
+    Archiving, Caller, Claim, Damage, Entry, Gathering, HistoryId, KeyRange, LogEntry, LogPosition,
+    Moment, ObjectId, ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, Splitting, Stretch,
+    Time, Upkeep, Version,
 };
 
 /// A store that has returned an error is not used again, unless a mere read was deferred, or met
@@ -108,6 +108,14 @@ pub trait Archive {
 
     /// The last entry at or below `cut`. May be pending.
     fn entry_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>>;
+
+    /// The same, unless the object was destroyed by then. To tell that needs no old history.
+    fn living_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>> {
+        Ok(self.entry_at(object, cut)?.filter(|entry| entry.version.state.is_some()))
+    }
+
+    /// Says for whom the next reads are, so that callers take turns at the archive.
+    fn read_for(&mut self, _caller: Option<&Caller>) {}
 
     /// Up to `limit` entries that follow `after`, oldest first. May be pending.
     fn entries(&mut self, object: &ObjectId, after: Seq, limit: usize) -> StoreResult<Vec<Entry>>;

@@ -51,6 +51,14 @@ pub enum Query {
     },
     /// A replica answers only if it owns all of the range. A gateway takes any, and asks each owner.
     Scan(KeyRange, Scan),
+    /// As `Object`, but one that was destroyed is not found.
+    Living(ObjectId),
+    /// Finds nothing, but fails if the archive does and some object of this one's controller might need it:
+    /// at the read's cut, or with `is_of_history` at any.
+    Archive {
+        object: ObjectId,
+        is_of_history: bool,
+    },
 }
 
 /// What a page of a scan usually holds, unless a single transaction or object is larger.
@@ -76,7 +84,11 @@ impl Query {
     /// Those that it reads.
     pub fn keys(&self) -> KeyRange {
         match self {
-            Self::Object(object) | Self::History { object, .. } | Self::Receipt { object, .. } => {
+            Self::Object(object)
+            | Self::Living(object)
+            | Self::Archive { object, .. }
+            | Self::History { object, .. }
+            | Self::Receipt { object, .. } => {
                 let key = object.key();
                 KeyRange { first: key, last: key }
             }

@@ -67,7 +67,8 @@ impl<S: Store> Replica<S> {
         }
         let obstacle = match &read.query {
             _ if !self.group.is_ready() => Some(Obstacle::NotReady),
-            Query::Object(object) | Query::History { object, .. } => {
+            Query::Archive { .. } => None,
+            Query::Object(object) | Query::Living(object) | Query::History { object, .. } => {
                 obstacle(&self.state, Subject::Object(object.clone()), read.at)
             }
             Query::Receipt { key, .. } => obstacle(&self.state, Subject::Receipt(*key), read.at),
@@ -78,7 +79,10 @@ impl<S: Store> Replica<S> {
         {
             out.send(read.node, Message::Gateway(read.gateway, word));
         }
-        let obstacle = match obstacle.map_or_else(|| Ok(self.answer(&read, out)), Err) {
+        self.store.read_for(Some(&read.reader.caller));
+        let answered = obstacle.map_or_else(|| Ok(self.answer(&read, out)), Err);
+        self.store.read_for(None);
+        let obstacle = match answered {
             Err(obstacle) => obstacle,
             Ok(Err(StoreError::Pending)) => Obstacle::NotReady,
             Ok(Err(StoreError::Unavailable(why))) => {
@@ -127,6 +131,11 @@ impl<S: Store> Replica<S> {
         let (cut, room, mut is_cut_short) = (read.at, read.reader.room as usize, false);
         let found = match &read.query {
             Query::Object(object) => Found::Object(self.store.entry_at(object, cut)?),
+            Query::Living(object) => Found::Object(self.store.living_at(object, cut)?),
+            Query::Archive { is_of_history, .. } => {
+                let from = if *is_of_history { HistoryId::default() } else { cut };
+                self.store.probe_past(from, read.serial).map(|()| Found::Object(None))?
+            }
             Query::History { object, after, limit } => {
                 let fetch = |after, count| self.store.entries(object, after, count);
                 let entries;

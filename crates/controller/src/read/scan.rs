@@ -122,7 +122,7 @@ pub fn list(
     let (mut living, mut bytes) = (Vec::<(ObjectId, Entry)>::new(), 0);
     let mut pending = 0;
     for id in ids {
-        let entry = match archive.entry_at(&id, cut) {
+        let entry = match archive.living_at(&id, cut) {
             // Those after it are asked for too, so that the store reads many at once.
             Err(StoreError::Pending) if pending < COLD_READS_AT_ONCE => {
                 pending += 1;

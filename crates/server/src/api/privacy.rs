@@ -66,6 +66,18 @@ pub fn not_found(object: &ObjectId) -> Problem {
     Code::NotFound.because("you have no such object").about(object)
 }
 
+/// A failing archive fails the read of another's object before its owner is known. So it must fail
+/// that of an unused id too. No read of the present needs the archive.
+pub async fn not_found_at(reading: &Reading, object: &ObjectId, at: Option<HistoryId>) -> Problem {
+    let query = Query::Archive { object: object.clone(), is_of_history: false };
+    if at.is_some()
+        && let Err(problem) = reading.peek(query, at).await
+    {
+        return problem;
+    }
+    not_found(object)
+}
+
 /// The next entries that a member may see: none, unless it is the last owner at `at`, where they end,
 /// or else at `latest`. It gives that cut too, at which to ask for more.
 pub async fn own_history(
@@ -81,6 +93,10 @@ pub async fn own_history(
         false => (at, was_owner),
     };
     if !is_owner {
+        // See `not_found_at`.
+        reading
+            .peek(Query::Archive { object: object.clone(), is_of_history: true }, Some(at))
+            .await?;
         return Ok((at, Vec::new()));
     }
     let (api, member) = (reading.api.clone(), reading.caller.clone());

@@ -124,18 +124,20 @@ pub async fn object(
     InQuery(At { at }): InQuery<At>,
 ) -> Reply {
     let object = input::object_id(&id)?;
-    let query = Query::Object(object.clone());
-    let (at, found) = reading.peek(query.clone(), reading.cut(at.as_deref()).await?).await?;
+    let (is_member, given) =
+        (reading.caller.role == Role::Member, reading.cut(at.as_deref()).await?);
+    let query = if is_member { Query::Living } else { Query::Object }(object.clone());
+    let (at, found) = reading.peek(query.clone(), given).await?;
     let lacking = if let Found::TooLarge { bytes, .. } = found { Some(bytes) } else { None };
     let mut entry = match first_entry(found) {
         Some(entry) if entry.version.state.is_some() => entry,
-        _ if reading.caller.role == Role::Member => return Err(privacy::not_found(&object)),
+        _ if is_member => return Err(privacy::not_found_at(&reading, &object, given).await),
         Some(_) => return Err(Code::NotFound.because("it has been destroyed").about(object)),
         None => return Err(Code::NotFound.because("it has not been created").about(object)),
     };
     let (catalog, _) = catalog_for(&reading, &object, vec![entry.clone()]).await?;
     if !privacy::may_see(&reading.caller, &catalog, &object, &entry) {
-        return Err(privacy::not_found(&object));
+        return Err(privacy::not_found_at(&reading, &object, given).await);
     }
     if let Some(bytes) = lacking {
         reading.make_room_for(bytes as usize).await?;

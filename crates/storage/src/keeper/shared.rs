@@ -23,7 +23,7 @@ pub struct Shared {
     /// What the store's heads take, for the budget.
     pub heads_bytes: AtomicUsize,
     /// How many of its reads wait for the archive.
-    pub fetching: AtomicUsize,
+    pub fetching: Mutex<Vec<Option<crate::node::jobs::Asker>>>,
     /// It has put something off, for lack of room or because the archive failed.
     pub wants_tick: AtomicBool,
     /// Why the last check before a drop failed.
@@ -57,7 +57,7 @@ impl Shared {
         Arc::new(Self {
             folder: keeper.folder.clone(),
             heads_bytes: AtomicUsize::new(0),
-            fetching: AtomicUsize::new(0),
+            fetching: Mutex::default(),
             wants_tick: AtomicBool::new(false),
             drop_failure: Mutex::default(),
             wake,

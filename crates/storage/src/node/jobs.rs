@@ -22,6 +22,9 @@ impl Job {
     }
 }
 
+/// A hash of the caller for whom a read is made, or zero.
+pub type Asker = u64;
+
 #[derive(Default)]
 pub struct Jobs([Queue; 2]);
 
@@ -35,35 +38,49 @@ struct Queue {
 struct Waiting {
     /// The urgent ones first.
     jobs: VecDeque<Job>,
-    urgent: usize,
+    /// The round and the asker of each of those. An asker has one job in each round.
+    urgent: VecDeque<(u64, Asker)>,
     is_closed: bool,
 }
 
 impl Waiting {
     fn take(&mut self, place: usize) -> Option<Job> {
-        self.urgent -= usize::from(place < self.urgent);
+        self.urgent.remove(place);
         self.jobs.remove(place)
+    }
+
+    /// Returns where the asker's next job goes.
+    fn book(&mut self, asker: Asker) -> usize {
+        let next = self.urgent.iter().rfind(|it| it.1 == asker).map(|it| it.0 + 1);
+        let round = next.or(self.urgent.front().map(|it| it.0 + 1)).unwrap_or(0);
+        let place = self.urgent.partition_point(|it| it.0 <= round);
+        self.urgent.insert(place, (round, asker));
+        place
     }
 }
 
 impl Jobs {
     pub fn add(&self, pool: Pool, work: impl FnOnce() + Send + 'static) {
-        self.insert(pool, Job(Box::new(work)), false);
+        self.insert(pool, Job(Box::new(work)), None);
     }
 
     /// For writing blocks and checkpoints, which memory and the log's length wait for. In the
     /// archive's pool, for reads, which must not wait behind a backlog of uploads.
     pub fn add_urgent(&self, pool: Pool, work: impl FnOnce() + Send + 'static) {
-        self.insert(pool, Job(Box::new(work)), true);
+        self.add_for(0, pool, work);
     }
 
-    fn insert(&self, pool: Pool, job: Job, is_urgent: bool) {
+    /// An urgent job. Askers take turns.
+    pub fn add_for(&self, asker: Asker, pool: Pool, work: impl FnOnce() + Send + 'static) {
+        self.insert(pool, Job(Box::new(work)), Some(asker));
+    }
+
+    fn insert(&self, pool: Pool, job: Job, asker: Option<Asker>) {
         let queue = &self.0[pool as usize];
         let mut waiting = lock(&queue.waiting);
         if !waiting.is_closed {
-            let place = if is_urgent { waiting.urgent } else { waiting.jobs.len() };
+            let place = asker.map(|it| waiting.book(it)).unwrap_or(waiting.jobs.len());
             waiting.jobs.insert(place, job);
-            waiting.urgent += usize::from(is_urgent);
             drop(waiting);
             queue.has_changed.notify_one();
         }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use hopwire_model::{Archived, Archiving, FileId, FileKind, StoreError, StoreResult};
+use hopwire_model::{
+    Archived, Archiving, FileId, FileKind, HistoryId, StoreError, StoreResult, Time,
+};
 
 use super::FileStore;
 use super::cold::Query;
@@ -43,21 +45,51 @@ impl Archiving for FileStore {
     }
 
     fn probe_receipts(&mut self, round: u64) -> StoreResult<()> {
-        let Self { catalog, expired_before, .. } = &*self;
-        let in_time = catalog.spans().filter(|(_, span)| span.highest.time >= *expired_before);
-        let has_left =
-            |&it: &u32| catalog.get(FileId::segment(it)).is_none_or(|it| it.local.is_none());
-        let newest = in_time.filter_map(|(numbers, _)| numbers.max()).filter(has_left).max();
-        let Some(number) = newest else { return Ok(()) };
-        self.cold(Query::Probe(round), false, move |past| {
-            let segment = past.catalog.segment(number, past.reach)?;
-            segment.check_within(past.reach)?;
-            segment.read_contents().map(drop)
-        })
+        // One lost file fails no other, so each block that a resend could not read is tried itself.
+        while let Some((&address, &(key, time))) = self.unread_receipts.first_key_value() {
+            if time >= self.expired_before {
+                let read = move |past: &Past| past.record(key, address).map(drop);
+                self.cold(Query::ProbeRecord(round, address), false, read)?;
+            }
+            self.unread_receipts.remove(&address);
+        }
+        let newest = self.newest_dropped(self.expired_before);
+        newest.map_or(Ok(()), |(number, _)| self.probe(Query::Probe(round), number))
+    }
+
+    fn probe_past(&mut self, cut: HistoryId, round: u64) -> StoreResult<()> {
+        let Some((number, highest)) = self.newest_dropped(Time(0)) else { return Ok(()) };
+        // Above both, the last closed index has every head that the later segments lack.
+        let closed = self.catalog.of(FileKind::Index).last().map(|it| it.description.span.highest);
+        if Some(cut) > closed && cut > highest {
+            Ok(())
+        } else {
+            self.probe(Query::ProbePast(round), number)
+        }
     }
 
     fn drop_failure(&self) -> Option<String> {
         lock(&self.shared.drop_failure).clone()
+    }
+}
+
+impl FileStore {
+    /// The last segment that reaches `time` and has left this disk, and how far its history goes.
+    fn newest_dropped(&self, time: Time) -> Option<(u32, HistoryId)> {
+        let in_time = self.catalog.spans().filter(|(_, span)| span.highest.time >= time);
+        let has_left =
+            |it| self.catalog.get(FileId::segment(it)).is_none_or(|it| it.local.is_none());
+        let lasts = in_time.filter_map(|(numbers, span)| Some((numbers.max()?, span.highest)));
+        lasts.filter(|&(number, _)| has_left(number)).max()
+    }
+
+    /// Reads a segment's table of contents, past the cache.
+    fn probe(&self, query: Query, number: u32) -> StoreResult<()> {
+        self.cold(query, false, move |past| {
+            let segment = past.catalog.segment(number, past.reach)?;
+            segment.check_within(past.reach)?;
+            segment.read_contents().map(drop)
+        })
     }
 }
 

@@ -21,7 +21,7 @@ use crate::format::index::Tombstone;
 use crate::format::row::Address;
 use crate::keeper::shared::Shared;
 use crate::node::budget::{Budget, Charge, Use};
-use crate::node::jobs::Pool;
+use crate::node::jobs::{Asker, Pool};
 use crate::node::lock;
 
 const KEPT_FOR: Duration = Duration::from_secs(5);
@@ -35,6 +35,9 @@ const ANSWER_BYTES: usize = 512;
 const RUNNING_MAX: usize = 256;
 /// So many of those may wait for the archive. If it hangs, reads of this disk still find room.
 const FETCHING_MAX: usize = RUNNING_MAX / 2;
+/// Once those are taken, there are these more, for callers that have fewer than [`PLACES_OWED`].
+const SPARE_PLACES: usize = RUNNING_MAX / 4;
+const PLACES_OWED: usize = 8;
 
 /// Each names something whose answer can never change.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,8 +63,10 @@ pub enum Query {
     Copy(Piece),
     Upload(String),
     Verify(String),
-    /// Whether the archive answered in this round.
+    /// These three ask whether the archive answered in this round.
     Probe(u64),
+    ProbeRecord(u64, Address),
+    ProbePast(u64),
 }
 
 pub trait Answer: Any + Clone + Send {
@@ -136,7 +141,7 @@ impl Answers {
 
 /// Begins a query of which [`Answers::get`] knew nothing.
 pub fn ask<T: Answer>(
-    query: Query,
+    (query, asker): (Query, Asker),
     past: Past,
     (shared, answers): (&Arc<Shared>, &Arc<Mutex<Answers>>),
     read: impl Fn(&Past) -> StoreResult<T> + Send + 'static,
@@ -152,7 +157,7 @@ pub fn ask<T: Answer>(
     start(
         past,
         shared.clone(),
-        Fetching { limit: FETCHING_MAX, is_awaited },
+        Fetching { limit: FETCHING_MAX, asker: is_awaited.then_some(asker) },
         read,
         move |answer| lock(&answers).keep(query, answer),
     );
@@ -162,10 +167,27 @@ pub fn ask<T: Answer>(
 /// How a read joins the archive's pool.
 #[derive(Clone, Copy)]
 pub struct Fetching {
-    /// It fails if so many of the store's reads are there already.
+    /// It fails if so many of the store's reads are there already, unless its caller has few of them.
     pub limit: usize,
-    /// A client waits for it, so it goes before uploads and their checks.
-    pub is_awaited: bool,
+    /// The client that waits for it. It then goes before uploads and their checks.
+    pub asker: Option<Asker>,
+}
+
+impl Fetching {
+    fn enter(self, shared: &Shared) -> bool {
+        let mut places = lock(&shared.fetching);
+        let is_owed = || places.iter().filter(|&&it| it == self.asker).count() < PLACES_OWED;
+        let fits =
+            places.len() < self.limit || (places.len() < FETCHING_MAX + SPARE_PLACES && is_owed());
+        places.extend(fits.then_some(self.asker));
+        fits
+    }
+
+    fn leave(self, shared: &Shared) {
+        let mut places = lock(&shared.fetching);
+        let own = places.iter().position(|&it| it == self.asker);
+        places.swap_remove(own.expect("it has entered"));
+    }
 }
 
 /// A read is tried on this disk first. If it needs the archive, it starts again in that pool.
@@ -184,8 +206,7 @@ pub fn start<T>(
             return;
         }
         let answer = match shared.reporting(read(&past)) {
-            Err(StoreError::Pending) if shared.fetching.load(Relaxed) < fetching.limit => {
-                shared.fetching.fetch_add(1, Relaxed);
+            Err(StoreError::Pending) if fetching.enter(&shared) => {
                 return start(
                     Past { reach: Reach::Archive, ..past },
                     shared,
@@ -199,14 +220,16 @@ pub fn start<T>(
             }
             answer => answer,
         };
-        shared.fetching.fetch_sub(usize::from(past.reach == Reach::Archive), Relaxed);
+        if past.reach == Reach::Archive {
+            fetching.leave(&shared);
+        }
         deliver(answer);
         shared.wake();
     };
-    match reach {
-        Reach::Disk => node.jobs.add(Pool::Disk, job),
-        Reach::Archive if fetching.is_awaited => node.jobs.add_urgent(Pool::Archive, job),
-        Reach::Archive => node.jobs.add(Pool::Archive, job),
+    match (reach, fetching.asker) {
+        (Reach::Disk, _) => node.jobs.add(Pool::Disk, job),
+        (Reach::Archive, Some(asker)) => node.jobs.add_for(asker, Pool::Archive, job),
+        (Reach::Archive, None) => node.jobs.add(Pool::Archive, job),
     }
 }
 

@@ -5,10 +5,11 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use hopwire_model::{
-    Archive, Claim, EncodedRecord, Entry, FileId, FileKind, Gathering, HistoryId, KeyRange, Moment,
-    ObjectId, ReceiptKey, Record, RequestKey, Seq, SharedHeads, StoreError, StoreResult, Stretch,
-    Time, Upkeep, Version, decode_stored,
+    Archive, Caller, Claim, EncodedRecord, Entry, FileId, FileKind, Gathering, HistoryId, KeyRange,
+    Moment, ObjectId, ReceiptKey, Record, RequestKey, Seq, SharedHeads, StoreError, StoreResult,
+    Stretch, Time, Upkeep, Version, decode_stored,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::FileStore;
 use super::cold::{self, Answer, Query};
@@ -162,7 +163,12 @@ impl FileStore {
     ) -> StoreResult<T> {
         let known = lock(&self.answers).get(&query);
         known.unwrap_or_else(|| {
-            cold::ask(query, self.past(needs_tail), (&self.shared, &self.answers), read)
+            cold::ask(
+                (query, self.asker),
+                self.past(needs_tail),
+                (&self.shared, &self.answers),
+                read,
+            )
         })
     }
 
@@ -314,6 +320,18 @@ impl Archive for FileStore {
         }
     }
 
+    fn living_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>> {
+        match self.find(object)? {
+            Found::Destroyed(it) if it.millisecond < cut.time.millisecond() => Ok(None),
+            Found::Unborn if self.catalog.progress.forgotten_through < Some(cut.time) => Ok(None),
+            _ => Ok(self.entry_at(object, cut)?.filter(|entry| entry.version.state.is_some())),
+        }
+    }
+
+    fn read_for(&mut self, caller: Option<&Caller>) {
+        self.asker = caller.map_or(0, |it| xxh3_64(it.name.as_bytes()));
+    }
+
     fn entries(&mut self, object: &ObjectId, after: Seq, limit: usize) -> StoreResult<Vec<Entry>> {
         let found = self.find_history(object)?;
         let Seq(length) = match found {
@@ -384,11 +402,17 @@ impl Archive for FileStore {
     }
 
     fn receipt(&mut self, key: ReceiptKey) -> StoreResult<Option<(HistoryId, Record)>> {
-        let Some(Receipt { address, .. }) = self.find_receipt(key)? else { return Ok(None) };
+        let Some(Receipt { address, time }) = self.find_receipt(key)? else { return Ok(None) };
         let in_memory = self.with_block(address, |block| past::record_in(block, key));
         let read =
             || self.cold(Query::Record(key, address), false, move |past| past.record(key, address));
-        in_memory.unwrap_or_else(read).map(Some)
+        let found = in_memory.unwrap_or_else(read);
+        // An undated send's receipt never expires.
+        if matches!(found, Err(StoreError::Unavailable(_))) && time < Time::MAX {
+            let unread = self.unread_receipts.entry(address).or_insert((key, time));
+            unread.1 = unread.1.max(time);
+        }
+        found.map(Some)
     }
 
     fn record_encoded(
@@ -422,7 +446,8 @@ impl Archive for FileStore {
             Ok(()) => {
                 let read = move |past: &Past| past.stretch(gathering.clone());
                 let deliver = move |stretch| *lock(&answer) = Some(stretch);
-                let fetching = cold::Fetching { limit: SCANS_FETCHING_MAX, is_awaited: true };
+                let fetching =
+                    cold::Fetching { limit: SCANS_FETCHING_MAX, asker: Some(self.asker) };
                 cold::start(self.past(true), self.shared.clone(), fetching, read, deliver);
             }
             Err(error) => *lock(&answer) = Some(Err(error)),

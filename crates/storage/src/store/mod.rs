@@ -25,8 +25,8 @@ use bytes::Bytes;
 use hopwire_model::encoding::encode;
 use hopwire_model::{
     Birth, Checkpoint, Checkpoints, Chunk, Damage, FileKind, Health, LogEntry, LogPosition, Piece,
-    Repair, Repairs, ReplicaId, SharedHeads, Split, Splitting, StoreError, StoreResult, Stretch,
-    Time, Upkeep,
+    ReceiptKey, Repair, Repairs, ReplicaId, SharedHeads, Split, Splitting, StoreError, StoreResult,
+    Stretch, Time, Upkeep,
 };
 use hopwire_slots::Published;
 
@@ -43,6 +43,7 @@ use crate::format::row::Address;
 use crate::keeper::shared::Shared;
 use crate::keeper::{Source, Task};
 use crate::node::budget::{Charge, Use};
+use crate::node::jobs::Asker;
 use crate::node::options::Options;
 
 /// One turn gives up no more heads than this, which takes about a millisecond.
@@ -67,6 +68,10 @@ pub struct FileStore {
     answers: Arc<Mutex<Answers>>,
     stretches: BTreeMap<u64, Arc<Mutex<Option<StoreResult<Stretch>>>>>,
     last_ticket: u64,
+    /// For whom cold reads are begun just now.
+    asker: Asker,
+    /// The blocks that the archive has failed a resend for, each with a key in it, and when its receipts date from.
+    unread_receipts: BTreeMap<Address, (ReceiptKey, Time)>,
     exports: BTreeMap<ReplicaId, Export>,
     import: Option<Import>,
     /// While heads are being read into memory: the last key so far.
@@ -95,6 +100,8 @@ impl FileStore {
             answers,
             stretches: BTreeMap::new(),
             last_ticket: 0,
+            asker: 0,
+            unread_receipts: BTreeMap::new(),
             exports: BTreeMap::new(),
             import: None,
             warmed_through: None,

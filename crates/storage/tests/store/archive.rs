@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use hopwire_model::*;
-use hopwire_storage::{Image, Options, Pool};
+use hopwire_storage::{FileStore, Image, Options, Pool};
 
 use crate::reference::*;
 use crate::replica::*;
@@ -350,4 +350,68 @@ fn a_store_goes_on_from_an_image_and_fetches_none_of_its_segments() {
     bucket.objects.lock().unwrap().values_mut().for_each(|bytes| bytes[0] ^= 1);
     let loaded = Replica::with(options, 0, 3).store.load_image(&image);
     assert!(matches!(loaded, Err(StoreError::Unavailable(_))));
+}
+
+#[test]
+fn the_probe_of_receipts_fails_while_a_resend_lacks_one_old_file() {
+    let bucket = Arc::<MemoryBucket>::default();
+    let mut replica = Replica::with(bucket.options(), 0, 0);
+    for number in 0..6 {
+        add_record(&mut replica.store, number, 16 * number).unwrap();
+        seal(&mut replica.store).unwrap();
+        age(&mut replica, 1, 0);
+    }
+    let (mut replica, whole) = (replica.restarted(), bucket.objects.lock().unwrap().clone());
+    spoil(&bucket, &["segment-0.".into()], |_| false);
+    let resend = |store: &mut FileStore| store.receipt(key(0));
+    assert!(matches!(replica.wait(resend), Err(StoreError::Unavailable(_))));
+    for round in 0..2 {
+        assert!(replica.wait(|store| store.probe_receipts(round)).is_err());
+    }
+    *bucket.objects.lock().unwrap() = whole;
+    replica.wait(|store| store.probe_receipts(2)).unwrap();
+    assert!(replica.wait(resend).unwrap().is_some());
+}
+
+#[test]
+fn no_read_of_the_living_needs_the_archive_at_a_cut_where_the_probe_does_not() {
+    let bucket = Arc::<MemoryBucket>::default();
+    let mut replica = aged(6, 300, bucket.options()).restarted();
+    *bucket.is_down.lock().unwrap() = true;
+    let (histories, mut failures) = (replica.reference.histories.clone(), 0);
+    for tick in (0..=20_000).step_by(500) {
+        let cut = id_at(tick);
+        let is_needed = replica.wait(|store| store.probe_past(cut, tick)).is_err();
+        assert!(!is_needed || tick < 20_000, "the present needs the archive");
+        for (object, history) in &histories {
+            let last = history.iter().rfind(|entry| entry.history_id <= cut);
+            match replica.wait(|store| store.living_at(object, cut)) {
+                Ok(found) => {
+                    assert_eq!(found.as_ref(), last.filter(|it| !it.version.is_destroyed()))
+                }
+                Err(_) if is_needed => failures += 1,
+                Err(error) => panic!("{object} at {tick}: {error}"),
+            }
+        }
+    }
+    assert!(failures > 0);
+}
+
+#[test]
+fn a_caller_that_takes_every_place_at_the_archive_neither_fails_nor_delays_anothers_read() {
+    let mut replica = aged(6, 150, Arc::<MemoryBucket>::default().options()).restarted();
+    replica.settle().unwrap();
+    let Replica { store, storage, .. } = &mut replica;
+    let jobs =
+        |pool| std::iter::repeat_n(pool, usize::MAX).map_while(|it| storage.take_job(it, |_| 0));
+    let mut read = |name: &str, limit| {
+        store.read_for(Some(&Caller { role: Role::Member, name: name.into() }));
+        let answer = store.entries(&object(0), Seq(0), limit);
+        jobs(Pool::Disk).for_each(|job| job.run());
+        answer
+    };
+    (2..500).for_each(|limit| assert!(read("heavy", limit).is_err()));
+    assert!(read("light", 1).is_err());
+    jobs(Pool::Archive).take(3).for_each(|job| job.run());
+    assert_eq!(read("light", 1).unwrap().len(), 1);
 }

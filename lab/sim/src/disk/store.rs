@@ -202,6 +202,17 @@ impl Archive for CheckedStore {
         })
     }
 
+    fn living_at(&mut self, object: &ObjectId, cut: HistoryId) -> StoreResult<Option<Entry>> {
+        self.check(self.real().living_at(object, cut), |chronicle, it| {
+            let last = chronicle.history(object, it.length).rfind(|entry| entry.history_id <= cut);
+            last.filter(|entry| entry.version.state.is_some()).cloned()
+        })
+    }
+
+    fn read_for(&mut self, caller: Option<&hopwire_model::Caller>) {
+        self.real().read_for(caller);
+    }
+
     fn entries(&mut self, object: &ObjectId, after: Seq, limit: usize) -> StoreResult<Vec<Entry>> {
         self.check(self.real().entries(object, after, limit), |chronicle, it| {
             chronicle
@@ -445,6 +456,10 @@ impl Archiving for CheckedStore {
 
     fn probe_receipts(&mut self, round: u64) -> StoreResult<()> {
         self.real().probe_receipts(round)
+    }
+
+    fn probe_past(&mut self, cut: HistoryId, round: u64) -> StoreResult<()> {
+        self.real().probe_past(cut, round)
     }
 
     fn drop_failure(&self) -> Option<String> {

@@ -152,7 +152,8 @@ pub fn succeed(asked: Asked) -> Answer {
             Answer::Settled { receipt: receipt(call_of(caller("member")), ""), route: Vec::new() }
         }
         Asked::Read { query, reader, .. } => found(match query {
-            Query::Object(_) => Found::Object(Some(entry(1, "member"))),
+            Query::Archive { .. } => Found::Object(None),
+            Query::Object(_) | Query::Living(_) => Found::Object(Some(entry(1, "member"))),
             Query::History { .. } => Found::History(vec![entry(1, "member")]),
             Query::Receipt { .. } => Found::Receipt(Some(receipt(call_of(reader.caller), ""))),
             Query::Scan(keys, Scan::Kind { .. }) => {
@@ -243,6 +244,28 @@ async fn no_room_is_made_for_anothers_object_since_that_would_tell_of_it() {
     assert_eq!(node.serve("member", "GET /v1/objects/letter:a", too_large).await.status(), 404);
     let history = node.serve("member", "GET /v1/objects/letter:a/history", too_large).await;
     assert_eq!(history.status(), 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failing_archive_fails_a_members_old_read_of_an_unused_id_as_it_would_a_rivals() {
+    for readable in [None, Some(entry(1, "other"))] {
+        let without_archive = |asked| match asked {
+            Asked::Read { query: Query::Archive { .. }, .. } => {
+                Answer::Failed(Failure::ArchiveUnavailable(hopwire_model::ControllerId(0)))
+            }
+            Asked::Read { .. } => found(Found::Object(readable.clone())),
+            other => succeed(other),
+        };
+        let old = format!("?at={}", HistoryId::default());
+        for (rest, status) in [("", 404), (&*old, 503), ("/history", 503)] {
+            let line = format!("GET /v1/objects/letter:a{rest}");
+            assert_eq!(
+                Node::new().serve("member", &line, without_archive).await.status(),
+                status,
+                "{line}"
+            );
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
