@@ -1,10 +1,10 @@
 //! A base is a restore's pass over a backup, stopped at one cut and kept in an archive.
 //!
 //! ```text
-//! CLUSTER_ID/prepared-FORMAT/series             which series of bases is in use
-//! CLUSTER_ID/prepared-FORMAT/latest-SERIES      the hash and the length of its latest base
-//! CLUSTER_ID/prepared-FORMAT/base-HASH          a base, which names the one before it
-//! CLUSTER_ID/prepared-FORMAT/controller-N/...   the stores' files, which later bases share
+//! CLUSTER_ID.prepared-FORMAT/series             which series of bases is in use
+//! CLUSTER_ID.prepared-FORMAT/latest-SERIES      the hash and the length of its latest base
+//! CLUSTER_ID.prepared-FORMAT/base-HASH          a base, which names the one before it
+//! CLUSTER_ID.prepared-FORMAT/controller-N/...   the stores' files, which later bases share
 //! ```
 //!
 //! Only the first two are ever replaced, and only once all that they name has been read back. A run
@@ -127,10 +127,10 @@ impl Prepared {
 
 impl Bases {
     pub fn open(cut: &Cut, url: &ArchiveUrl) -> Result<Self> {
-        let cluster = backup_of(cut).identity().cluster;
-        let id = hopwire_server::config::ClusterId(cluster.0);
-        let archive = ObjectArchive::open(url, Path::new("."), id).map_err(failed)?;
-        let folder = format!("/{cluster}/prepared-{FORMAT}");
+        // Not within the nodes' folder, which a run would then make while the archive is unmounted.
+        let name = format!("{}.prepared-{FORMAT}", backup_of(cut).identity().cluster);
+        let archive = ObjectArchive::open(url, Path::new("."), &name).map_err(failed)?;
+        let folder = format!("/{name}");
         Ok(Self { bucket: Arc::new(archive.patient()), folder, url: url.to_string() })
     }
 

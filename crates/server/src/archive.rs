@@ -23,7 +23,7 @@ use object_store::{
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
-use crate::config::{ArchiveUrl, ClusterId};
+use crate::config::ArchiveUrl;
 use crate::downloads::{self, Downloads};
 use crate::tls;
 
@@ -84,16 +84,16 @@ impl Breaker {
 
 impl ObjectArchive {
     /// It makes no request, so a node starts while its archive is down. A relative folder is within
-    /// `base`.
-    pub fn open(url: &ArchiveUrl, base: &Path, cluster: ClusterId) -> io::Result<Self> {
+    /// `base`. `name` is that of the part to use, which for a node is its cluster's id.
+    pub fn open(url: &ArchiveUrl, base: &Path, name: impl ToString) -> io::Result<Self> {
         match url {
             ArchiveUrl::S3 { bucket, prefix } => {
-                Self::over(open_s3(bucket)?, Key::from(&**prefix).join(cluster.to_string()))
+                Self::over(open_s3(bucket)?, Key::from(&**prefix).join(name.to_string()))
             }
             ArchiveUrl::Folder(folder) => {
                 // A key cannot hold `..`. The folder itself may not be there just now.
                 let base = Path::new(".").join(base).canonicalize()?;
-                let folder = base.join(folder).join(cluster.to_string());
+                let folder = base.join(folder).join(name.to_string());
                 let prefix = Key::from_absolute_path(&folder).map_err(io::Error::other)?;
                 let mut archive = Self::over(Box::new(LocalFileSystem::new()), prefix)?;
                 archive.folder = Some(folder);
@@ -102,7 +102,7 @@ impl ObjectArchive {
         }
     }
 
-    /// Makes the cluster's folder, if the archive is one. No node may: it cannot tell a new archive from
+    /// Makes the folder, if the archive is one. No node may: it cannot tell a new archive from
     /// one that is unmounted, and would drop history for copies that the mount then hides.
     pub fn create(&self) -> io::Result<()> {
         self.folder.iter().try_for_each(|folder| OsFileSystem.create_dir(folder))
@@ -132,7 +132,7 @@ impl ObjectArchive {
         self
     }
 
-    /// A name that begins with a slash has a cluster's id of its own. That is how a restored cluster
+    /// A name that begins with a slash says itself in which part it is. That is how a restored cluster
     /// reads the history that was prepared from the old one's backup.
     fn key(&self, name: &str) -> Key {
         let mut prefix = Vec::from_iter(self.prefix.parts());
@@ -264,6 +264,7 @@ mod tests {
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;
+    use crate::config::ClusterId;
 
     fn in_folder(base: &Path) -> ObjectArchive {
         let roundabout = base.join("..").join(base.file_name().unwrap());

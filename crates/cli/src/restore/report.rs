@@ -139,7 +139,7 @@ Others may have left no trace, so members must send again all that is above the 
         }
         warnings.extend(self.restored.prepared_through.map(|id| {
             format!(
-                "history up to {} stays in the old cluster's folder of the archive, and was not read; never delete that folder, and keep the backup until `hopwire audit` has passed",
+                "history up to {} stays in the old cluster's prepared folder of the archive, and was not read; never delete that folder, and keep the backup until `hopwire audit` has passed",
                 time_of(id)
             )
         }));

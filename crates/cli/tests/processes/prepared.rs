@@ -151,6 +151,15 @@ async fn a_transaction_above_the_cut_that_read_a_past_version_in_the_base_is_kep
 }
 
 #[tokio::test]
+async fn a_run_does_not_make_the_nodes_folder_of_the_archive() {
+    let ((cluster, _), places) = (start().await, Places::new());
+    places.back_up(&cluster);
+    places.prepare(&[]).expect_code(0);
+    let id = cluster.folder().config().unwrap().unwrap().cluster_id;
+    assert!(!Path::new(&places.archive).join(id.to_string()).exists());
+}
+
+#[tokio::test]
 async fn a_base_that_is_missing_damaged_or_of_another_past_is_refused() {
     let ((cluster, acme), mut places) = (start().await, Places::new());
     pay(&acme, "first").await;
