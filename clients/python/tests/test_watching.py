@@ -92,3 +92,15 @@ def test_a_stream_has_what_is_sent_before_it_is_first_read(is_blocking: bool) ->
                 return (await anext(events)).history_id
 
     assert asyncio.run(first_place()) == "0a"
+
+
+def test_a_stream_can_be_made_before_there_is_a_loop() -> None:
+    client = AsyncClient("http://127.0.0.1:1", "t", patience=0)
+    events = client.watch("a")
+
+    async def read() -> None:
+        async with client:
+            await anext(events)
+
+    with pytest.raises(Aborted, match="unreachable"):
+        asyncio.run(read())

@@ -21,7 +21,7 @@ from ._cluster import Cluster, Options
 from ._errors import HopwireError, Rejected
 from ._http import Request, header_text, path
 from ._values import encode
-from ._watch import watch
+from ._watch import Opening, watch
 
 _PAGE = 1000
 _COMMITTED = ("outcome", "history_id", "result", "hops", "attempts")
@@ -61,7 +61,7 @@ class AsyncClient:
     ) -> None:
         self._cluster = Cluster(urls, token, options)
         #: The places of new streams, while they are asked for. Later sends must come after those.
-        self._openings: set[asyncio.Task[str]] = set()
+        self._openings: set[Opening] = set()
 
     async def send(
         self,
@@ -222,15 +222,20 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
-    def _open_now(self) -> asyncio.Task[str]:
-        opening = asyncio.create_task(self.now())
+    def _open_now(self) -> Opening:
+        async def ask() -> str:
+            try:
+                return await self.now()
+            finally:
+                self._openings.discard(opening)
+
+        opening = Opening(ask)
         self._openings.add(opening)
-        opening.add_done_callback(self._openings.discard)
         return opening
 
     async def _await_openings(self) -> None:
         if self._openings:
-            await asyncio.wait(self._openings)
+            await asyncio.wait([opening.place() for opening in self._openings])
 
     async def _fetch(
         self, path: str, *members: str, object: str | None = None, key: str | None = None

@@ -2,7 +2,9 @@
 
 import asyncio
 import json
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable, Coroutine
+from contextlib import suppress
+from typing import Any
 
 from ._answers import Change, Cut, Event, build
 from ._cluster import Cluster
@@ -12,12 +14,26 @@ from ._http import Request, failure_of, path
 _EVENTS_READ_AHEAD = 64
 
 
+class Opening:
+    """Where a new stream starts. That is asked for at once, or else as soon as there is a loop."""
+
+    def __init__(self, ask: Callable[[], Coroutine[Any, Any, str]]) -> None:
+        self._ask = ask
+        self._task: asyncio.Task[str] | None = None
+        with suppress(RuntimeError):
+            self.place()
+
+    def place(self) -> asyncio.Task[str]:
+        self._task = self._task or asyncio.get_running_loop().create_task(self._ask())
+        return self._task
+
+
 async def watch(
-    cluster: Cluster, kinds: str, start: Cut | asyncio.Task[str], member: str | None
+    cluster: Cluster, kinds: str, start: Cut | Opening, member: str | None
 ) -> AsyncIterator[Event]:
     """A place that the caller did not give is its first event."""
     seen: Cut | None
-    after, seen = (await start, None) if isinstance(start, asyncio.Task) else (start, start)
+    after, seen = (await start.place(), None) if isinstance(start, Opening) else (start, start)
     while True:
         stream = _Stream(seen)
         wanted = path("watch", kinds=kinds, after=after, member=member)
