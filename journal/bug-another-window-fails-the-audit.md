@@ -20,6 +20,6 @@ An export's manifest names it, and the digest covers it, so `audit --dated-id-wi
 **Cost.** Only a migration can choose a window. The digest of a cluster whose window is not an hour has changed, which concerns no released cluster.
 
 **What is left.** If every node's note and `cluster.toml` are lost and there is no backup, the restore takes `--dated-id-window` or an hour.
-The retention is no input of a replay or a digest, and can be edited. After it is lengthened, a key that was legally used again under the shorter one is a finding, unless the audit is given `--retention`.
+The retention is no input of a replay or a digest, and can be edited. After it is lengthened, a key that was legally used again under the shorter one is a finding, unless the audit is given `--retention`. The case `audit/a_fair_reuse_fails_under_a_longer_retention` shows that. Left to try: keep each retention in the catalog, with the time until which a node had it.
 
 **Tests.** `a_restore_keeps_the_window_even_without_the_configuration_and_refuses_another` and `an_export_names_its_window_and_its_digest_covers_that`.

@@ -1,0 +1,37 @@
+"""After a rollback, a day's export lacks a field that a later version wrote. CONTROL=1: no rollback."""
+
+import json
+import os
+import subprocess
+
+from cluster import dev, verdict
+
+PROGRAM = """import { kind, schema, t } from "hopwire";
+const { box } = schema({ box: kind({ count: t.i64, %s }) }).kinds;
+box.create("make", {}, () => ({ count: 0n, %s }));
+box.message("count", {}, (self) => { self.count += 1n; });
+"""
+READ = "import duckdb; print(duckdb.sql(\"select fields from 'second/entries/*.parquet'\").fetchall()[0][0])"
+
+with dev("--nodes", "3", "--empty", apart=False) as cluster:
+    scratch = cluster.dir.parent
+
+    def do(*words: str, inside: str = ".") -> str:
+        done = cluster.command(*words, cwd=scratch / inside)
+        assert done.returncode == 0, done.stderr
+        return done.stdout
+
+    do("new", "boxes")
+    hashes: list[str] = []
+    for later in [("", ""), ("note: t.optional(t.string)", 'note: "kept"')]:
+        (scratch / "boxes/index.ts").write_text(PROGRAM % later)
+        hashes.append(json.loads(do("deploy", "--json", inside="boxes"))["hash"])
+    do("send", "box:a", "make")
+    if not os.environ.get("CONTROL"):
+        do("rollback", "boxes", "--to", hashes[0])
+    do("export", "first")
+    do("send", "box:a", "count")
+    do("export", "second", "--after", "first")
+    python = f"{os.environ['PROJECT']}/target/test-venv/bin/python"
+    fields = json.loads(subprocess.check_output([python, "-c", READ], cwd=scratch))
+verdict(fields.get("note") != "kept", f"the second export has {fields}")
