@@ -12,3 +12,8 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | The override logs no loss, since it is meant to have none. If it does lose [a controller's last two seconds](bug-override-leaves-transactions-half-done.md), that controller later says `Unopposed` of a vote or a doubt that it lost. A seal elsewhere heeds that only after an accepted loss, there or in the directory, and might then commit a half, or what was aborted | [A restored seal](bug-restore-aborts-a-sealed-vote.md), by a tester of its fix |
 | When all three replicas of a controller take 240 ms or more to sync, many sends get `overloaded`. That was seen in the simulator, and its cause was not sought | The fix for a dated send that was held back |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |
+| A split holds checkpoints, so an export that is spoiled by a file since merged away may deadlock a repair. And `Lag::scope` counts children that were forgone | A tester of the core |
+| In one upgrade under reshaping, on a busy machine, a lone operator's send got 429 at its deadline of 2 s | A tester of the operator's tools |
+| `send --file` with a key of 90 kB ended unknown, and not rejected. A restore that was proven whole called a stream's opening place `abandoned_history`. Each was seen once | A tester of the clients |
+| An endless loop of `memory.init` took over 3 s to run out of fuel in a debug build, and 0.1 s in a release build of `89f71486` | A tester of the fix for [old modules](bug-old-modules-stop-running.md) |
+| During an outage, a late change of a node's address skips the check of `Hopwire-Seen` | A tester of [whom a node hears](whom-a-node-hears.md) |
