@@ -14,7 +14,7 @@ A listed machine may now lend from a new address on the same terms, so a node al
 
 | Option | Against |
 |---|---|
-| Rewrite the `catalog` beside `cluster.toml` at each move, as the first fix did | The node may be down, or the folder read-only. It is kept only for moves that clear former addresses |
+| Rewrite the `catalog` beside `cluster.toml` at each move, as the first fix did | The node may be down, or the folder read-only. It is kept as well: see the wrong guesses |
 | Have lenders agree on the founders alone | Once those have left, any copy could lend |
 | Keep every former address | The model: a copy logs its own, and lends to a real node |
 | Show former addresses before a move is logged | The model: a copy of a founder that once moved agrees with a node that missed that |
@@ -29,7 +29,12 @@ The model has such moves on both sides.
 A move of all machines, or one during an outage, leaves no former addresses, since a copy begins in just that way. If the node could not note it, and no founder is left, it refuses every lender after the loss of its disk.
 Copy the movers' `[[joined]]` tables into its `cluster.toml`. `replicas/emptied_node_that_missed_a_move_refuses_all`, in `lab/cases`, is expected to fail.
 
+A node that could not note a move also lists the former address again once it is emptied, and hears an old snapshot that runs there. Two such snapshots and that node serve as a second cluster.
+If it is then lent the real catalog, the real directory stops. No test shows this yet.
+
 ## Wrong guesses
+This fix first stopped rewriting that `catalog` for moves that leave former addresses. A tester of the fix then got that second cluster from nodes that had seen the moves, three times of three.
+Every move is noted again, and the test waits for that.
 The test first failed on the fixed build. It had retired every signer, so nobody could certify the emptied node.
 The model first let a machine join a copy before its sponsor had logged its own address. That machine lists the real sponsor, and lends to it, with or without former addresses.
 A node logs its address within 100 ms of being in touch, which an invitation needs too, so the model now leaves that out.

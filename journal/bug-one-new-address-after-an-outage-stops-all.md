@@ -11,7 +11,7 @@ No payment committed. `PUT /v1/members/west-2`, which docs/machines.md prescribe
 The machine is then heard, the directory runs, and the move is logged. A node forgets what it expects once it is in touch. `hopwire status` names the PUT.
 
 **Passed over.** Hearing the machine with no word to the others, as the build before did. That is exactly a copy of one machine, started while the real one is down:
-the model's counterexample to `NoOtherCallerMayBeElsewhere`. The last release needed every peer to be told too, by `replace` or in its file. So the old case, which sent no PUT, still waits, and is retired.
+the model's counterexample to `NoOtherCallerMayBeElsewhere`. The last release needed every peer to be told too, by `replace` or in its file: its replicas "wait for each other for as long as their copies of `cluster.toml` give different" addresses. So the old case, which sent no PUT, still waits, and is retired.
 
 **Cost.** One more message between nodes. A revoked operator's token that a node in an outage does not know to be revoked can name an address, at which only the holder of that node's key is heard.
 

@@ -15,6 +15,7 @@ One peer's word shuts a machine out, until the node's own catalog is current. A 
 | Keep revocations beside `cluster.toml` | A node that was down has missed them, and the package's folder is read-only |
 | Believe most of those that answer | Two stolen machines would outvote one sound peer |
 | Hear nobody until most listed peers have answered | An emptied node whose peers have all left could never return |
+| Lay what is said over the node's own list, as the first version did | A tester of the fix saw an emptied node refuse every heir of a revoked founder. Its own list lacked those, so they seemed to descend from a barred key. Each answer is now kept whole |
 | Ask while the node starts | Its own short waits for its peers would run out meanwhile |
 
 **Cost.** One more handshake with each peer at a start. If one is silent, and most are not in touch with the directory, the start takes up to 2 s longer.

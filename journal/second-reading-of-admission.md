@@ -26,3 +26,5 @@ A tester who did not write [the change](whom-a-node-hears.md) gave these verdict
 - The protocol's number is unchanged. **If a build of protocol 26 is released before this change, the change needs a new number.**
 - After the mends these passed: the model, the server's and the directory's unit tests, and the process tests `admission`, `joining`, `membership`, `seats` and `late`.
   The simulated tests and the whole of CI have not been run on them, and no tester has tried them.
+- The tests' `retire` now asks again if a drain is refused. On a starved machine that failed a test once, before its subject had begun: "no working node is left", while the heir was running.
+  A drain is refused if its heir misses one survey. `draining` tests the refusals.

@@ -63,7 +63,7 @@ pub fn keep_disk(
         if !joining::logged_peers(&catalog).eq(logged.iter().map(Option::as_ref)) {
             logged = joining::logged_peers(&catalog).map(|it| it.cloned()).collect();
             if let Err(error) = joining::follow_moves(config_folder, cluster, &catalog) {
-                warn!(%error, "cannot note a move in the `catalog` beside cluster.toml; copy the moved nodes' [[joined]] tables into that file, or this node may not return from an empty disk");
+                warn!(%error, "cannot note a move in the `catalog` beside cluster.toml; with an empty disk this node would hear whatever runs at the old address, so make that folder writable, and restart this node");
             }
         }
         let unsaved = host.unsaved_landmark.lock().take();

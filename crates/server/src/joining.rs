@@ -129,16 +129,11 @@ pub fn save_first_catalog(folder: &Path, cluster: ClusterId, catalog: Catalog) -
     write_privately(&folder.join(FIRST_CATALOG), &bytes)
 }
 
-/// Replaces the first catalog if a node that it lists has moved, and not by itself. After the loss of
-/// its disk, this node would otherwise refuse that one, and dispute its address with every lender.
+/// Replaces the first catalog if a node that it lists has moved. After the loss of its disk, this node
+/// would otherwise refuse that one, and dispute its address with every lender.
 pub(crate) fn follow_moves(folder: &Path, cluster: ClusterId, latest: &Catalog) -> io::Result<()> {
     let Some(first) = first_catalog(folder, cluster) else { return Ok(()) };
-    let peers = logged_peers(&first).zip(logged_peers(latest));
-    let is_traced = |(node, (then, now)): (_, (Option<&String>, _))| {
-        let former = latest.former_peers(node);
-        then == now || then.map_or(!former.is_empty(), |it| former.contains(it))
-    };
-    if first.placement().node_ids().zip(peers).all(is_traced) {
+    if logged_peers(&first).zip(logged_peers(latest)).all(|(then, now)| then == now) {
         return Ok(());
     }
     // Nodes that share the folder all hear of a move at once.

@@ -25,7 +25,6 @@ mod rehearsal;
 mod tests;
 mod unproven;
 
-use std::collections::BTreeSet;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -90,7 +89,7 @@ pub struct Peers {
     /// Held for writing until the peers have said whom they bar.
     first_inquiry: RwLock<()>,
     /// Their word holds until this node's own catalog is current.
-    said_to_be_barred: Mutex<BTreeSet<NodeId>>,
+    first_rolls: Mutex<Vec<admission::Roll>>,
     /// A catalog that was lent, until the node takes it.
     loans: watch::Sender<Option<Catalog>>,
     cuts_every_way: AtomicBool,
@@ -124,7 +123,7 @@ impl Peers {
             tls,
             table: Table::new(catalog, edits),
             first_inquiry: RwLock::default(),
-            said_to_be_barred: Mutex::default(),
+            first_rolls: Mutex::default(),
             loans: watch::Sender::new(None),
             cuts_every_way: AtomicBool::new(false),
             drops_referrals: AtomicBool::new(false),

@@ -299,6 +299,8 @@ async fn an_emptied_node_returns_after_the_only_peer_that_it_first_knew_has_move
     relocate(&machines[0], "127.0.0.9", &client).await;
     let _moved = start_all(&machines[..1]);
     machines[0].ready(&cluster).await;
+    eventually("the move to be kept", async || fs::read(&kept).ok().filter(|it| *it != first))
+        .await;
     drop(processes.remove(0));
     // As if it had been down since before the move, or could not write to that folder.
     fs::write(kept, first).unwrap();

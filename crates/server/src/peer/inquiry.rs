@@ -26,12 +26,14 @@ impl Peers {
     pub async fn learn_who_is_barred(self: &Arc<Self>, within: Duration) {
         let _alone = self.first_inquiry.try_write().expect("no connection is being opened yet");
         for (by, roll) in ask_all(self, within).await {
+            let mut kept = self.first_rolls.lock();
             for node in self.others().filter(|&node| roll.bars(node)) {
-                if self.said_to_be_barred.lock().insert(node) {
+                if !kept.iter().any(|earlier| earlier.bars(node)) {
                     let (node, by) = (&self.peer(node).name, &self.peer(by).name);
                     warn!(node, by, "a node is said to be revoked or retired; turning it away");
                 }
             }
+            kept.push(roll);
         }
     }
 

@@ -70,7 +70,7 @@ pub async fn borrow(peers: &Arc<Peers>, from: NodeId, mut stream: Stream) -> io:
     let mut bytes = Vec::new();
     stream.take(u32::MAX.into()).read_to_end(&mut bytes).await?;
     // A thief could otherwise begin a loan while it is welcome, and end it long after its revocation.
-    if lender.is_barred_by(&peers.own_roll(), (from, key.as_ref()), peers.config.cluster_id) {
+    if peers.knows_of_a_bar(&lender, (from, key.as_ref())) {
         return Err(Refusal::Revoked.into());
     }
     let catalog: Catalog = frame::decode(&bytes)?;
@@ -96,9 +96,9 @@ pub async fn judge(
         }
     }
     lender.check(key, &listed, cluster)?;
-    let said = inquiry::ask_all(peers, within).await.into_iter().map(|(_, roll)| roll);
-    let mut rolls = said.chain([peers.own_roll()]);
-    let is_barred = rolls.any(|roll| lender.is_barred_by(&roll, (from, key), cluster));
+    let said = inquiry::ask_all(peers, within).await;
+    let is_barred = said.iter().any(|(_, roll)| lender.is_barred_by(roll, (from, key), cluster))
+        || peers.knows_of_a_bar(lender, (from, key));
     if is_barred { Err(Refusal::SaidToBeBarred) } else { Ok(()) }
 }
 
@@ -111,13 +111,10 @@ impl Peers {
         }
     }
 
-    /// With what it has been told, which it passes on to nobody.
-    fn own_roll(&self) -> Roll {
-        let mut listed = self.machines();
-        for node in self.said_to_be_barred.lock().iter() {
-            listed[usize::from(node.0)].bar = Some(Refusal::SaidToBeBarred);
-        }
-        Roll::of(&listed, false)
+    /// Rolls are never merged: only one that bars a sponsor lists whom that brought in while it was welcome.
+    fn knows_of_a_bar(&self, lender: &Lender, claim: (NodeId, Option<&PublicKey>)) -> bool {
+        let bars = |roll: &Roll| lender.is_barred_by(roll, claim, self.config.cluster_id);
+        bars(&Roll::of(&self.machines(), false)) || self.first_rolls.lock().iter().any(bars)
     }
 
     /// The next catalog that is lent to this node.

@@ -243,7 +243,7 @@ impl Peers {
     pub fn trust_catalog(&self, is_current: bool) {
         if !self.table.is_current.swap(is_current, Relaxed) && is_current {
             self.table.has_forgotten.store(false, Relaxed);
-            self.said_to_be_barred.lock().clear();
+            self.first_rolls.lock().clear();
         }
         if is_current {
             let Followed { edits, announced, .. } = &mut *self.table.followed.lock();
@@ -293,7 +293,7 @@ impl Peers {
     ) -> Result<(), Refusal> {
         let peer = self.table.get(node).ok_or(Refusal::Unknown)?;
         peer.machine.lock().check(tls::key_in(certificates).as_ref())?;
-        if self.said_to_be_barred.lock().contains(&node) {
+        if self.first_rolls.lock().iter().any(|roll| roll.bars(node)) {
             return Err(Refusal::SaidToBeBarred);
         }
         match self.has_forgotten() {

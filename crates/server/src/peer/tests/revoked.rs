@@ -54,6 +54,19 @@ async fn a_machine_that_joined_and_was_revoked_lends_nothing_to_a_node_that_miss
     assert_eq!(judge().await, Err(Refusal::SaidToBeBarred));
 }
 
+#[tokio::test]
+async fn a_listed_machine_still_lends_once_its_sponsor_is_said_to_be_barred() {
+    let authority = TestAuthority::new(example());
+    let ([_, b, c], heir) = (three(&authority), NodeId(8));
+    let (key, cluster) = (PrivateKey::generate().unwrap().public(), b.config.cluster_id);
+    let sponsors = Sponsors::default().extended(&authority.key(A), &key, cluster).unwrap();
+    c.edit_machine(heir, |it| it.key = Some(key.clone()));
+    c.edit_machine(A, revoke);
+    b.peers.learn_who_is_barred(PATIENCE).await;
+    let lender = Lender { sponsors, ..c.as_lender() };
+    assert_eq!(lending::judge(&b.peers, &lender, (heir, Some(&key)), PATIENCE).await, Ok(()));
+}
+
 /// It sees just what it would if C had been retired, and A were its only way back.
 #[tokio::test]
 #[should_panic(expected = "it hears the revoked machine")]
