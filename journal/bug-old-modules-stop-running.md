@@ -48,5 +48,4 @@ A lane's capacity is in fuel, so the new prices moved its batches, and [a test t
 
 **Cost.** A module's fuel buys eight times the copying: up to 3.2 GB in a transaction, as in `89f71486`. A very large module now deploys and runs slowly, where it was refused.
 
-Such a module is also translated when it is deployed, on the directory's own thread. The fix's tester made one of 250,000 functions with 1,000 parameters each, and other programs were `unreachable` for 19 and 24 s,
-in a debug build on a busy machine. `89f71486` stalled for 4 s. That is open: the check should run once, on another thread.
+Such a module is also translated when it is deployed, which at first [stalled the directory](bug-deployment-stalls-the-directory.md).

@@ -14,7 +14,7 @@ const ADDRESS_BYTES_MAX: usize = 512;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Makes a module the current version of the program that it names.
-    Deploy { module: Bytes },
+    Deploy(Program),
     /// Says where the machine that now runs a node is to be found. `from` is the peer address that it
     /// leaves, if it moves by itself within a cluster that stays where it is.
     Relocate { node: NodeId, address: Address, from: Option<String> },
@@ -42,7 +42,7 @@ pub enum Command {
     /// One that lacks a later tally needs `past_tallies`.
     RollBack { to: Digest, past_tallies: bool },
     /// Deploys a module even if it widens a field, after which no narrower one can be rolled back to.
-    DeployOneWay { module: Bytes },
+    DeployOneWay(Program),
     /// Shuts out for good the builds that do not speak this version of the protocol.
     RequireProtocol(u32),
     /// Lets nodes use a version that is required. Give it only once every node has saved that.
@@ -170,24 +170,29 @@ impl Change {
     }
 }
 
+impl Program {
+    /// It can take many seconds, so no task may call it: whoever asks for a deployment does.
+    pub fn inspect(module: Bytes) -> Result<Self, Rejection> {
+        let invalid =
+            |error: hopwire_vm::InvalidModule| Rejection::InvalidModule(error.to_string());
+        let schema = hopwire_vm::inspect(&module).map_err(invalid)?;
+        Ok(Self { hash: Digest::of(&module), schema, module })
+    }
+}
+
 impl Command {
     /// The module that it deploys.
     pub fn module(&self) -> Option<&Bytes> {
-        let (Self::Deploy { module } | Self::DeployOneWay { module }) = self else { return None };
-        Some(module)
+        let (Self::Deploy(program) | Self::DeployOneWay(program)) = self else { return None };
+        Some(&program.module)
     }
 
     pub(crate) fn check(self, catalog: &Catalog) -> Result<Change, Rejection> {
-        let may_widen = matches!(self, Self::DeployOneWay { .. });
+        let may_widen = matches!(self, Self::DeployOneWay(_));
         match self {
-            Self::Deploy { module } | Self::DeployOneWay { module } => {
-                let hash = Digest::of(&module);
-                let schema = match catalog.program(hash) {
-                    Some(known) => known.schema.clone(),
-                    None => hopwire_vm::inspect(&module)
-                        .map_err(|error| Rejection::InvalidModule(error.to_string()))?,
-                };
-                if hopwire_vm::is_script(&module) {
+            Self::Deploy(program) | Self::DeployOneWay(program) => {
+                let Program { schema, module, .. } = &program;
+                if hopwire_vm::is_script(module) {
                     let past =
                         Vec::from_iter(catalog.versions_of(&schema.name).map(|past| &past.schema));
                     (schema.check_defaults(&past))
@@ -197,7 +202,7 @@ impl Command {
                     (schema.check_widens_nothing(&widest.schema))
                         .map_err(|reason| Rejection::OneWay(reason.to_string()))?;
                 }
-                Ok(Change::Deploy(Program { hash, schema, module }))
+                Ok(Change::Deploy(program))
             }
             Self::RollBack { to, past_tallies } => Ok(Change::RollBack { to, past_tallies }),
             Self::Record(credentials) => Ok(Change::Record(credentials)),

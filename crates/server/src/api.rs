@@ -15,6 +15,7 @@ mod founding;
 mod index;
 mod inflow;
 mod input;
+mod inspector;
 mod machines;
 mod memory;
 mod naming;
@@ -63,6 +64,7 @@ use serde::Serialize;
 use self::backend::Backend;
 use self::enquiries::Enquiries;
 pub use self::founding::keep_listed;
+use self::inspector::Inspector;
 pub use self::machines::log_own_address;
 use self::memory::{RequestMemory, Reservation};
 use self::privacy::Searches;
@@ -95,6 +97,7 @@ pub struct Api {
     failed_logins: FailedLogins,
     scans: Scans,
     renderers: Renderers,
+    inspector: Inspector,
     searches: Searches,
     watchers: watch::Hub,
     backup: backup::Reported,
@@ -139,6 +142,7 @@ impl Api {
             enquiries: Enquiries::default(),
             failed_logins: FailedLogins::default(),
             scans: Scans::default(),
+            inspector: Inspector::default(),
             renderers: Renderers::new(capacity.threads),
             searches: Searches::default(),
             watchers: watch::Hub::default(),

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use hopwire_check::{Edition, probe};
-use hopwire_directory::Command;
+use hopwire_directory::{Command, Program};
 use hopwire_model::Digest;
 use hopwire_node::Request;
 use rand::Rng;
@@ -57,7 +57,7 @@ impl Deployments {
             if newest.is_none_or(|catalog| catalog.programs().all(|program| program.hash != hash)) {
                 world.request(
                     self.random.pick(&nodes),
-                    Request::Command(Command::Deploy { module }, FOUNDER),
+                    Request::Command(deployment_of(module), FOUNDER),
                 );
             }
         }
@@ -78,4 +78,9 @@ impl Deployments {
             .into_iter()
             .map(move |built| edition.map_or(built.into(), |edition| edition.of(built).into()))
     }
+}
+
+/// The command that deploys a valid module.
+pub fn deployment_of(module: impl Into<bytes::Bytes>) -> Command {
+    Command::Deploy(Program::inspect(module.into()).expect("a valid module"))
 }

@@ -33,6 +33,7 @@ pub mod world;
 pub use batch::{Batch, fresh_seeds};
 pub use cluster::Cluster;
 pub use coverage::Coverage;
+pub use deployments::deployment_of;
 pub use disk::{Ailment, CheckedStore, StoragePlan};
 pub use healing::{await_drained, await_service};
 pub use plan::Plan;

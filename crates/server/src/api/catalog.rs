@@ -19,7 +19,7 @@ use super::access;
 use super::input::{self, InPath, InQuery};
 use super::problem::{Code, Problem};
 use super::reading::Reading;
-use super::security_log::Changes;
+use super::security_log::{Changes, log_refusal};
 use super::{Api, Reply, Shared, ok, ok_in};
 
 /// The VM has a lower limit of its own, and explains it.
@@ -120,13 +120,11 @@ pub async fn deploy(
     body: Body,
 ) -> Reply {
     let module = input::body(body, MODULE_BYTES_MAX, None).await?;
-    let (hash, module) = (Digest::of(&module), module.into());
-    let command = if terms?.0.one_way {
-        Command::DeployOneWay { module }
-    } else {
-        Command::Deploy { module }
-    };
-    put_in_force(&api, &headers, hash, command).await
+    let deploy = if terms?.0.one_way { Command::DeployOneWay } else { Command::Deploy };
+    require_seen(&api, &headers).await?;
+    let program = api.inspector.inspect(module.into(), &api.node.catalog()).await;
+    let program = program.inspect_err(log_refusal)?;
+    put_in_force(&api, &headers, program.hash, deploy(program)).await
 }
 
 /// Puts an earlier version in force again. Fields and kinds that later versions added are kept, and
@@ -215,6 +213,13 @@ pub fn result_of<'a>(catalog: &'a Catalog, record: &Record, result: &'a [u8]) ->
 /// For a command that replaces a setting, and so must not undo one that was given after it. Only
 /// its sender knows when it was given, since a proxy may have held it.
 pub async fn replace(api: &Api, headers: &HeaderMap, command: Command) -> Result<(), Problem> {
+    let seen = require_seen(api, headers).await?;
+    let changes = Changes::of(&command, &api.node.catalog());
+    submit(api, Request::Replace { command, token: access::token_hash(headers)?, seen }, changes)
+        .await
+}
+
+async fn require_seen(api: &Api, headers: &HeaderMap) -> Result<CatalogVersion, Problem> {
     let Some(seen) = input::seen(headers)? else {
         let CatalogVersion(latest) = refreshed(api).await?.version();
         return Err(Code::SeenRequired.because(format_args!(
@@ -222,9 +227,7 @@ pub async fn replace(api: &Api, headers: &HeaderMap, command: Command) -> Result
              `Hopwire-Seen: {latest}`, which is the `version` in GET /v1/catalog"
         )));
     };
-    let changes = Changes::of(&command, &api.node.catalog());
-    submit(api, Request::Replace { command, token: access::token_hash(headers)?, seen }, changes)
-        .await
+    Ok(seen)
 }
 
 /// The directory checks the token in `headers` again, against its own state.

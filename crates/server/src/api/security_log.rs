@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, UNIX_EPOCH};
 
 use hopwire_directory::{Catalog, Command, Credential, MachineChange};
-use hopwire_model::{Digest, Moment, Standing, Time};
+use hopwire_model::{Moment, Standing, Time};
 use http::request::Parts;
 use tracing::{Span, info, info_span, warn};
 
@@ -73,8 +73,8 @@ impl FailedLogins {
 impl Changes {
     pub fn of(command: &Command, before: &Catalog) -> Self {
         Self(match command {
-            Command::Deploy { module } | Command::DeployOneWay { module } => {
-                vec![format!("deployed module {}", Digest::of(module))]
+            Command::Deploy(program) | Command::DeployOneWay(program) => {
+                vec![format!("deployed module {}", program.hash)]
             }
             Command::RollBack { to, .. } => vec![format!("rolled back to module {to}")],
             Command::Relocate { node, address, .. } => {
@@ -127,9 +127,13 @@ impl Changes {
             Err(problem) if problem.is_undecided() => {
                 self.0.iter().for_each(|change| warn!("may have {change}"));
             }
-            Err(problem) => info!(reason = problem.message(), "refused a change"),
+            Err(problem) => log_refusal(problem),
         }
     }
+}
+
+pub fn log_refusal(problem: &Problem) {
+    info!(reason = problem.message(), "refused a change");
 }
 
 fn machine_change(change: &MachineChange, before: &Catalog) -> String {

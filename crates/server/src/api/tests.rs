@@ -67,13 +67,18 @@ impl TestNode {
         api_on(self.clone(), self.rehearsal)
     }
 
-    async fn ask(&self, line: &str, headers: &[(&str, &str)], body: &str) -> Told {
+    async fn ask(
+        &self,
+        line: &str,
+        headers: &[(&str, &str)],
+        body: &(impl AsRef<[u8]> + ?Sized),
+    ) -> Told {
         let (method, uri) = line.split_once(' ').unwrap();
         let mut request = Request::builder().method(method).uri(uri);
         for &(name, text) in headers {
             request = request.header(name, text);
         }
-        let request = request.body(Body::from(body.to_owned())).unwrap();
+        let request = request.body(Body::from(body.as_ref().to_vec())).unwrap();
         let service = TowerToHyperService::new(routes::router(self.start()));
         let (parts, body) = service.call(request).await.unwrap().into_parts();
         let body = serde_json::from_slice(&body.collect().await.unwrap().to_bytes());
@@ -282,8 +287,17 @@ async fn without_the_directory_nothing_is_claimed_that_it_could_contradict() {
     let silence = || Answer::Directory(Err(DirectoryError::Unavailable));
     let programs = ask("GET /v1/programs", &[TOKEN], "", silence()).await;
     assert_eq!(programs.body["outcome"], "aborted");
-    let deploy = ask("POST /v1/programs", &[TOKEN, SEEN], "module", silence()).await;
+    let module = include_bytes!("../../../../programs/post/post.wasm");
+    let deploy = TestNode::new(silence()).ask("POST /v1/programs", &[TOKEN, SEEN], module).await;
     assert_eq!(deploy.body["outcome"], "unknown");
+}
+
+/// The check can take longer than an election, so it must not be the directory's.
+#[tokio::test]
+async fn a_module_is_checked_by_the_node_that_is_asked_to_deploy_it() {
+    let silence = Answer::Directory(Err(DirectoryError::Unavailable));
+    let deploy = ask("POST /v1/programs", &[TOKEN, SEEN], "junk", silence).await;
+    assert_eq!(deploy.body["code"], "invalid_module");
 }
 
 #[tokio::test]

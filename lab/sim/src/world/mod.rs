@@ -261,7 +261,7 @@ impl World {
 
     /// Only `node` is then sure to have heard of it.
     pub fn deploy_through(&mut self, node: NodeId, module: impl Into<Bytes>) {
-        let command = Command::Deploy { module: module.into() };
+        let command = crate::deployment_of(module);
         let answer = self.ask(node, Request::Command(command, FOUNDER));
         assert!(matches!(answer, Answer::Directory(Ok(()))), "could not deploy: {answer:?}");
     }

@@ -201,7 +201,7 @@ fn a_node_that_comes_back_does_not_run_a_superseded_program() {
         let [cell, ..] = open_cells(&mut world);
         let (gateway, back) = (GATEWAYS[2], world.now() + ms(4_000));
         leave(&mut world, gateway);
-        let deploy = Command::Deploy { module: probe::NEXT_MODULE.into() };
+        let deploy = hopwire_sim::deployment_of(probe::NEXT_MODULE);
         world.ask(GATEWAY, Request::Command(deploy, FOUNDER));
         let current = world.catalog(GATEWAY).unwrap().program_for("cell").unwrap().hash;
         world.run_for(back - world.now());

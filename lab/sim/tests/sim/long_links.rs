@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_directory::Command;
 use hopwire_lane::ProgramId;
 use hopwire_model::{ControllerId, Layout};
 use hopwire_node::{Request, Timing};
@@ -68,7 +67,7 @@ fn mix(
         }
         if [400, 800, 1_200].contains(&number) {
             let module = if number == 800 { probe::MODULE } else { probe::NEXT_MODULE };
-            let deploy = Command::Deploy { module: module.into() };
+            let deploy = hopwire_sim::deployment_of(module);
             world.request(GATEWAY, Request::Command(deploy, FOUNDER));
         }
         for notice in world.run_for(ms(10)) {
@@ -252,7 +251,7 @@ fn cross_every_region(
             tickets.extend(world.request(DIRECTORY[0], request));
         }
         if is_redeployed && round == 95 {
-            let deploy = Command::Deploy { module: probe::NEXT_MODULE.into() };
+            let deploy = hopwire_sim::deployment_of(probe::NEXT_MODULE);
             world.request(GATEWAY, Request::Command(deploy, FOUNDER));
         }
         answers.extend(world.run_for(ms(100)).into_iter().filter_map(|notice| match notice {
@@ -303,7 +302,7 @@ fn plain_sends_on_a_detour(sync_ms: u64, jitter_ms: u64, is_redeployed: bool) ->
         let request = append(&[&cells[turn % 5], &cells[5]], &turn.to_string());
         world.request(all[turn % all.len()], request);
         if is_redeployed && turn == 900 {
-            let deploy = Command::Deploy { module: probe::NEXT_MODULE.into() };
+            let deploy = hopwire_sim::deployment_of(probe::NEXT_MODULE);
             world.request(GATEWAY, Request::Command(deploy, FOUNDER));
         }
         failed.extend(world.run_for(ms(20)).into_iter().filter_map(|notice| match notice {

@@ -4,7 +4,6 @@
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_directory::Command;
 use hopwire_model::ControllerId;
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Failure};
@@ -61,7 +60,7 @@ fn requests_that_wait_for_it_in_vain_do_not_blame_the_directory_for_a_deployment
         if number % 50 == 0 {
             // A custom section makes it another version.
             let module = [probe::MODULE, &[0, 3, 1, b'v', (number / 50) as u8]].concat();
-            let deploy = Command::Deploy { module: module.into() };
+            let deploy = hopwire_sim::deployment_of(module);
             world.request(GATEWAY, Request::Command(deploy, FOUNDER));
         }
         world.request(gateways[number % gateways.len()], append(&[&cell], &number.to_string()));

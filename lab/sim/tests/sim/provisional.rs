@@ -105,7 +105,7 @@ fn the_version_that_was_deployed_meanwhile_is_the_one_that_runs() {
     world.freeze(GATEWAY, ms(6_000));
     world.isolate(&[GATEWAY], cut);
     world.run_for(ms(2_000));
-    let deploy = Command::Deploy { module: probe::NEXT_MODULE.into() };
+    let deploy = hopwire_sim::deployment_of(probe::NEXT_MODULE);
     world.ask(OTHER_GATEWAY, Request::Command(deploy, FOUNDER));
     let answer = world.ask(GATEWAY, append(&[&away], "append"));
     let Answer::Settled { receipt, .. } = &answer else { panic!("{answer:?}") };

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use hopwire_check::probe;
 use hopwire_consensus::Tuning;
-use hopwire_directory::Command;
 use hopwire_model::{ControllerId, Digest, GroupId, NodeId};
 use hopwire_node::{Request, Timing};
 use hopwire_protocol::{Answer, Counter, Failure, Receipt, Ticket};
@@ -171,8 +170,8 @@ fn a_hot_object_never_goes_back_to_it() {
         let (nodes, mut notices) = (Vec::from_iter(world.placement().nodes()), Vec::new());
         for number in 0..300 {
             if number == deploy_at {
-                let module = probe::NEXT_MODULE.into();
-                let deploy = Command::Deploy { module };
+                let module = probe::NEXT_MODULE;
+                let deploy = hopwire_sim::deployment_of(module);
                 world.request(GATEWAY, Request::Command(deploy, FOUNDER));
             }
             let addressed = [&home, &hot][number % 2];
@@ -239,7 +238,7 @@ fn a_request_that_a_deployment_overtakes_is_run_again_however_long_it_has_taken(
         if number % 100 == 0 {
             // A custom section makes it another version.
             let module = [probe::MODULE, &[0, 3, 1, b'v', (number / 100) as u8]].concat();
-            let deploy = Command::Deploy { module: module.into() };
+            let deploy = hopwire_sim::deployment_of(module);
             world.request(GATEWAY, Request::Command(deploy, FOUNDER));
         }
         world.request(nodes[number % nodes.len()], send(&cell, probe::OPEN, &[], "open"));
@@ -285,7 +284,7 @@ fn a_request_that_a_deployment_overtakes_in_a_lane_is_run_again_too() {
         let (nodes, mut notices) = (world.others(&[]), world.run_for(ms(2_000)));
         for (number, cell) in own.iter().enumerate() {
             if is_replaced && number == 100 {
-                let deploy = Command::Deploy { module: probe::NEXT_MODULE.into() };
+                let deploy = hopwire_sim::deployment_of(probe::NEXT_MODULE);
                 world.request(GATEWAY, Request::Command(deploy, FOUNDER));
             }
             let request = send(cell, probe::RUN, &[format!("append {hot}")], &number.to_string());
@@ -319,8 +318,8 @@ fn the_new_version_runs_nothing_until_a_majority_of_the_witnesses_has_it() {
         (world.leader(GroupId::Directory).unwrap(), world.members(GroupId::Directory));
     let gateway = world.others(&[&directory[..], &spread(0)].concat())[0];
     let deployed = |world: &World| world.catalog(gateway).unwrap().last_deployment();
-    let (before, module) = (deployed(&world), probe::NEXT_MODULE.into());
-    world.request(leader, Request::Command(Command::Deploy { module }, FOUNDER));
+    let (before, module) = (deployed(&world), probe::NEXT_MODULE);
+    world.request(leader, Request::Command(hopwire_sim::deployment_of(module), FOUNDER));
     // A command takes two round trips, and is logged in the second.
     world.run_for(ms(55));
     let cut = Cut { until: world.now() + HELD, holds_messages: true };

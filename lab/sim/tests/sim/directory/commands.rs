@@ -113,11 +113,11 @@ fn a_deployed_program_reaches_every_node_even_one_that_starts_later() {
     let mut cluster = running_cluster();
     cluster.kill(NodeId(7));
     assert_eq!(
-        ask(&mut cluster, NodeId(4), Some(Command::Deploy { module: module.clone() })),
+        ask(&mut cluster, NodeId(4), Some(hopwire_sim::deployment_of(module.clone()))),
         Ok(())
     );
     assert_eq!(
-        ask(&mut cluster, NodeId(5), Some(Command::Deploy { module: module.clone() })),
+        ask(&mut cluster, NodeId(5), Some(hopwire_sim::deployment_of(module.clone()))),
         Ok(())
     );
     cluster.restart([NodeId(7)]);
@@ -132,7 +132,8 @@ fn a_deployed_program_reaches_every_node_even_one_that_starts_later() {
 #[test]
 fn a_bad_command_is_rejected_and_a_lost_majority_is_unavailable() {
     let mut cluster = running_cluster();
-    let junk = ask(&mut cluster, NodeId(3), Some(Command::Deploy { module: "junk".into() }));
+    let never_deployed = Command::RollBack { to: Digest::of(b"junk"), past_tallies: false };
+    let junk = ask(&mut cluster, NodeId(3), Some(never_deployed));
     assert!(matches!(junk, Err(DirectoryError::Rejected(Rejection::InvalidModule(_)))));
     let stranger = NodeId(99);
     assert_eq!(

@@ -119,9 +119,7 @@ impl<T> Squall<T> {
                 let parent = map.controllers().choose(random).unwrap();
                 order(Command::Place(map.split_step(parent, None)));
             }
-            1 => order(Command::Deploy {
-                module: versions[random.random_range(0..2)].clone().into(),
-            }),
+            1 => order(hopwire_sim::deployment_of(versions[random.random_range(0..2)].clone())),
             // A witness is silent for seconds after a start.
             2 | 3 if !witnesses.contains(&node) || random.random_ratio(1, 4) => {
                 world.crash(node, [Death::Killed, Death::PowerCut][random.random_range(0..2)], span)
