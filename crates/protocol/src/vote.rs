@@ -89,6 +89,8 @@ pub struct Part {
     /// The last that the gateway had heard of when it launched the program.
     pub deployment: CatalogVersion,
     pub payer: Payer,
+    /// It delivers a letter, so no client has chosen `request`.
+    pub is_delivery: bool,
     pub claims: Vec<Claim>,
     /// Only for the owner of the addressed object.
     pub receipt: Option<Box<NewReceipt>>,

@@ -190,6 +190,7 @@ fn prepare(
             request: trade.key.clone(),
             deployment: Default::default(),
             payer: Payer { caller: trade.caller.clone(), holds_up_others: false },
+            is_delivery: false,
             claims,
             receipt: receipt.take_if(|_| controller == home),
         };

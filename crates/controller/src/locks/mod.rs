@@ -294,12 +294,7 @@ impl LockManager {
         if view.is_over_disk_share(self.controller, &part.payer) && part.stores() {
             return Ok(Some(Reason::Refused));
         }
-        if !self.room.admits(
-            &part.claims,
-            committed.state.outbox(),
-            view.limits.letters,
-            part.payer.leeway(),
-        ) {
+        if !self.room.admits(part, committed.state.outbox(), view.limits.letters) {
             out.count(Counter::LettersTurnedAway);
             return Ok(Some(Reason::Refused));
         }

@@ -8,8 +8,8 @@
 
 use foldhash::HashMap;
 use hopwire_model::letter::Letter;
-use hopwire_model::{AttemptId, Claim, Write};
-use hopwire_protocol::Shares;
+use hopwire_model::{AttemptId, Claim, ObjectId, Write};
+use hopwire_protocol::{Part, Shares};
 use hopwire_task::Footprint;
 
 use crate::state::outbox::{Outbox, Poster, sends};
@@ -26,10 +26,15 @@ pub struct Room {
 
 impl Room {
     /// A caller can always put one letter in the place of another, as a timer that repeats does.
-    pub fn admits(&self, claims: &[Claim], outbox: &Outbox, places: usize, leeway: usize) -> bool {
+    pub fn admits(&self, part: &Part, outbox: &Outbox, places: usize) -> bool {
+        let (claims, leeway) = (&part.claims, part.payer.leeway());
         let Some((poster, sent)) = posting(claims) else { return true };
-        let written = claims.iter().filter(|claim| claim.write.is_some());
-        let ended = written.filter_map(|claim| outbox.get(&claim.object));
+        // An adopted letter waits here, but may be claimed at another controller. A first try's key names it.
+        let delivered: Option<ObjectId> =
+            part.is_delivery.then(|| part.request.parse().ok()).flatten();
+        let written = claims.iter().filter(|claim| claim.write.is_some()).map(|it| &it.object);
+        let others = written.filter(|&object| Some(object) != delivered.as_ref());
+        let ended = others.chain(&delivered).filter_map(|letter| outbox.get(letter));
         let added = sent.saturating_sub(ended.filter(|ended| ended.poster == poster).count());
         let own = outbox.shares().of(&poster) + self.promised.of(&poster) + added;
         let all = outbox.shares().total() + self.promised.total() + added;
@@ -101,6 +106,31 @@ mod tests {
         }
     }
 
+    fn part(claims: &[Claim]) -> Part {
+        let caller = Caller { role: Role::Member, name: "flood".into() };
+        Part {
+            place: 0,
+            request: "letter:flood0".into(),
+            deployment: Default::default(),
+            payer: hopwire_protocol::Payer { caller, holds_up_others: false },
+            is_delivery: false,
+            claims: claims.into(),
+            receipt: None,
+        }
+    }
+
+    #[test]
+    fn a_delivery_replaces_its_letter_once_wherever_that_is_claimed() {
+        let mut outbox = Outbox::default();
+        (0..90).for_each(|number| outbox.commit(&send("flood", number), HistoryId::default()));
+        let admits = |is_delivery, claims: &[Claim]| {
+            Room::default().admits(&Part { is_delivery, ..part(claims) }, &outbox, 100)
+        };
+        assert!(admits(true, &[send("flood", 90)]));
+        assert!(!admits(false, &[send("flood", 90)]), "a client may choose any key");
+        assert!(!admits(true, &[end("flood", 0), send("flood", 90), send("flood", 91)]));
+    }
+
     #[test]
     fn a_caller_at_its_limit_can_replace_only_its_own_letters() {
         let (mut room, mut outbox) = (Room::default(), Outbox::default());
@@ -109,11 +139,11 @@ mod tests {
         }
         let attempt = AttemptId { time: Time(1), serial: 1 };
         room.promise(attempt, &vec![send("flood", 1); 80]);
-        assert!(!room.admits(&[send("flood", 2)], &outbox, 100, 1));
-        assert!(!room.admits(&[end("other", 0), send("flood", 2)], &outbox, 100, 1));
-        assert!(room.admits(&[end("flood", 0), send("flood", 2)], &outbox, 100, 1));
-        assert!(room.admits(&[send("other", 1)], &outbox, 100, 1));
+        assert!(!room.admits(&part(&[send("flood", 2)]), &outbox, 100));
+        assert!(!room.admits(&part(&[end("other", 0), send("flood", 2)]), &outbox, 100));
+        assert!(room.admits(&part(&[end("flood", 0), send("flood", 2)]), &outbox, 100));
+        assert!(room.admits(&part(&[send("other", 1)]), &outbox, 100));
         room.settle(attempt);
-        assert!(room.admits(&[send("flood", 2)], &outbox, 100, 1));
+        assert!(room.admits(&part(&[send("flood", 2)]), &outbox, 100));
     }
 }

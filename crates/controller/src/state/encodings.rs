@@ -82,6 +82,7 @@ fn vote(origin: Origin) -> Vote {
             caller: Caller { role: Role::Member, name: "acme".into() },
             holds_up_others: false,
         },
+        is_delivery: false,
         claims: claims().into(),
         receipt,
     };

@@ -111,13 +111,15 @@ impl Attempt {
         let place = self.transactions;
         let parts = self.enlist(controller);
         if parts.last().is_none_or(|part| part.place != place) {
-            let (request, payer) = (submission.record.call.key.clone(), submission.payer.clone());
+            let call = &submission.record.call;
+            let (request, payer) = (call.key.clone(), submission.payer.clone());
             let deployment = submission.deployment;
             parts.push(Part {
                 place,
                 request,
                 deployment,
                 payer,
+                is_delivery: call.is_delivery(),
                 claims: Vec::new(),
                 receipt: None,
             });
