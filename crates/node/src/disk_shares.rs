@@ -8,6 +8,11 @@ use hopwire_protocol::Overdraft;
 use crate::Node;
 use crate::tasks::{HOUSEKEEPING, Input};
 
+/// Members have filled a disk if they have written this part of it. Logs and indexes take some too.
+const MEMBERS_PART_OF_A_FILLED_DISK: f64 = 1.0 / 3.0;
+/// A member with less of a disk than this has had no hand in filling it.
+const NEGLIGIBLE_PART: f64 = 1.0 / 256.0;
+
 /// Of a disk that is not nearly full.
 #[derive(Clone, Copy, Debug)]
 pub struct DiskRoom {
@@ -43,9 +48,14 @@ impl<S: Store> Node<S> {
 /// taken to have its part of what is still there.
 fn overdrafts(written: &StoredBytes, room: DiskRoom) -> Vec<Overdraft> {
     let all: f64 = written.iter().map(|(_, bytes)| bytes as f64).sum();
-    let kept = (room.used_bytes as f64 / all).min(1.0);
+    let used = room.used_bytes as f64;
+    let kept = (used / all).min(1.0);
     let overdraft = |(member, bytes): (&str, u64)| {
-        let times = (bytes as f64 * kept / room.free_bytes as f64).min(Overdraft::TIMES_MAX.into());
+        let own = bytes as f64 * kept;
+        let has_filled_it =
+            all >= MEMBERS_PART_OF_A_FILLED_DISK * used && own >= NEGLIGIBLE_PART * used;
+        let times_max = Overdraft::TIMES_MAX - u8::from(has_filled_it);
+        let times = (own / room.free_bytes as f64).min(times_max.into());
         (bytes > 0 && times > 1.0).then(|| Overdraft { member: member.into(), times: times as u8 })
     };
     written.iter().filter_map(overdraft).collect()
@@ -54,6 +64,30 @@ fn overdrafts(written: &StoredBytes, room: DiskRoom) -> Vec<Overdraft> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Each member in turn stores until it is stopped. Returns whether this disk alone still stops the first.
+    fn first_stays_stopped(members: usize, other_files_bytes: u64) -> bool {
+        let mut written = StoredBytes::default();
+        let mut room = DiskRoom { free_bytes: 1 << 30, used_bytes: other_files_bytes };
+        for member in 0..members {
+            let bytes = room.free_bytes / 2 + 1;
+            written.add(&format!("firm{member}"), bytes);
+            (room.free_bytes, room.used_bytes) = (room.free_bytes - bytes, room.used_bytes + bytes);
+        }
+        overdrafts(&written, room)[0].times < Overdraft::TIMES_MAX
+    }
+
+    #[test]
+    fn a_member_that_has_taken_half_of_a_disk_is_not_let_go_by_what_others_store() {
+        assert!((1..20).all(|members| first_stays_stopped(members, 1 << 29)));
+    }
+
+    /// Open: see journal/bug-member-fills-the-disks.md.
+    #[test]
+    #[should_panic(expected = "it may fill the rest")]
+    fn nor_is_one_on_a_disk_that_mostly_holds_other_files() {
+        assert!(first_stays_stopped(5, 10 << 30), "it may fill the rest");
+    }
 
     #[test]
     fn what_has_left_the_disk_counts_against_nobody() {

@@ -75,8 +75,8 @@ pub struct Portion {
 }
 
 impl Overdraft {
-    /// A member is stopped long before it has this many times what is free. So something else has
-    /// taken that disk's room, and stopping the member would save next to none.
+    /// Said only of a member that has not filled the disk. Something else has taken the room, and
+    /// stopping the member would save next to none.
     pub const TIMES_MAX: u8 = 2 * Payer::LEEWAY_MAX as u8;
 }
 
