@@ -11,6 +11,6 @@
 **Fix.** A stream's changes, inbox and pieces count as one answer (`RequestMemory::reserve_beside`). It also fetches a quarter of its quota at most.
 That alone would not do, since one transaction can be larger than the quota.
 
-**Test.** `a_stream_catches_up_on_transactions_that_are_each_larger_than_its_memory_quota`, on real processes. The case got 60 of 60, and is retired.
+**Test.** `a_stream_catches_up_on_transactions_that_are_each_larger_than_its_memory_quota` and `a_stream_catches_up_on_a_long_backlog_under_a_small_memory_quota`, on real processes. The case got 60 of 60, and is retired.
 
 **Cost.** Under a quota of less than 4 MiB, catching up takes more rounds. While a stream holds more than the quota, its member's other requests to that node are refused, as beside any large answer.

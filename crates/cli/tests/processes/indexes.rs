@@ -399,20 +399,29 @@ async fn over_the_budget_the_largest_index_says_so_and_all_else_goes_on() {
 
 #[tokio::test]
 async fn a_stream_catches_up_on_transactions_that_are_each_larger_than_its_memory_quota() {
+    catch_up(1 << 20, 3, (30, 40_000)).await;
+}
+
+#[tokio::test]
+async fn a_stream_catches_up_on_a_long_backlog_under_a_small_memory_quota() {
+    catch_up(2 << 20, 60, (500, 0)).await;
+}
+
+async fn catch_up(quota_bytes: u64, transactions: usize, (count, memo): (usize, usize)) {
     let cluster = start(packed(1), DECLARED).await;
-    let small = Quotas { memory_bytes: Some(1 << 20), ..Quotas::default() };
+    let small = Quotas { memory_bytes: Some(quota_bytes), ..Quotas::default() };
     cluster.client.set_quotas(Some("acme"), small).await.unwrap();
     let acme = member(&cluster, "acme").await;
     let place = cluster.client.now().await.unwrap();
-    for number in 0..3 {
-        let large = json!({"count": 30, "memo": 40_000});
+    for number in 0..transactions {
+        let large = json!({"count": count, "memo": memo});
         cluster.commit(&format!("note:{number}@acme"), "many", large).await;
     }
     let options = WatchOptions { member: None, after: Some(&place) };
     let mut watch = acme.watch(&["deal"], options).await.unwrap();
-    for number in 0..3 {
+    for number in 0..transactions {
         let entries = next_change(&mut watch).await.unwrap().entries;
-        assert_eq!((entries.len(), &entries[0].object), (30, &format!("deal:0-{number}@acme")));
+        assert_eq!((entries.len(), &entries[0].object), (count, &format!("deal:0-{number}@acme")));
     }
 }
 
