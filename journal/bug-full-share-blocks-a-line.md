@@ -14,7 +14,7 @@ shared by all posters (crates/model/src/letter.rs), and only the first letter ma
 **Fix.** The courier marks a delivery behind which another poster waits, and the desk gives that one four times the usual share.
 Giving it the whole room would let one firm stop everybody's letters, once another had posted behind it. A line for each poster
 would break their order. Once the room is used, order, delivery and bounded memory cannot all hold. Only a mailbag on disk lifts
-that, and it has not been tried.
+that, and it has not been tried. Room cannot be reserved when a letter is sent, since nobody knows how many its handler will send.
 
 **Test.** `a_firms_full_share_of_letters_does_not_block_anothers_on_its_line`, in crates/sim/tests/sim/shares.rs.
 `nor_does_a_handler_that_would_take_all_the_room_that_is_left` is expected to fail.
