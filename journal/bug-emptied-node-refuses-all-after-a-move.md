@@ -30,7 +30,8 @@ A move of all machines, or one during an outage, leaves no former addresses, sin
 Copy the movers' `[[joined]]` tables into its `cluster.toml`. `replicas/emptied_node_that_missed_a_move_refuses_all`, in `lab/cases`, is expected to fail.
 
 A node that could not note a move also lists the former address again once it is emptied, and hears an old snapshot that runs there. Two such snapshots and that node serve as a second cluster.
-If it is then lent the real catalog, the real directory stops. No test shows this yet.
+If it is then lent the real catalog, the real directory stops. `replicas/emptied_node_serves_with_copies_at_former_addresses` is expected to fail, as it does on the build before this fix.
+Untried: give the package a writable place for that file outside the data disk.
 
 ## Wrong guesses
 This fix first stopped rewriting that `catalog` for moves that leave former addresses. A tester of the fix then got that second cluster from nodes that had seen the moves, three times of three.

@@ -496,7 +496,7 @@ mod tests {
     const COPY: Admission = Admission { copies: true, emptyings: 1, leavers: 0b0010, ..LOSSES };
     const BOTH: Admission = Admission { moves: true, emptyings: 0, leavers: 0, ..COPY };
     const LONE: Admission = Admission { lone_moves: 2, emptyings: 1, ..LOSSES };
-    const LONE_AND_COPY: Admission = Admission { lone_moves: 1, emptyings: 0, leavers: 0, ..COPY };
+    const LONE_AND_COPY: Admission = Admission { lone_moves: 1, leavers: 0, ..COPY };
 
     #[test]
     fn real_nodes_find_each_other_and_hear_no_copy() {
