@@ -1,6 +1,6 @@
 # A client takes its own upload for a node's silence
 
-**Status.** Fixed.
+**Status.** Open.
 
 **Found by.** A tester of the clients.
 
@@ -9,14 +9,10 @@ With one URL, or from Python, they commit.
 
 **Cause.** The HTTP/2 ping queues behind the body, and the node says nothing until it has that. So the client hangs up after a second, and uploads it again to the next node. Python pings on another connection.
 
-**Fix.** When a node is quiet behind an upload of over 16 kB, both clients ping it on a second connection.
+**Tried, and undone.** `1bf4a9c8` pinged on a second connection during an upload. The first tester's script passed four times, though in 11 to 14 s, and the case was wrongly retired without a run.
+The fix's tester saw the case fail 20 times of 20: the second connection shares the link's full queue, which the new tests did not model. Worse, its answers kept open a first connection
+that a proxy had forgotten, so sends of 30 kB ended unknown where they had committed in 3.6 s.
 
-| Option | Why not |
-|---|---|
-| Allow time for each byte that is uploaded | A busy client would leave a paused node seconds later |
-| Double the limit after each silence | Every node would first be hung up on, twice |
+**Left to try.** Have the node speak on the same connection while a body arrives. Or double the limit after each try that ends in silence.
 
-**Test.** `an_upload_may_take_longer_than_a_node_may_be_silent`, in both libraries. The tester's script then committed every send, in two runs of each kind.
-The large send took 11 to 14 s there, and Python's 3.5 and 9 s, on a very busy machine. The link's full queue may drop the second connection's first packets, but that was not traced.
-
-**Cost.** One more connection during a slow upload.
+**Test.** The case `clients/upload_is_taken_for_silence`, which is expected to fail.

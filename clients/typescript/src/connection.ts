@@ -17,8 +17,6 @@ const SESSION_MEGABYTES = 2 ** 31 - 1;
 export const STREAM_SILENCE_MS = 20_000;
 /** An answer that so many characters have overtaken is not waiting for the link. */
 const AHEAD_MAX = 64 << 20;
-/** A ping behind more characters than this may be late for no fault of the node's. */
-const SHORT_UPLOAD = 16 << 10;
 
 export class Connection {
   readonly #url: string;
@@ -36,12 +34,6 @@ export class Connection {
   /** The characters of reads' answers that have come, and how many such answers are under way. */
   #downloaded = 0;
   #downloads = 0;
-  /** The characters of all bodies, and of those that were ahead of a ping which has been answered. */
-  #uploaded = 0;
-  #delivered = 0;
-  /** A second connection, only for pings, which no upload holds up. */
-  #aside: ClientHttp2Session | undefined;
-  readonly #connect: () => ClientHttp2Session;
 
   constructor(url: string, ca: string | undefined, silenceMs: number) {
     this.#url = url;
@@ -49,8 +41,7 @@ export class Connection {
     this.#silenceMs = silenceMs;
     const settings = { initialWindowSize: WINDOW_BYTES };
     const options = { settings, maxSessionMemory: SESSION_MEGABYTES };
-    this.#connect = () => connect(url, ca === undefined ? options : { ...options, ca });
-    this.#session = this.#connect();
+    this.#session = connect(url, ca === undefined ? options : { ...options, ca });
     this.#session.once(
       "connect",
       () => this.isClosed || this.#session.setLocalWindowSize(WINDOW_BYTES),
@@ -147,7 +138,6 @@ export class Connection {
       stream.on("end", () => response.status !== 0 && resolve(response));
       stream.on("error", (error: Error) => fail(error.message));
       stream.on("close", () => fail(this.#reason));
-      this.#uploaded += body?.length ?? 0;
       stream.end(body);
     });
   }
@@ -160,24 +150,13 @@ export class Connection {
       this.#silentTurns += 1;
       if (this.#silentTurns > 4) this.close(`it was silent for ${this.#silenceMs} ms`);
       if (this.isClosed || this.#session.connecting) return;
-      const ahead = this.#uploaded;
-      this.#session.ping((error) => error || ([this.#silentTurns, this.#delivered] = [0, ahead]));
-      const isBehindUpload = this.#silentTurns > 1 && ahead - this.#delivered > SHORT_UPLOAD;
-      if (isBehindUpload) this.#pingAside();
+      this.#session.ping((error) => error || (this.#silentTurns = 0));
     }, this.#silenceMs / 5);
-  }
-
-  #pingAside(): void {
-    if (!this.#aside || this.#aside.destroyed) this.#aside = this.#connect().on("error", () => {});
-    const hear = (): number => (this.#silentTurns = 0);
-    if (this.#aside.connecting) this.#aside.once("remoteSettings", hear);
-    else this.#aside.ping((error) => error || hear());
   }
 
   /** An idle client does not keep its process alive. */
   #stopWatching(): void {
     clearInterval(this.#watch);
-    this.#aside?.destroy();
     this.#session.unref();
   }
 }

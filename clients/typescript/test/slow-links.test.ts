@@ -3,8 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, type ServerHttp2Stream } from "node:http2";
-import { type AddressInfo, connect, createServer as createLink } from "node:net";
-import { pipeline } from "node:stream/promises";
+import type { AddressInfo } from "node:net";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -35,34 +34,11 @@ async function trickle(stream: ServerHttp2Stream, text: string, ms: number): Pro
   stream.end();
 }
 
-async function* at100kBASecond(pieces: AsyncIterable<Buffer>): AsyncIterable<Buffer> {
-  for await (const piece of pieces) yield sleep(piece.length / 100, piece);
-}
-
 describe("on a slow link", { concurrency: true }, () => {
   test("a read may outlast the timeout, and so may one that waits behind it", async () => {
     let link = Promise.resolve();
     const client = await served((stream) => (link = link.then(() => trickle(stream, NOW, 4_000))));
     assert.deepEqual(await Promise.all([client.now(), client.now()]), ["0a", "0a"]);
-  });
-
-  test("an upload may take longer than a node may be silent", async (t) => {
-    const node = createServer({ settings: { initialWindowSize: 1 << 20 } }, (request, response) => {
-      const answer = '{"id":"a:b","result":7,"at":"0a","time":"2027-01-08T00:00:00Z"}';
-      request.on("end", () => response.end(answer)).resume();
-    });
-    node.on("session", (session) => session.setLocalWindowSize(1 << 20));
-    await once(node.listen(0, "127.0.0.1").unref(), "listening");
-    const link = createLink((near) => {
-      const far = connect((node.address() as AddressInfo).port, "127.0.0.1");
-      void Promise.allSettled([pipeline(near, at100kBASecond, far), pipeline(far, near)]);
-    });
-    await once(link.listen(0, "127.0.0.1").unref(), "listening");
-    const urls = `http://127.0.0.1:${(link.address() as AddressInfo).port}`;
-    const limits = { timeoutMs: 60_000, silenceMs: 4_000, patienceMs: 0 };
-    const client = new Client({ urls, token: "t", ...limits });
-    t.after(() => client.close());
-    assert.equal(Number((await client.query("a:b", "q", { text: "x".repeat(900_000) })).result), 7);
   });
 
   test("a read that stops is given up", async () => {

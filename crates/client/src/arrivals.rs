@@ -39,10 +39,6 @@ impl Arrivals {
         counts.latest = Some(Instant::now());
     }
 
-    pub fn is_quiet_for(&self, span: Duration) -> bool {
-        self.counts().latest.is_none_or(|latest| latest.elapsed() >= span)
-    }
-
     pub fn begin_download(&self) -> Download<'_> {
         lock(&self.0).downloads += 1;
         Download(self)

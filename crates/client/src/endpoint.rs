@@ -1,7 +1,6 @@
 //! One node, and the single HTTP/2 connection that carries every request to it.
 //! A proxy that lacks HTTP/2 gets a connection for each open request.
 
-use std::convert::Infallible;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
@@ -10,14 +9,14 @@ use http::header::{HOST, RETRY_AFTER};
 use http::uri::{Authority, Scheme};
 use http::{HeaderMap, Method, Request, Uri};
 use http_body_util::{BodyExt, Full};
-use hyper::body::{Body, Incoming};
+use hyper::body::Incoming;
 use hyper::client::conn::TrySendError;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::arrivals::Arrivals;
 use crate::gather::{Gathering, OPEN_MAX};
@@ -30,8 +29,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const WINDOW_BYTES: u32 = 16 << 20;
 /// A node makes a system call for each frame of an answer, on the thread that also serves payments.
 const FRAME_BYTES: u32 = 256 << 10;
-/// A ping behind a longer body may be late for no fault of the node's.
-const SHORT_BODY_BYTES: u64 = 16 << 10;
 
 type Sender = SendRequest<Full<Bytes>>;
 type Sent = Result<http::Response<Incoming>, TrySendError<Request<Full<Bytes>>>>;
@@ -54,8 +51,6 @@ pub(crate) struct Endpoint {
     pub places: Semaphore,
     /// Held while connecting. It keeps the last failure, and when that was.
     dialing: tokio::sync::Mutex<Option<(Instant, Error)>>,
-    /// Held by the one request that listens aside for all.
-    aside: tokio::sync::Mutex<()>,
 }
 
 impl Endpoint {
@@ -76,7 +71,7 @@ impl Endpoint {
         let (url, (sender, health, gathering, dialing)) =
             (format!("{scheme}://{authority}"), Default::default());
         let places = Semaphore::new(OPEN_MAX);
-        let (fallback, arrivals, resolver, aside) = Default::default();
+        let (fallback, arrivals, resolver) = Default::default();
         Self {
             url,
             scheme,
@@ -90,7 +85,6 @@ impl Endpoint {
             gathering,
             places,
             dialing,
-            aside,
         }
     }
 
@@ -140,37 +134,13 @@ impl Endpoint {
         read: impl FnOnce(Response, Incoming) -> F,
     ) -> Result<T, Error> {
         let sender = self.sender(silence).await?;
-        let is_long = sender.is_some() && request.body().size_hint().lower() > SHORT_BODY_BYTES;
         let answer = async {
             let (head, body) = self.transmit(sender, request, silence).await?;
             read(head, body).await
         };
-        tokio::select! {
-            answer = timeout(wait, answer) => {
-                answer.unwrap_or_else(|_| Err(self.no_answer(format_args!("waited {wait:?}"))))
-            }
-            never = async { Box::pin(self.listen_aside(silence)).await }, if is_long => match never {},
-        }
-    }
-
-    /// Asks for signs of life on a second connection, which no upload holds up. They count as
-    /// arrivals, and so keep the first one open.
-    async fn listen_aside(&self, silence: Duration) -> Infallible {
-        let (_turn, mut aside) = (self.aside.lock().await, None::<Sender>);
-        loop {
-            sleep(silence / 8).await;
-            if !self.arrivals.is_quiet_for(silence / 4) {
-                continue;
-            }
-            if aside.as_ref().is_none_or(Sender::is_closed) {
-                aside = self.speak_http2(silence).await.ok();
-            }
-            if let Some(sender) = &mut aside {
-                let mut request = Request::default();
-                *request.uri_mut() = self.uri("/healthz").expect("that is a path");
-                drop(sender.send_request(request).await);
-            }
-        }
+        timeout(wait, answer)
+            .await
+            .unwrap_or_else(|_| Err(self.no_answer(format_args!("waited {wait:?}"))))
     }
 
     /// A read's answer may be of any size, so `wait` limits each silence and not the whole.

@@ -1,23 +1,13 @@
-//! Requests over a link on which they take longer than any of the client's limits.
+//! Reads over a link on which they take longer than any of the client's limits.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hopwire_client::{Client, Method};
+use hopwire_client::Client;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 
 const PAGE_BYTES: usize = 500_000;
-
-async fn copy_slowly(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) {
-    let mut piece = [0; 10_000];
-    while let Ok(count @ 1..) = from.read(&mut piece).await
-        && to.write_all(&piece[..count]).await.is_ok()
-    {
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
-}
 
 /// Returns the URL of a server of pages, behind a link of 100 kB a second that takes one connection.
 async fn serve_slowly() -> String {
@@ -27,10 +17,15 @@ async fn serve_slowly() -> String {
     let pages = axum::Router::new().fallback(async || vec![7_u8; PAGE_BYTES]);
     tokio::spawn(axum::serve(node, pages).into_future());
     tokio::spawn(async move {
-        let (mut requests, to_client) = link.accept().await.unwrap().0.into_split();
-        let (answers, mut to_node) = TcpStream::connect(address).await.unwrap().into_split();
+        let (mut requests, mut to_client) = link.accept().await.unwrap().0.into_split();
+        let (mut answers, mut to_node) = TcpStream::connect(address).await.unwrap().into_split();
         tokio::spawn(async move { tokio::io::copy(&mut requests, &mut to_node).await });
-        copy_slowly(answers, to_client).await;
+        let mut piece = [0; 10_000];
+        while let Ok(count @ 1..) = answers.read(&mut piece).await
+            && to_client.write_all(&piece[..count]).await.is_ok()
+        {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
     });
     format!("http://{url}")
 }
@@ -45,27 +40,4 @@ async fn pages_that_share_a_slow_link_all_arrive_at_the_first_try() {
     for page in join_all(["a", "b"].map(|hash| client.module(hash))).await {
         assert!(page.unwrap() == vec![7; PAGE_BYTES]);
     }
-}
-
-#[tokio::test]
-async fn an_upload_may_take_longer_than_a_node_may_be_silent() {
-    let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let (address, url) = (node.local_addr().unwrap(), link.local_addr().unwrap());
-    let lengths = axum::Router::new().fallback(async |body: String| body.len().to_string());
-    tokio::spawn(axum::serve(node, lengths).into_future());
-    tokio::spawn(async move {
-        loop {
-            let (requests, mut to_client) = link.accept().await.unwrap().0.into_split();
-            let (mut answers, to_node) = TcpStream::connect(address).await.unwrap().into_split();
-            tokio::spawn(async move { tokio::io::copy(&mut answers, &mut to_client).await });
-            tokio::spawn(copy_slowly(requests, to_node));
-        }
-    });
-    let client = Client::new([format!("http://{url}")], "token")
-        .unwrap()
-        .with_timeout(Duration::from_secs(60))
-        .with_silence(Duration::from_secs(4));
-    let answer = client.request(Method::POST, "/", None, "x".repeat(900_000)).await;
-    assert_eq!(answer.unwrap().body, "900000");
 }
