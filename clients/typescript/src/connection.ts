@@ -29,7 +29,10 @@ export class Connection {
   #reason = "it was closed";
   #openRequests = 0;
   #watch: NodeJS.Timeout | undefined;
-  /** Counted in turns of the watch, so that a stall of this process is not blamed on the node. */
+  /**
+   * Counted in turns of the watch, so that a stall of this process is not blamed on the node. The
+   * count goes on from one request to the next, since each may be given up before the limit.
+   */
   #silentTurns = 0;
   /** The characters of reads' answers that have come, and how many such answers are under way. */
   #downloaded = 0;
@@ -99,6 +102,7 @@ export class Connection {
         }, ms);
       let timer = giveUpAfter(waitMs);
       stream.on("response", (answer) => {
+        this.#silentTurns = 0;
         if (isRead) {
           this.#downloads += 1;
           stream.once("close", () => (this.#downloads -= 1));
@@ -145,7 +149,6 @@ export class Connection {
   /** A paused process closes nothing, and a slow transaction looks the same. A ping tells. */
   #startWatching(): void {
     this.#session.ref();
-    this.#silentTurns = 0;
     this.#watch = setInterval(() => {
       this.#silentTurns += 1;
       if (this.#silentTurns > 4) this.close(`it was silent for ${this.#silenceMs} ms`);

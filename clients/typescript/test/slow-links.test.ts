@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, type ServerHttp2Stream } from "node:http2";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, createServer as createLink } from "node:net";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -39,6 +39,20 @@ describe("on a slow link", { concurrency: true }, () => {
     let link = Promise.resolve();
     const client = await served((stream) => (link = link.then(() => trickle(stream, NOW, 4_000))));
     assert.deepEqual(await Promise.all([client.now(), client.now()]), ["0a", "0a"]);
+  });
+
+  test("a dead connection is left, though each try is shorter than a silence", async (t) => {
+    const node = createServer((_, response) => response.end(NOW));
+    let connections = 0;
+    const link = createLink((socket) => {
+      if (connections++ === 0) socket.on("error", () => {}).resume();
+      else node.emit("connection", socket);
+    });
+    await once(link.listen(0, "127.0.0.1").unref(), "listening");
+    const urls = `http://127.0.0.1:${(link.address() as AddressInfo).port}`;
+    const client = new Client({ urls, token: "t", timeoutMs: 2_000, silenceMs: 6_000 });
+    t.after(() => client.close());
+    assert.equal(await client.now(), "0a");
   });
 
   test("a read that stops is given up", async () => {
