@@ -14,6 +14,7 @@
 
 **Fix** (`storage/src/files/twins.rs`). When a sealed file has arrived whole, the keeper looks for a twin: in the other stores' durable checkpoints, among the files of their
 transfers, and in the copies set aside. It links the one with the most names, compares every byte with what the device holds, and only then renames the link over its own file.
+The balancer counts on this when it asks whether a replica fits (`a_replica_needs_no_room_for_what_a_copy_that_was_set_aside_has`).
 
 | Option | Outcome |
 |---|---|
@@ -31,4 +32,3 @@ transfers, and in the copies set aside. It links the one with the most names, co
 ## What is left
 - Each part is still sent the shared files, so the time of a repair grows with the number of parts. Meanwhile each needs room for the one file that is arriving.
 - Files that two versions of zstd compressed differently are no twins.
-- A replica that [truly fits nowhere](orders-that-end.md) still takes one heir after another to its reserve.

@@ -95,17 +95,23 @@ impl<'a> Board<'a> {
     /// Whether the disk of `node` can take a replica of `group`, beside those that are on their way. One
     /// that filled up would stop its other groups too, if they lacked a member.
     pub fn has_disk_for(&self, group: GroupId, node: NodeId) -> bool {
-        let Some(free) = self.loads.free_bytes(node) else { return true };
+        let Some(disk) = self.loads.disk(node) else { return true };
         let founder = |it: GroupId| successors(it.controller(), |&it| self.map.parent(it)).last();
         let bytes = |it: GroupId| self.loads.disk_bytes(it);
         let (here, coming): (Vec<_>, Vec<_>) =
             self.groups_on(node).partition(|&it| self.map.replicas(it).serves(node));
         // At best, it shares all its files with another part of the same controller.
         let needed = |new: GroupId| {
-            let relatives = here.iter().copied().filter(|&it| founder(it) == founder(new));
-            bytes(new).saturating_sub(relatives.map(bytes).max().unwrap_or(0))
+            // A directory that was put back may not know a copy's controller.
+            let is_known = |(aside, _): &&_| self.map.controllers().any(|it| it == *aside);
+            let aside =
+                disk.set_aside_bytes.iter().filter(is_known).map(|&(it, bytes)| (it.into(), bytes));
+            let copies = here.iter().map(|&it| (it, bytes(it))).chain(aside);
+            let relatives = copies.filter(|&(it, _)| founder(it) == founder(new));
+            bytes(new).saturating_sub(relatives.map(|(_, bytes)| bytes).max().unwrap_or(0))
         };
-        bytes(group) == 0 || coming.into_iter().chain([group]).map(needed).sum::<u64>() <= free
+        bytes(group) == 0
+            || coming.into_iter().chain([group]).map(needed).sum::<u64>() <= disk.free_bytes
     }
 
     pub fn groups_on(&self, node: NodeId) -> impl Iterator<Item = GroupId> {

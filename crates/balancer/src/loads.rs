@@ -64,6 +64,8 @@ pub struct DiskUse {
     pub free_bytes: u64,
     /// A file that two replicas share counts for both.
     pub replica_bytes: Vec<(ControllerId, u64)>,
+    /// The copies that it has set aside. A replica that returns shares their files.
+    pub set_aside_bytes: Vec<(ControllerId, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,8 +121,8 @@ impl Loads {
         self.latest.insert(from, report);
     }
 
-    pub fn free_bytes(&self, node: NodeId) -> Option<u64> {
-        Some(self.latest.get(&node)?.disk.as_ref()?.free_bytes)
+    pub fn disk(&self, node: NodeId) -> Option<&DiskUse> {
+        self.latest.get(&node)?.disk.as_ref()
     }
 
     pub fn disk_bytes(&self, group: GroupId) -> u64 {

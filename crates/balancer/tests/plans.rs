@@ -29,6 +29,8 @@ struct Cluster {
     full: Option<NodeId>,
     /// How many replicas fit on each small disk.
     small_disks: BTreeMap<NodeId, u64>,
+    /// On every node.
+    set_aside: Vec<(ControllerId, u64)>,
     is_paused: bool,
     copies_never_end: bool,
     under_way: BTreeMap<GroupId, u32>,
@@ -54,6 +56,7 @@ impl Cluster {
             unready: None,
             full: None,
             small_disks: BTreeMap::new(),
+            set_aside: Vec::new(),
             is_paused,
             copies_never_end: false,
             under_way,
@@ -102,7 +105,11 @@ impl Cluster {
             busy,
             requests_per_second,
             replicas,
-            disk: Some(DiskUse { free_bytes, replica_bytes }),
+            disk: Some(DiskUse {
+                free_bytes,
+                replica_bytes,
+                set_aside_bytes: self.set_aside.clone(),
+            }),
         }
     }
 
@@ -607,6 +614,20 @@ fn a_repair_goes_on_though_each_heir_dies_as_soon_as_it_is_a_member() {
         victim = newcomer(&cluster, group);
         cluster.map.take(Step::Serve { group, epoch: replicas.epoch }).unwrap();
     }
+}
+
+#[test]
+fn a_replica_needs_no_room_for_what_a_copy_that_was_set_aside_has() {
+    let (mut cluster, dead) = (Cluster::new(3, 2, Layout::Spread), NodeId(0));
+    let small = cluster.map.add_node("east-2", "east").unwrap();
+    cluster.small_disks.insert(small, 0);
+    cluster.set_aside = vec![(ControllerId(1), 1), (ControllerId(99), 1)];
+    cluster.dead.insert(dead);
+    cluster.run(100);
+    assert_eq!(
+        [0, 1].map(|it| cluster.map.replicas(ControllerId(it)).serves(small)),
+        [false, true]
+    );
 }
 
 #[test]

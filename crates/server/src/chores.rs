@@ -53,7 +53,7 @@ pub fn keep_disk(
         let catalog = host.node.catalog();
         host.node.note_disk_use(DiskUse {
             free_bytes: room.map_or(0, |it| it.free_bytes),
-            replica_bytes: sizes.get(directory, catalog.placement()),
+            ..sizes.get(directory, catalog.placement())
         });
         // To have a cache at all is to remember every revocation up to some time.
         let is_worth_it = cached.is_some() || host.last_touch.lock().is_some();
