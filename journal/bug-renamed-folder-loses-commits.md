@@ -48,11 +48,20 @@ A start in a copy with an outlived name is refused, and says where the later com
 After `mv` and an immediate `ln -s`, the log's files seemed to be there, so the node went on writing to the deleted ones. We guessed that this lost all later commits, but a run of 15 s lost none, presumably since the scrub notices.
 The log no longer waits for that: it asks whether its open files still have names.
 
-It costs one small file at each start, and a few reads a second. A lone node that was moved so is refused too, though its peers have everything, and so is a snapshot from the run in which a log was deleted. Deleting `data/run` overrides that.
-The tests are `no_node_starts_in_a_directory_that_was_moved_to_another_disk_while_it_ran` and `a_moved_directory_that_is_linked_back_at_once_gets_every_write`.
+A tester of that fix found three faults:
+
+| It showed | Now |
+|---|---|
+| `rsync --remove-source-files` leaves the folders, so nothing was noted | The deletion of both `run` and `log.end` counts too |
+| With `cluster.toml` in a read-only folder, a mount at the old path hid the only note | The note then goes beside the data directory |
+| After a stop right after the move, the copy was refused, and the old path was still empty | A node that is told to stop runs on until 8 s after a deletion, to write its files again |
+
+It costs one small file at each start, and a few reads a second. A lone node that was moved so is refused too, though its peers have everything, as is an idle cluster's copy, and a snapshot from the run in which a log was deleted. Deleting `data/run` overrides that.
+The tests are `no_node_starts_in_a_directory_that_was_moved_to_another_disk_while_it_ran` and `a_moved_directory_that_is_linked_back_at_once_gets_every_write`, with `a_move_is_noted_though_it_leaves_the_folders_and_the_configuration_is_read_only` and, on real processes, `a_node_does_not_start_in_a_copy_whose_original_it_had_to_write_again`.
 
 ## What is left
 
-A copy that starts where it can see neither note, as on another machine, is an old disk. So is that of a node that was killed before it noticed the deletion.
+A copy that starts where it can see no note, as on another machine, is an old disk. So is that of a node that was killed before it noticed the deletion.
 No start can know better. Compare a node that is killed and then copied, with one that is copied at the same instant and runs on: the copies have the same bytes.
 If every disk of a cluster is such a copy, nothing in it has seen the later commits. To refuse both would refuse every move after a crash.
+`a_copy_that_was_outlived_is_refused_on_another_machine_too` is expected to fail.

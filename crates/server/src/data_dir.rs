@@ -71,6 +71,7 @@ const GONE: &str = "gone";
 const RETIRED: &str = "retired";
 const DATA: &str = "data";
 const LOG: &str = "log";
+const LINGER_FOR: Duration = Duration::from_secs(8);
 
 /// Locked for as long as this exists.
 pub struct DataDir {
@@ -136,11 +137,18 @@ impl DataDir {
         self.anchor.moved()
     }
 
-    /// For a node that stops, whose directory may have been deleted just now. A disk that hangs is not waited for.
-    pub async fn look_once_more(&self) {
+    /// For a node that stops. If its files were deleted just now, it is given time to write them again.
+    /// A disk that hangs is not waited for.
+    pub async fn linger_after_deletion(&self) {
         let anchor = self.anchor.clone();
-        let look = tokio::task::spawn_blocking(move || anchor.check());
-        drop(tokio::time::timeout(Duration::from_secs(1), look).await);
+        let look = tokio::task::spawn_blocking(move || {
+            let runs = anchor.runs.get()?;
+            drop(anchor.check().and_then(|()| runs.keep()));
+            runs.deleted_at()
+        });
+        if let Ok(Ok(Some(at))) = tokio::time::timeout(Duration::from_secs(1), look).await {
+            tokio::time::sleep(LINGER_FOR.saturating_sub(at.elapsed())).await;
+        }
     }
 
     /// From then on, no build that is older than `version` can lock it.

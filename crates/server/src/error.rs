@@ -58,7 +58,7 @@ pub enum NodeError {
     )]
     DirectoryMoved(PathBuf),
     #[error(
-        "{path} was copied or moved from {original} while this node ran, and lacks what the node saved afterwards; start it in {original}, and keep this copy until `hopwire status` shows no damage. If no other node's directory was moved, you may instead delete data/run here, and the node will catch up"
+        "{path} was copied or moved while this node ran, and lacks what the node then saved in {original}, which a mount may now hide; start it there, and keep this copy until `hopwire status` shows no damage. Or delete data/run here, and start it as an old disk: that loses nothing if no other node's directory was moved, or if nothing was acknowledged since the copying began"
     )]
     OutlivedCopy { path: PathBuf, original: String },
     #[error("cannot set up the archive ({0}); check its `url`, and the AWS_ variables")]

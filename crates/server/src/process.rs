@@ -113,7 +113,7 @@ pub fn run(options: NodeOptions) -> Result<(), NodeError> {
             required = peers.await_outdating() => Err(NodeError::BuildTooOld(required)),
             () = stop => {
                 info!("stopping");
-                running.directory.look_once_more().await;
+                running.directory.linger_after_deletion().await;
                 Ok(())
             }
         }

@@ -121,3 +121,22 @@ async fn nor_is_it_if_only_a_lost_archive_would_show_that_their_pasts_differ() {
     let from = ["--from", other.path().to_str().unwrap()];
     assert_refused(&[folder.into()], &from, "".as_ref(), "past");
 }
+
+#[tokio::test]
+async fn a_node_does_not_start_in_a_copy_whose_original_it_had_to_write_again() {
+    let (cluster, copy) =
+        (TestCluster::start_shaped(packed(1)).await, tempfile::tempdir().unwrap());
+    let (folder, names) = (cluster.folder(), cluster.names());
+    let disk = folder.data_dir(&names[0]);
+    let mv = async {
+        copy_dir(&disk, copy.path());
+        fs::remove_dir_all(&disk).unwrap();
+    };
+    cluster.while_paused(&names, mv).await;
+    let [old, new] = [copy.path(), &disk].map(|it| move || fs::read(it.join("data/run")).ok());
+    eventually("another run", async || new().filter(|it| Some(it) != old().as_ref())).await;
+    cluster.kill_all();
+    let mut start = hopwire(["node", "--name", &names[0], "--config"]);
+    start.arg(folder.config_path()).arg("--data-dir").arg(copy.path());
+    run(&mut start).expect_code(1).expect_text("was copied or moved while this node ran");
+}

@@ -1,12 +1,15 @@
 //! Keeps a node from starting in a copy that `mv` made of its directory while it ran.
 //!
 //! A move to another file system is a copy and a deletion, and the node writes what was deleted again. So
-//! `data/run` has a random name for each run. When the log's folder is deleted, the node notes that name as
+//! `data/run` has a random name for each run. When its files are deleted, the node notes that name as
 //! outlived, and takes another. The note goes where a start in the copy looks: in the directory that the
 //! node ran in, and beside `cluster.toml`, since either may be gone by then.
 
+use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -20,8 +23,23 @@ const RUN: &str = "run";
 pub struct Runs {
     dir: PathBuf,
     config_folder: PathBuf,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
     /// All but the last are outlived.
-    names: Mutex<Vec<u64>>,
+    names: Vec<u64>,
+    /// The last run's first `run` and `log.end`. They show a move that leaves the folders, as `rsync`'s does.
+    witnesses: [Option<File>; 2],
+    deleted_at: Option<Instant>,
+}
+
+impl State {
+    fn outlive(&mut self) {
+        self.names.push(rand::random());
+        (self.witnesses, self.deleted_at) = ([None, None], Some(Instant::now()));
+    }
 }
 
 impl Runs {
@@ -29,19 +47,33 @@ impl Runs {
     pub fn begin(dir: &Path, config_folder: &Path) -> Self {
         let new = rand::random();
         let name = write_name(dir, new).err().and_then(|_| read_name(dir)).unwrap_or(new);
-        Self { dir: dir.into(), config_folder: config_folder.into(), names: vec![name].into() }
+        let runs = Self {
+            dir: dir.into(),
+            config_folder: config_folder.into(),
+            state: State { names: vec![name], ..State::default() }.into(),
+        };
+        drop(runs.keep());
+        runs
     }
 
     /// What cannot be written just now is left to [`Self::keep`].
     pub fn note_deletion(&self) {
-        self.names.lock().push(rand::random());
+        self.state.lock().outlive();
         drop(self.keep());
+    }
+
+    pub fn deleted_at(&self) -> Option<Instant> {
+        self.state.lock().deleted_at
     }
 
     /// Writes whichever of the name and the notes are missing.
     pub fn keep(&self) -> io::Result<()> {
-        let names = self.names.lock();
-        let (&current, outlived) = names.split_last().expect("it begins with one");
+        let mut state = self.state.lock();
+        let is_deleted = |file: &File| file.metadata().is_ok_and(|it| it.nlink() == 0);
+        if state.witnesses.iter().all(|it| it.as_ref().is_some_and(is_deleted)) {
+            state.outlive();
+        }
+        let (&current, outlived) = state.names.split_last().expect("it begins with one");
         let place = std::path::absolute(&self.dir)?;
         let note = |path: PathBuf| match path.exists() {
             true => Ok(()),
@@ -49,18 +81,26 @@ impl Runs {
         };
         for &name in outlived {
             // The configuration's folder need not be writable.
-            let beside_config = note(note_path(&self.config_folder, name));
+            let beside_config = note(note_path(&self.config_folder, name))
+                .or_else(|_| note(note_above(&place, name)));
             beside_config.or(note(note_path(&self.dir, name)))?;
         }
-        if read_name(&self.dir) == Some(current) { Ok(()) } else { write_name(&self.dir, current) }
+        if read_name(&self.dir) != Some(current) {
+            write_name(&self.dir, current)?;
+        }
+        for (witness, name) in state.witnesses.iter_mut().zip([RUN, "log.end"]) {
+            *witness = witness.take().or_else(|| File::open(self.dir.join(DATA).join(name)).ok());
+        }
+        Ok(())
     }
 }
 
 /// Fails if `dir` is a copy of a run that went on after its log was deleted.
 pub fn check(dir: &Path, config_folder: &Path) -> Result<(), NodeError> {
     let Some(name) = read_name(dir) else { return Ok(()) };
-    let folders = [config_folder, &left::last_place(dir)];
-    match folders.iter().find_map(|folder| fs::read(note_path(folder, name)).ok()) {
+    let place = left::last_place(dir);
+    let notes = [note_path(config_folder, name), note_path(&place, name), note_above(&place, name)];
+    match notes.iter().find_map(|note| fs::read(note).ok()) {
         None => Ok(()),
         Some(place) => Err(NodeError::OutlivedCopy {
             path: dir.into(),
@@ -71,6 +111,11 @@ pub fn check(dir: &Path, config_folder: &Path) -> Result<(), NodeError> {
 
 fn note_path(folder: &Path, name: u64) -> PathBuf {
     folder.join(format!("outlived-{name}"))
+}
+
+/// Hidden, since a restore may be given all that is in this folder.
+fn note_above(dir: &Path, name: u64) -> PathBuf {
+    dir.with_file_name(format!(".outlived-{name}"))
 }
 
 fn read_name(dir: &Path) -> Option<u64> {

@@ -376,12 +376,16 @@ fn a_file_that_the_node_has_left_is_not_original_once_it_is_put_back() {
     assert!(!origin::is_original(folder.path()));
 }
 
-/// As `mv` does between file systems.
-fn copy_and_delete(from: &Path, to: &Path, between: impl FnOnce()) {
+fn copy_files(from: &Path, to: &Path) {
     for (path, bytes) in contents(from) {
         let path = to.join(path.strip_prefix(from).unwrap());
         fs::create_dir_all(path.parent().unwrap()).and_then(|()| fs::write(path, bytes)).unwrap();
     }
+}
+
+/// As `mv` does between file systems.
+fn copy_and_delete(from: &Path, to: &Path, between: impl FnOnce()) {
+    copy_files(from, to);
     between();
     fs::remove_dir_all(from).unwrap();
 }
@@ -425,4 +429,30 @@ fn a_moved_directory_that_is_linked_back_at_once_gets_every_write() {
     assert!(end() != before, "the note of the log's end went to a deleted file");
     drop((wal, directory));
     assert!(groups_with_logs(&copy, &config).contains(&later));
+}
+
+/// Moves a running node's files and leaves its folders, and then removes `gone`. Its configuration's
+/// folder cannot be written. Returns whether the copy is refused.
+fn is_refused_after_a_move_of_files(gone: &str) -> bool {
+    let (folder, config) = (tempfile::tempdir().unwrap(), example());
+    let [path, copy, beside] = ["machine/disk", "copy", "none"].map(|it| folder.path().join(it));
+    let (directory, _) = start(&path, &config, NODE).unwrap();
+    directory.mark_as_original(&beside);
+    copy_files(&path, &copy);
+    contents(&path).into_keys().for_each(|file| fs::remove_file(file).unwrap());
+    directory.mend_notes();
+    fs::remove_dir_all(folder.path().join(gone)).unwrap();
+    DataDir::lock(&copy, &config, NODE).unwrap().check_not_outlived(&beside).is_err()
+}
+
+#[test]
+fn a_move_is_noted_though_it_leaves_the_folders_and_the_configuration_is_read_only() {
+    assert!(is_refused_after_a_move_of_files("machine/disk"));
+}
+
+/// Open: see journal/bug-renamed-folder-loses-commits.md.
+#[test]
+#[should_panic(expected = "it starts as an old disk")]
+fn a_copy_that_was_outlived_is_refused_on_another_machine_too() {
+    assert!(is_refused_after_a_move_of_files("machine"), "it starts as an old disk");
 }
