@@ -32,3 +32,13 @@ probably because another transaction can store the very millisecond that this ru
 ## What is left
 
 A message cannot read at its own `now()`, or less than its lead before that. On a hot object, a read up to about a second before `now()` may be refused or `contended`.
+The refusal now says that the time is later than the request, which is true, and no longer than the transaction. `past_times::a_message_reads_at_its_own_now` is expected to fail.
+
+**Why it is hard.** To give a version at that cut, its owner must have closed the cut. To vote Yes, it must not have closed the millisecond that follows. So nothing may commit or be read on that controller
+between the read and the vote.
+
+| Option | Result |
+|---|---|
+| Let the read through, and wait for its cut | Tried, by four lines in `Cut::new`. With one client all of 20 sends committed. With four on one object, 17 to 19 of 20 were `contended`, where they had had a verdict, since no scout can return before its batch's date |
+| Have the owner close the cut ahead of time | Not built. Any member could then make every other's `now()` on that controller miss |
+| Read the latest version, and have the vote show that nothing was appended since | **Left to try.** A claim cannot say that, since adds that cancel leave its revision and its ranges true. It needs a new kind of claim, and a lane that gives each such read a batch of its own |

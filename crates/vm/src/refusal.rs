@@ -63,7 +63,7 @@ pub(crate) enum Refusal {
     InvalidIdentifier,
     #[error("the history identifier {0} is later than this transaction")]
     FutureIdentifier(PublicId),
-    #[error("the time {0} is later than this transaction")]
+    #[error("the time {0} is later than this request; read at an earlier one")]
     FutureTime(String, Time),
     #[error("{0}")]
     AbandonedHistory(Box<AbandonedHistory>),

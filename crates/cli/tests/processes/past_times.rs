@@ -85,6 +85,11 @@ const pay = purse.message('pay', { posted: true, args: { span: t.i32 } }, (self,
   db.at(new Date(Date.now() - span), self.id);
   self.paid += 1;
 });
+purse.message('roam', {}, (self) => {
+  for (let n = 0; n < 12; n++) db.find(`purse:${n}`);
+  db.at(new Date(), self.id);
+  self.paid += 1;
+});
 purse.message('plan', {}, (self) => {
   for (let n = 0; n < 40; n++) sendAt(new Date(Date.now() + 500), pay, self.id, { span: 86_400_000 });
 });";
@@ -137,4 +142,15 @@ async fn a_read_at_its_own_now_gets_a_verdict_on_an_object_that_keeps_changing()
         () = paying => {}
     }
     audit(&cluster, &[]);
+}
+
+/// See journal/bug-past-time-called-future.md. Its hops put `now()` well after its request.
+#[tokio::test]
+#[should_panic(expected = "future_identifier")]
+async fn a_message_reads_at_its_own_now() {
+    let cluster = homed_cluster().await;
+    cluster.commit("purse:p", "open", json!({})).await;
+    for _ in 0..5 {
+        cluster.commit("purse:p", "roam", json!({})).await;
+    }
 }
