@@ -41,4 +41,6 @@ Each rule was taken out in turn.
 
 ## What is left
 - If the keepers of three seats die before any seat has moved, time waits for one of them or for `--gone`. `hopwire status` names that flag only if the directory is stopped too.
+  The wait cannot be mended by moving seats on the directory's quorum alone: three paused keepers look like three dead ones, and on waking [give a stale date](trying-to-break-the-mends.md#the-stale-date).
+  Naming the cause is left to do. The directory's status would list the node that each seat needs, and three that are down would be an outage.
 - A run of a replaced version may still read a leased object that has not changed since, as [the promises](../docs/promises.md) say.
