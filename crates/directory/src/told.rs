@@ -116,9 +116,9 @@ impl Told {
         let outsiders = || outsiders(catalog).filter(|node| !group.gone().contains(node));
         if now >= self.count_absent_at {
             self.count_absent_at = now + COUNT_ABSENT_EVERY;
-            let is_absent = |node| match self.polled_at.get(&node) {
-                Some(&at) => now.since(at) >= ABSENT_AFTER,
-                None => now.since(self.started_at) >= ABSENT_AFTER || was_absent(node),
+            let is_absent = |node| {
+                self.is_silent(node, now)
+                    || (was_absent(node) && !self.polled_at.contains_key(&node))
             };
             self.absence = Missing::among(outsiders(), is_absent).absence(map);
         }
@@ -134,6 +134,10 @@ impl Told {
                 .extend(admitted(catalog).filter(|&it| is_unheard(it) && group.has_reported(it)));
         }
         self.awaited = Some(awaited);
+    }
+
+    pub fn is_silent(&self, node: NodeId, now: Moment) -> bool {
+        now.since(*self.polled_at.get(&node).unwrap_or(&self.started_at)) >= ABSENT_AFTER
     }
 
     pub fn awaited(&self) -> &[NodeId] {

@@ -1,7 +1,7 @@
 //! The operator's word, given with `--gone`, that some machines will never run again.
 //!
-//! The node tells its replica of the directory, which then no longer waits for them, and asks the
-//! directory to revoke them. A controller's claims then need no votes of theirs. A machine that is
+//! The node tells its replica of the directory, or all if it has none. They then no longer wait for those.
+//! It also asks the directory to revoke them. A controller's claims then need no votes of theirs. A machine that is
 //! heard from is plainly not gone, so the word is dropped.
 
 use std::time::Duration;

@@ -172,6 +172,9 @@ impl Housekeeping {
         for gone in self.gone.take_due(&node.traffic, view) {
             let news = Input::Peer(gone, PeerNews::Gone);
             node.post(node.replica_task(GroupId::Directory), news, view.now);
+            if !view.placement().replicas(GroupId::Directory).hosts(view.me) {
+                self.subscriber.tell_of_gone(gone);
+            }
             if view.catalog().is_admitted(gone) && !self.is_petitioning(Petitioner::Revoker(gone)) {
                 let command = Command::Machine(MachineChange::Revoke { node: gone });
                 self.submit_own(Petitioner::Revoker(gone), command, view);

@@ -88,3 +88,13 @@ fn one_that_died_in_the_power_cut_is_named_and_can_be_declared_gone() {
     world.record_token(GATEWAY, 0, false);
     assert!(is_acknowledged_within(&mut world, 4_000));
 }
+
+#[test]
+fn a_machine_can_be_declared_gone_on_an_outsider() {
+    let (mut world, outsiders) = stage_of(6);
+    let dead = [world.members(GroupId::Directory)[2]];
+    cut_power_and_start_all_but(&mut world, &[dead[0], outsiders[0]]);
+    world.start_without(outsiders[0], &dead);
+    world.run_for(ms(10_000));
+    assert!(world.catalog(outsiders[0]).unwrap().is_revoked(dead[0]), "it still waits");
+}
