@@ -66,6 +66,8 @@ directory cannot log. After 3 s of that its leader takes no more work. A command
 
 ## What is left
 
+This is as of the released tree. Since then, see [case 1](bug-founding-disks-found-it-again.md), [case 2](bug-old-directory-goes-unnoticed.md) and [case 3](bug-three-disks-forget-a-half.md).
+
 In each case, all that can be heard after the loss is, byte for byte, what a harmless history leaves. So no rule at the start can stop the one and serve the other.
 But a rule that waits longer, before the answer or at the start, can close each. **What is left is a cost, and not an impossibility.** Each such rule was tried in the
 simulator, and undone since it breaks a promise of service that a fault test holds the system to.

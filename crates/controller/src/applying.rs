@@ -44,7 +44,10 @@ impl<S: Store> Replica<S> {
                         Message::Replica(self.controller.into(), ToReplica::Consensus(message)),
                     );
                 }
-                Event::Write(write) => out.write(self.controller.into(), write),
+                Event::Write(write) => {
+                    self.witness.note_entries(&write.entries);
+                    out.write(self.controller.into(), write)
+                }
                 Event::Apply(entry) => {
                     for batch in self.commands_in(&entry)?.chunks(ANTICIPATED_AT_ONCE) {
                         let ending = self.state.anticipate(batch, &self.store);
@@ -97,7 +100,11 @@ impl<S: Store> Replica<S> {
         let Some(Leading { mut locks, .. }) = self.leading.take() else { return };
         for command in locks.take_commands() {
             if let Command::Commit { attempt, id, closing: None } = command {
-                let request = LeaderRequest::Outcome(attempt, Outcome::Committed(id));
+                let request = LeaderRequest::Outcome(
+                    attempt,
+                    Outcome::Committed(id),
+                    self.positions(attempt, view),
+                );
                 self.strand(view.me, self.address(view), request, view);
             }
         }
@@ -186,7 +193,8 @@ impl<S: Store> Replica<S> {
                 }
                 _ => self.state.status(attempt).expect("just ruled on"),
             };
-            let report = Report { from: self.controller, attempt, status };
+            let report =
+                Report { from: self.controller, attempt, status, applied: self.group.applied() };
             out.send(asker.address.node, asker.address.task.report(report));
         }
     }

@@ -96,7 +96,7 @@ impl<S: Store> Replica<S> {
     ) -> bool {
         let attempt = match request {
             LeaderRequest::Prepare(prepare) => prepare.attempt,
-            LeaderRequest::Outcome(attempt, _)
+            LeaderRequest::Outcome(attempt, ..)
             | LeaderRequest::CommitSnapshot(attempt, ..)
             | LeaderRequest::Seal(attempt, ..)
             | LeaderRequest::Withdraw(attempt)
@@ -125,7 +125,12 @@ impl<S: Store> Replica<S> {
                 }
                 out.send(
                     sender.node,
-                    sender.task.report(Report { from: self.controller, attempt, status }),
+                    sender.task.report(Report {
+                        from: self.controller,
+                        attempt,
+                        status,
+                        applied: self.group.applied(),
+                    }),
                 );
             }
         }
@@ -148,13 +153,15 @@ impl<S: Store> Replica<S> {
             LeaderRequest::Prepare(prepare) => {
                 locks.handle_prepare(&prepare, committed, view, out)?
             }
-            LeaderRequest::Outcome(attempt, outcome) => {
+            LeaderRequest::Outcome(attempt, outcome, positions) => {
+                self.witness.note_due(positions);
                 locks.handle_outcome(attempt, outcome, committed, view, out)?
             }
             LeaderRequest::CommitSnapshot(attempt, record, asker) => {
                 locks.commit_snapshot(attempt, record, asker, committed)?
             }
-            LeaderRequest::Seal(attempt, time, asker) => {
+            LeaderRequest::Seal(attempt, time, asker, positions) => {
+                self.witness.note_due(positions);
                 locks.handle_seal(attempt, time, asker, out)
             }
             LeaderRequest::Withdraw(attempt) => {

@@ -37,7 +37,7 @@ impl Ballots {
     }
 
     /// Returns false if its transaction must be shown it now. No later report is then kept ahead of it.
-    pub fn keep(&mut self, Report { from, attempt, status }: &Report) -> bool {
+    pub fn keep(&mut self, Report { from, attempt, status, .. }: &Report) -> bool {
         let Some(Ballot { round, kept, .. }) = self.0.get_mut(attempt) else { return false };
         match (status, round.is_of_seals, round.missing) {
             (&AttemptStatus::Yes(time), false, 2..) | (&AttemptStatus::Sealed(time), true, 2..) => {
@@ -84,7 +84,12 @@ mod tests {
         ballots.expect(attempt, 1, Round { is_of_seals, missing: 3 });
         let mut reports = Vec::from_iter((0..).map(ControllerId).zip(statuses));
         reports.retain(|(from, it)| {
-            ballots.keep(&Report { from: *from, attempt, status: it.clone() })
+            ballots.keep(&Report {
+                from: *from,
+                attempt,
+                status: it.clone(),
+                applied: Default::default(),
+            })
         });
         let given_back = Vec::from_iter(ballots.take_kept(attempt));
         assert_eq!(format!("{given_back:?}"), format!("{reports:?}"));

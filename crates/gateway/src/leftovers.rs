@@ -38,7 +38,7 @@ impl Leftovers {
 
     pub fn handle_report(
         &mut self,
-        Report { from, attempt, status }: Report,
+        Report { from, attempt, status, .. }: Report,
         view: &View,
         out: &mut Outputs,
     ) {

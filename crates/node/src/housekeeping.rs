@@ -281,7 +281,9 @@ impl Housekeeping {
                 self.has_news = true;
                 self.subscriber.learn(split);
             }
-            ToNode::AskStatus { .. } => unreachable!("it is for the inspector"),
+            ToNode::AskStatus { .. } | ToNode::AskWitnessed(_) => {
+                unreachable!("it is for the inspector")
+            }
             ToNode::Status { survey, status } if status.node == from => {
                 self.surveys.handle_status(survey, *status)
             }

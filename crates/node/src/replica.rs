@@ -11,6 +11,7 @@ use hopwire_task::{Local, Outputs, View};
 
 use crate::liveness::PeerNews;
 use crate::repair::Repairer;
+use crate::roll_call::RollCall;
 use crate::tasks::Input;
 use crate::{Saved, Settings};
 
@@ -21,6 +22,7 @@ pub struct Hosted<S> {
     confirm_at: Moment,
     duty: Duty<S>,
     repairer: Repairer,
+    roll_call: RollCall,
 }
 
 enum Duty<S> {
@@ -48,13 +50,14 @@ impl<S: Store> Hosted<S> {
         };
         let mut duty = match id {
             GroupId::Controller(controller) => {
-                let replica = Replica::start(
+                let mut replica = Replica::start(
                     (controller, placement),
                     settings,
                     (log, checkpoint),
                     store,
                     now,
                 )?;
+                replica.store_and_group().1.expect_witnesses();
                 Duty::Controller(Box::new(replica))
             }
             GroupId::Directory => {
@@ -73,7 +76,7 @@ impl<S: Store> Hosted<S> {
         };
         let (store, group) = duty.store_and_group();
         let repairer = Repairer::new(id, store, group);
-        Ok(Self { id, replica, confirm_at: now, duty, repairer })
+        Ok(Self { id, replica, confirm_at: now, duty, repairer, roll_call: RollCall::default() })
     }
 
     /// Returns when it wants the next.
@@ -101,12 +104,13 @@ impl<S: Store> Hosted<S> {
         }
         let (store, group) = self.duty.store_and_group();
         self.repairer.advance(store, group, view, out)?;
+        self.id.controller().inspect(|&it| self.roll_call.advance(it, group, view, out));
         let wakeup = match &mut self.duty {
             Duty::Controller(replica) => {
                 replica.advance(view, out)?;
                 let asked = self.id.controller().zip(replica.store_and_group().1.poll_request());
                 asked.into_iter().for_each(|(id, it)| out.tell(Local::ToDirectory(id, it)));
-                replica.next_wakeup(view)
+                replica.next_wakeup(view).min(self.roll_call.next_wakeup(replica.group()))
             }
             Duty::Directory(directory, store) => {
                 let revoked = aim.hosted.nodes().filter(|&node| view.catalog().is_revoked(node));
@@ -212,6 +216,10 @@ impl<S: Store> Hosted<S> {
             }
             (ToReplica::ArchiveCheck(check), Duty::Controller(replica)) => {
                 replica.handle_archive_check(from, *check, view, out);
+                Ok(())
+            }
+            (ToReplica::Witnessed(position), Duty::Controller(replica)) => {
+                self.roll_call.hear(from, position, replica.store_and_group().1, view.now);
                 Ok(())
             }
             (ToReplica::AskLeases, Duty::Controller(replica)) => {

@@ -35,7 +35,7 @@ pub use status::{
 };
 pub use vote::{
     AttemptStatus, LeaderRequest, NewReceipt, Objection, Origin, Outcome, Part, Participants,
-    Prepare, Reason, ReplyTo, Report,
+    Positions, Prepare, Reason, ReplyTo, Report,
 };
 pub use weight::BYTES_PER_WAITER;
 

@@ -100,6 +100,8 @@ pub enum ToReplica {
     ArchiveCheck(Box<ArchiveCheck>),
     /// The sender has heard of a renewal, and lacks the leases that it extends.
     AskLeases,
+    /// The latest commit of this controller that the sender's node knows of.
+    Witnessed(hopwire_model::LogPosition),
 }
 
 /// Between the replicas of one group.
@@ -140,6 +142,15 @@ pub enum Task {
 }
 
 impl Message {
+    pub fn report(&self) -> Option<&Report> {
+        match self {
+            Self::Gateway(_, ToGateway::Report(report))
+            | Self::Lane(_, ToLane::Report(report))
+            | Self::Replica(_, ToReplica::Report(report)) => Some(report),
+            _ => None,
+        }
+    }
+
     /// Whether it may be large, and nothing urgent depends on its keeping its place in line.
     pub fn is_bulk(&self) -> bool {
         match self {

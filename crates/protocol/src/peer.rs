@@ -50,6 +50,8 @@ pub enum ToNode {
     SettledMarks(Vec<SettledMark>),
     /// The directory's reply to this node's subscriber.
     Directory(hopwire_directory::Message),
+    /// From a replica of a controller whose replicas have all restarted.
+    AskWitnessed(ControllerId),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -6,8 +6,8 @@ use std::time::Duration;
 use hopwire_directory::CatalogVersion;
 use hopwire_lane::{LaneId, ProgramId, Reserve};
 use hopwire_model::{
-    AttemptId, Charge, Claim, ControllerId, HistoryId, NodeId, ObjectId, ReceiptKey, Record,
-    RequestKey, Sent, Time,
+    AttemptId, Charge, Claim, ControllerId, HistoryId, LogPosition, NodeId, ObjectId, ReceiptKey,
+    Record, RequestKey, Sent, Time,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -19,9 +19,9 @@ pub enum LeaderRequest {
     /// Vote on this. Its coordinator keeps it too, in case it must be sent again.
     Prepare(Arc<Prepare>),
     /// From the coordinator, or from a participant that worked it out.
-    Outcome(AttemptId, Outcome),
+    Outcome(AttemptId, Outcome, Positions),
     /// From a coordinator that has every Yes: log that, with the identifier's time, and tell the asker.
-    Seal(AttemptId, Time, ReplyTo),
+    Seal(AttemptId, Time, ReplyTo, Positions),
     /// From a coordinator that will never ask for a seal: make your vote No unless it is sealed.
     Withdraw(AttemptId),
     /// From a participant in doubt: take no seal from now on, or if you have not voted, vote No.
@@ -37,6 +37,10 @@ pub enum LeaderRequest {
 }
 
 pub type Participants = SmallVec<[ControllerId; 8]>;
+
+/// How far other participants' logs were committed when they reported. Whoever acts on their reports
+/// logs this first, and so can tell a participant whose disks have all forgotten its half.
+pub type Positions = Vec<(ControllerId, LogPosition)>;
 
 /// Who wants to hear of a command, and from whom.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -191,6 +195,8 @@ pub struct Report {
     pub from: ControllerId,
     pub attempt: AttemptId,
     pub status: AttemptStatus,
+    /// The last entry that the reporter had applied.
+    pub applied: LogPosition,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

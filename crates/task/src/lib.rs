@@ -17,6 +17,7 @@ mod outputs;
 mod patience;
 mod peers;
 mod programs;
+mod reported;
 mod room;
 pub mod timing;
 

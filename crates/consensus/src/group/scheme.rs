@@ -19,7 +19,7 @@ impl Group {
     pub fn is_ready(&self) -> bool {
         let has_caught_up = match &self.rules {
             Rules::Quorum(quorum) => quorum.rejoin.is_caught_up(self.applied),
-            Rules::Granted(granted) => granted.has_caught_up,
+            Rules::Granted(granted) => granted.has_caught_up && granted.witnessed.lost.is_none(),
         };
         has_caught_up && !self.is_suspended && self.contradicted_in.is_none()
     }
@@ -39,7 +39,7 @@ impl Group {
     pub(super) fn takes_part(&self) -> bool {
         match &self.rules {
             Rules::Quorum(quorum) => quorum.rejoin.is_finished(),
-            Rules::Granted(_) => self.gap.is_none(),
+            Rules::Granted(granted) => self.gap.is_none() && granted.witnessed.lost.is_none(),
         }
     }
 

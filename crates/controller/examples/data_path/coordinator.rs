@@ -71,12 +71,17 @@ impl Coordinator {
         let open = self.open.get_mut(&attempt).context("a report came twice")?;
         (open.reports, open.highest) = (open.reports + 1, open.highest.max(proposal));
         if open.reports == open.participants.len() {
-            let seal = LeaderRequest::Seal(attempt, open.highest, asker(attempt));
+            let seal = LeaderRequest::Seal(attempt, open.highest, asker(attempt), Vec::new());
             open.participants.iter().for_each(|&it| ask(attempt, it, seal.clone(), cluster));
         } else if open.reports == 2 * open.participants.len() {
             let outcome = Outcome::Committed(attempt.committed_at(open.highest));
             for &participant in &open.participants {
-                ask(attempt, participant, LeaderRequest::Outcome(attempt, outcome), cluster);
+                ask(
+                    attempt,
+                    participant,
+                    LeaderRequest::Outcome(attempt, outcome, Vec::new()),
+                    cluster,
+                );
             }
             self.open.remove(&attempt).into_iter().for_each(|it| self.enter(it.trade));
         }

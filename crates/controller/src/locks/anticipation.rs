@@ -21,7 +21,7 @@ impl LockManager {
             match request {
                 LeaderRequest::Prepare(prepare) => prepares.push(&**prepare),
                 LeaderRequest::Seal(attempt, ..) => seals.push(Hash::of(attempt)),
-                LeaderRequest::Outcome(attempt, _) => outcomes.push(Hash::of(attempt)),
+                LeaderRequest::Outcome(attempt, ..) => outcomes.push(Hash::of(attempt)),
                 _ => {}
             }
         }

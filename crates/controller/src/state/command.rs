@@ -2,7 +2,7 @@
 
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{AttemptId, HistoryId, ObjectId, Record, Time, Upkeep};
-use hopwire_protocol::{Objection, ReplyTo};
+use hopwire_protocol::{Objection, Positions, ReplyTo};
 use serde::{Deserialize, Serialize};
 
 use super::{Aging, LeaseCommand, SplitCommand, Vote};
@@ -63,6 +63,8 @@ pub enum Command {
     Split(SplitCommand),
     /// An adopted letter is done with, perhaps on another controller.
     Delivered(ObjectId),
+    /// What the commands after it rest on. It is always the first in its entry.
+    Witness(Positions),
 }
 
 impl Command {
@@ -84,6 +86,7 @@ impl Command {
             | Self::Lease(_)
             | Self::Split(_)
             | Self::Delivered(_)
+            | Self::Witness(_)
             | Self::Upkeep(_) => None,
         }
     }

@@ -8,8 +8,8 @@ use hopwire_lane::ProgramId;
 use hopwire_model::encoding::{FORMAT, encode};
 use hopwire_model::{
     AttemptId, Call, Caller, Charge, Claim, ControllerId, Digest, HistoryId, Key, KeyRange,
-    LeasedRead, Moment, NodeId, Record, Revision, Role, SendId, Sent, Seq, Split, State,
-    StoreError, TallyClaim, Time, Verdict, Version, Write,
+    LeasedRead, LogPosition, Moment, NodeId, Record, Revision, Role, SendId, Sent, Seq, Split,
+    State, StoreError, TallyClaim, Time, Verdict, Version, Write,
 };
 use hopwire_protocol::{
     Address, NewReceipt, Objection, Origin, Part, Payer, Prepare, Reason, ReplyTo, Standing, Task,
@@ -23,6 +23,8 @@ use super::{Command, LeaseCommand, SplitCommand, Stance, StateMachine, Vote};
 const ATTEMPT: AttemptId = AttemptId { time: Time(1), serial: 2 };
 const ID: HistoryId = HistoryId { time: Time(3), serial: 4 };
 const WRITTEN: Revision = Revision::new(Time(32), 33);
+const WITNESSED: (ControllerId, LogPosition) =
+    (ControllerId(64), LogPosition { term: 65, index: 66 });
 const ASKER: ReplyTo = ReplyTo {
     address: Address { node: NodeId(5), task: Task::Gateway(40) },
     reporter: Some(NodeId(6)),
@@ -128,6 +130,7 @@ fn every_command() -> Vec<Command> {
         Command::Lease(LeaseCommand::Release(object.clone())),
         Command::Delivered(object.clone()),
         Command::Hot(vec![object]),
+        Command::Witness(vec![WITNESSED]),
         Command::CloseTimestamp(Time(20)),
         Command::CutOffVotes(Time(21)),
         Command::Mistimed { attempt, asker: ASKER, reached: Time(31) },
@@ -180,6 +183,7 @@ fn checkpoint() -> Vec<u8> {
         vec![("acme", 59_u64)],
         leases,
         lineage,
+        vec![WITNESSED],
     ))
 }
 
@@ -191,7 +195,7 @@ fn commands_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_command(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (17, "ce6c4805215abdc6a28aa666b1430f3d43bfb7c02337d59b0d31ffd8960fdbda"),
+        (17, "334cb3428cd98a8279b8e8c84accaed9cf144b3d2ae5ae23a9a47975b36e9075"),
         "{advice}"
     );
 }
@@ -218,6 +222,13 @@ fn only_vote_in(entry: &Bytes) -> Option<Vote> {
 fn an_entry_gives_back_the_commands_that_were_packed() {
     let entry = entry_of(every_command());
     assert_eq!(encode(&entries::unpack(&entry).unwrap()), entry);
+}
+
+#[test]
+fn the_positions_at_the_head_of_an_entry_are_found_without_unpacking_it() {
+    let prefaced = entry_of([vec![Command::Witness(vec![WITNESSED])], every_command()].concat());
+    assert_eq!(entries::positions_in(&prefaced), Some(vec![WITNESSED]));
+    assert_eq!(entries::positions_in(&entry_of(every_command())), None);
 }
 
 #[test]

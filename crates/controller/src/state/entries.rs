@@ -7,12 +7,15 @@
 use bytes::Bytes;
 use hopwire_model::encoding::encode_into;
 use hopwire_model::{Archive, KeyRange, Moment, StoreResult};
+use hopwire_protocol::Positions;
 
 use super::effects::{take, undecodable};
 use super::{Command, StateMachine, Vote};
 
 /// How [`Command::Yes`] begins.
 const YES: u8 = 0;
+/// And [`Command::Witness`].
+const WITNESS: u8 = 16;
 
 /// Each entry with the commands in it, in their order.
 pub fn pack(mut commands: Vec<Command>, bytes_max: usize) -> Vec<(Bytes, Vec<Command>)> {
@@ -47,6 +50,12 @@ pub fn unpack(entry: &Bytes) -> StoreResult<Vec<Command>> {
         commands.push(command.ok_or_else(undecodable)?);
     }
     if rest.is_empty() { Ok(commands) } else { Err(undecodable()) }
+}
+
+/// Those of an entry's [`Command::Witness`]. The other commands are not read.
+pub fn positions_in(mut entry: &[u8]) -> Option<Positions> {
+    take::<usize>(&mut entry)?;
+    take(&mut entry.strip_prefix(&[WITNESS])?)
 }
 
 /// The checkpoint that a log leads to, with no replica around it. This is for the fuzzer.

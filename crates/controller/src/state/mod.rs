@@ -18,6 +18,7 @@ mod restored;
 mod retention;
 mod usage;
 mod vote;
+mod witnessed;
 
 use bytes::Bytes;
 use hopwire_directory::{CatalogVersion, SettledMark};
@@ -46,6 +47,7 @@ use self::retention::Retention;
 pub use self::retention::{Aging, Stopwatch};
 pub use self::usage::BytesByMember;
 pub use self::vote::{Pending, Stance, Vote};
+pub use self::witnessed::Witnessed;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct StateMachine {
@@ -66,6 +68,7 @@ pub struct StateMachine {
     written: BytesByMember,
     leases: LeaseTable,
     lineage: Lineage,
+    witnessed: Witnessed,
     /// What a split has just made, until the replica takes it.
     #[serde(skip)]
     child: Option<Box<Self>>,
@@ -145,6 +148,7 @@ impl StateMachine {
             }
             Command::Delivered(letter) => self.outbox.remove_adopted(letter),
             Command::Hot(_) => {}
+            Command::Witness(positions) => self.witnessed.raise(positions.iter().copied()),
             Command::Lease(command) => self.apply_to_leases(command, archive)?,
             Command::Upkeep(upkeep) => archive.upkeep(upkeep)?,
             Command::CloseTimestamp(time) => {
@@ -243,6 +247,7 @@ impl StateMachine {
             written: self.written.split_off_half(),
             leases: self.split_leases(keys),
             lineage: Lineage::of(Some(keys)),
+            witnessed: Witnessed::default(),
             child: None,
         }
     }
@@ -254,6 +259,10 @@ impl StateMachine {
 
     pub fn lineage(&self) -> &Lineage {
         &self.lineage
+    }
+
+    pub fn witnessed(&self) -> &Witnessed {
+        &self.witnessed
     }
 
     pub fn owns(&self, object: &ObjectId) -> bool {

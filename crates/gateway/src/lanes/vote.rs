@@ -83,7 +83,7 @@ impl Votes {
 
     pub fn handle_report(
         &mut self,
-        Report { from, attempt, status }: &Report,
+        Report { from, attempt, status, .. }: &Report,
         view: &View,
         out: &mut Outputs,
     ) {

@@ -118,7 +118,7 @@ impl Assumptions {
         }
     }
 
-    fn hear_report(&mut self, &Report { from: participant, attempt, ref status }: &Report) {
+    fn hear_report(&mut self, &Report { from: participant, attempt, ref status, .. }: &Report) {
         let outcome = match status {
             AttemptStatus::Sealed(time) => {
                 assert!(*time >= attempt.time, "{participant} seals {attempt:?} at {time:?}");

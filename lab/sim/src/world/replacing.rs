@@ -38,10 +38,13 @@ impl World {
         disk.forge_log(group, from.log(group), self.random.random());
     }
 
-    /// For a scene in which the directory is bound to begin another history, and must notice that later.
-    pub fn let_the_directory_diverge(&mut self) {
-        self.chronicles.remove(&GroupId::Directory);
-        self.assumptions.forget_log_of(GroupId::Directory);
+    /// For a scene in which a group is bound to begin another history, and must notice that later.
+    pub fn let_diverge(&mut self, group: GroupId) {
+        self.chronicles.remove(&group);
+        if group != GroupId::Directory {
+            self.settlements = Default::default();
+        }
+        self.assumptions.forget_log_of(group);
     }
 
     /// Starts a second machine as `node`, on an empty disk, and returns the id by which the world

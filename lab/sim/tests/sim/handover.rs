@@ -41,7 +41,7 @@ fn it_finds_room_to_wait_beside_requests_that_will_be_sent_again() {
     world.run_for(ms(300));
     world.crash(leader, Death::Killed, FOR_GOOD);
     world.run_for(ms(35));
-    let outcome = LeaderRequest::Outcome(prepare.attempt, Outcome::Aborted);
+    let outcome = LeaderRequest::Outcome(prepare.attempt, Outcome::Aborted, Vec::new());
     for request in [LeaderRequest::CloseTimestamp(Time(1)), outcome] {
         let request = ToReplica::ForLeader { sender: gateway_on(GATEWAY), request };
         world.forge(GATEWAY, follower, &encode(&Message::Replica(group.into(), request)));

@@ -351,7 +351,12 @@ fn a_batch_that_its_participants_have_forgotten_is_not_taken_for_aborted() {
     world.request(GATEWAY, append(&cells.each_ref(), "forgotten"));
     run_until_sent(&mut world, Sign::Batch);
     let (from, batch) = prepare_in_flight(&world, Sign::Batch);
-    let report = Report { from, attempt: batch.attempt, status: AttemptStatus::Forgotten };
+    let report = Report {
+        from,
+        attempt: batch.attempt,
+        status: AttemptStatus::Forgotten,
+        applied: Default::default(),
+    };
     let report = batch.coordinator.address.task.report(report);
     world.forge(leader(&world, from.0), lane, &encode(&report));
     run_until_shown(&mut world, Sign::LaneReply, 1);

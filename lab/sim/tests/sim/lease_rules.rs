@@ -44,7 +44,7 @@ fn intercept(play: &mut Play, controller: usize) -> Box<Prepare> {
     run_until_sent(&mut play.world, Sign::Prepare);
     let (_, prepare) = prepare_in_flight(&play.world, Sign::Prepare);
     // It gets a No, since this comes sooner.
-    let fence = LeaderRequest::Outcome(prepare.attempt, Outcome::Aborted);
+    let fence = LeaderRequest::Outcome(prepare.attempt, Outcome::Aborted, Vec::new());
     forge_request(&mut play.world, gateway_on(gateway), controller as u16, fence);
     play.world.crash(gateway, Death::Killed, ms(10));
     play.wait(ms(1_000));
@@ -61,7 +61,7 @@ fn rename(prepare: &mut Prepare, time: Time) -> AttemptId {
 fn commit_ahead(play: &mut Play, controller: u16, mut prepare: Box<Prepare>, ahead: Duration) {
     let attempt = rename(&mut prepare, play.world.cluster_time() + ahead);
     let (sender, id) = (prepare.coordinator.address, attempt.committed_at(attempt.time));
-    let outcome = LeaderRequest::Outcome(attempt, Outcome::Committed(id));
+    let outcome = LeaderRequest::Outcome(attempt, Outcome::Committed(id), Vec::new());
     for request in [LeaderRequest::Prepare(prepare.into()), outcome] {
         forge_request(&mut play.world, sender, controller, request);
     }

@@ -111,7 +111,12 @@ fn a_yes_that_was_withdrawn_does_not_count_when_it_reaches_a_participant_in_doub
     forge_request(&mut world, gateway_on(in_doubt), 1, LeaderRequest::Withdraw(attempt));
     world.run_for(ms(600));
     assert_eq!((pending(&world, 0), pending(&world, 1)), (1, 0));
-    let yes = Report { from: ControllerId(1), attempt, status: AttemptStatus::Yes(attempt.time) };
+    let yes = Report {
+        from: ControllerId(1),
+        attempt,
+        status: AttemptStatus::Yes(attempt.time),
+        applied: Default::default(),
+    };
     let yes = Task::Replica(ControllerId(0)).report(yes);
     world.forge(withdrawn, in_doubt, &encode(&yes));
 

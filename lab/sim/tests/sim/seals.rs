@@ -53,10 +53,12 @@ fn a_sealed_yes_is_not_withdrawn() {
     world.request(GATEWAY, append(&[&one, &other], "sealed"));
     run_until_sent(&mut world, Sign::Seal);
     let (.., message) = in_flight(&world, |message| Sign::of(message) == Some(Sign::Seal));
-    let Some((_, &LeaderRequest::Seal(attempt, time, asker))) = request_in(&message) else {
+    let Some((_, &LeaderRequest::Seal(attempt, time, asker, _))) = request_in(&message) else {
         unreachable!()
     };
-    for request in [LeaderRequest::Seal(attempt, time, asker), LeaderRequest::Withdraw(attempt)] {
+    for request in
+        [LeaderRequest::Seal(attempt, time, asker, Vec::new()), LeaderRequest::Withdraw(attempt)]
+    {
         forge_request(&mut world, gateway_on(GATEWAY), 0, request);
     }
     world.run_for(ms(3_000));

@@ -223,7 +223,8 @@ impl Group {
     }
 
     fn would_vote_for(&self, last: LogPosition) -> bool {
-        self.takes_part() && last >= self.last().max(self.known_commit())
+        self.takes_part()
+            && last >= self.last().max(self.known_commit()).max(self.granted().witnessed.highest)
     }
 
     fn send_trial(&mut self, peer: ReplicaId) {
@@ -268,7 +269,7 @@ impl Group {
             && (self.is_taking_over() || self.is_its_turn(campaign, reply));
         let mut campaign = self.granted_mut().campaign.take().expect("it was there");
         campaign.refusal = refusal;
-        let stands = is_due && refusal.is_none();
+        let stands = is_due && refusal.is_none() && !self.awaits_witnesses();
         if stands {
             self.enter_term(term);
             self.step_down();
@@ -340,7 +341,9 @@ impl Group {
 
     fn may_win(&self) -> bool {
         let claim = self.standing().map(|it| self.claim(self.raft.term, it.votes.clone()));
-        claim.is_some_and(|claim| self.judge(&claim).is_ok())
+        !self.awaits_witnesses()
+            && self.last() >= self.granted().witnessed.highest
+            && claim.is_some_and(|claim| self.judge(&claim).is_ok())
     }
 
     fn claim(&self, term: u64, mut votes: Vec<Vote>) -> Claim {

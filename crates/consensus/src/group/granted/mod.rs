@@ -11,6 +11,7 @@ mod claiming;
 mod committing;
 mod listing;
 mod listings;
+mod witnesses;
 
 use hopwire_model::{LogPosition, Moment, ReplicaId};
 
@@ -19,6 +20,7 @@ pub(crate) use self::claiming::Canvass;
 use self::committing::Landmarks;
 use self::listing::Watch;
 use self::listings::Listings;
+use self::witnesses::Witnessed;
 use super::scheme::Rules;
 use super::{Group, Peers};
 use crate::change::Change;
@@ -46,6 +48,7 @@ pub(super) struct Granted {
     /// It has applied such an entry, and so all that was committed before it began.
     pub has_caught_up: bool,
 
+    pub witnessed: Witnessed,
     landmarks: Landmarks,
     /// It means something only while this replica leads.
     watch: Watch,
@@ -63,6 +66,7 @@ impl Granted {
             led_in: 0,
             new_entry: None,
             has_caught_up: false,
+            witnessed: Witnessed::default(),
             landmarks: Landmarks::default(),
             watch: Watch::default(),
         }

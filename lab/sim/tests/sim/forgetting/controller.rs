@@ -286,7 +286,89 @@ fn assert_whole_groups_last_moment_is_noticed(forgetful: &[usize]) {
     }
 }
 
-/// See journal/bug-old-disk-beside-an-empty-one.md.
+/// Every node dies `after` a transaction on two controllers was sent, and the disks of [`GROUP`] go back to
+/// before it. The directory has heard nothing of it from that group.
+fn forget_one_half(after: Duration) -> Scene {
+    let mut world = stage();
+    let [own, other, _] = open_cells(&mut world);
+    let old = NODES.map(|node| world.backup(node));
+    DIRECTORY.into_iter().for_each(|node| world.stall_disk(node, after + ms(500)));
+    world.request(GATEWAY, append(&[&other, &own], "last"));
+    world.run_for(after);
+    stop_all(&mut world);
+    world.run_for(ms(1_000));
+    let real = NODES.map(|node| world.backup(node));
+    let mut scene = Scene { world, cells: [own, other], old, real, unshared: 0 };
+    (0..3).for_each(|seat| scene.forget(seat, Forgets::TheLatest));
+    scene
+}
+
+#[test]
+fn three_disks_that_forget_their_half_of_a_transaction_are_noticed_by_the_other_participant() {
+    let mut stops = 0;
+    for after_ms in (40..=400).step_by(40) {
+        let Scene { mut world, cells, real: [real, ..], .. } = forget_one_half(ms(after_ms));
+        world.heal();
+        world.run_for(ms(12_000));
+        if world.has_stopped_for_a_loss(GROUP.into()) {
+            stops += 1;
+            stop(&mut world, [NODES[0]]);
+            world.restore(NODES[0], real);
+            world.heal();
+        }
+        await_service(&mut world, |_, _| {});
+        let [own, other] = cells.map(|cell| history(&mut world, &cell));
+        assert_eq!(own, other, "half of it, after {after_ms} ms");
+    }
+    assert!((1..10).contains(&stops), "the scene was missed: {stops}");
+}
+
+fn forget_one_half_while_the_other_is_down() -> World {
+    let (Scene { mut world, .. }, away) = (forget_one_half(ms(400)), spread(1));
+    world.let_diverge(GROUP.into());
+    world.others(&away).into_iter().for_each(|node| world.start_now(node));
+    world.run_for(ms(20_000));
+    world
+}
+
+/// See journal/bug-three-disks-forget-a-half.md.
+#[test]
+#[should_panic(expected = "it went on")]
+fn so_is_a_group_whose_only_witness_is_down() {
+    assert_stops_and_says_so(&mut forget_one_half_while_the_other_is_down(), GROUP);
+}
+
+#[test]
+fn a_participant_that_returns_late_stops_the_group_that_has_gone_on_without_its_half() {
+    let mut world = forget_one_half_while_the_other_is_down();
+    assert!(world.leader(GROUP.into()).is_some(), "it waits for a controller that is down");
+    world.heal();
+    assert_stops_and_says_so(&mut world, GROUP);
+    for node in NODES {
+        world.crash(node, Death::Killed, ms(100));
+        world.run_for(ms(2_000));
+    }
+    assert_stops_and_says_so(&mut world, GROUP);
+}
+
+#[test]
+fn a_gateway_that_keeps_running_notices_the_loss_of_what_it_has_acknowledged() {
+    let mut world = stage();
+    let [own, ..] = open_cells(&mut world);
+    // Its landmark makes the next one wait.
+    assert!(is_committed(&world.ask(GATEWAY, append(&[&own], "first"))));
+    let old = NODES.map(|node| (node, world.backup(node)));
+    let another = cells(&world, GROUP.0).nth(1).unwrap();
+    assert!(is_committed(
+        &world.ask(GATEWAY, send(&another, hopwire_check::probe::OPEN, &[], "last"))
+    ));
+    stop(&mut world, NODES);
+    old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
+    world.heal();
+    assert_stops_and_says_so(&mut world, GROUP);
+}
+
+/// See journal/bug-three-disks-forget-a-half.md. No disk is left with a trace of the payment.
 #[test]
 #[should_panic(expected = "a payment was lost")]
 fn three_disks_that_all_forget_their_last_moment_are_noticed() {

@@ -247,7 +247,7 @@ fn three_such_disks_found_no_directory_while_the_controllers_are_silent_for_a_mo
 #[test]
 fn nor_do_they_if_the_controllers_are_silent_for_longer() {
     let mut world = found_the_directory_again(ms(60_000));
-    world.let_the_directory_diverge();
+    world.let_diverge(GroupId::Directory);
     for _ in 0..59 {
         world.run_for(ms(1_000));
         assert_eq!(world.leader(GroupId::Directory), None, "it went on");
@@ -268,7 +268,7 @@ fn a_late_landmark_stops_a_directory_that_has_since_got_further_in_another_histo
     world.pause(witness, ms(60_000));
     stop(&mut world, DIRECTORY);
     world.run_for(ms(300));
-    world.let_the_directory_diverge();
+    world.let_diverge(GroupId::Directory);
     old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
     silent.into_iter().chain(DIRECTORY).for_each(|node| world.start_now(node));
     world.run_for(ms(10_000));
@@ -302,7 +302,7 @@ fn assert_two_old_disks_of_three_nodes_lose_no_command(ail_third: impl Fn(&mut W
     world.record_token(a, 0, false);
     assert!(is_acknowledged_within(&mut world, 2_000));
     stop_all(&mut world);
-    world.let_the_directory_diverge();
+    world.let_diverge(GroupId::Directory);
     old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
     restart_everything(&mut world);
     world.run_for(ms(15_000));

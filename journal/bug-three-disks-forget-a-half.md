@@ -1,0 +1,42 @@
+# All three disks of a controller forgot its last commits, and other controllers kept their halves
+
+**Status.** Fixed wherever another participant's disk, or a coordinator that still runs, has seen the commit. [Two cases are left](#what-is-left).
+
+**Found by.** The work on [an old disk beside an empty one](bug-old-disk-beside-an-empty-one.md), which left it open.
+
+**How it showed.** A payment committed on two controllers, and everything lost power. The disks of one came back as they had been a moment before. It served on without its half.
+
+**Cause.** A full group commits on its own three disks, and tells the directory afterwards. Nobody else was asked about the commits since that landmark.
+
+**Fix.** Whoever acts on a controller's word keeps the position of that word.
+
+1. Each report names the last entry that its replica had applied, and each node keeps the highest (`task/src/reported.rs`).
+2. A seal or an outcome carries the other participants' positions. The leader logs those ahead of it (`controller/src/witness.rs`). So no half is on any disk without word of the other halves.
+3. If every replica of a full group has restarted, each asks every node before it claims a term (`node/src/roll_call.rs`). A node answers from memory and from its logs, applied or not.
+4. No log below an answer is elected (`consensus/src/group/granted/witnesses.rs`). `hopwire status` then says that the group wants a disk with all its commits, and names the restore. One real disk heals it.
+
+| Passed over | Because |
+|---|---|
+| Every commit waits for the directory | It closes both cases below. It was tried, and failed 40 tests of 385: all work then stops with the directory's disks |
+| Positions in every poll | That traffic grows as nodes times controllers |
+| Comparing the outcomes that each participant remembers | It needs no new field, but only a leader knows those. A term that is opened on the old log shuts the real disks out |
+| Waiting for every other controller | One lost controller would stop all the others after a power cut |
+
+**Cost.** A position in each report, one for each other participant in a seal or an outcome, and one more command in most log entries. Each takes a short lock, and each list an allocation. No speed was measured.
+A checkpoint has one more table. A group whose replicas have all restarted takes a round trip longer to elect. It waits for a dead node until that is suspected, and 10 s for one that cannot open its replicas.
+
+**Test.** In `sim/forgetting/controller.rs`: `three_disks_that_forget_their_half_of_a_transaction_are_noticed_by_the_other_participant`,
+`a_gateway_that_keeps_running_notices_the_loss_of_what_it_has_acknowledged` and `a_participant_that_returns_late_stops_the_group…`. The rule is in no model.
+
+## What is left
+**A transaction on that controller alone,** if its coordinator restarts too. Two runs:
+
+1. The directory logs a landmark at T. A payment commits and is answered. Every node loses power, and the three disks go back to T.
+2. Every node loses power at T.
+
+Every disk is then the same in both, and the second must heal. Only a wait for a fourth disk before each answer would tell them apart. Nothing is left half done.
+The same holds if all of a transaction's controllers lie on the same three nodes. `three_disks_that_all_forget_their_last_moment_are_noticed` is the first run, and is expected to fail.
+
+**Every node that knows is silent** when the group starts. It cannot tell that from a controller that is gone for good, so it serves, and goes on asking. The first answer stops it, and the way out is then a restore.
+Until that answer, reads miss the lost half. The loss stays unnoticed if the silent controller logs a position of the new history before it is asked, or if all three replicas restart in turn meanwhile.
+`so_is_a_group_whose_only_witness_is_down` is expected to fail.
