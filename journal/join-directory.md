@@ -35,6 +35,7 @@ A node that starts then believes an operator's token only if a majority of the d
 ## The tests
 With nodes' landmarks ignored, 11 of the 31 simulator tests of a forgetful directory fail. Without the rule for late commands, three of the crate's own do.
 
-## What is left
-- While controllers are short of a replica, their landmarks fill the directory's log. In one seed of 150 a replica that had been paused for 176 s
-  was 12,000 entries behind. With one entry to a message and syncs of 20 ms, it had not caught up after 25 s.
+## A slow catch-up that no cluster has
+While controllers are short of a replica, their landmarks fill the directory's log. In one seed of 150 a replica that had been paused for 176 s
+was 12,000 entries behind. With one entry to a message and syncs of 20 ms, it had not caught up after 25 s.
+Only the simulator sets so small a message. With the usual size, `a_replica_that_is_twelve_thousand_entries_behind_catches_up_in_two_seconds`.

@@ -58,7 +58,7 @@ They are tested on processes, and only former addresses are in the model. There 
 | [One new address after an outage](bug-one-new-address-after-an-outage-stops-all.md) | Nothing: it was never told | Fixed: the PUT tells it |
 
 ## What it costs
-- **Availability.** Three nodes, one long dead, and the other two restart together: they used to go on, and now wait for the third or for `--gone`. One of the two may still restart unaided.
+- **Availability.** Three nodes, one long dead, and the other two restart together: they used to go on, and now wait for the third or for `--gone`. One of the two may still restart unaided. `the_two_that_remain_survive_a_power_cut_unaided` is expected to fail.
 - An emptied node needs an edit of its file if a founder has moved by edits of the other files alone.
 - The last release had the directory's nodes move first, and the others' files edited only once those were ready. They are now not ready before that edit, though the cluster serves after it (nine nodes, two runs).
   The directory must hear the others, and to them it is a copy until the operator says otherwise.

@@ -55,6 +55,29 @@ fn the_two_that_remain_survive_a_power_cut_once_the_third_is_heard_or_gone() {
     }
 }
 
+/// See journal/whom-a-node-hears.md.
+#[test]
+#[should_panic(expected = "they wait")]
+fn the_two_that_remain_survive_a_power_cut_unaided() {
+    let mut world = settled();
+    world.crash(2);
+    world.run(7000);
+    [0, 1].into_iter().for_each(|node| world.restart(node));
+    world.run_until(10_000, |world| world.leader().is_some()).expect("they wait");
+}
+
+#[test]
+fn a_replica_that_is_twelve_thousand_entries_behind_catches_up_in_two_seconds() {
+    let mut world = settled();
+    world.crash(2);
+    for _ in 0..120 {
+        (0..100).for_each(|_| world.propose(0));
+        world.run(100);
+    }
+    world.start(2);
+    world.run_until(2000, |world| world.applied(2) == 12_000).unwrap();
+}
+
 /// They are from when they were the only voters, and are cut off from the three that have joined since.
 fn two_outgrown_disks() -> World {
     let mut world = settled();
