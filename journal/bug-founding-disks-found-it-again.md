@@ -18,6 +18,13 @@ those that its highest landmark names. A replica that is still waiting gives out
 
 `hopwire status` lists the directory as stopped `for want of` those nodes, with the `--gone` command.
 
+A tester then found two false stops in this fix:
+
+| False stop | Cause | Mend | Test |
+|---|---|---|---|
+| A region was lost, and another outsider was stopped 6 s before the rest | No one fault explained all the silent nodes, so the landmark named none | It keeps what it named while that stays silent | `nor_does_a_lost_region_that_has_half_of_the_outsiders` |
+| Two machines had joined with `--no-run` | With few controllers, nodes with no replica counted | Only founders do | `a_machine_that_has_joined_and_been_given_nothing_is_not_awaited` |
+
 **Test.** `forgetting::directory::nor_do_they_if_the_controllers_are_silent_for_longer`, which was expected to fail, `forgetting::outsiders`, and `old_disks.rs` on processes.
 `a_late_landmark_stops_a_directory…` relied on the timeout to start its second history. Now only one node has seen the first, and that node is the one that is paused.
 

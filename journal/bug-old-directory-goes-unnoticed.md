@@ -47,6 +47,10 @@ In each pair of runs, every disk that can be heard ends up the same. So no rule 
 | Six nodes. The sixth dies, a token is revoked, and the other five disks go back to the moment of that death | All six lose power at that moment |
 | The sixth is away when the five disks are copied. It returns, a token is revoked, and it is away again when the copies are put back | It has been dead throughout, and the others lose power |
 | Seven nodes. One outsider is away at the copy and at the start, and the other from the copy until the start | The first has been dead throughout, and the others lose power |
+| Five nodes' disks are copied, three more nodes join, and a token is revoked. The copies are put back, and start before the three | Nobody joined, and the five lose power |
+
+A tester showed the last as `replicas/grown_cluster_forgets_a_revocation`, and the first with a sixth node that is up but has a full disk, as `replicas/full_outsider_misses_a_revocation`. Both cases are expected to fail.
+Excusing only an outsider that seems dead would close the second case, and is untried. One full or hung disk would then stop every new token and deployment, which a dead machine does not.
 
 A region that has half of the outsiders or more can play the part of that one machine. Refusing every revocation while one machine is down would close the first and the third.
 `two_old_disks_of_three_nodes_lose_no_command_in_silence` is the smallest case of the kind, and is expected to fail. The model pins the limits for one outsider and for two.

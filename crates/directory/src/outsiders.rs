@@ -61,12 +61,13 @@ pub(crate) fn admitted(catalog: &Catalog) -> impl Iterator<Item = NodeId> {
     catalog.placement().nodes().filter(|&node| catalog.is_admitted(node))
 }
 
-/// One that is draining may have retired unheard. One that has no replica, though there are enough to go
-/// round, has been given up for dead or has never run. Nobody waits for either.
+/// One that is draining may have retired unheard. One with no replica may have been given up for dead, or have
+/// joined and never run. Nobody waits for those, except for a founder if there are too few replicas to go round.
 pub(crate) fn outsiders(catalog: &Catalog) -> impl Iterator<Item = NodeId> {
     let map = catalog.placement();
     let has_spares = map.controllers().len() * usize::from(REPLICAS) < admitted(catalog).count();
-    let mut counts = vec![has_spares; map.node_ids().len()];
+    let mut counts =
+        Vec::from_iter(map.node_ids().map(|it| has_spares && catalog.key(it).is_none()));
     for host in map.controllers().flat_map(|it| map.replicas(it).serving.nodes()) {
         counts[usize::from(host.0)] = true;
     }
@@ -75,4 +76,22 @@ pub(crate) fn outsiders(catalog: &Catalog) -> impl Iterator<Item = NodeId> {
             && map.standing(node) == Standing::Active
             && !map.replicas(GroupId::Directory).hosts(node)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Layout, Time};
+
+    use super::*;
+    use crate::{Address, MachineChange, PublicKey};
+
+    #[test]
+    fn a_machine_that_has_joined_and_been_given_nothing_is_not_awaited() {
+        let mut catalog = Catalog::new(Placement::even(6, 3, 1, Layout::Spread).unwrap().into());
+        let node = outsiders(&catalog).next().unwrap();
+        let address = Address { peer: "host:1".into(), url: "http://host:2".into() };
+        let change = MachineChange::Replace { node, address, key: PublicKey(vec![1; 32].into()) };
+        catalog.change_machines(change, catalog.version(), Time(0)).unwrap();
+        assert_eq!((admitted(&catalog).count(), outsiders(&catalog).count()), (6, 0));
+    }
 }

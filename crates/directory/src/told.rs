@@ -120,7 +120,12 @@ impl Told {
                 self.is_silent(node, now)
                     || (was_absent(node) && !self.polled_at.contains_key(&node))
             };
-            self.absence = Missing::among(outsiders(), is_absent).absence(map);
+            // What was lost stays so while further nodes stop, as they do one by one before a start.
+            let lasts =
+                |it: &Absence| outsiders().filter(|&node| it.covers(node, map)).all(is_absent);
+            let earlier = self.absence.or(self.highest.absence).filter(lasts);
+            let missing = Missing::among(outsiders(), is_absent);
+            self.absence = missing.absence(map).or(earlier.filter(|_| !missing.nodes.is_empty()));
         }
         let mut awaited = Vec::new();
         if !self.has_been_ready {

@@ -21,12 +21,17 @@ fn cut_power_and_start_all_but(world: &mut World, dead: &[NodeId]) {
     world.others(dead).into_iter().for_each(|node| world.start_now(node));
 }
 
-fn assert_is_borne(mut world: World, dead: &[NodeId]) {
+fn assert_is_borne(mut world: World, dead: &[NodeId], is_staggered: bool) {
     let survivor = world.others(dead)[0];
     stop(&mut world, dead.to_vec());
     world.record_token(survivor, 0, false);
     assert!(is_acknowledged_within(&mut world, 4_000));
     world.run_for(ms(8_000));
+    if is_staggered {
+        let outsiders = world.others(&[dead, &world.members(GroupId::Directory)].concat());
+        stop(&mut world, [outsiders[0]]);
+        world.run_for(ms(6_000));
+    }
     for _ in 0..2 {
         cut_power_and_start_all_but(&mut world, dead);
         world.run_for(ms(2_500));
@@ -38,18 +43,20 @@ fn assert_is_borne(mut world: World, dead: &[NodeId]) {
 fn a_dead_outsider_holds_up_no_command_and_no_later_start() {
     for nodes in [4, 6, 7, 8] {
         let (world, outsiders) = stage_of(nodes);
-        assert_is_borne(world, &outsiders[..1]);
+        assert_is_borne(world, &outsiders[..1], false);
     }
 }
 
 #[test]
 fn nor_does_a_lost_region_that_has_half_of_the_outsiders() {
-    let (world, outsiders) = stage_of(9);
-    let map = world.placement();
-    let is_half =
-        |&region: &_| outsiders.iter().filter(|&&it| map.region(it) == region).count() == 2;
-    let region = map.regions().find(is_half).unwrap();
-    assert_is_borne(world, &Vec::from_iter(map.nodes_in(region)));
+    for is_staggered in [false, true] {
+        let (world, outsiders) = stage_of(9);
+        let map = world.placement();
+        let is_half =
+            |&region: &_| outsiders.iter().filter(|&&it| map.region(it) == region).count() == 2;
+        let region = map.regions().find(is_half).unwrap();
+        assert_is_borne(world, &Vec::from_iter(map.nodes_in(region)), is_staggered);
+    }
 }
 
 #[test]
