@@ -1,6 +1,6 @@
 # A time that had passed was refused as future
 
-**Status.** Fixed, but for a cut that the program makes from its own `now()`. That gets a verdict, but it is a refusal.
+**Status.** Fixed, but for a cut that the program makes from its own `now()`.
 
 **Found by.** A tester of the transaction core.
 
@@ -15,12 +15,15 @@ again with a later time, which its record keeps. So no record replays otherwise.
 
 In a lane the refusal dates its batch, as `now()` does. Giving the batch the deadline would let any caller fell batches, by naming a cut just ahead.
 
-**A cut that moves with `now()`.** That is ahead of the request's time, so `db.at(now(), id)` in a message would be run again for ever. At first the gateway let the refusal stand once the cut had moved twice while the objects had not.
-On an object that kept changing, such a send was `contended` for good. Now whoever made the run, a lane too, repeats it on the same reads with a later `now()`. If the cut moves too, the refusal stands (`gateway/src/refused_cuts.rs`).
-A cut that lies a little before `now()` first gets three launches, since another may reach it.
+**A cut that moves with `now()`.** That is ahead of the request's time, so `db.at(now(), id)` in a message would be run again for ever. The gateway lets the refusal stand once the cut has moved twice while the objects have not (`gateway/src/refused_cuts.rs`).
+On an object that keeps changing, such a send can be `contended` for good.
+
+Commit 89fa3a57 repeated the run on the same reads with a later `now()`, and let the refusal stand if the cut moved too. It gave those sends a verdict, and was reverted for what its tester found.
+A handler that first read a day before `now()` lacked that copy in the repetition, so its letter blocked its line for good. And reads 300 ms before `now()` on hot objects got about 90 final refusals in a run that had had none.
 
 **A bug that the fix caused.** A tester of the fix posted a letter whose handler read `db.at(now(), id)`. It was run for ever, on a quiet object, and held up the letters behind it.
-Moves were counted only between runs with equal claims, and a refused delivery writes a new revision of its letter each time. The second test in `past_times.rs` failed before.
+Moves were counted only between runs with equal claims, and a refused delivery writes a new revision of its letter each time. Claims are now compared without their writes.
+The second test in `past_times.rs` failed before.
 
 Letting a refusal stand at once, if its cut is at or after the run's own `now()`, was tried and dropped. It brought back the first bug in 5 of 5 runs,
 probably because another transaction can store the very millisecond that this run is told.
@@ -31,7 +34,7 @@ probably because another transaction can store the very millisecond that this ru
 
 ## What is left
 
-A message cannot read at its own `now()`, or less than its lead before that. On a hot object, a read up to about a second before `now()` may be refused or `contended`.
+A message cannot read at its own `now()`, or less than its lead before that.
 The refusal now says that the time is later than the request, which is true, and no longer than the transaction. `past_times::a_message_reads_at_its_own_now` is expected to fail.
 
 **Why it is hard.** To give a version at that cut, its owner must have closed the cut. To vote Yes, it must not have closed the millisecond that follows. So nothing may commit or be read on that controller
@@ -39,6 +42,6 @@ between the read and the vote.
 
 | Option | Result |
 |---|---|
-| Let the read through, and wait for its cut | Tried, by four lines in `Cut::new`. With one client all of 20 sends committed. With four on one object, 17 to 19 of 20 were `contended`, where they had had a verdict, since no scout can return before its batch's date |
+| Let the read through, and wait for its cut | Tried, by four lines in `Cut::new`. With one client all of 20 sends committed. With four on one object, 17 to 19 of 20 were `contended`, probably since no scout can return before its batch's date |
 | Have the owner close the cut ahead of time | Not built. Any member could then make every other's `now()` on that controller miss |
 | Read the latest version, and have the vote show that nothing was appended since | **Left to try.** A claim cannot say that, since adds that cancel leave its revision and its ranges true. It needs a new kind of claim, and a lane that gives each such read a batch of its own |

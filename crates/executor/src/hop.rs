@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_controller::{Halt, Replica};
-use hopwire_gateway::{judge_refused_cut, prepare_ahead};
+use hopwire_gateway::prepare_ahead;
 use hopwire_lane::Reservation;
 use hopwire_model::{Call, Caller, ControllerId, NodeId, REPLICAS, ReceiptKey, Role, Store, Time};
 use hopwire_protocol::{
@@ -280,19 +280,16 @@ fn execute(
     let suspended = run.suspended.take();
     out.count(if suspended.is_some() { Counter::ProgramResumed } else { Counter::ProgramStarted });
     let pass = run.pass();
-    let Run { invocation, journey, stay, launched, .. } = &mut *run;
+    let Run { invocation, journey, stay, .. } = &mut *run;
     let visits = Visits::new(journey, stay, pass, view, out);
     let leased = &view.leases.load();
     let mut reader = Reader { replicas, invocation, leased, visits, refusal: Refusal::Elsewhere };
     let revision = view.draw_revision(invocation.time);
-    let mut step = match suspended {
+    let step = match suspended {
         None => Ok(machine.start(invocation, revision, &mut reader)),
         Some((_, program)) => machine.resume(invocation, program, revision, &mut reader),
     };
     let refusal = reader.into_refusal();
-    if let Ok(step) = &mut step {
-        judge_refused_cut((invocation, step), (journey.launch, *launched), machine);
-    }
     let for_data = step.as_ref().map_or(0, |step| fuel::for_data(&invocation.call, step));
     let burnt = machine.take_fuel_burnt();
     out.note_burnt(burnt);

@@ -37,5 +37,4 @@ pub use commit::prepare_ahead;
 pub use gateway::Gateway;
 pub use lanes::Lanes;
 pub use named_call::NamedCall;
-pub use refused_cuts::judge_refused_cut;
 pub use requester::Requester;

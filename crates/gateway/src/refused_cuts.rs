@@ -4,46 +4,35 @@
 //! not committed, and the request runs again with a later time. But `now()` is always ahead of the
 //! request's time, so a program that reads at `now()` would be run again for ever.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use hopwire_model::{Claim, Time};
+use hopwire_vm::Finished;
 
-use hopwire_model::{Time, Version};
-use hopwire_vm::{Finished, Invocation, Machine, Need, Step, World};
+/// After one move, the program may only have got on to its next read.
+const MOVES_OF_A_CHASE: u8 = 2;
 
-/// How far `now()` is ahead varies, so a cut that lies a little before it gets so many tries.
-const LAUNCHES_OF_A_CHASE: u16 = 3;
-
-/// Lets the refusal of a run stand at any identifier, if its cut moves with `now()`. No run of this
-/// `launch` could have read beyond `reachable`.
-pub fn judge_refused_cut(
-    (invocation, step): (&Invocation, &mut Step),
-    (launch, reachable): (u16, Option<Time>),
-    machine: &mut Machine,
-) {
-    let Step::Finished(run) = step else { return };
-    let Some(cut) = run.refused_cut.filter(|&it| run.called_now && it <= invocation.now) else {
-        return;
-    };
-    let is_its_now = cut.next().millisecond() >= invocation.now.millisecond();
-    let is_out_of_reach = launch >= LAUNCHES_OF_A_CHASE && reachable.is_some_and(|it| cut > it);
-    if !is_its_now && !is_out_of_reach {
-        return;
-    }
-    // A time that an object holds may be the very same. Only a run that differs in nothing else can tell.
-    let now = invocation.now + cut.since(invocation.time) + Duration::from_millis(1);
-    let mut same = Same(run.reads.iter().map(|(need, version)| (need, version)).collect());
-    let again =
-        machine.start(&Invocation { now, ..invocation.clone() }, Default::default(), &mut same);
-    if matches!(again, Step::Finished(Finished { refused_cut: Some(later), .. }) if later > cut) {
-        run.refused_cut = None;
-    }
+#[derive(Default)]
+pub struct RefusedCuts {
+    /// Of the last run that was so refused.
+    last: Option<Box<(Time, Vec<Claim>)>>,
+    /// How often the cut has moved on, though the objects had not.
+    moves: u8,
 }
 
-/// What an earlier run read.
-struct Same<'a>(BTreeMap<&'a Need, &'a Version>);
-
-impl World for Same<'_> {
-    fn read(&mut self, need: &Need) -> Option<Version> {
-        self.0.get(need).copied().cloned()
+impl RefusedCuts {
+    /// Lets the refusal stand at any identifier, if its cut moves with `now()`.
+    pub fn judge(&mut self, run: &mut Finished) {
+        let Some(cut) = run.refused_cut.filter(|_| run.called_now) else { return };
+        // A refused delivery writes its letter, differently in each run.
+        let seen: Vec<_> =
+            run.claims.iter().map(|it| Claim { write: None, ..it.clone() }).collect();
+        self.moves = match self.last.replace((cut, seen.clone()).into()).as_deref() {
+            Some((earlier, claims)) if *claims == seen => {
+                self.moves.saturating_add((cut > *earlier).into())
+            }
+            _ => 0,
+        };
+        if self.moves >= MOVES_OF_A_CHASE {
+            run.refused_cut = None;
+        }
     }
 }

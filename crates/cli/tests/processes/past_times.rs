@@ -76,72 +76,22 @@ async fn a_letter_that_reads_at_or_just_before_its_now_does_not_hold_up_the_next
     audit(&cluster, &[]);
 }
 
-const BUSY: &str = "
-const db = schema({ purse: kind({ turns: t.i32.default(0), paid: t.i32.default(0) }) });
+const ROAMING: &str = "
+const db = schema({ purse: kind({ paid: t.i32.default(0) }) });
 const { purse } = db.kinds;
 purse.create('open', {}, () => ({}));
-purse.message('turn', {}, (self) => void (self.turns += 1));
-const pay = purse.message('pay', { posted: true, args: { span: t.i32 } }, (self, { span }) => {
-  db.at(new Date(Date.now() - span), self.id);
-  self.paid += 1;
-});
 purse.message('roam', {}, (self) => {
   for (let n = 0; n < 12; n++) db.find(`purse:${n}`);
   db.at(new Date(), self.id);
   self.paid += 1;
-});
-purse.message('plan', {}, (self) => {
-  for (let n = 0; n < 40; n++) sendAt(new Date(Date.now() + 500), pay, self.id, { span: 86_400_000 });
 });";
 
 async fn homed_cluster() -> TestCluster {
-    let (module, link_delay) = (module(BUSY), Duration::from_millis(30));
+    let (module, link_delay) = (module(ROAMING), Duration::from_millis(30));
     let shape = Shape { link_delay, layout: Layout::Homed, ..Shape::default() };
     let cluster = TestCluster::start_shaped(shape).await;
     cluster.client.deploy(module).await.unwrap();
     cluster
-}
-
-#[tokio::test]
-async fn timers_that_read_a_day_before_their_now_all_arrive_through_a_distant_lane() {
-    let (cluster, mut purses) = (homed_cluster().await, Vec::new());
-    for controller in 0..3 {
-        let purse = cluster.id_on(controller, "purse:p").await;
-        cluster.commit(&purse, "open", json!({})).await;
-        purses.push(purse);
-    }
-    for purse in &purses {
-        cluster.commit(purse, "plan", json!({})).await;
-        let have_arrived = async || (cluster.field(purse, "paid").await == 40).then_some(());
-        eventually("every timer", have_arrived).await;
-    }
-    audit(&cluster, &[]);
-}
-
-#[tokio::test]
-async fn a_read_at_its_own_now_gets_a_verdict_on_an_object_that_keeps_changing() {
-    let cluster = homed_cluster().await;
-    cluster.commit("purse:p", "open", json!({})).await;
-    let turning = join_all((0..8).map(|_| async {
-        loop {
-            let _ = cluster.client.send("purse:p", "turn", &json!({})).await;
-        }
-    }));
-    let paying = async {
-        let is_busy = async || (cluster.field("purse:p", "turns").await > 20).then_some(());
-        eventually("the purse to be busy", is_busy).await;
-        for _ in 0..5 {
-            let outcome = cluster.client.send("purse:p", "pay", &json!({"span": 0})).await;
-            if outcome.code() != Some("future_identifier") {
-                committed(outcome);
-            }
-        }
-    };
-    tokio::select! {
-        _ = turning => {}
-        () = paying => {}
-    }
-    audit(&cluster, &[]);
 }
 
 /// See journal/bug-past-time-called-future.md. Its hops put `now()` well after its request.

@@ -22,7 +22,6 @@ use hopwire_vm::{Machine, Step, World};
 use self::pause::Pause;
 use self::vote::Votes;
 use crate::coordinator::Reminders;
-use crate::judge_refused_cut;
 
 pub struct Lanes {
     host: ControllerId,
@@ -235,7 +234,7 @@ impl Runner for Ration<'_> {
 
     fn run(
         &mut self,
-        HandOver { id, invocation, payer, .. }: &HandOver,
+        HandOver { invocation, payer, .. }: &HandOver,
         world: &mut impl World,
     ) -> Step {
         if !self.view.programs.install(invocation.program, self.machine) {
@@ -243,13 +242,7 @@ impl Runner for Ration<'_> {
                 "its version has been replaced, and dropped".into(),
             ));
         }
-        let mut step =
-            self.machine.start(invocation, self.view.draw_revision(invocation.time), world);
-        judge_refused_cut(
-            (invocation, &mut step),
-            (id.launch, self.view.attempt_time()),
-            self.machine,
-        );
+        let step = self.machine.start(invocation, self.view.draw_revision(invocation.time), world);
         let burnt = self.machine.take_fuel_burnt();
         let cost = burnt + fuel::for_data(&invocation.call, &step);
         self.burnt += cost;

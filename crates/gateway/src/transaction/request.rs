@@ -13,6 +13,7 @@ use super::patience::Patience;
 use super::times::Times;
 use crate::dating::Dating;
 use crate::leasing::{LeasePolicy, Recalls};
+use crate::refused_cuts::RefusedCuts;
 use crate::{NamedCall, Requester};
 
 pub struct Request {
@@ -25,6 +26,7 @@ pub struct Request {
     pub patience: Patience,
     pub contention: Contention,
     pub dating: Dating,
+    pub refused_cuts: RefusedCuts,
     pub leases: LeasePolicy,
     pub recalls: Recalls,
 
@@ -61,6 +63,7 @@ impl Request {
             patience: Patience::new(timeout, view),
             contention: Contention::default(),
             dating: Dating::new(view.now),
+            refused_cuts: RefusedCuts::default(),
             leases: LeasePolicy::new(serial, view),
             recalls: Recalls::default(),
             launches: 0,

@@ -65,7 +65,8 @@ impl Running {
         let may_another_gather =
             self.stopped <= request.launches - self.first_launch && request.trip < gathering_lasts;
         match ending {
-            Ending::Finished { invocation, finished, ahead } => {
+            Ending::Finished { invocation, mut finished, ahead } => {
+                request.refused_cuts.judge(&mut finished);
                 request.times.note_run(invocation.time, finished.valid_until());
                 request.route = journey.route();
                 request.commit(Plan { invocation, finished, journey }, ahead, turn)

@@ -1,23 +1,16 @@
 //! Running the transactions that are ready, one at a time.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use foldhash::HashSet;
 use hopwire_model::{Claim, Moment, ObjectId, Subject, Time, Version};
-use hopwire_vm::{Continuation, Finished, Invocation, Need, Step, World};
+use hopwire_vm::{Finished, Need, Step, World};
 
 use super::postponed::Candidate;
 use super::queues::Queues;
 use super::{Lane, Member, Note, Ticket};
 use crate::cache::Cache;
 use crate::{HandOver, Reservation, Return};
-
-/// Besides a round trip.
-const SCOUT_TAKES_MIN: Duration = Duration::from_millis(5);
-/// All in a batch wait for its date, so no transaction may put that off for longer.
-const SCOUT_LEAD_MAX: Duration = Duration::from_millis(500);
-const NEIGHBOURS: usize = 16;
 
 /// Whatever runs programs for a lane.
 pub trait Runner {
@@ -69,15 +62,15 @@ impl Lane {
                 self.postponed.push(&member.request.payer, ticket);
                 continue;
             }
-            let after = member.dated_after();
-            if self.votes.is_too_early_for(after) {
+            if self.votes.is_too_early_for(member.request.invocation.time) {
                 member.has_run = true;
                 self.votes.defer(ticket);
                 self.note(Note::Deferred);
                 continue;
             }
             member.is_busy = false;
-            member.request.invocation.now = self.votes.time_to_tell(after, time, now);
+            member.request.invocation.now =
+                self.votes.time_to_tell(member.request.invocation.time, time, now);
             let has_speculated = member.speculation.is_some() && !member.must_speculate;
             match (self.may_run(ticket), has_speculated) {
                 (false, _) => self.stop_scouting(ticket),
@@ -95,8 +88,6 @@ impl Lane {
         let finished = match step {
             Step::Finished(finished) => finished,
             Step::Suspended { need, continuation } => {
-                let ahead = self.run_ahead(ticket, (&need, &continuation), runner, now);
-                let (need, continuation) = ahead.unwrap_or((need, continuation));
                 return self.scout(ticket, need, continuation, now);
             }
             // It stays waiting until it is shed.
@@ -114,42 +105,6 @@ impl Lane {
         } else {
             self.join_batch(ticket, finished, now);
         }
-    }
-
-    /// A cut that is made from `now()` is another in every run, so what a scout brings would be of no
-    /// use. For such a `need` this dates the transaction beyond the scout's return, and gives that run.
-    fn run_ahead(
-        &mut self,
-        ticket: Ticket,
-        (need, run): (&Need, &Continuation),
-        runner: &mut impl Runner,
-        now: Moment,
-    ) -> Option<(Need, Continuation)> {
-        need.at.filter(|_| run.called_now())?;
-        let member = &self.waiting[&ticket];
-        let mut later = member.request.clone();
-        later.invocation.now = self.date_beyond_a_scout(ticket, now);
-        match runner.run(&later, &mut View::new(&self.cache, Some(&self.queues), &member.past)) {
-            Step::Suspended { need: then, continuation } if then.at > need.at => {
-                let member = self.member(ticket);
-                (member.request, member.has_run) = (later, true);
-                Some((then, continuation))
-            }
-            _ => None,
-        }
-    }
-
-    /// That of one just before it will do, so that they share a batch.
-    fn date_beyond_a_scout(&self, ticket: Ticket, now: Moment) -> Time {
-        let Member { request, joined, has_lacked, .. } = &*self.waiting[&ticket];
-        let lost = if *has_lacked { now.since(*joined) / 2 } else { Duration::ZERO };
-        let trip = (self.votes.round_trip + SCOUT_TAKES_MIN).max(lost);
-        let least = request.invocation.now + trip.min(SCOUT_LEAD_MAX);
-        let own =
-            request.invocation.now + (trip + trip.max(self.votes.duration())).min(SCOUT_LEAD_MAX);
-        let neighbours = self.waiting.range(..ticket).rev().take(NEIGHBOURS);
-        let dates = neighbours.map(|(_, it)| it.request.invocation.now);
-        dates.filter(|&date| date >= least).fold(own, Time::min)
     }
 
     /// It is first in all its queues, and has all the grants that its speculation asked for.
@@ -230,15 +185,6 @@ impl Lane {
             let pins = self.member(ticket).pins.iter_mut();
             pins.for_each(|pin| pin.is_awaited &= !is_waived(&pin.subject));
         }
-    }
-}
-
-impl Member {
-    /// Its batch must be dated later than this, and no earlier than the run that scouted its past.
-    fn dated_after(&self) -> Time {
-        let Invocation { time, now, .. } = self.request.invocation;
-        let has_scouted = self.has_lacked && !self.past.is_empty();
-        if has_scouted { time.max(now - Duration::from_nanos(1)) } else { time }
     }
 }
 
