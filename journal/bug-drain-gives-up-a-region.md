@@ -12,6 +12,9 @@ A full disk is no heir. `drain --force` forces a drain that is under way.
 
 **Passed over.** Storing nothing, and waiting whenever the region has another node. A forced drain would then wait too.
 
+**A wrong first fix** left the directory alone while such a drain waited. A tester of the fix found that this held up every other drain. The directory now chooses its nodes with that one kept:
+`a_drain_that_waits_for_its_region_holds_up_no_other`.
+
 **Cost.** An unforced drain waits for as long as its region has no heir. The catalog and the log's command have one more flag.
 
 **Tests.** In the balancer's `plans`: `a_drain_without_force_waits_for_its_region_whenever_its_heir_fails` and `a_full_disk_is_no_heir_to_a_drain`.

@@ -7,7 +7,7 @@
 **Cause.** The balancer knew no sizes.
 
 **Fix.** Each node reports its free bytes and the size of each replica's folder. No repair, drain or move for load goes to a disk that cannot take the replica beside those on their way.
-The group stays on two disks until one can.
+The group stays on two disks until one can. A tester of the fix found that a drain to such a disk was accepted, and waited in silence. It is now refused, which no test in the tree covers.
 
 **Cost.** A node looks at each file's size every 3 s, and its report grows by about 8 bytes for each replica. Not measured.
 A copy that is under way counts twice, so the next may go to another region and come back later.
@@ -15,5 +15,6 @@ A copy that is under way counts twice, so the next may go to another region and 
 **Test.** `no_replica_is_sent_to_a_disk_that_it_would_fill`, in the balancer's `plans`. The simulator reports no sizes.
 
 ## What is left
+The status does not say that a repair, or a drain that was accepted, waits for a larger disk.
 Parts of a split controller are taken to share all their files, so that no repair is refused which would fit. Parts that have long since grown apart can thus still fill a disk.
 So can `hopwire replace`, which orders every replica to the new machine unmeasured, and a replica that only just fits and then grows.

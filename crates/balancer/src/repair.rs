@@ -31,12 +31,13 @@ pub fn objection_to_draining(
     map: &Placement,
     node: NodeId,
     is_up: impl Fn(NodeId) -> bool,
-    is_full: impl Fn(NodeId) -> bool,
+    lacks_room: impl Fn(NodeId, GroupId) -> bool,
 ) -> Option<Objection> {
     let stays = |&it: &NodeId| it != node && map.standing(it) == Standing::Active;
     let objection = |group| {
         let replicas = map.replicas(group);
-        let is_free = |&it: &NodeId| is_up(it) && !is_full(it) && replicas.wanted.on(it).is_none();
+        let is_free =
+            |&it: &NodeId| is_up(it) && !lacks_room(it, group) && replicas.wanted.on(it).is_none();
         let heirs = Vec::from_iter(map.nodes().filter(stays).filter(is_free));
         let leaving = replicas.wanted.nodes().filter(|it| !stays(it));
         let fitness = |heir| {
@@ -207,24 +208,31 @@ fn repair_directory(board: &mut Board) {
         replicas.hosted.len() + newcomers.count() <= ReplicaSet::CAPACITY
     };
     // Where overtaken orders have left the map no room, one that needs none clears them away.
-    let nodes = (choose_directory(|_| true, board).filter(fits))
-        .or_else(|| choose_directory(|it| replicas.is_moving() && replicas.hosts(it), board));
-    let Some(nodes) = nodes else {
+    let choose = |kept: &[NodeId]| {
+        let is_there = |it| replicas.is_moving() && replicas.hosts(it);
+        (choose_directory(|_| true, kept, board).filter(fits))
+            .or_else(|| choose_directory(is_there, kept, board))
+    };
+    // A node that is drained without force stays while the directory would lose a region with it.
+    let without = choose(&[]);
+    let is_kept = |&it: &NodeId| {
+        let adds_a_region = |nodes: &Vec<NodeId>| {
+            spread(&board.map, nodes.iter().copied().chain([it]))
+                > spread(&board.map, nodes.clone())
+        };
+        board.unforced.contains(&it)
+            && prospect(group, it, board) == Prospect::Stopgap
+            && without.as_ref().is_some_and(adds_a_region)
+    };
+    let kept = Vec::from_iter(replicas.hosted.nodes().filter(is_kept));
+    let Some(nodes) = (if kept.is_empty() { without } else { choose(&kept) }) else {
         _ = replicas.is_moving() && replace_useless(group, board);
         return;
     };
-    let may_stay = |&it: &NodeId| {
-        board.unforced.contains(&it) && prospect(group, it, board) == Prospect::Stopgap
-    };
-    let with_those = nodes.iter().copied().chain(replicas.hosted.nodes().filter(may_stay));
-    if spread(&board.map, with_those) > spread(&board.map, nodes.iter().copied()) {
-        replace_useless(group, board);
-        return;
-    }
     let wanted = Vec::from_iter(replicas.wanted.nodes());
     let is_fitter = board.map.fitness(group, &nodes) > board.map.fitness(group, &wanted)
         && !wanted.iter().any(|&node| board.silence.is_away(node));
-    if wanted.iter().any(|&node| prospect(group, node, board) < Prospect::Good)
+    if wanted.iter().any(|it| prospect(group, *it, board) < Prospect::Good && !nodes.contains(it))
         || (!replicas.is_moving() && (nodes.len() != wanted.len() || is_fitter))
     {
         let (leader, reason) = (nodes[0], reason(group, &nodes, board));
@@ -233,10 +241,14 @@ fn repair_directory(board: &mut Board) {
 }
 
 /// The best nodes for the directory, its leader first. `None` if it should wait for some.
-fn choose_directory(is_eligible: impl Fn(NodeId) -> bool, board: &Board) -> Option<Vec<NodeId>> {
+fn choose_directory(
+    is_eligible: impl Fn(NodeId) -> bool,
+    kept: &[NodeId],
+    board: &Board,
+) -> Option<Vec<NodeId>> {
     let (group, map, silence) = (GroupId::Directory, &board.map, board.silence);
     let (replicas, eligible) = (map.replicas(group), || map.nodes().filter(|&it| is_eligible(it)));
-    let is_good = |&node: &NodeId| prospect(group, node, board) == Prospect::Good;
+    let is_good = |it: &NodeId| prospect(group, *it, board) == Prospect::Good || kept.contains(it);
     let may_soon_be = |node| {
         map.standing(node) == Standing::Active
             && !(silence.is_given_up(node) || silence.has_stalled(node))

@@ -485,7 +485,7 @@ fn machines_that_lagged_under_a_full_controller_are_not_slow_once_it_has_split()
 fn draining_is_refused_where_a_controller_would_be_less_safe() {
     let objection = |nodes, node, down: &[u16]| {
         let map = Placement::even(nodes, 3, 6, Layout::Spread).unwrap();
-        objection_to_draining(&map, NodeId(node), |it| !down.contains(&it.0), |_| false)
+        objection_to_draining(&map, NodeId(node), |it| !down.contains(&it.0), |_, _| false)
     };
     assert!(matches!(objection(3, 0, &[]), Some(Objection::NoRoom(_))));
     assert!(matches!(objection(4, 1, &[]), Some(Objection::WorseLayout(_))));
@@ -533,7 +533,7 @@ fn a_new_node_that_is_not_busy_gets_replicas_although_it_takes_all_the_requests(
 #[test]
 fn a_full_disk_is_no_heir_to_a_drain() {
     let map = Placement::even(6, 3, 6, Layout::Spread).unwrap();
-    let objection = objection_to_draining(&map, NodeId(2), |_| true, |it| it == NodeId(5));
+    let objection = objection_to_draining(&map, NodeId(2), |_| true, |it, _| it == NodeId(5));
     assert!(matches!(objection, Some(Objection::WorseLayout(_))));
 }
 
@@ -644,4 +644,23 @@ fn no_replica_is_sent_to_a_disk_that_it_would_fill() {
     cluster.small_disks.clear();
     cluster.run(20);
     assert_eq!(cluster.controllers_on(dead), 0);
+}
+
+#[test]
+fn a_drain_that_waits_for_its_region_holds_up_no_other() {
+    let [waiting, heir, other] = [2, 5, 0].map(NodeId);
+    for nodes in [6, 7] {
+        let mut cluster = Cluster::new(nodes, 6, Layout::Spread);
+        cluster.full = Some(heir);
+        cluster.balancer.keep_layout_for([waiting]);
+        for node in [waiting, other] {
+            cluster.map.set_standing(node, Standing::Draining).unwrap();
+            cluster.run(60);
+        }
+        assert_eq!(cluster.map.standing(other), Standing::Retired);
+        let directory = *cluster.map.replicas(GroupId::Directory);
+        assert!(directory.serves(waiting));
+        cluster.run(30);
+        assert_eq!(*cluster.map.replicas(GroupId::Directory), directory);
+    }
 }

@@ -1,9 +1,11 @@
 //! Taking a node out of the cluster.
 
+use std::collections::BTreeSet;
+
 use axum::extract::{Query, State};
 use hopwire_balancer::{Objection, objection_to_draining};
 use hopwire_directory::{Catalog, Command};
-use hopwire_model::{NodeId, Standing};
+use hopwire_model::{GroupId, NodeId, Standing};
 use http::HeaderMap;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -50,12 +52,18 @@ pub async fn drain(
     if map.standing(node) == Standing::Active {
         let statuses = survey(&api).await?;
         let is_up = |node| statuses.iter().any(|status| status.node == node);
-        let is_full = |node| {
-            statuses
-                .iter()
-                .any(|it| it.node == node && (it.is_disk_nearly_full || it.load.cannot_store))
+        // The parts of a split controller share files, so one may need no room at all.
+        let is_whole = |&it: &_| map.parent(it).is_none() && map.children(it).next().is_none();
+        let disks = statuses.iter().flat_map(|it| &it.load.disk);
+        let sizes = disks.flat_map(|it| &it.replica_bytes).filter(|(it, _)| is_whole(it));
+        let sizes = BTreeSet::from_iter(sizes.map(|&(it, bytes)| (GroupId::from(it), bytes)));
+        let lacks_room = |node, group| {
+            let Some(heir) = statuses.iter().find(|it| it.node == node) else { return false };
+            let free = heir.load.disk.as_ref().map_or(u64::MAX, |it| it.free_bytes);
+            let is_too_small = sizes.range((group, free)..(group, u64::MAX)).next().is_some();
+            heir.is_disk_nearly_full || heir.load.cannot_store || is_too_small
         };
-        let why = match objection_to_draining(map, node, is_up, is_full) {
+        let why = match objection_to_draining(map, node, is_up, lacks_room) {
             Some(Objection::NoRoom(group)) => Some(format!(
                 "no working node is left to take {name}'s replica of {group}; have another join first"
             )),
