@@ -9,10 +9,11 @@ Expired tokens worked, and `hopwire leap` then fired at once every timer that ha
 
 **Cause.** Only a cold start compared the wall clocks with the cluster's time in order to close it.
 
-**Fix.** A witness that is in step with most others, and finds more than half of all wall clocks agreed on over a minute ahead, logs that lag at once. That entry closes the cluster.
+**Fix.** A witness that is in step with most others, and finds more than half of all wall clocks over a minute ahead, logs that lag at once. That entry closes the cluster.
 Once the lag has been under a minute for 2 s, by a leap or because the clocks were put back, another entry opens it. That undoes no halt and no closed start.
 The roster keeps the lag, so a cluster that an operator has opened in spite of it closes again only for a further minute.
-It does not close for a leap that the operator has allowed already, or with `trust_wall_clocks`, which has always meant that it never closes.
+A tester of the fix found it open if those clocks disagreed with each other, or the leap had been allowed beforehand. Both now close it.
+It does not close with `trust_wall_clocks`, which has always meant that it never closes.
 
 | Passed over | Why |
 |---|---|
@@ -24,7 +25,7 @@ It does not close for a leap that the operator has allowed already, or with `tru
 **Test.** In the simulator, `a_cluster_whose_clocks_stood_still_through_an_outage_closes_once_they_are_put_right`, `a_cluster_that_falls_behind_is_closed_until_it_has_leapt_or_the_clocks_are_put_back`
 and `wall_clocks_undo_neither_a_halt_nor_an_opening_nor_a_closed_start`. Each failed before. The check from outside demanded service while all wall clocks were hours ahead, and now allows `closed` then.
 
-**Cost.** Availability: if more than half of the wall clocks agree on a wrong time that is over a minute ahead, members are shut out until that is mended, or `hopwire open` is run.
+**Cost.** Availability: if more than half of the wall clocks are wrongly over a minute ahead, members are shut out until that is mended, or `hopwire open` is run.
 The directory's checkpoint has two more fields, and its log one more motion.
 
 ## What no rule can mend

@@ -58,6 +58,9 @@ See `hopwire status`, or run `hopwire halt` again to ask them again. A restore n
 
 pub async fn open(OpenArgs { keep_time, connection }: OpenArgs) -> Result<ExitCode> {
     let client = connection.client()?;
+    // A cold start has closed it by when it tells the time. Any later halt overtakes this order.
+    client.now().await?;
+    let client = client.as_of_now().await?;
     if !keep_time && client.cluster().await?.closed {
         make_up_for_an_outage(&client).await?;
     }
@@ -82,7 +85,7 @@ async fn make_up_for_an_outage(client: &Client) -> Result<()> {
     let (is_own_ahead, by_own_clock) = (own.is_ok(), own.unwrap_or_else(|it| it.duration()));
     let by_nodes = offset.map(|it| Duration::from_millis(it.ahead_ms.max(0).unsigned_abs()));
     let gap = by_nodes.unwrap_or(by_own_clock);
-    if gap <= MARGIN {
+    if gap <= MARGIN && by_own_clock <= gap + MARGIN {
         return Ok(());
     }
     let spell = |span: Duration| humantime::format_duration(Duration::from_secs(span.as_secs()));
@@ -95,7 +98,7 @@ async fn make_up_for_an_outage(client: &Client) -> Result<()> {
         if is_own_ahead { "ahead" } else { "behind" }
     );
     // `hopwire leap` may have given the word already.
-    if offset.is_none_or(|it| it.needs_operator) {
+    if gap <= MARGIN || offset.is_none_or(|it| it.needs_operator) {
         let agree = by_nodes.is_some() && is_own_ahead && gap.abs_diff(by_own_clock) <= MARGIN / 2;
         if !agree && by_own_clock <= MARGIN {
             say!("So its wall clocks seem wrong, and its time stays as it is. Mend them.");

@@ -8,7 +8,7 @@ use hopwire_model::{Moment, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::walls::AGREEMENT;
-use crate::{DRIFT_LIMIT_PPM, LEAP_MAX, nanos_ahead};
+use crate::{DRIFT_LIMIT_PPM, nanos_ahead};
 
 /// A wall clock's word is late by its trip, and good ones differ by tens of milliseconds.
 const NOISE_NANOS: i64 = 100_000_000;
@@ -90,17 +90,10 @@ impl Offset {
         (by >= LEAP_MIN && !self.is_too_far && now.since(self.since) >= LEAP_AFTER).then_some(by)
     }
 
-    /// How far time is behind, if that is far more than is `known`, or has for a while been less.
-    pub fn lag_to_note(
-        &self,
-        known: Duration,
-        trusts_walls: bool,
-        now: Moment,
-    ) -> Option<Duration> {
+    /// How far time is behind, if that has for a while been less than is `known`.
+    pub fn lag_below(&self, known: Duration, now: Moment) -> Option<Duration> {
         let lag = Duration::from_nanos(self.nanos.try_into().unwrap_or(0));
-        let has_grown = !trusts_walls && self.is_too_far && lag > known + LEAP_MAX;
-        let has_shrunk = lag + LEAP_MIN < known && now.since(self.since) >= CAUGHT_UP_AFTER;
-        (has_grown || has_shrunk).then_some(lag)
+        (lag + LEAP_MIN < known && now.since(self.since) >= CAUGHT_UP_AFTER).then_some(lag)
     }
 
     pub fn describe(&self) -> WallOffset {

@@ -92,11 +92,21 @@ impl Walls {
 
     /// The time that more than half of all nodes agree on. One that is unheard agrees with nobody.
     pub fn majority(&self, census: &Census, now: Moment) -> Option<Time> {
-        let mut walls: Vec<_> = self.heard.keys().filter_map(|&it| self.of(it, now)).collect();
-        walls.sort_unstable();
+        let walls = self.in_order(now);
         let half = census.nodes / 2;
         let closest = walls.windows(half + 1).min_by_key(|most| most[half].since(most[0]))?;
         (closest[half].since(closest[0]) < AGREEMENT).then_some(closest[half / 2])
+    }
+
+    /// The latest time that more than half of all nodes have reached, whether or not they agree.
+    pub fn reached_by_most(&self, census: &Census, now: Moment) -> Option<Time> {
+        self.in_order(now).into_iter().nth_back(census.nodes / 2)
+    }
+
+    fn in_order(&self, now: Moment) -> Vec<Time> {
+        let mut walls: Vec<_> = self.heard.keys().filter_map(|&it| self.of(it, now)).collect();
+        walls.sort_unstable();
+        walls
     }
 
     fn of(&self, node: NodeId, now: Moment) -> Option<Time> {

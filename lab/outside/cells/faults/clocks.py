@@ -81,6 +81,7 @@ def leap(nemesis):
     time.sleep(14)
     nemesis.phase(None, "time may leap", leap=True)
     if closes:
+        assert nemesis.gap() < 62 or nemesis.cluster.ask("GET", "/v1/cluster")["closed"], "it is open, and far behind"
         nemesis.allow_leap()
     time.sleep(12)
 

@@ -72,6 +72,6 @@ fn a_program_reads_many_changed_objects_at_an_older_cut_from_slow_disks() {
     }
     let script = [each(&format!("fetch % {cut}")), each(&format!("past % a x {cut}"))].join("; ");
     let answer = world.ask(GATEWAY, run(probe::RUN, script, "read"));
-    assert!(is_committed(&answer), "{answer:?}");
+    assert_eq!(crate::gathering::result(answer)[1], "1,".repeat(500));
     assert!(world.reads_deferred(ControllerId(1).into()) >= 500, "they were in memory");
 }

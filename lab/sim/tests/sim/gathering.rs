@@ -67,7 +67,7 @@ fn receipt(answer: Answer) -> Receipt {
 }
 
 #[track_caller]
-fn result(answer: Answer) -> Value {
+pub fn result(answer: Answer) -> Value {
     match receipt(answer).record.verdict {
         Verdict::Returned(result) => value::render(&result),
         Verdict::Refused { code, .. } => code.as_str().into(),

@@ -148,6 +148,21 @@ fn a_cluster_that_falls_behind_is_closed_until_it_has_leapt_or_the_clocks_are_pu
 }
 
 #[test]
+fn it_closes_though_the_clocks_that_are_ahead_disagree_or_the_leap_is_allowed_already() {
+    let mut cluster = wary_cluster(3, 0);
+    for node in everyone() {
+        cluster.step_walls([node], HOUR_NANOS + i64::from(node.0) * 1_500_000_000);
+    }
+    cluster.run_for(seconds(5));
+    assert!(is_closed(&cluster) && !is_closed_by(&mut cluster, 0));
+    allow_leap(&mut cluster, 2 * HOUR_NANOS);
+    assert!(is_closed_by(&mut cluster, HOUR_NANOS));
+    cluster.run_for(seconds(30));
+    assert!(!is_closed(&cluster));
+    assert_ahead_by(&cluster, HOUR_NANOS);
+}
+
+#[test]
 fn wall_clocks_undo_neither_a_halt_nor_an_opening_nor_a_closed_start() {
     let set_closed = |cluster: &mut Cluster, to| {
         assert_eq!(ask(cluster, NodeId(4), Some(Command::SetClosed(to))), Ok(()));
