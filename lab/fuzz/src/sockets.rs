@@ -151,7 +151,7 @@ pub fn hello(config: &ClusterConfig) -> Vec<u8> {
     let (placement, purpose) = (config.placement_digest(), [0_u8; 2]);
     let hello = encode(&(PROTOCOL, config.cluster_id, placement, PEER, NODE, purpose));
     let (nonce, process) = (vec![7; 16], encode(&(9_u64, SPOKEN)));
-    [hello, encode("127.0.0.1:1"), nonce, process].concat()
+    [hello, encode(&("127.0.0.1:1", false)), nonce, process].concat()
 }
 
 pub fn frame(payload: &[u8]) -> Vec<u8> {
