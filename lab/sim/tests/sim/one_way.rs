@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_model::NodeId;
+use hopwire_model::{GroupId, NodeId};
 use hopwire_protocol::{Answer, Counter, Failure};
+use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, Notice, World};
 
 use crate::stage::*;
@@ -111,4 +112,19 @@ fn letters_that_need_a_leader_that_is_deaf_stay_out_of_the_lane() {
     let since = |counter| world.coverage().times(counter) - before.times(counter);
     assert!(since(Counter::DeliveryFailed) > 0);
     assert_eq!(since(Counter::HandedOver), 0);
+}
+
+#[test]
+fn the_directory_does_not_log_each_repeat_that_a_cut_has_held() {
+    let mut world = stage_planned(Plan { has_small_directory: false, ..Plan::ordinary(1, 3) });
+    world.run_for(ms(20_000));
+    let leader = world.leader(GroupId::Directory).expect("it has one");
+    let muted = [1, 2].map(|steps| sibling(&world, leader, steps));
+    let others = Vec::from_iter(world.placement().nodes().filter(|node| !muted.contains(node)));
+    world.sever(&muted, &others, Cut { until: world.now() + ms(60_000), holds_messages: true });
+    world.run_for(ms(59_900));
+    let before = world.replica(leader, GroupId::Directory).unwrap().consensus.last.index;
+    world.run_for(ms(1_000));
+    let logged = world.replica(leader, GroupId::Directory).unwrap().consensus.last.index - before;
+    assert!(logged < 100, "it logged {logged} entries");
 }
