@@ -18,5 +18,7 @@ A member's read of the present never needs the archive, even for a destroyed obj
 **Cost.** One more round trip for each 404 at a given cut, and for each history that is not the member's. With dropped history, one small read of the archive too. The protocol has two more queries.
 
 **What is left.** If the archive lacks only some files, a read that needs one still fails where others do not. And a read from the archive takes longer.
+The fix also missed queries: `Reading::query` peeks at the whole object, and its 404 does not probe the archive. With 34 of those, the fix's tester dated a change to the nanosecond.
+The case `copies/query_shows_a_rivals_object` is expected to fail.
 
 **Tests.** `no_read_of_the_living_needs_the_archive_at_a_cut_where_the_probe_does_not`, in `storage`, and `a_failing_archive_fails_a_members_old_read_of_an_unused_id_as_it_would_a_rivals`, in `server`.

@@ -39,7 +39,16 @@ In `backup/tests/folder.rs`: `a_writer_whose_folder_is_moved_or_unmounted_stops_
 `a_writer_does_not_build_on_a_file_of_zeros` and `an_old_object_that_is_lost_or_short_is_found_and_stops_later_writers_until_it_is_back`. `a_writer_commits_nothing_once_an_older_file_is_deleted` and `a_writer_does_not_build_on_a_damaged_file_of_the_right_size` are there too.
 On real processes, `a_backup_in_s3_that_has_lost_an_old_object_stops` and `neither_a_single_backup_nor_a_follower_goes_on_over_a_flipped_bit`.
 
+## What the fix's tester found
+
+- A follower took an unreadable sector for an outage, and reported cuts meanwhile. In a folder, any failed read now makes the backup suspect, so it reports none until all of it has been read again.
+- A single backup failed at the first page that a throttling server refused, and so never succeeded again. Each page now has the command's patience.
+
+The cases `copies/follower_goes_on_over_a_bad_sector` and `copies/throttled_read_back_fails_a_backup` showed those, and are their tests.
+
 ## What is left
+
+By the code, a follower's scrub starts over at each restart, and the scrub of a suspect bucket at each refusal.
 
 A follower reports cuts until its scrub reaches a damaged file, or its listing a lost object. No design can close that window. A file may rot just after it was read, and nothing tells the writer.
 Even to narrow it to one commit, the writer would have to read all of history for each cut, four times a second.

@@ -41,5 +41,6 @@ it stops applying, and hands over the lead, until there is room.
 ## What is left
 These are from the code, and have no test.
 - A writer that takes every byte as it is freed gets each replaced manifest's room, and so wears the cushion away. Large checkpoints can use it up too. Reads then stop as before.
-- A node that starts on a full disk has no cushion, but only what the last one's end has freed.
+- A node that starts on a full disk keeps only half of what the last one's end has freed. At first it kept none, and the fix's tester saw reads stop after about 300, where they had lasted for 875.
+  `a_node_that_restarts_on_a_full_disk_keeps_some_of_the_room_that_it_left` is the test of that.
 - A worker still waits if the disk fills, and the cushion runs out, between its look and the end of its writes.

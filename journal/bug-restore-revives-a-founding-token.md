@@ -24,3 +24,6 @@ Disks of an earlier format have no note. At first an outdated `cluster.toml` sti
 Now a token that only the file names carries over only if the catalog lists no other. So a migration also ends a good token that had replaced a revoked one.
 
 **Test.** `an_outdated_configuration_revives_no_founding_token_and_shortens_no_retention` and `a_configuration_alone_revives_no_founding_token_whose_successor_was_revoked`.
+
+The fix's tester then found that any backup made every token pass for one that a node had run with, even the one that only an outdated `cluster.toml` named.
+A backup now vouches only for its own, and only if its catalog is the newest. `a_configuration_alone_revives_no_founding_token_whose_successor_was_revoked` also restores with a backup.

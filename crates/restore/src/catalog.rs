@@ -68,8 +68,11 @@ fn founding_token_in_force(
     if !nodes_know {
         possible.extend(backup.map(|backup| backup.catalog().settings.founding_token));
     }
-    let has_run_with = backup.is_some() || disks.is_some_and(|disks| disks.are_settings_noted);
-    let witnessed = if has_run_with { possible.clone() } else { BTreeSet::new() };
+    let current = backup.map(Backup::catalog).filter(|catalog| catalog.version == newest_version);
+    let witnessed = match disks.is_some_and(|disks| disks.are_settings_noted) {
+        true => possible.clone(),
+        false => BTreeSet::from_iter(current.map(|catalog| catalog.settings.founding_token)),
+    };
     let listed = tokens.values().filter(|token| is_founding(token)).map(|token| token.hash);
     possible.extend(listed.filter(|_| !nodes_know));
     let is_only_one = possible.len() == 1;

@@ -67,17 +67,20 @@ impl Room {
     }
 
     /// Call it now and then. Once the disk of `dir` has twice `bytes` free, the cushion grows to that size.
-    /// Returns how much it holds.
+    /// The first takes half of what is free, if that is less: the last process left no more. Returns how much it holds.
     pub fn keep_cushion(&self, fs: &dyn FileSystem, dir: &Path, bytes: u64) -> u64 {
         let mut cushion = lock(&self.0.cushion);
         let size =
             |it: &Option<Arc<dyn File>>| it.as_ref().and_then(|it| it.size().ok()).unwrap_or(0);
-        if size(&cushion) < bytes && fs.free_bytes(dir).is_ok_and(|free| free >= 2 * bytes) {
+        if size(&cushion) < bytes
+            && let Ok(fitting) = fs.free_bytes(dir).map(|free| bytes.min(free / 2))
+            && (fitting == bytes || (cushion.is_none() && fitting > 0))
+        {
             let path = dir.join("cushion");
             let create = || fs.create(&path).and_then(|file| fs.remove(&path).map(|()| file)).ok();
             *cushion = cushion.take().or_else(create);
             // After a failure it is merely too small, until the next call.
-            _ = cushion.as_ref().map(|file| file.preallocate(bytes));
+            _ = cushion.as_ref().map(|file| file.preallocate(fitting));
         }
         let held = size(&cushion);
         self.0.is_cramped.store(held < bytes, Relaxed);

@@ -161,7 +161,7 @@ impl Copier {
                 self.heed(verdict)?;
             }
             if fetches.is_empty() {
-                self.heed(inspector::inspect(self.writer.place()))?;
+                self.heed(inspector::inspect(self.writer.place(), self.given.patience))?;
                 return self.finish(given_up).map(|()| true);
             }
             self.progress.advanced(&self.writer, self.follows)?;
@@ -179,11 +179,14 @@ impl Copier {
     fn heed(&mut self, verdict: hopwire_backup::Result<()>) -> Result<()> {
         match verdict {
             Ok(()) => self.progress.recovered(Subject::Inspection),
-            Err(error @ hopwire_backup::Error::Io { .. }) if self.follows => {
+            Err(error) if self.follows && inspector::may_pass(&error, self.writer.place()) => {
                 self.progress.failed(Subject::Inspection, &error);
             }
             Err(error) => {
-                if matches!(error, hopwire_backup::Error::Damaged { .. }) {
+                use hopwire_backup::Error::{Damaged, Io};
+                if matches!(error, Damaged { .. } | Io { .. })
+                    && !inspector::may_pass(&error, self.writer.place())
+                {
                     // If this fails, the next run finds the damage as this one did.
                     let _ = self.writer.mark_as_suspect();
                 }

@@ -5,9 +5,10 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use hopwire_backup::{Backup, Place, Result};
+use hopwire_backup::{Backup, Error, Place, Result};
 
 const REST_MIN: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// Each rests for so many times as long as its last step took.
 const REST_FACTOR: u32 = 10;
 
@@ -44,8 +45,24 @@ fn scrub(place: &Place, errors: &Sender<Result<()>>) -> Result<()> {
     Ok(())
 }
 
-/// Both checks, with no rest.
-pub fn inspect(place: &Place) -> Result<()> {
+/// Both checks, with no rest. A page that cannot be fetched is tried for as long as `patience`.
+pub fn inspect(place: &Place, patience: Duration) -> Result<()> {
     let backup = Backup::open_at(place)?;
-    backup.check_inventory().and_then(|()| backup.scrub().collect())
+    backup.check_inventory()?;
+    let mut advanced_at = Instant::now();
+    for step in backup.scrub() {
+        match step {
+            Ok(()) => advanced_at = Instant::now(),
+            Err(error) if may_pass(&error, place) && advanced_at.elapsed() < patience => {
+                thread::sleep(RETRY_AFTER)
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
+}
+
+/// A bucket has outages. A file that cannot be read is as good as damaged.
+pub fn may_pass(error: &Error, place: &Place) -> bool {
+    matches!(error, Error::Io { .. }) && !place.is_folder()
 }

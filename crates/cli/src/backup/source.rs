@@ -14,7 +14,7 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 pub struct Source {
     ways: [Client; 2],
     way: usize,
-    patience: Duration,
+    pub patience: Duration,
 }
 
 impl Source {

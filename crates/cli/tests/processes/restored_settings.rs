@@ -89,14 +89,21 @@ async fn a_configuration_alone_revives_no_founding_token_whose_successor_was_rev
     let successor =
         &Digest::of(b"new").to_string()[..issued["tokens"][0]["id"].as_str().unwrap().len()];
     token(issued["tokens"][0]["token"].as_str().unwrap(), &["revoke", successor]);
+    let backup = tempfile::tempdir().unwrap();
+    let backup = backup.path().to_str().unwrap();
+    let mut command = cluster.hopwire(["backup", "--patience=90s", "--to", backup]);
+    run(command.env("HOPWIRE_TOKEN", issued["tokens"][0]["token"].as_str().unwrap()))
+        .expect_code(0);
     cluster.kill_all();
     outdated.save(&cluster.folder().config_path()).unwrap();
     for name in cluster.names() {
         fs::remove_file(cluster.folder().data_dir(&name).join("settings")).unwrap();
     }
-    let restored = restore(&[cluster.folder().path().into()], &["--nodes", "3"]);
-    let new = cluster.start_another(restored.dir).await;
-    assert_eq!(status_with(&new, &cluster.manifest().token).await, 401);
+    for flags in [&["--nodes", "3"][..], &["--nodes", "3", "--from", backup]] {
+        let restored = restore(&[cluster.folder().path().into()], flags);
+        let new = cluster.start_another(restored.dir).await;
+        assert_eq!(status_with(&new, &cluster.manifest().token).await, 401, "{flags:?}");
+    }
 }
 
 async fn status_with(cluster: &TestCluster, token: &str) -> u16 {

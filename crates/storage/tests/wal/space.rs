@@ -86,3 +86,11 @@ fn the_log_goes_round_on_a_disk_that_something_else_keeps_full() {
     assert_eq!(cushion(), CUSHION_BYTES);
     assert_eq!(node.restart(), node.logs);
 }
+
+#[test]
+fn a_node_that_restarts_on_a_full_disk_keeps_some_of_the_room_that_it_left() {
+    let (disk, dir) = (Disk::new(), Path::new(DIR));
+    let _wal = Wal::open(disk.file_system(), dir, WalOptions::new(0)).unwrap();
+    disk.set_capacity(Some(disk.used_bytes() + (1 << 20)));
+    assert_eq!(Room::default().keep_cushion(&*disk.file_system(), dir, 1 << 20), 1 << 19);
+}
