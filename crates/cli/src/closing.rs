@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use hopwire_client::Client;
-use hopwire_model::{PublicId, Time};
+use hopwire_model::{PublicId, Schema, Time};
 
 use crate::connection::Connection;
 use crate::exit;
@@ -32,6 +32,11 @@ pub struct OpenArgs {
     /// Open it even if its time is off, and do not let that leap
     #[arg(long)]
     keep_time: bool,
+    // Gains service from a migrated program that cannot be built again yet. Off because every member can
+    // then learn the room in a rival's tally. Turn it on if that is no secret. See journal/bug-escrow-room.md.
+    /// Open it even if a program is from before tallies were private, and so shares them all
+    #[arg(long)]
+    share_tallies: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -56,14 +61,29 @@ See `hopwire status`, or run `hopwire halt` again to ask them again. A restore n
     Ok(exit::UNKNOWN.into())
 }
 
-pub async fn open(OpenArgs { keep_time, connection }: OpenArgs) -> Result<ExitCode> {
+pub async fn open(OpenArgs { keep_time, share_tallies, connection }: OpenArgs) -> Result<ExitCode> {
     let client = connection.client()?;
+    if !share_tallies && client.cluster().await?.closed {
+        check_tallies_are_private(&client).await?;
+    }
     if !keep_time && client.cluster().await?.closed {
         make_up_for_an_outage(&client).await?;
     }
     client.set_closed(false).await?;
     say!("The cluster is open. Members are served, and letters are delivered.");
     Ok(ExitCode::SUCCESS)
+}
+
+async fn check_tallies_are_private(client: &Client) -> Result<()> {
+    let schemas: Vec<Schema> = serde_json::from_value(client.programs().await?["programs"].take())?;
+    let outdated = schemas.iter().filter(|it| it.predates_private_tallies());
+    let names = Vec::from_iter(outdated.map(|it| it.name.as_str())).join(", ");
+    ensure!(
+        names.is_empty(),
+        "every member could learn the room in the tallies of {names}, so the cluster stays closed; \
+         build and deploy each again, or give --share-tallies"
+    );
+    Ok(())
 }
 
 /// Time leaps before members return, if the nodes' wall clocks and this machine's agree on the gap.

@@ -145,7 +145,11 @@ async fn assert_is_the_crashed_cluster(restored: Restored, told: Value) {
     let (overdue, distant) = (told["timer_overdue"].as_str(), told["timer_in_2200"].as_str());
     assert!(fields(overdue.unwrap()).await.is_some(), "a timer ran while it was closed");
     let coins = cluster.field(listener, "coins").await;
-    cluster.client.set_closed(false).await.unwrap();
+    let refusal = run(&mut cluster.hopwire(["open", "--keep-time", "--patience=90s"])).stderr;
+    assert!(refusal.contains("tallies of keepsake, tallyhall"), "{refusal}");
+    assert!(cluster.client.cluster().await.unwrap().closed);
+    run(&mut cluster.hopwire(["open", "--keep-time", "--share-tallies", "--patience=90s"]))
+        .expect_code(0);
     let line = Vec::from_iter(0..told["letters"].as_u64().unwrap());
     let heard = eventually("the line of letters", async || {
         let heard = fields(listener).await?["heard"].clone();
