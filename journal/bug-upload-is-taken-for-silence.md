@@ -1,6 +1,6 @@
 # A client takes its own upload for a node's silence
 
-**Status.** Open.
+**Fixed:** a node shows, on the same connection, that an upload is arriving.
 
 **Found by.** A tester of the clients.
 
@@ -13,6 +13,20 @@ With one URL, or from Python, they commit.
 The fix's tester saw the case fail 20 times of 20: the second connection shares the link's full queue, which the new tests did not model. Worse, its answers kept open a first connection
 that a proxy had forgotten, so sends of 30 kB ended unknown where they had committed in 3.6 s.
 
-**Left to try.** Have the node speak on the same connection while a body arrives. Or double the limit after each try that ends in silence.
+**Fix.** A node that has read over 4 KiB and written nothing sends an empty HTTP/2 frame of an unassigned type, at most ten times a second (`api/listening.rs`).
+Both clients count any byte at the socket as a sign of life. A paused node, or a connection that a proxy forgot, sends none.
 
-**Test.** The case `clients/upload_is_taken_for_silence`, which is expected to fail.
+| Other options, judged from the code | Verdict |
+|---|---|
+| Hyper's adaptive window, which pings while data arrives | Its second ping waits for the first's reply, which is behind the body too |
+| Smaller windows, whose updates would be signs | Slows every upload on a long link |
+| Double the limit after each silence | Each try uploads again, and a node that is truly dead is left later |
+
+**The same mistake elsewhere.** All three clients counted the upload against a request's 6 s. They now add a second for each 16 KiB of body. A node gave a module 10 s to arrive, and now gives it five minutes.
+A member's body keeps its 10 s, since it holds the node's memory meanwhile.
+
+**Cost.** Up to 90 bytes a second on a connection that uploads. A proxy that swallows a large request is noticed later: a minute later for 1 MB.
+A proxy that ends HTTP/2 itself does not pass the signs on.
+
+**Tests.** The cases `clients/upload_is_taken_for_silence` and `clients/deployment_has_a_fixed_time`. Each showed its bug before, and passed ten times of ten after, at a load of about 100.
+`slow-links.test.ts` has the TypeScript client's half, seen to fail. On the first case's link, the mended TypeScript client's 3,000 sends all committed in 3 s. Against a node without the signs, 2,674 ended unknown.

@@ -50,6 +50,16 @@ def test_a_read_may_take_longer_than_the_timeout() -> None:
     assert asyncio.run(read(" ", NOW)) == "0a"
 
 
+def test_so_may_a_querys_answer() -> None:
+    answer = json.dumps({"id": "a:b", "result": 7, "at": "0a", "time": "2027-01-08T00:00:00Z"})
+
+    async def query() -> str:
+        async with trickling(" ", answer) as client:
+            return (await client.query("a:b", "q")).at
+
+    assert asyncio.run(query()) == "0a"
+
+
 def test_a_read_that_stops_is_given_up() -> None:
     with pytest.raises(Unknown):
         asyncio.run(read(NOW[:9], ""))

@@ -99,6 +99,7 @@ export class Client {
       path: path(["objects", object, "queries", query], { at }),
       headers: { "content-type": "application/json" },
       body: encode(args),
+      isQuery: true,
       members: ["result", "at", "time"],
       names: { id: object },
     })) as Queried<Result>;

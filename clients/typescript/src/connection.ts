@@ -2,6 +2,8 @@
 
 import { constants as bufferConstants } from "node:buffer";
 import { type ClientHttp2Session, connect, constants } from "node:http2";
+import { createConnection, type Socket } from "node:net";
+import { urlToHttpOptions } from "node:url";
 
 import { Aborted, Unknown } from "./errors.js";
 import type { Request, Response } from "./http.js";
@@ -17,12 +19,17 @@ const SESSION_MEGABYTES = 2 ** 31 - 1;
 export const STREAM_SILENCE_MS = 20_000;
 /** An answer that so many characters have overtaken is not waiting for the link. */
 const AHEAD_MAX = 64 << 20;
+/** A body is given the time that it takes on so slow a link. Pings notice a dead node sooner. */
+const UPLOAD_BYTES_PER_SECOND = 16 << 10;
 
 export class Connection {
   readonly #url: string;
   /** Left to itself, Node.js drops the brackets of an IPv6 address. */
   readonly #authority: string;
   readonly #session: ClientHttp2Session;
+  /** Below TLS and HTTP/2, which hand over only what is whole and meant for a request. */
+  readonly #socket: Socket;
+  #bytesRead = 0;
   readonly #silenceMs: number;
   /** Resolves once the connection is made, or has failed. */
   readonly #dialled: Promise<void>;
@@ -43,7 +50,12 @@ export class Connection {
     this.#authority = new URL(url).host;
     this.#silenceMs = silenceMs;
     const settings = { initialWindowSize: WINDOW_BYTES };
-    const options = { settings, maxSessionMemory: SESSION_MEGABYTES };
+    const { hostname, port, protocol } = urlToHttpOptions(new URL(url));
+    const isSecure = protocol === "https:";
+    const socket = createConnection(Number(port ?? (isSecure ? 443 : 80)), hostname!).setNoDelay();
+    this.#socket = socket;
+    const transport = isSecure ? { socket } : { createConnection: () => socket };
+    const options = { settings, maxSessionMemory: SESSION_MEGABYTES, ...transport };
     this.#session = connect(url, ca === undefined ? options : { ...options, ca });
     this.#session.once(
       "connect",
@@ -90,7 +102,7 @@ export class Connection {
         reject(new Unknown("no_answer", `no answer from ${this.#url}: ${reason}`));
       };
       // A read's answer may be of any size, and may queue behind others. So only silence ends it.
-      const isRead = method === "GET";
+      const isRead = method === "GET" || request.isQuery;
       let [atProgress, atCheck] = [this.#downloaded, this.#downloaded];
       const giveUpAfter = (ms: number): NodeJS.Timeout =>
         setTimeout(() => {
@@ -100,9 +112,9 @@ export class Connection {
           fail(`waited ${ms} ms`);
           stream.close(constants.NGHTTP2_CANCEL);
         }, ms);
-      let timer = giveUpAfter(waitMs);
+      const uploadSeconds = Math.floor(Buffer.byteLength(body ?? "") / UPLOAD_BYTES_PER_SECOND);
+      let timer = giveUpAfter(waitMs + 1000 * uploadSeconds);
       stream.on("response", (answer) => {
-        this.#silentTurns = 0;
         if (isRead) {
           this.#downloads += 1;
           stream.once("close", () => (this.#downloads -= 1));
@@ -117,7 +129,6 @@ export class Connection {
           return stream.close(constants.NGHTTP2_CANCEL);
         }
         response.body += text;
-        this.#silentTurns = 0;
         if (isRead) {
           atProgress = atCheck = this.#downloaded += text.length;
           timer.refresh();
@@ -150,10 +161,11 @@ export class Connection {
   #startWatching(): void {
     this.#session.ref();
     this.#watch = setInterval(() => {
-      this.#silentTurns += 1;
+      this.#silentTurns = this.#socket.bytesRead > this.#bytesRead ? 1 : this.#silentTurns + 1;
+      this.#bytesRead = this.#socket.bytesRead;
       if (this.#silentTurns > 4) this.close(`it was silent for ${this.#silenceMs} ms`);
       if (this.isClosed || this.#session.connecting) return;
-      this.#session.ping((error) => error || (this.#silentTurns = 0));
+      this.#session.ping(() => {});
     }, this.#silenceMs / 5);
   }
 

@@ -12,6 +12,8 @@ export interface Request {
   members?: string[];
   /** What every answer to it names. */
   names?: Names;
+  /** A read, though its method is POST. */
+  isQuery?: boolean;
   /** Only a send has one. */
   message?: string;
   /** Takes each line of a 200 as it comes, with the response's time. They are not in its body. */

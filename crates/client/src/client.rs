@@ -18,7 +18,7 @@ use crate::discovery::Endpoints;
 use crate::endpoint::Endpoint;
 use crate::{Error, Problem, ResendBudget, Trust};
 
-const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
+pub(crate) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
 const TIMEOUT_MS: HeaderName = HeaderName::from_static("hopwire-timeout-ms");
 const SENT_AFTER: HeaderName = HeaderName::from_static("hopwire-sent-after");
 const DOUBT_AFTER: HeaderName = HeaderName::from_static("hopwire-doubt-after");

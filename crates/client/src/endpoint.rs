@@ -7,9 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::header::{HOST, RETRY_AFTER};
 use http::uri::{Authority, Scheme};
-use http::{HeaderMap, Method, Request, Uri};
+use http::{HeaderMap, Request, Uri};
 use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper::client::conn::TrySendError;
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -17,8 +17,10 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::io::InspectReader;
 
 use crate::arrivals::Arrivals;
+use crate::client::IDEMPOTENCY_KEY;
 use crate::gather::{Gathering, OPEN_MAX};
 use crate::health::Health;
 use crate::http1::{self, Fallback};
@@ -26,6 +28,8 @@ use crate::unhurried::Unhurried;
 use crate::{Error, Resolver, Response, Trust};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A body is given the time that it takes on so slow a link. Pings notice a dead node sooner.
+const UPLOAD_BYTES_PER_SECOND: u64 = 16 << 10;
 const WINDOW_BYTES: u32 = 16 << 20;
 /// A node makes a system call for each frame of an answer, on the thread that also serves payments.
 const FRAME_BYTES: u32 = 256 << 10;
@@ -108,9 +112,9 @@ impl Endpoint {
         silence: Duration,
     ) -> Result<Response, Error> {
         let read = |head, body| self.read_whole(head, body);
-        let result = match *request.method() {
-            Method::GET => Box::pin(self.download(request, wait, silence)).await,
-            _ => self.converse(request, wait, silence, read).await,
+        let result = match request.headers().contains_key(IDEMPOTENCY_KEY) {
+            true => self.converse(request, wait, silence, read).await,
+            false => Box::pin(self.download(request, wait, silence)).await,
         };
         self.note(result.as_ref());
         result
@@ -133,7 +137,7 @@ impl Endpoint {
         silence: Duration,
         read: impl FnOnce(Response, Incoming) -> F,
     ) -> Result<T, Error> {
-        let sender = self.sender(silence).await?;
+        let (sender, wait) = (self.sender(silence).await?, with_upload(wait, &request));
         let answer = async {
             let (head, body) = self.transmit(sender, request, silence).await?;
             read(head, body).await
@@ -151,8 +155,10 @@ impl Endpoint {
         silence: Duration,
     ) -> Result<Response, Error> {
         let late = || self.no_answer(format_args!("waited {wait:?}"));
+        let at_first = with_upload(wait, &request);
         let answer = self.transmit(self.sender(silence).await?, request, silence);
-        let (head, mut body) = self.arrivals.wait_for(answer, wait).await.ok_or_else(late)??;
+        let (head, mut body) =
+            self.arrivals.wait_for(answer, at_first).await.ok_or_else(late)??;
         let (_download, mut pieces) = (self.arrivals.begin_download(), Vec::new());
         while let Some(frame) = self.arrivals.wait_for(body.frame(), wait).await.ok_or_else(late)? {
             pieces.extend(frame.map_err(|error| self.no_answer(error))?.into_data().ok());
@@ -251,6 +257,9 @@ impl Endpoint {
             let socket =
                 TcpStream::connect(&*addresses).await.map_err(|error| error.to_string())?;
             socket.set_nodelay(true).map_err(|error| error.to_string())?;
+            // Below TLS, which hands over only whole records.
+            let arrivals = self.arrivals.clone();
+            let socket = InspectReader::new(socket, move |bytes| arrivals.note(bytes.len()));
             Ok::<Box<dyn Transport>, String>(match is_secure {
                 true => Box::new(self.trust.secure(host, socket).await?),
                 false => Box::new(socket),
@@ -270,7 +279,7 @@ impl Endpoint {
     }
 
     async fn speak_http2(&self, silence: Duration) -> Result<Sender, Error> {
-        let stream = self.fallback.sniff(self.connect(silence).await?, self.arrivals.clone());
+        let stream = self.fallback.sniff(self.connect(silence).await?);
         let (sender, connection) = Builder::new(TokioExecutor::new())
             .timer(self.arrivals.clone())
             // A machine that loses power closes nothing, so silence has to be noticed.
@@ -296,6 +305,11 @@ impl Endpoint {
     pub fn no_answer(&self, reason: impl ToString) -> Error {
         Error::NoAnswer { url: self.url.clone(), reason: reason.to_string() }
     }
+}
+
+fn with_upload(wait: Duration, request: &Request<Full<Bytes>>) -> Duration {
+    let bytes = request.body().size_hint().lower();
+    wait.saturating_add(Duration::from_secs(bytes / UPLOAD_BYTES_PER_SECOND))
 }
 
 fn retry_after(headers: &HeaderMap) -> Option<Duration> {

@@ -16,7 +16,6 @@ use http_body_util::Full;
 use hyper::client::conn::http1::SendRequest;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use crate::arrivals::Arrivals;
 use crate::endpoint::lock;
 
 const KEPT_MAX: usize = 64;
@@ -32,11 +31,10 @@ pub struct Fallback {
     kept: Mutex<Vec<Sender>>,
 }
 
-/// Tells a [`Fallback`] how a connection's first byte looks, and [`Arrivals`] of every byte.
+/// Tells a [`Fallback`] how a connection's first byte looks.
 pub struct Sniffed<S> {
     stream: S,
     untold: Option<Arc<Fallback>>,
-    arrivals: Arrivals,
 }
 
 impl Fallback {
@@ -48,8 +46,8 @@ impl Fallback {
         self.is_needed.load(Relaxed)
     }
 
-    pub fn sniff<S>(self: &Arc<Self>, stream: S, arrivals: Arrivals) -> Sniffed<S> {
-        Sniffed { stream, untold: Some(self.clone()), arrivals }
+    pub fn sniff<S>(self: &Arc<Self>, stream: S) -> Sniffed<S> {
+        Sniffed { stream, untold: Some(self.clone()) }
     }
 
     pub fn take_idle(&self) -> Option<Sender> {
@@ -87,7 +85,6 @@ impl<S: AsyncRead + Unpin> AsyncRead for Sniffed<S> {
     ) -> Poll<Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        self.arrivals.note(buffer.filled().len() - before);
         if let Some(&first) = buffer.filled().get(before)
             && let Some(fallback) = self.untold.take()
         {
@@ -141,7 +138,7 @@ mod tests {
     #[tokio::test]
     async fn a_proxy_that_hangs_up_in_the_midst_of_the_first_request_is_still_heard() {
         let (fallback, (near, mut proxy)) = (Arc::<Fallback>::default(), tokio::io::duplex(64));
-        let mut stream = fallback.sniff(near, Arrivals::default());
+        let mut stream = fallback.sniff(near);
         proxy.write_all(b"HTTP/1.1 400 Bad Request").await.unwrap();
         drop(proxy);
         stream.write_all(b"the rest of a module").await.unwrap();

@@ -8,8 +8,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore};
-use tokio::io::BufReader;
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -41,11 +40,11 @@ impl Trust {
         Ok(Self(Some(Arc::new(config).into())))
     }
 
-    pub(crate) async fn secure(
+    pub(crate) async fn secure<S: AsyncRead + AsyncWrite + Unpin>(
         &self,
         host: &str,
-        socket: TcpStream,
-    ) -> Result<TlsStream<BufReader<TcpStream>>, String> {
+        socket: S,
+    ) -> Result<TlsStream<BufReader<S>>, String> {
         let connector = self.0.as_ref().ok_or("https needs the cluster's ca.pem (--ca)")?;
         let name = ServerName::try_from(host.trim_matches(['[', ']']).to_owned());
         let name = name.map_err(|error| error.to_string())?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hopwire_client::Client;
+use hopwire_client::{Client, Method};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
@@ -40,4 +40,12 @@ async fn pages_that_share_a_slow_link_all_arrive_at_the_first_try() {
     for page in join_all(["a", "b"].map(|hash| client.module(hash))).await {
         assert!(page.unwrap() == vec![7; PAGE_BYTES]);
     }
+}
+
+#[tokio::test]
+async fn a_querys_answer_may_outlast_the_timeout_too() {
+    let client =
+        Client::new([serve_slowly().await], "token").unwrap().with_timeout(Duration::from_secs(3));
+    let answer = client.request(Method::POST, "/v1/objects/a:b/queries/q", None, "{}").await;
+    assert_eq!(answer.unwrap().body.len(), PAGE_BYTES);
 }

@@ -16,6 +16,7 @@ mod index;
 mod inflow;
 mod input;
 mod inspector;
+mod listening;
 mod machines;
 mod memory;
 mod naming;

@@ -10,8 +10,8 @@ import time
 from cluster import HOPWIRE
 
 
-def link(node, rate):
-    """The URL of a lossless link to the node, which brings so many bytes a second."""
+def link(node, rate, upward=1e9):
+    """The URL of a lossless link to the node, which brings so many bytes a second, and takes `upward`."""
     door = socket.create_server(("127.0.0.1", 0))
     start, port = node["url"].rsplit(":", 1)
 
@@ -26,7 +26,7 @@ def link(node, rate):
     def serve():
         while True:
             near, far = door.accept()[0], socket.create_connection(("127.0.0.1", int(port)))
-            for way in (near, far, 1e9), (far, near, rate):
+            for way in (near, far, upward), (far, near, rate):
                 threading.Thread(target=pump, args=way, daemon=True).start()
 
     threading.Thread(target=serve, daemon=True).start()

@@ -18,6 +18,8 @@ _PROBE_UP_SECONDS = 30.0
 _ROUND_TRIPS_PER_PROBE = 3
 #: A node that works says something on a stream well within this.
 _STREAM_SILENCE_SECONDS = 20.0
+#: A body is given the time that it takes on so slow a link. Pings notice a dead node sooner.
+_UPLOAD_BYTES_PER_SECOND = 16 << 10
 
 
 class Node:
@@ -79,9 +81,11 @@ class Node:
         self, session: aiohttp.ClientSession, request: Request, wait: float
     ) -> Response:
         url = URL(self.url + request.path, encoded=True)
+        upload = len(request.body or b"") // _UPLOAD_BYTES_PER_SECOND
+        is_read = not (request.message or request.on_line)
         try:
             async with (
-                asyncio.timeout(wait) as limit,
+                asyncio.timeout(wait + upload) as limit,
                 session.request(
                     request.method,
                     url,
@@ -96,7 +100,7 @@ class Node:
                     self._heard_at = monotonic()
                     body += piece
                     # A read's answer may be of any size, so only its silences are limited.
-                    if request.method == "GET" and not limit.expired():
+                    if is_read and not limit.expired():
                         silence = _STREAM_SILENCE_SECONDS if request.stream else wait
                         limit.reschedule(asyncio.get_running_loop().time() + silence)
                     has_lines = (request.on_line or request.stream) and response.status == 200

@@ -24,6 +24,8 @@ use super::{Api, Reply, Shared, ok, ok_in};
 
 /// The VM has a lower limit of its own, and explains it.
 const MODULE_BYTES_MAX: usize = 4 << 20;
+/// Only an operator's body is read, and it may come over a slow link.
+const UPLOAD_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(300);
 
 #[derive(Serialize, ToSchema)]
 struct ProgramView<'a> {
@@ -119,7 +121,7 @@ pub async fn deploy(
     terms: Result<InQuery<Deployment>, Problem>,
     body: Body,
 ) -> Reply {
-    let module = input::body(body, MODULE_BYTES_MAX, None).await?;
+    let module = input::body_within(UPLOAD_TIMEOUT, body, MODULE_BYTES_MAX, None).await?;
     let deploy = if terms?.0.one_way { Command::DeployOneWay } else { Command::Deploy };
     require_seen(&api, &headers).await?;
     let program = api.inspector.inspect(module.into(), &api.node.catalog()).await;

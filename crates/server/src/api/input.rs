@@ -185,11 +185,20 @@ pub async fn body(
     bytes_max: usize,
     memory: Option<&Reservation>,
 ) -> Result<Vec<u8>, Problem> {
-    let read = tokio::time::timeout(BODY_TIMEOUT, read_body(body, bytes_max, memory)).await;
+    body_within(BODY_TIMEOUT, body, bytes_max, memory).await
+}
+
+pub async fn body_within(
+    time: Duration,
+    body: Body,
+    bytes_max: usize,
+    memory: Option<&Reservation>,
+) -> Result<Vec<u8>, Problem> {
+    let read = tokio::time::timeout(time, read_body(body, bytes_max, memory)).await;
     read.unwrap_or_else(|_| {
         // It may be this node that stood still, so the request is not to blame.
         Err(Code::TooOld
-            .because(format_args!("the body was not read within {BODY_TIMEOUT:?}; send it again")))
+            .because(format_args!("the body was not read within {time:?}; send it again")))
     })
 }
 

@@ -21,6 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::connections::{ClientConnection, Connections};
+use super::listening::Listening;
 use super::problem::Limit;
 use super::stall::{Endless, StallGuard};
 use super::unread::LentBody;
@@ -109,7 +110,7 @@ async fn serve_connection(
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .max_header_list_size(HEADER_BYTES_MAX)
-            .serve_connection(TokioIo::new(Unhurried::new(stream)), service)
+            .serve_connection(TokioIo::new(Listening::new(Unhurried::new(stream))), service)
             .await
     } else {
         let service = service_fn(move |mut request: Request<Incoming>| {
