@@ -17,14 +17,14 @@ A folder's backup rests on appends and a lock, and S3 has neither.
 | Only ever create objects | No. A killed writer leaves an object under the next number |
 | **One object for each range and commit, and a fencing token in the manifest** | Built |
 
-Every write is conditional. To replace a leftover, a writer reads its ETag, checks that the manifest still has the writer's own claim, and then swaps.
+At first every write was conditional. To replace a leftover, a writer read its ETag, checked that the manifest still had the writer's own claim, and then swapped.
 That alone has a hole, since an ETag is a hash of the contents. If a later attempt commits the same bytes as the leftover, an earlier swap that is still on its way succeeds.
-So each history object begins with its claim, and a writer makes a new claim after every failure.
+So each history object began with its claim. Now a leftover is replaced only by [contents that a manifest has already committed](bug-slow-bucket-leaves-a-backup-behind.md), which needs neither.
 
 It has three costs. A second backup takes over from the first, where a folder refuses the second. A start waits to check only each range's last object, and [lists the rest meanwhile](bug-backup-goes-on-into-zeros.md).
 And a follower of 60 busy ranges makes 120 objects a second, or 10 million a day. A restore fetches up to 32 at once, which at 30 ms a round is about a ninth of the time that they took to write.
 
-The fence is tested on a bucket in memory that holds writes back. With the attempt left out of each object, that test fails: a late write cuts a committed object short.
+The fence is tested on a bucket in memory that holds writes back. With the attempt left out of each object, the first design failed that test: a late write cut a committed object short.
 The commands are tested against `s3s-fs`, which checks a condition and writes in two steps, and so cannot referee a race. Neither has run against Amazon's S3.
 
 ### A slow start

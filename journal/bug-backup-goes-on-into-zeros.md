@@ -46,9 +46,15 @@ On real processes, `a_backup_in_s3_that_has_lost_an_old_object_stops` and `neith
 
 The cases `copies/follower_goes_on_over_a_bad_sector` and `copies/throttled_read_back_fails_a_backup` showed those, and are their tests.
 
-## What is left
+## A scrub that never ended
 
-By the code, a follower's scrub starts over at each restart, and the scrub of a suspect bucket at each refusal.
+A reader of the code found that a follower's scrub started over at each restart. One that was restarted daily never reached the rest of a history that takes longer to read.
+Each manifest now holds the scrub's position, and a follower goes on from there. The test is `a_scrub_reaches_every_file_though_its_writer_restarts_after_each_page`.
+The scrub of a suspect bucket started over at each refusal. It now tries each page for 5 minutes, by the loop that a single backup uses.
+
+## What is left
 
 A follower reports cuts until its scrub reaches a damaged file, or its listing a lost object. No design can close that window. A file may rot just after it was read, and nothing tells the writer.
 Even to narrow it to one commit, the writer would have to read all of history for each cut, four times a second.
+`a_writer_does_not_build_on_a_damaged_file_that_no_scrub_has_reached` demands a refusal at every opening, as the first test of this did, and is expected to fail.
+It would pass if every start read all of history, and saved nothing meanwhile. That trades a late report of damage for hours of transactions with no backup.

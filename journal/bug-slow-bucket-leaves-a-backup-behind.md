@@ -1,6 +1,6 @@
 # A slow bucket left a backup far behind, with no warning
 
-**A follower now warns whenever its cut is over 5 s old, and a start waits for a fixed number of round trips. A server that takes over a second for an upload still puts it over 5 s behind.**
+**A commit to S3 is now one round of uploads, so a follower stays within 5 s of a server that takes up to 2 s for every request. Behind a slower one it warns.**
 
 ## How it showed
 
@@ -10,7 +10,7 @@
 
 | Cause | Round trips before | Now |
 |---|---|---|
-| A killed writer leaves an object in each busy range. The next replaced each by three requests in a row | 66 in the first commit, for 16 ranges | 5 |
+| A killed writer leaves an object in each busy range. The next replaced each by three requests in a row | 66 in the first commit, for 16 ranges | 1 |
 | A start opened the backup as a reader, and then claimed and checked it twice | 11, by the code | 4 |
 | It read the modules one by one | One for each | One for 32 |
 
@@ -20,16 +20,37 @@ We did not run the check's seed again.
 
 The tests are `what_a_killed_writer_left_in_many_ranges_is_replaced_in_a_few_round_trips`, and the warnings that `a_backup_in_s3_outlives_an_outage_and_restores_every_payment` waits for.
 
-## What is left
+## One round for each commit
 
-A commit uploads history and then the manifest, and a cut stands until the next commit has ended. So its age reaches four uploads and a tick.
-`a_backup_stays_within_five_seconds_if_each_request_takes_two` counts those, and is expected to fail.
+After those fixes a commit still uploaded history and then the manifest, and a new catalog took four more requests in a row. A cut stands until the next commit has ended, so its age reaches two commits and two ticks.
+We had argued that no design could help. [A second reader](second-reading-of-changed-tests.md) showed that this holds only for far slower servers.
 
 | Option | Age, in uploads | Verdict |
 |---|---|---|
 | Upload the next commit's history beside this one's manifest | 3 | Not built. By arithmetic it moves the limit from 1.2 s to 1.6 s an upload |
 | Upload history and its manifest together | 2 | No. A kill could leave a manifest that names what is not there |
-| Put the rows in the manifest, or have a restore look beyond it | 1 to 2 | Not built. It is a new format of backups |
+| The same, and a reader that misses an object falls back by one commit | 2 | No. A lost object would pass for one that never arrived, and a takeover could undo a reported cut |
+| **The same, and the manifest holds an inline copy of each object that is not yet known to be stored** | 2 | Built |
+
+The manifest stays the one point of commit. The catalog and new modules travel in it too.
+This retired the fence of ETags and claims on each object. An object that is not yet committed is only ever created. If a killed writer's is in its way, it stays inline, and the next round overwrites that.
+By then a manifest has committed its contents, so that write is harmless however late it arrives. Only the catalog changes under one name, and it is swapped only for a later committed one.
+
+| With 2 s for every request, and a catalog that keeps changing | Age that each of 11 cuts reached |
+|---|---|
+| `66c7aeff` | 24.5 to 24.6 s |
+| Now | 4.5 to 4.6 s |
+
+That is the case `copies/slow_bucket_leaves_a_follower_behind`, in debug builds. In `backup/tests/folder/bucket.rs`, `a_backup_stays_within_five_seconds_if_each_request_takes_two` was expected to fail, and now passes.
+`whichever_uploads_are_lost_or_late_the_bucket_is_a_whole_backup_with_every_reported_cut` tries every pattern of 11 uploads.
+
+**Cost.** An inline object is uploaded twice. So a commit of over 128 KB takes two rounds as before, if the last commit's objects took over twice as long as a small upload: the link is then the limit, and not the server.
+We did not measure that on a narrow link.
+
+## What is left
+
+A server that takes over about 2.2 s for an upload still puts a follower over 5 s behind, and so does a start, which waits for five round trips.
+`a_backup_stays_within_five_seconds_if_each_request_takes_three` is expected to fail. Commits that overlap could move the limit towards 5 s. They were not built, since each swap of the manifest needs the ETag that the last one returned.
 
 No design keeps within 5 s of every server. A transaction is in the bucket only once an upload that began after its commit has ended, so the lag is at least one upload.
-The options above only move the limit. To remove it, the cluster would have to hold back its answers until the backup had caught up, and S3's outages would then be its own.
+To remove that limit, the cluster would have to hold back its answers until the backup had caught up, and S3's outages would then be its own.

@@ -8,7 +8,6 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 | `c5f394f4` | `admission::retire` | That a drain is accepted at the first try |
 | `f63eaa25` | The model of admission | Runs that it now excludes, such as a copy that missed a move |
 | `17ed106a` | `rest_without`, in the storms of a group | That the group rests when a demotion is in both logs. Nor does it check that the demotion commits |
-| `3f1aa78f` | `a_writer_does_not_build_on_a_damaged_file_of_the_right_size` | A refusal at every opening, before any scrub |
 | `8c004174` | Three cases of the archive, now crates' tests | The controller's call of `read_for`, and `scan::list` |
 | `f535114c` | `full_disk.rs` | Writes that wait once a cushion has run out, and restarts that overlap |
 | `862990d0` | The case of many cold objects, now simulated | 10,000 objects on real processes, and not 500 |
@@ -20,4 +19,4 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 A reader checked two, and neither holds in full.
 
 - **[Proven on a word](bug-proven-on-a-word.md).** Folders that were left cannot be told from others. But no release has `proven`, so that can be withheld while `whole` stays.
-- **[A slow bucket](bug-slow-bucket-leaves-a-backup-behind.md).** It holds only for uploads of about 2.5 to 5 s or more. Its own table has a design that meets the failing test, and no release has backups to S3.
+- **[A slow bucket](bug-slow-bucket-leaves-a-backup-behind.md).** It holds only for uploads of about 2.5 to 5 s or more. Its own table has a design that meets the failing test, and no release has backups to S3. That design is now built.

@@ -33,6 +33,11 @@ pub fn decode<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
     serde_json::from_str(json).map_err(|error| Error::damaged(path, error))
 }
 
+/// Of the document with which `bytes` begin.
+pub fn length_in(bytes: &[u8]) -> usize {
+    bytes.split_inclusive(|&byte| byte == b'\n').take(2).map(<[u8]>::len).sum()
+}
+
 fn split(bytes: &[u8]) -> Option<(u32, Hash, &str)> {
     let (head, json) = str::from_utf8(bytes).ok()?.split_once('\n')?;
     let (version, checksum) = head.strip_prefix(MAGIC)?.strip_prefix(' ')?.split_once(' ')?;

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use crate::error::At;
 use crate::manifest::Manifest;
 use crate::place::if_found;
-use crate::{Catalog, Error, Identity, KeyRange, Place, Result, document, files};
+use crate::{Catalog, Error, Identity, KeyRange, Place, Result, files};
 
 /// A disk takes several syncs in the time of one.
 const SYNCING_THREADS: usize = 8;
@@ -134,7 +134,7 @@ impl Folder {
                 check_reaches(&path, 1)?;
             }
         }
-        self.replace(&self.path.join(files::MANIFEST), &document::encode(manifest))
+        self.replace(&self.path.join(files::MANIFEST), &manifest.encode())
     }
 
     /// Fails unless the range has every file before `last`. It lists them only if their folder has changed.

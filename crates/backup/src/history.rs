@@ -17,7 +17,6 @@ use bytes::Bytes;
 
 use crate::error::At;
 use crate::manifest::Manifest;
-use crate::uploader::Claim;
 use crate::{ClusterId, Error, Id, KeyRange, Page, Place, Range, Result, files};
 
 const HEAD_BYTES: usize = 68;
@@ -46,8 +45,6 @@ fn span_in(head: &[u8; HEAD_BYTES]) -> (Id, Id) {
 /// One range's pages, oldest first, each checked as it is read. It ends after an error.
 pub struct Pages {
     place: Place,
-    /// Where the frames begin in each file.
-    start: u64,
     cluster: ClusterId,
     range: Range,
     /// Pages that end at or below this are passed over unread.
@@ -75,7 +72,6 @@ impl Pages {
     pub(crate) fn new(place: &Place, manifest: &Manifest, range: &Range, after: Id) -> Self {
         Self {
             place: place.clone(),
-            start: manifest.claim.map_or(0, |_| Claim::BYTES),
             cluster: manifest.identity.cluster,
             range: range.clone(),
             wanted_after: after,
@@ -89,12 +85,13 @@ impl Pages {
 
     /// `path` is that of `next_file`, and `last` is the number of the range's last file.
     fn open_next(&mut self, path: &Path, last: u32) -> io::Result<Box<dyn Contents>> {
-        let Some(bucket) = &self.place.bucket else { return Ok(Box::new(File::open(path)?)) };
+        if self.fetched.is_empty() && self.place.is_file(path) {
+            return Ok(Box::new(File::open(path)?));
+        }
         if self.fetched.is_empty() {
             let numbers = (self.next_file..=last).take(self.read_ahead);
             let paths = numbers.map(|it| files::history(self.place.path(), self.range.keys, it));
-            let names = Vec::from_iter(paths.map(|path| self.place.name_of(&path)));
-            self.fetched = bucket.get_all(&names).into_iter().map(|got| Ok(got?.0)).collect();
+            self.fetched = self.place.read_together(&Vec::from_iter(paths)).into();
             let largest = self.fetched.iter().flatten().map(Bytes::len).fold(1, usize::max);
             self.read_ahead = (READ_AHEAD_BYTES / largest).clamp(1, READ_AHEAD_OBJECTS_MAX);
         }
@@ -110,7 +107,6 @@ impl Pages {
             let path = files::history(self.place.path(), self.range.keys, middle);
             self.next_file = middle;
             let mut file = self.open_next(&path, middle).promised_at(&path)?;
-            file.seek(SeekFrom::Start(self.start)).at(&path)?;
             file.read_exact(&mut head).promised_at(&path)?;
             match span_in(&head) {
                 (after, _) if after <= self.wanted_after => (low, self.reached) = (middle, after),
@@ -151,9 +147,9 @@ impl Pages {
                 let path = files::history(self.place.path(), self.range.keys, self.next_file);
                 let mut file = self.open_next(&path, end.file).promised_at(&path)?;
                 let length = file.seek(SeekFrom::End(0)).at(&path)?;
-                file.seek(SeekFrom::Start(self.start)).at(&path)?;
+                file.rewind().at(&path)?;
                 let is_last = self.next_file == end.file;
-                let left = if is_last { end.length } else { length.saturating_sub(self.start) };
+                let left = if is_last { end.length } else { length };
                 self.file = Some(OpenFile { path, file, left });
                 self.next_file += 1;
             } else if self.reached == end.last {

@@ -7,15 +7,12 @@ use std::path::Path;
 
 use crate::error::At;
 use crate::manifest::{End, Manifest};
-use crate::uploader::Claim;
 use crate::{Error, Place, Range, Result, files};
 
 /// What has been found of one range.
 struct Count<'a> {
     range: &'a Range,
     end: End,
-    /// Where the frames begin in each file.
-    start: u64,
     /// A bit for each file, since a follower makes millions of objects a day.
     seen: Vec<u8>,
     bytes: u64,
@@ -28,23 +25,23 @@ impl Count<'_> {
 
     fn add(&mut self, number: u32, size: u64) {
         self.seen[number as usize / 8] |= 1 << (number % 8);
-        let length = size.saturating_sub(self.start);
-        self.bytes += if number == self.end.file { length.min(self.end.length) } else { length };
+        self.bytes += if number == self.end.file { size.min(self.end.length) } else { size };
     }
 }
 
 pub(crate) fn check(place: &Place, manifest: &Manifest) -> Result<()> {
-    let (root, start) = (place.path(), manifest.claim.map_or(0, |_| Claim::BYTES));
+    let root = place.path();
     let mut counts = BTreeMap::from_iter(manifest.ranges.iter().filter_map(|range| {
         let end = range.end?;
         let seen = vec![0; end.file as usize / 8 + 1];
-        Some((range.keys.to_string(), Count { range, end, start, seen, bytes: 0 }))
+        Some((range.keys.to_string(), Count { range, end, seen, bytes: 0 }))
     }));
     if let Some(bucket) = &place.bucket {
         let mut note = |name: &str, size| {
             if let Some((keys, number)) = name.split_once('/')
                 && let (Some(count), Ok(number)) = (counts.get_mut(keys), number.parse())
                 && count.lacks(number)
+                && place.inline(&files::history(root, count.range.keys, number)).is_none()
             {
                 count.add(number, size);
             }
@@ -67,7 +64,7 @@ pub(crate) fn check(place: &Place, manifest: &Manifest) -> Result<()> {
 }
 
 fn size_of(place: &Place, path: &Path) -> Result<u64> {
-    if !place.is_folder() {
+    if !place.is_file(path) {
         return Ok(place.read(path).promised_at(path)?.len() as u64);
     }
     let (mut file, mut checksum) = (File::open(path).promised_at(path)?, [0; 32]);

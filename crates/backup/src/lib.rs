@@ -12,8 +12,8 @@
 //! is on the disk. So whatever interrupts a writer, the folder is a whole backup as of its
 //! manifest, and a reader needs no lock. Every byte that a reader uses is under a checksum.
 //!
-//! A bucket has the same names, but no `lock`. Its manifest has a `claim` instead, and each history
-//! file then begins with 16 bytes of its writer's claim, which no length in the manifest counts.
+//! A bucket has the same names, but no `lock`. Its manifest has a `claim` instead, and ends with
+//! inline copies of the latest objects, which count in place of those in the bucket.
 //!
 //! The format knows ranges of keys, and not the controllers that held them. Entries and records
 //! stay in the encoding that [`Identity::item_encoding`] names, which this crate never looks into.
@@ -25,6 +25,7 @@ mod files;
 mod folder;
 mod history;
 mod ids;
+mod inline;
 mod inventory;
 mod manifest;
 mod page;
@@ -41,9 +42,9 @@ pub use history::Pages;
 pub use ids::{ClusterId, Hash, Id, InvalidId, KeyRange, KeySpace};
 pub use manifest::{Expiry, Identity, Range};
 pub use page::{Page, Row};
-pub use place::{Bucket, ETag, Place, Put};
+pub use place::{Bucket, Condition, ETag, Place, Put};
 pub use reader::{Backup, Rows};
-pub use scrub::Scrub;
+pub use scrub::{Scrub, ScrubPosition};
 pub use transfer::{Delivery, Holder, Offer, Report};
 pub use writer::Writer;
 

@@ -1,13 +1,18 @@
 //! What a backup holds. Its size follows the number of ranges, and not the length of history.
 
+use std::path::Path;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
+use crate::inline::Inline;
 use crate::place::if_found;
 use crate::uploader::Claim;
-use crate::{ClusterId, Error, Hash, Id, KeyRange, KeySpace, Place, Result, document, files};
+use crate::{
+    ClusterId, Error, Hash, Id, KeyRange, KeySpace, Place, Result, ScrubPosition, document, files,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -21,6 +26,11 @@ pub(crate) struct Manifest {
     /// See [`crate::Writer::mark_as_suspect`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_suspect: bool,
+    /// Where a follower's scrub goes on after a restart.
+    #[serde(default)]
+    pub scrubbed: ScrubPosition,
+    #[serde(default, skip_serializing_if = "Inline::is_empty")]
+    pub inline: Inline,
 }
 
 /// Whose backup it is.
@@ -92,7 +102,19 @@ impl Range {
 
 impl Manifest {
     pub fn empty(identity: Identity) -> Self {
-        Self { identity, catalog_version: None, ranges: Vec::new(), claim: None, is_suspect: false }
+        let (catalog_version, ranges, claim, is_suspect, scrubbed, inline) = Default::default();
+        Self { identity, catalog_version, ranges, claim, is_suspect, scrubbed, inline }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        let inline = self.inline.objects().map(|(_, contents)| contents);
+        Vec::from_iter([document::encode(self)].into_iter().chain(inline)).concat().into()
+    }
+
+    pub fn decode(path: &Path, mut bytes: Bytes) -> Result<Self> {
+        let document = bytes.split_to(document::length_in(&bytes));
+        let mut manifest: Self = document::decode(path, &document)?;
+        manifest.inline.fill(path, bytes).map(|()| manifest)
     }
 
     /// `None` if the place has none.
@@ -100,7 +122,7 @@ impl Manifest {
         let folder = place.path();
         let path = folder.join(files::MANIFEST);
         if let Some(bytes) = if_found(place.read(&path)).at(&path)? {
-            return document::decode(&path, &bytes).map(Some);
+            return Self::decode(&path, bytes).map(Some);
         }
         // A writer saves a manifest before anything else.
         match place.is_folder()

@@ -1,10 +1,14 @@
 //! Where a backup is kept: in a folder, or in a bucket of objects.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
 use bytes::Bytes;
+
+use crate::Error;
+use crate::inline::Inline;
 
 /// So many of a bucket's objects are in memory while they are checked.
 const READ_AT_ONCE: usize = 32;
@@ -27,29 +31,43 @@ pub trait Bucket: Send + Sync {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ETag(pub String);
 
-/// An atomic, conditional write.
+/// An atomic write.
 #[derive(Clone)]
 pub struct Put {
     pub name: String,
     pub contents: Bytes,
-    /// What the object must be now. With `None` it must not exist.
-    pub replaces: Option<ETag>,
+    pub condition: Condition,
+}
+
+/// What must hold of the object that is there now.
+#[derive(Clone, PartialEq, Eq)]
+pub enum Condition {
+    None,
+    IsAbsent,
+    Matches(ETag),
 }
 
 #[derive(Clone)]
 pub struct Place {
     path: PathBuf,
     pub(crate) bucket: Option<Arc<dyn Bucket>>,
+    /// A manifest's copies of objects, by name.
+    inline: Arc<BTreeMap<String, Bytes>>,
 }
 
 impl Place {
     pub fn folder(path: &Path) -> Self {
-        Self { path: path.into(), bucket: None }
+        Self { path: path.into(), bucket: None, inline: Arc::default() }
     }
 
     /// `url` is only for messages.
     pub fn bucket(url: &str, bucket: Arc<dyn Bucket>) -> Self {
-        Self { path: url.into(), bucket: Some(bucket) }
+        Self { path: url.into(), bucket: Some(bucket), inline: Arc::default() }
+    }
+
+    /// The place as a reader of one manifest sees it.
+    pub(crate) fn with(&self, inline: &Inline) -> Self {
+        Self { inline: Arc::new(inline.objects().collect()), ..self.clone() }
     }
 
     /// The folder or the URL. The paths of the backup's files begin with it.
@@ -65,11 +83,39 @@ impl Place {
         path.strip_prefix(&self.path).expect("it is in the backup").display().to_string()
     }
 
+    /// A bucket has outages. A file that cannot be read is as good as damaged.
+    pub fn is_outage(&self, error: &Error) -> bool {
+        matches!(error, Error::Io { .. }) && !self.is_folder()
+    }
+
+    pub(crate) fn inline(&self, path: &Path) -> Option<Bytes> {
+        self.inline.get(&self.name_of(path)).cloned()
+    }
+
+    /// Whether `path` is read from the file system.
+    pub(crate) fn is_file(&self, path: &Path) -> bool {
+        self.is_folder() && self.inline(path).is_none()
+    }
+
     pub(crate) fn read(&self, path: &Path) -> io::Result<Bytes> {
-        match &self.bucket {
-            Some(bucket) => Ok(bucket.get_all(&[self.name_of(path)]).remove(0)?.0),
-            None => fs::read(path).map(Bytes::from),
-        }
+        self.read_together(&[path.into()]).remove(0)
+    }
+
+    /// In order, and from a bucket in one round trip.
+    pub(crate) fn read_together(&self, paths: &[PathBuf]) -> Vec<io::Result<Bytes>> {
+        let stored = paths.iter().filter(|path| self.inline(path).is_none());
+        let stored: Vec<_> = match &self.bucket {
+            Some(bucket) => {
+                let names = Vec::from_iter(stored.map(|path| self.name_of(path)));
+                bucket.get_all(&names).into_iter().map(|got| Ok(got?.0)).collect()
+            }
+            None => stored.map(|path| fs::read(path).map(Bytes::from)).collect(),
+        };
+        let mut stored = stored.into_iter();
+        paths
+            .iter()
+            .filter_map(|path| self.inline(path).map(Ok).or_else(|| stored.next()))
+            .collect()
     }
 
     /// In order. A bucket is asked for many at once, since each request waits a round trip.
@@ -77,11 +123,10 @@ impl Place {
         &self,
         mut paths: impl Iterator<Item = PathBuf>,
     ) -> impl Iterator<Item = io::Result<Bytes>> {
+        let at_once = if self.is_folder() { 1 } else { READ_AT_ONCE };
         let next_batch = move || {
-            let Some(bucket) = &self.bucket else { return Some(vec![self.read(&paths.next()?)]) };
-            let names = Vec::from_iter((&mut paths).take(READ_AT_ONCE).map(|it| self.name_of(&it)));
-            let fetch = || bucket.get_all(&names).into_iter().map(|got| Ok(got?.0)).collect();
-            (!names.is_empty()).then(fetch)
+            let batch = Vec::from_iter((&mut paths).take(at_once));
+            (!batch.is_empty()).then(|| self.read_together(&batch))
         };
         std::iter::from_fn(next_batch).flatten()
     }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use crate::error::At;
 use crate::manifest::Manifest;
 use crate::{
-    Catalog, Error, Hash, Id, Identity, Pages, Place, Range, Result, Row, Scrub, document, files,
-    inventory,
+    Catalog, Error, Hash, Id, Identity, Pages, Place, Range, Result, Row, Scrub, ScrubPosition,
+    document, files, inventory,
 };
 
 /// A backup as it was when it was opened.
@@ -30,9 +30,10 @@ impl Backup {
     pub fn open_at(place: &Place) -> Result<Self> {
         let manifest = Manifest::read(place)?.filter(|it| it.catalog_version.is_some());
         let manifest = manifest.ok_or_else(|| Error::NoBackup(place.path().into()))?;
+        let place = place.with(&manifest.inline);
         // In this order, a writer can only make the catalog newer than the manifest demands.
-        let catalog = read_catalog(place, &manifest)?;
-        Ok(Self { place: place.clone(), manifest, catalog })
+        let catalog = read_catalog(&place, &manifest)?;
+        Ok(Self { place, manifest, catalog })
     }
 
     /// Checks every module, and that no file of history is missing or has changed in size. In a
@@ -43,7 +44,12 @@ impl Backup {
     }
 
     pub fn scrub(&self) -> Scrub {
-        Scrub::new(&self.place, &self.manifest)
+        Scrub::new(&self.place, &self.manifest, ScrubPosition::default())
+    }
+
+    /// The rest of the pass that [`crate::Writer::note_scrubbed`] was last told of, or else a new one.
+    pub fn resume_scrub(&self) -> Scrub {
+        Scrub::new(&self.place, &self.manifest, self.manifest.scrubbed)
     }
 
     pub fn identity(&self) -> Identity {

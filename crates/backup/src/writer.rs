@@ -1,21 +1,22 @@
 //! Writing a backup. Nothing counts until it is committed.
 
-use std::path::{Path, PathBuf};
-
-use bytes::Bytes;
+use std::path::Path;
+use std::time::Duration;
 
 use crate::error::At;
 use crate::folder::Folder;
 use crate::manifest::{End, Manifest};
 use crate::reader::read_catalog;
-use crate::uploader::{Claim, Uploader};
+use crate::uploader::Uploader;
 use crate::{
     Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Page, Place, Range, Result, Scrub,
-    document, files, history, inventory,
+    ScrubPosition, document, files, history, inventory,
 };
 
 /// A file that has reached this size is never written again.
 const FILE_BYTES: u64 = 64 << 20;
+/// For each page of a suspect backup, so that one refusal does not undo hours of reading.
+const SCRUB_PATIENCE: Duration = Duration::from_secs(300);
 
 /// After an [`Error::Io`], what was written cannot be trusted to reach the disk. Call
 /// [`Self::roll_back`] before anything else.
@@ -76,13 +77,15 @@ impl Writer {
             }
             Output::Bucket(uploader) => uploader.claim(offered)?,
         };
+        self.place = place.with(&std::mem::take(&mut manifest.inline));
+        let place = &self.place;
         let is_suspect = std::mem::take(&mut manifest.is_suspect);
         match place.is_folder() || is_suspect {
             true => inventory::check(place, &manifest)?,
             false => check_last_objects(place, &manifest.ranges)?,
         }
         if is_suspect {
-            Scrub::new(place, &manifest).collect::<Result<()>>()?;
+            Scrub::new(place, &manifest, ScrubPosition::default()).finish(SCRUB_PATIENCE)?;
         }
         let catalog = manifest.catalog_version.map(|_| read_catalog(place, &manifest));
         self.catalog = catalog.transpose()?;
@@ -97,6 +100,11 @@ impl Writer {
             Output::Bucket(uploader) => uploader.commit(&manifest),
             Output::Folder(folder) => folder.commit(&manifest, None),
         }
+    }
+
+    /// The next commit saves it, for [`crate::Backup::resume_scrub`].
+    pub fn note_scrubbed(&mut self, position: ScrubPosition) {
+        self.draft.scrubbed = position;
     }
 
     pub fn place(&self) -> &Place {
@@ -122,6 +130,10 @@ impl Writer {
         self.catalog.as_ref()
     }
 
+    pub fn lists_module(&self, hash: Hash) -> bool {
+        self.catalog.iter().flat_map(|it| &it.programs).any(|it| it.hash == hash)
+    }
+
     /// Those of `hashes` that are missing or damaged.
     pub fn lacking_modules(&self, hashes: &[Hash]) -> Vec<Hash> {
         let paths = hashes.iter().map(|&hash| files::module(self.place.path(), hash));
@@ -131,14 +143,15 @@ impl Writer {
 
     pub fn add_module(&mut self, module: &[u8]) -> Result<()> {
         let path = files::module(self.place.path(), Hash::of(module));
-        self.replace(path, Bytes::copy_from_slice(module))
+        self.replace(&path, module)
     }
 
-    fn replace(&mut self, path: PathBuf, contents: Bytes) -> Result<()> {
+    fn replace(&mut self, path: &Path, contents: &[u8]) -> Result<()> {
         match &mut self.output {
-            Output::Folder(folder) => folder.replace(&path, &contents),
-            Output::Bucket(uploader) => uploader.store(vec![(path, contents)]),
+            Output::Folder(folder) => folder.replace(path, contents)?,
+            Output::Bucket(uploader) => uploader.replace(path, contents),
         }
+        Ok(())
     }
 
     /// Its modules come first. It must be no older than any row that is then committed.
@@ -147,15 +160,16 @@ impl Writer {
             return Err(Error::WentBack { path: self.place.path().into(), what });
         }
         for program in &catalog.programs {
-            // To look in a bucket is to fetch the module, so only a new one is looked for.
-            let is_known = self.catalog.as_ref().is_some_and(|it| it.programs.contains(program));
             let path = files::module(self.place.path(), program.hash);
-            if (self.place.is_folder() || !is_known) && !self.place.has(&path).at(&path)? {
+            // To look in a bucket is to fetch the module.
+            let is_known = matches!(&self.output, Output::Bucket(uploader)
+                if uploader.is_open(&path) || self.lists_module(program.hash));
+            if !is_known && !self.place.has(&path).at(&path)? {
                 return Err(Error::ModuleMissing(program.hash));
             }
         }
         let contents = document::encode(&(self.draft.identity, &catalog));
-        self.replace(self.place.path().join(files::CATALOG), contents)?;
+        self.replace(&self.place.path().join(files::CATALOG), &contents)?;
         self.draft.catalog_version = Some(catalog.version);
         self.catalog = Some(catalog);
         Ok(())
@@ -239,7 +253,7 @@ impl Writer {
         let frame = Page { after, through: last, ..page };
         let head = history::head(self.draft.identity.cluster, &frame);
         match &mut self.output {
-            Output::Bucket(uploader) => uploader.append(path, [&head, &frame.rows]),
+            Output::Bucket(uploader) => uploader.append(&path, [&head, &frame.rows]),
             Output::Folder(folder) => folder.append(path, offset, [&head, &frame.rows])?,
         }
         let bytes = (head.len() + frame.rows.len()) as u64;
@@ -277,7 +291,7 @@ fn check_last_objects(place: &Place, ranges: &[Range]) -> Result<()> {
     };
     let lasts = ranges.iter().filter_map(last_of);
     for ((path, length), found) in lasts.clone().zip(place.read_all(lasts.map(|it| it.0))) {
-        if found.promised_at(&path)?.len() as u64 != Claim::BYTES + length {
+        if found.promised_at(&path)?.len() as u64 != length {
             return Err(Error::damaged(&path, "it has changed in size"));
         }
     }

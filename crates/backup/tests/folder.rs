@@ -351,24 +351,47 @@ fn a_writer_commits_nothing_once_an_older_file_is_deleted() {
     assert!(writer.commit().is_err() || writer.cut() == Some(id(12)), "it went on");
 }
 
+/// Damages an old file and keeps its size, or undoes that.
+fn flip(folder: &TempDir) {
+    let path = folder.path().join(format!("history/{LOW}/00000000"));
+    let mut bytes = fs::read(&path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle..].iter_mut().for_each(|byte| *byte = !*byte);
+    fs::write(&path, bytes).unwrap();
+}
+
+/// Open: see journal/bug-backup-goes-on-into-zeros.md.
+#[test]
+#[should_panic(expected = "it passed the check")]
+fn a_writer_does_not_build_on_a_damaged_file_that_no_scrub_has_reached() {
+    let folder = filled();
+    flip(&folder);
+    assert!(Writer::open(folder.path(), IDENTITY).is_err(), "it passed the check");
+}
+
+#[test]
+fn a_scrub_reaches_every_file_though_its_writer_restarts_after_each_page() {
+    let folder = filled();
+    flip(&folder);
+    let verdict = (0..20).try_for_each(|_| {
+        let mut writer = begin(folder.path());
+        writer.note_scrubbed(Backup::open(folder.path())?.resume_scrub().next().unwrap()?);
+        writer.commit()
+    });
+    assert!(matches!(verdict, Err(Error::Damaged { .. })));
+}
+
 #[test]
 fn a_writer_does_not_build_on_a_damaged_file_of_the_right_size() {
     let folder = filled();
-    let path = folder.path().join(format!("history/{LOW}/00000000"));
-    let flip = || {
-        let mut bytes = fs::read(&path).unwrap();
-        let middle = bytes.len() / 2;
-        bytes[middle..].iter_mut().for_each(|byte| *byte = !*byte);
-        fs::write(&path, bytes).unwrap();
-    };
     let (mut writer, mut scrub) =
         (begin(folder.path()), Backup::open(folder.path()).unwrap().scrub());
-    flip();
-    assert!(matches!(scrub.by_ref().collect::<Result<()>>(), Err(Error::Damaged { .. })));
+    flip(&folder);
+    assert!(matches!(scrub.by_ref().collect::<Result<Vec<_>>>(), Err(Error::Damaged { .. })));
     writer.mark_as_suspect().unwrap();
     drop(writer);
     assert!(matches!(Writer::open(folder.path(), IDENTITY), Err(Error::Damaged { .. })));
-    flip();
-    scrub.collect::<Result<()>>().unwrap();
+    flip(&folder);
+    scrub.finish(Duration::ZERO).unwrap();
     Writer::open(folder.path(), IDENTITY).unwrap();
 }

@@ -17,7 +17,7 @@ use hopwire_client::{Client, Error};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::inspector;
+use super::inspector::{self, News};
 use super::progress::{Progress, Subject};
 use super::reporter::Reporter;
 use super::source::{Source, may_pass};
@@ -33,7 +33,9 @@ pub struct Copier {
     progress: Progress,
     reporter: Reporter,
     /// From a follower's inspector, once there is a backup to inspect.
-    verdicts: Option<Receiver<hopwire_backup::Result<()>>>,
+    news: Option<Receiver<News>>,
+    /// Whether its modules were read back since the start, or the last failure.
+    has_checked_modules: bool,
 }
 
 /// One range's next request.
@@ -86,7 +88,8 @@ impl Copier {
             follows,
             progress,
             reporter: Reporter::new(client),
-            verdicts: None,
+            news: None,
+            has_checked_modules: false,
         })
     }
 
@@ -110,14 +113,15 @@ impl Copier {
     /// Goes on from what is committed. Says whether it is done: if not, the ranges have moved.
     async fn copy(&mut self, nodes: &mut Source, after_failure: bool) -> Result<bool> {
         if after_failure {
+            self.has_checked_modules = false;
             self.writer.roll_back()?;
         }
         let offer = offer_of(nodes).await?;
         *nodes = self.given.preferring(offer.ranges.iter().flat_map(|range| &range.urls))?;
         self.copy_catalog(&offer, nodes, true).await?;
         self.writer.commit()?;
-        if self.follows && self.verdicts.is_none() {
-            self.verdicts = Some(inspector::start(self.writer.place().clone()));
+        if self.follows && self.news.is_none() {
+            self.news = Some(inspector::start(self.writer.place().clone()));
         }
         let mut fetches = Fetches::new();
         for range in &offer.ranges {
@@ -157,8 +161,11 @@ impl Copier {
             self.copy_catalog(&latest, nodes, false).await?;
             self.writer.commit()?;
             self.progress.recovered(Subject::All);
-            while let Some(verdict) = self.verdicts.as_ref().and_then(|it| it.try_recv().ok()) {
-                self.heed(verdict)?;
+            while let Some(news) = self.news.as_ref().and_then(|it| it.try_recv().ok()) {
+                match news {
+                    News::Verdict(verdict) => self.heed(verdict)?,
+                    News::Scrubbed(position) => self.writer.note_scrubbed(position),
+                }
             }
             if fetches.is_empty() {
                 self.heed(inspector::inspect(self.writer.place(), self.given.patience))?;
@@ -179,13 +186,13 @@ impl Copier {
     fn heed(&mut self, verdict: hopwire_backup::Result<()>) -> Result<()> {
         match verdict {
             Ok(()) => self.progress.recovered(Subject::Inspection),
-            Err(error) if self.follows && inspector::may_pass(&error, self.writer.place()) => {
+            Err(error) if self.follows && self.writer.place().is_outage(&error) => {
                 self.progress.failed(Subject::Inspection, &error);
             }
             Err(error) => {
                 use hopwire_backup::Error::{Damaged, Io};
                 if matches!(error, Damaged { .. } | Io { .. })
-                    && !inspector::may_pass(&error, self.writer.place())
+                    && !self.writer.place().is_outage(&error)
                 {
                     // If this fails, the next run finds the damage as this one did.
                     let _ = self.writer.mark_as_suspect();
@@ -223,7 +230,7 @@ impl Copier {
         }))
     }
 
-    /// `afresh` fetches it even if its version is the backup's, and mends a damaged module.
+    /// `afresh` fetches it even if its version is the backup's. The first call mends a damaged module.
     async fn copy_catalog(
         &mut self,
         offer: &Offer,
@@ -239,9 +246,12 @@ impl Copier {
         let (identity, catalog): (Identity, Catalog) =
             nodes.ask(|client| async move { client.backup_part("/catalog").await?.json() }).await?;
         self.writer.check_is_of(identity)?;
-        let known = self.writer.catalog().filter(|_| !afresh).map_or(&[][..], |it| &it.programs);
-        let new = catalog.programs.iter().filter(|it| !known.contains(it));
-        for hash in self.writer.lacking_modules(&Vec::from_iter(new.map(|it| it.hash))) {
+        let (listed, mut lacking): (Vec<_>, Vec<_>) =
+            catalog.programs.iter().map(|it| it.hash).partition(|&it| self.writer.lists_module(it));
+        if !std::mem::replace(&mut self.has_checked_modules, true) {
+            lacking.extend(self.writer.lacking_modules(&listed));
+        }
+        for hash in lacking {
             let hash = &hash.to_string();
             let module = nodes.ask(|client| async move { client.module(hash).await }).await?;
             self.writer.add_module(&module)?;

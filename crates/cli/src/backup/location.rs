@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use hopwire_backup::{Bucket, ETag, Place, Put};
+use hopwire_backup::{Bucket, Condition, ETag, Place, Put};
 use hopwire_server::Downloads;
 use hopwire_server::config::ArchiveUrl;
 use object_store::path::Path as Key;
@@ -17,7 +17,9 @@ use tokio::runtime::{Builder, Runtime};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// An upload is also given the time that its bytes take at this rate.
 const BYTES_PER_SECOND_MIN: f64 = 64e3;
-const REQUESTS_AT_ONCE: usize = 32;
+const DOWNLOADS_AT_ONCE: usize = 32;
+/// A commit has one for each busy range, and must not wait for a second round.
+const UPLOADS_AT_ONCE: usize = 256;
 
 #[derive(Clone)]
 pub struct Location(ArchiveUrl);
@@ -67,9 +69,13 @@ impl S3 {
     }
 
     async fn put(&self, put: &Put) -> io::Result<ETag> {
-        let mode = put.replaces.clone().map_or(PutMode::Create, |ETag(tag)| {
-            PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
-        });
+        let mode = match put.condition.clone() {
+            Condition::None => PutMode::Overwrite,
+            Condition::IsAbsent => PutMode::Create,
+            Condition::Matches(ETag(tag)) => {
+                PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None })
+            }
+        };
         let key = self.key(&put.name);
         let stored = self.store.put_opts(&key, put.contents.clone().into(), mode.into());
         e_tag(request(put.contents.len() as u64, stored).await?.e_tag)
@@ -79,11 +85,11 @@ impl S3 {
 impl Bucket for S3 {
     fn get_all(&self, names: &[String]) -> Vec<io::Result<(Bytes, ETag)>> {
         let gets = stream::iter(names).map(|name| self.get(name));
-        self.wait(gets.buffered(REQUESTS_AT_ONCE).collect())
+        self.wait(gets.buffered(DOWNLOADS_AT_ONCE).collect())
     }
 
     fn put_all(&self, puts: &[Put]) -> Vec<io::Result<ETag>> {
-        self.wait(stream::iter(puts).map(|put| self.put(put)).buffered(REQUESTS_AT_ONCE).collect())
+        self.wait(stream::iter(puts).map(|put| self.put(put)).buffered(UPLOADS_AT_ONCE).collect())
     }
 
     fn list(&self, folder: &str, each: &mut dyn FnMut(&str, u64)) -> io::Result<()> {

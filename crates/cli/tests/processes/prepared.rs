@@ -225,8 +225,11 @@ async fn prepared_in_s3() -> S3 {
     let (s3, (cluster, acme)) = (S3::new().await, start().await);
     let first = pay(&acme, "first").await;
     pay(&acme, "second").await;
-    run(&mut s3.serve(cluster.hopwire(["backup", "--patience=90s", "--to", IN_S3[2]])))
-        .expect_code(0);
+    // After the second, the manifest has no copy of any history.
+    for _ in 0..2 {
+        run(&mut s3.serve(cluster.hopwire(["backup", "--patience=90s", "--to", IN_S3[2]])))
+            .expect_code(0);
+    }
     run(s3.serve(hopwire(["prepare", "--at", &first])).args(IN_S3)).expect_code(0);
     s3
 }
