@@ -1,6 +1,6 @@
 # A time that had passed was refused as future
 
-**Status.** Fixed, but for a cut that the program makes from its own `now()`.
+**Status.** Fixed. A read at a time is [guessed, and checked by the vote](#a-read-at-now-or-just-before). A read at an identifier is run again with a later request time, which was the first fix for both.
 
 **Found by.** A tester of the transaction core.
 
@@ -32,16 +32,37 @@ probably because another transaction can store the very millisecond that this ru
 
 **Cost.** Such a send takes another run and vote. On a hot object these sends do not share a lane's batch, so many at once may be told `contended`. A run's result has one more field in the protocol.
 
-## What is left
+## A read at `now()`, or just before
 
-A message cannot read at its own `now()`, or less than its lead before that.
-The refusal now says that the time is later than the request, which is true, and no longer than the transaction. `past_times::a_message_reads_at_its_own_now` is expected to fail.
-
-**Why it is hard.** To give a version at that cut, its owner must have closed the cut. To vote Yes, it must not have closed the millisecond that follows. So nothing may commit or be read on that controller
-between the read and the vote.
+After that fix a message still could not read at its own `now()`, or less than its lead before that. To give a version at such a cut, its owner must have closed the cut. To vote Yes, it must not have closed the millisecond that follows.
 
 | Option | Result |
 |---|---|
 | Let the read through, and wait for its cut | Tried, by four lines in `Cut::new`. With one client all of 20 sends committed. With four on one object, 17 to 19 of 20 were `contended`, probably since no scout can return before its batch's date |
 | Have the owner close the cut ahead of time | Not built. Any member could then make every other's `now()` on that controller miss |
-| Read the latest version, and have the vote show that nothing was appended since | **Left to try.** A claim cannot say that, since adds that cancel leave its revision and its ranges true. It needs a new kind of claim, and a lane that gives each such read a batch of its own |
+| Read at the request's time instead | Not built. It is a stale answer |
+| Read the latest version, and have the vote show that nothing was appended since | Not built. On a busy object something always was, for a cut 100 ms back |
+| **Guess the version, and have the vote compare it with the history at that cut** | Chosen. The read never waits |
+
+**The rule.** A time is refused only if it is later than `now()`. A time above the request's counts as a call of `now()`, so the verdict follows from the record and the audit needed no change.
+
+**The guess.** A replica gives the latest version. A lane reserves the object, and remembers what each of its batches replaced in the last 2 s. For a cut before that it sends [a scout](bug-rolling-window-starves.md).
+
+**The vote.** The leader says No if an append is undecided, or if its log gives another revision or other tallies at the cut. After a Yes above the closed timestamp, it says No to appends that it would propose at or below the cut.
+None of this is stored: a new leader closes the timestamp up to the `now()` of each dated vote that it inherits.
+
+**Identifiers keep the first rule,** since the release's records hold refusals that were made by it. An identifier that a program spells from `now()` is still refused, and `refused_cuts.rs` is there for that.
+
+**Measured** on a debug build and four shared cores, with every result replayed by the audit. Three clients read at `now()` less 0, 10, 100, 300 or 1,000 ms or a day, for 3 s each, while four others wrote to the same object.
+
+| | The readers committed | The writers | The writers alone | Other answers |
+|---|---|---|---|---|
+| Homed, links of 30 ms | 16 to 25 | 31 to 38 | 35 | None |
+| Spread, no delay, on a machine whose other load varied | 59 to 319 | 89 to 449 | 420 | None |
+
+Two runs of 80 s with kills, pauses and splits gave 3,306 and 8,660 transactions, and both passed the audit.
+
+**Cost.** A prepare has one more field. An object with tallies that is read so in a lane is reserved whole, as if its `value` had been read. A wrong guess costs a vote, and so does a replaced version that has left memory.
+After a change of leader, the first identifiers can be up to 300 ms ahead, and wait that long.
+
+**Tests.** `a_message_reads_at_its_own_now`, which was expected to fail, and the test after it, in `past_times.rs`. The vote's rules are in `lab/sim/tests/sim/recent_reads.rs`.

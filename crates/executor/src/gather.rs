@@ -179,8 +179,9 @@ impl Gatherer {
 impl Gathering {
     /// Sends each piece to the nearest replica, or to the one after that which has not answered.
     fn ask(&mut self, serial: u64, view: &View, out: &mut Outputs) {
-        let Run { journey, .. } = &*self.run;
-        let pinned = |need: &Need| Need { at: need.at.or(journey.cut), ..need.clone() };
+        let Run { journey, invocation, .. } = &*self.run;
+        let pinned =
+            |need: &Need| Need { at: journey.cut_for(need, invocation.time), ..need.clone() };
         for (&place, piece) in &mut self.pieces {
             let next = piece.asked.and_then(|silent| view.alive_after(piece.controller, silent));
             let nearest = || view.nearest_alive(piece.controller);

@@ -106,8 +106,13 @@ pub fn serve_in_turn(
     let addressed = || Need { object: run.invocation.call.object.clone(), at: None };
     let need = run.suspended.as_ref().map_or_else(addressed, |(need, _)| need.clone());
     let (pass, owner) = (run.pass(), view.placement().owner(&need.object));
-    match Visits::new(&mut run.journey, &mut run.stay, pass, view, out).read(replica, owner, &need)
-    {
+    let cut = run.journey.cut_for(&need, run.invocation.time);
+    match Visits::new(&mut run.journey, &mut run.stay, pass, view, out).read(
+        replica,
+        owner,
+        &need.object,
+        cut,
+    ) {
         Ok(copy) => {
             run.stay.copies.insert(need, copy);
             out.send(view.me, Message::Job(Job::Run(run)));

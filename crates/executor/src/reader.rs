@@ -1,7 +1,7 @@
 //! What one program can read on this node. A hop from one of its replicas to another is only a call.
 
 use hopwire_controller::{Halt, Replica, Window};
-use hopwire_model::{ControllerId, HistoryId, Store, Version};
+use hopwire_model::{ControllerId, HistoryId, ObjectId, Store, Version};
 use hopwire_protocol::{Counter, Failure, Journey, ObjectCopy, Pass, Stay, Stop};
 use hopwire_task::{HeldLease, Leased, Obstacle, Outputs, View, fuel};
 use hopwire_vm::{Invocation, Need, World};
@@ -108,7 +108,8 @@ impl<R: Replicas> Reader<'_, R> {
             self.visits.check_pass(owner).map_err(|failure| Refusal::TurnedAway(failure.into()))?;
         }
         let is_large = reads >= READS_WORTH_WAITING || self.visits.journey.fuel >= fuel::HEAVY;
-        let read = |replica: &mut _| self.visits.read(replica, owner, need);
+        let cut = self.visits.journey.cut_for(need, self.invocation.time);
+        let read = |replica: &mut _| self.visits.read(replica, owner, &need.object, cut);
         let read = match self.replicas {
             replicas if is_large => Ok(replicas.visit(owner, read)),
             replicas if reads >= view.limits.reads_between_turns => {
@@ -122,7 +123,7 @@ impl<R: Replicas> Reader<'_, R> {
             Err(Busy) if reads / 2 >= view.limits.reads_between_turns => Err(Refusal::Busy),
             Err(Busy) => self
                 .replicas
-                .look(owner, |window| self.visits.look(window, need))
+                .look(owner, |window| self.visits.look(window, &need.object, cut))
                 .ok_or(Refusal::Busy),
         }
     }
@@ -144,7 +145,8 @@ impl<'a> Visits<'a> {
         &mut self,
         replica: &mut Replica<impl Store>,
         owner: ControllerId,
-        Need { object, at }: &Need,
+        object: &ObjectId,
+        cut: Option<HistoryId>,
     ) -> Result<ObjectCopy, Refusal> {
         let stop =
             if self.visited.contains(&owner) { None } else { Some(replica.stop(self.view)?) };
@@ -153,7 +155,7 @@ impl<'a> Visits<'a> {
         }
         let may_wait =
             !self.journey.is_for_a_lane() && self.stay.waited_for.as_ref() != Some(object);
-        let copy = replica.copy(object, at.or(self.journey.cut), may_wait, self.out);
+        let copy = replica.copy(object, cut, may_wait, self.out);
         if let Err(Halt::Wait(Obstacle::Writer(_))) = copy {
             self.stay.waited_for = Some(object.clone());
         }
@@ -168,10 +170,15 @@ impl<'a> Visits<'a> {
         Ok(copy)
     }
 
-    fn look(&mut self, window: &Window, Need { object, at }: &Need) -> Option<ObjectCopy> {
+    fn look(
+        &mut self,
+        window: &Window,
+        object: &ObjectId,
+        cut: Option<HistoryId>,
+    ) -> Option<ObjectCopy> {
         let owner = window.stop.controller;
         let is_new = !self.visited.contains(&owner);
-        if at.or(self.journey.cut).is_some() || (is_new && self.check_pass(owner).is_err()) {
+        if cut.is_some() || (is_new && self.check_pass(owner).is_err()) {
             return None;
         }
         let copy = window.copy(object)?;

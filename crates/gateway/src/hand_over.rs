@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopwire_lane::{Ask, HandOver, HandOverId, LaneId, ProgramId, Reservation, Reserve};
-use hopwire_model::{Claim, ControllerId, Moment, NodeId, ObjectId, Subject};
+use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Subject};
 use hopwire_protocol::{Address, Counter, Failure, LeaderRequest, Message, ToLane};
 use hopwire_task::{Outputs, View};
 
@@ -84,9 +84,8 @@ pub fn hand_over(
         .lanes
         .find(program, passed_over, view)
         .ok_or_else(|| Failure::Contended(cause.clone()))?;
-    let need = |claim: &Claim| (Subject::Object(claim.object.clone()), Reservation::of(claim));
     let key = (Subject::Receipt(invocation.call.receipt_key()), Reservation::Exclusive);
-    let needs: Vec<_> = finished.claims.iter().map(need).chain([key]).collect();
+    let needs: Vec<_> = Reservation::all_for(&finished, invocation.time).chain([key]).collect();
     // What is reserved for a transaction that is then shed would only get in others' way. And so much
     // as a large one needs is reserved only once the lane has found that its payer has room.
     if !memory.lanes.throttle.is_active() && needs.len() <= RESERVED_AHEAD_MAX {

@@ -1,7 +1,9 @@
 //! Transactions that are voted on together, as one attempt.
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Caller, Charge, Claim, ControllerId, SendId, Sent, Time, Verdict, Write};
+use hopwire_model::{
+    Caller, Charge, Claim, ControllerId, RecentRead, SendId, Sent, Time, Verdict, Write,
+};
 use hopwire_vm::Invocation;
 
 use crate::Limits;
@@ -29,6 +31,7 @@ pub struct Executed {
     pub invocation: Invocation,
     pub verdict: Verdict,
     pub claims: Vec<Claim>,
+    pub recent_reads: Vec<RecentRead>,
     /// The owners of what it read at a cut, which no claim names.
     pub sources: Vec<ControllerId>,
     pub charge: Option<Charge>,
@@ -69,6 +72,7 @@ impl Executed {
             Verdict::Returned(result) => result.len(),
             Verdict::Refused { message, .. } => message.len(),
         };
-        claims.sum::<usize>() + self.invocation.call.arguments.len() + answer
+        let recent = self.recent_reads.iter().map(RecentRead::bytes);
+        claims.chain(recent).sum::<usize>() + self.invocation.call.arguments.len() + answer
     }
 }

@@ -1,6 +1,9 @@
 //! What a lane needs of an object, and what a leader sets aside for it.
 
-use hopwire_model::{Claim, TallyClaim, Version};
+use std::collections::BTreeMap;
+
+use hopwire_model::{Claim, Subject, TallyClaim, Time, Version};
+use hopwire_vm::Finished;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -38,6 +41,27 @@ impl Reservation {
         }
         let is_used = |t: &&TallyClaim| (t.min, t.max, t.delta) != (i64::MIN, i64::MAX, 0);
         Self::Shared(claim.tallies.iter().filter(is_used).map(Allowance::of).collect())
+    }
+
+    /// One for each object that a run of a request of time `requested` relied on. A lane knows an object's
+    /// recent past only if nobody else appends to it.
+    pub fn all_for(run: &Finished, requested: Time) -> impl Iterator<Item = (Subject, Self)> {
+        let mut recent = BTreeMap::new();
+        for (need, read) in run.reads.iter().filter(|(it, _)| it.recent_cut(requested).is_some()) {
+            let has_tallies = read.state.as_ref().is_some_and(|state| !state.tallies.is_empty());
+            *recent.entry(&need.object).or_default() |= has_tallies;
+        }
+        let mut claims = run.claims.iter();
+        std::iter::from_fn(move || {
+            let ((object, is_whole), claimed) = match claims.next() {
+                Some(it) => ((&it.object, recent.remove(&it.object) == Some(true)), Self::of(it)),
+                None => (recent.pop_first()?, Self::READ),
+            };
+            Some((
+                Subject::Object(object.clone()),
+                if is_whole { Self::Exclusive } else { claimed },
+            ))
+        })
     }
 
     /// Whether it is for more than reading.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ObjectId, Plain, ReceiptKey, Revision, State, Version};
+use crate::{ObjectId, Plain, ReceiptKey, Revision, State, Time, Version};
 
 /// Everything one transaction relied on in one object, and everything it does to it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,41 @@ pub enum Write {
     /// Creates the object, or replaces its plain fields.
     Put(Revision, Plain),
     Destroy(Revision),
+}
+
+/// What a program was given for an object at a cut between its request and its own `now()`. Nobody
+/// could wait for that cut to close, so the version is a guess until its owner has voted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecentRead {
+    pub object: ObjectId,
+    /// The cut has every transaction of this time.
+    pub at: Time,
+    /// The revision and the tallies, unless the object was absent.
+    found: Option<(Revision, Vec<i64>)>,
+}
+
+impl RecentRead {
+    pub fn new(object: ObjectId, at: Time, version: &Version) -> Self {
+        let found = Self::outline(version).map(|(revision, tallies)| (revision, tallies.into()));
+        Self { object, at, found }
+    }
+
+    pub fn is_true_of(&self, version: &Version) -> bool {
+        let found = self.found.as_ref().map(|(revision, tallies)| (*revision, &tallies[..]));
+        found == Self::outline(version)
+    }
+
+    /// About what it adds to a message.
+    pub fn bytes(&self) -> usize {
+        let tallies = self.found.as_ref().map_or(0, |(_, tallies)| size_of_val(&tallies[..]));
+        size_of::<Self>() + self.object.as_str().len() + tallies
+    }
+
+    fn outline(version: &Version) -> Option<(Revision, &[i64])> {
+        let tallies = &version.state.as_ref()?.tallies;
+        let end = tallies.iter().rposition(|&value| value != 0).map_or(0, |last| last + 1);
+        Some((version.revision, &tallies[..end]))
+    }
 }
 
 /// Something that a transaction can change, and so that another can wait for or reserve.

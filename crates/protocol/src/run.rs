@@ -210,6 +210,13 @@ impl Journey {
         self.doomed_by.is_some() || self.scout_for.is_some()
     }
 
+    /// The cut at which a replica is to read `need`, for a request of time `requested`. The latest version
+    /// stands in for that at a [recent cut](Need::recent_cut), unless no vote is to check it.
+    pub fn cut_for(&self, need: &Need, requested: Time) -> Option<HistoryId> {
+        let is_voted_on = self.cut.is_none() && self.scout_for.is_none();
+        need.at.or(self.cut).filter(|_| !is_voted_on || need.recent_cut(requested).is_none())
+    }
+
     pub fn send(&self) -> SendId {
         SendId { is_undated: self.is_undated, serial: self.transaction.serial }
     }

@@ -7,7 +7,7 @@ use hopwire_directory::CatalogVersion;
 use hopwire_lane::{LaneId, ProgramId, Reserve};
 use hopwire_model::{
     AttemptId, Charge, Claim, ControllerId, HistoryId, LogPosition, NodeId, ObjectId, ReceiptKey,
-    Record, RequestKey, Sent, Time,
+    RecentRead, Record, RequestKey, Sent, Time,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -96,6 +96,7 @@ pub struct Part {
     /// It delivers a letter, so no client has chosen `request`.
     pub is_delivery: bool,
     pub claims: Vec<Claim>,
+    pub recent_reads: Vec<RecentRead>,
     /// Only for the owner of the addressed object.
     pub receipt: Option<Box<NewReceipt>>,
 }

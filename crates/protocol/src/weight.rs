@@ -108,7 +108,8 @@ fn of_part(part: &Part) -> usize {
         _ => BYTES_PER_OBJECT,
     };
     let receipt = part.receipt.as_ref().map_or(0, |receipt| of_record(&receipt.record));
-    receipt + part.claims.iter().map(of_claim).sum::<usize>()
+    let recent: usize = part.recent_reads.iter().map(|read| read.bytes()).sum();
+    receipt + recent + part.claims.iter().map(of_claim).sum::<usize>()
 }
 
 fn of_record(Record { call, verdict, appended, .. }: &Record) -> usize {

@@ -236,7 +236,7 @@ impl Cut {
 fn parse_need(
     (id, id_length): (u32, u32),
     cut: Cut,
-    transaction: &Transaction,
+    transaction: &mut Transaction,
     window: &mut Window,
     schema: &Schema,
 ) -> Result<Need, Refusal> {
@@ -255,7 +255,11 @@ fn parse_need(
         let instant = Time::from_millisecond(millisecond.try_into().unwrap_or(0));
         let at = HistoryId { time: instant, serial: 0 }.previous();
         if at > cut.latest {
-            return Err(Refusal::FutureTime(text.into(), at.time));
+            // Whether it has passed depends on when the transaction commits.
+            transaction.footprint.called_now = true;
+            if instant.millisecond() > transaction.invocation.now.millisecond() {
+                return Err(Refusal::FutureTime(text.into()));
+            }
         }
         return Ok(Need { object, at: Some(at) });
     }

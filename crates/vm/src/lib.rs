@@ -42,7 +42,9 @@ mod transaction;
 
 use std::time::Duration;
 
-use hopwire_model::{Call, Claim, Digest, Eras, HistoryId, ObjectId, Time, Verdict, Version};
+use hopwire_model::{
+    Call, Claim, Digest, Eras, HistoryId, ObjectId, RecentRead, Time, Verdict, Version,
+};
 use serde::{Deserialize, Serialize};
 
 pub use compiler::Compiler;
@@ -60,7 +62,7 @@ pub struct Invocation {
     pub call: Call,
     pub program: Digest,
     /// The request's own time, the same in all its runs. It dates its letters and its ids, and
-    /// is the latest at which it may read.
+    /// no history identifier that it reads at may be later.
     pub time: Time,
     /// What `now()` answers, to the millisecond. It may be changed until the program has asked.
     pub now: Time,
@@ -76,6 +78,14 @@ pub struct Need {
     pub object: ObjectId,
     /// The cut that the read is pinned to, or `None` for the latest version.
     pub at: Option<HistoryId>,
+}
+
+impl Need {
+    /// The time of its cut, if that is later than a request of time `requested`. A message that waited
+    /// for such a cut to close would miss its `now()`, so its vote checks the read: see [`RecentRead`].
+    pub fn recent_cut(&self, requested: Time) -> Option<Time> {
+        self.at.map(|cut| cut.time).filter(|&time| time > requested)
+    }
 }
 
 /// The objects within reach of one machine.
@@ -127,7 +137,7 @@ pub struct Finished {
     pub called_now: bool,
     /// It tried to create dated ids. After this time, a replica may have forgotten that one was used.
     pub not_after: Option<Time>,
-    /// It was refused for a read at a cut of this time, which is later than its request's. That is a
+    /// It was refused for a read at an identifier of this time, which is later than its request's. That is a
     /// true answer only at an identifier below the cut.
     pub refused_cut: Option<Time>,
     /// What its appends add to the histories, as a storage quota counts it.
@@ -151,6 +161,13 @@ impl Finished {
     pub fn valid_until(&self) -> Option<Time> {
         let before_the_cut = self.refused_cut.map(|cut| Time(cut.0.saturating_sub(1)));
         self.not_after.into_iter().chain(before_the_cut).min()
+    }
+
+    /// Invariant: each of these is put to its owner's vote, unless the whole run was at a cut.
+    pub fn recent_reads(&self, requested: Time) -> impl Iterator<Item = RecentRead> {
+        self.reads.iter().filter_map(move |(need, version)| {
+            need.recent_cut(requested).map(|at| RecentRead::new(need.object.clone(), at, version))
+        })
     }
 
     /// The objects that it creates, or would have if it had not been refused.

@@ -63,8 +63,8 @@ pub(crate) enum Refusal {
     InvalidIdentifier,
     #[error("the history identifier {0} is later than this transaction")]
     FutureIdentifier(PublicId),
-    #[error("the time {0} is later than this request; read at an earlier one")]
-    FutureTime(String, Time),
+    #[error("the time {0} is later than now(); read at an earlier one")]
+    FutureTime(String),
     #[error("{0}")]
     AbandonedHistory(Box<AbandonedHistory>),
     #[error("{0} is another firm's, and a member may make a bounded add only to a shared tally")]
@@ -115,11 +115,10 @@ impl Refusal {
         matches!(self.code(), "trapped" | "out_of_fuel" | "out_of_memory" | "stack_overflow")
     }
 
-    /// The time of the cut that was too late to read at.
+    /// The time of the identifier that was too late to read at.
     pub fn refused_cut(&self) -> Option<Time> {
         match self {
             Self::FutureIdentifier(at) => Some(at.unchecked().time),
-            Self::FutureTime(_, time) => Some(*time),
             _ => None,
         }
     }

@@ -1,4 +1,4 @@
-//! Sends that read at a time which another has stored.
+//! Sends that read at a time which another has stored, or which they make from `now()`.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use hopwire_model::Layout;
 use serde_json::json;
 
 use crate::audits::audit;
-use crate::harness::{TestCluster, committed, eventually};
+use crate::harness::{TestCluster, eventually};
 use crate::typescript::module;
 
 const PURSES: &str = "
@@ -38,11 +38,7 @@ async fn a_time_that_has_passed_is_never_refused_as_future_and_one_ahead_always_
         let outcome = cluster.client.send("purse:idle", "foresee", &json!({"by": by})).await;
         assert_eq!(outcome.code(), Some("future_identifier"), "{by} ms ahead");
     }
-    // This cut moves on with each run. It is within reach only if `now()` is in the request's millisecond.
-    let outcome = cluster.client.send("purse:idle", "foresee", &json!({"by": 0})).await;
-    if outcome.code() != Some("future_identifier") {
-        committed(outcome);
-    }
+    cluster.commit("purse:idle", "foresee", json!({"by": 0})).await;
     audit(&cluster, &[]);
 }
 
@@ -77,13 +73,22 @@ async fn a_letter_that_reads_at_or_just_before_its_now_does_not_hold_up_the_next
 }
 
 const ROAMING: &str = "
-const db = schema({ purse: kind({ paid: t.i32.default(0) }) });
+const db = schema({ purse: kind({ paid: t.i32.default(0), coins: t.tally }) });
 const { purse } = db.kinds;
 purse.create('open', {}, () => ({}));
 purse.message('roam', {}, (self) => {
   for (let n = 0; n < 12; n++) db.find(`purse:${n}`);
   db.at(new Date(), self.id);
   self.paid += 1;
+});
+purse.message('tip', {}, (self) => self.coins.add(1n));
+const pay = purse.message('pay', { posted: true, args: { span: t.i32 }, returns: t.i64 }, (self, { span }) => {
+  const then = new Date(Date.now() - span);
+  self.paid += 1;
+  return BigInt(db.at(then, self.id)?.paid ?? 0) * 1_000_000n + (db.at(then, 'purse:jar')?.coins.value ?? 0n);
+});
+purse.message('plan', {}, (self) => {
+  for (let n = 0; n < 40; n++) sendAt(new Date(Date.now() + 500), pay, self.id, { span: 86_400_000 });
 });";
 
 async fn homed_cluster() -> TestCluster {
@@ -94,13 +99,50 @@ async fn homed_cluster() -> TestCluster {
     cluster
 }
 
-/// See journal/bug-past-time-called-future.md. Its hops put `now()` well after its request.
+/// Its hops put `now()` well after its request.
 #[tokio::test]
-#[should_panic(expected = "future_identifier")]
 async fn a_message_reads_at_its_own_now() {
     let cluster = homed_cluster().await;
     cluster.commit("purse:p", "open", json!({})).await;
     for _ in 0..5 {
         cluster.commit("purse:p", "roam", json!({})).await;
     }
+}
+
+/// The audit runs each again on the true past, and compares what it returned.
+#[tokio::test]
+async fn messages_read_at_and_just_before_their_now_on_objects_that_keep_changing() {
+    let cluster = homed_cluster().await;
+    for purse in ["purse:p", "purse:jar"] {
+        cluster.commit(purse, "open", json!({})).await;
+    }
+    let tipping = join_all((0..4).map(|_| async {
+        loop {
+            let _ = cluster.client.send("purse:jar", "tip", &json!({})).await;
+        }
+    }));
+    let paying = join_all([0, 0, 1, 20, 100, 300, 1_000].map(async |span| {
+        for _ in 0..8 {
+            cluster.commit("purse:p", "pay", json!({"span": span})).await;
+        }
+    }));
+    tokio::select! {
+        _ = tipping => {}
+        _ = paying => {}
+    }
+    assert_eq!(cluster.field("purse:p", "paid").await, 56);
+    audit(&cluster, &[]);
+}
+
+#[tokio::test]
+async fn timers_that_read_a_day_before_their_now_all_arrive_through_a_distant_lane() {
+    let cluster = homed_cluster().await;
+    for controller in 0..3 {
+        let purse = &cluster.id_on(controller, "purse:p").await;
+        cluster.commit(purse, "open", json!({})).await;
+        cluster.commit(purse, "plan", json!({})).await;
+        let have_arrived = async || (cluster.field(purse, "paid").await == 40).then_some(());
+        eventually("every timer", have_arrived).await;
+    }
+    audit(&cluster, &[]);
 }

@@ -197,6 +197,7 @@ fn prepare(
             payer: Payer { caller: trade.caller.clone(), holds_up_others: false },
             is_delivery: false,
             claims,
+            recent_reads: Vec::new(),
             receipt: receipt.take_if(|_| controller == home),
         };
         let prepare = Prepare {

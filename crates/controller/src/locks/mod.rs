@@ -14,6 +14,7 @@ mod holders;
 mod holds;
 mod leases;
 mod ownership;
+mod recent_reads;
 mod reservations;
 mod room;
 mod stances;
@@ -53,6 +54,8 @@ pub struct LockManager {
     reservations: Reservations,
     pub leases: Leases,
     closed_timestamp: Time,
+    /// No commit of an earlier leader is later.
+    inherited_through: Time,
     vote_cutoff: Time,
     deployment: CatalogVersion,
     pending: Slots<AttemptId, Held>,
@@ -83,6 +86,8 @@ struct Held {
     /// One for each object, in order of row.
     holds: SmallVec<[(RowId, Mode); 3]>,
     append_rows: AppendRows,
+    /// Of what it has read above the closed timestamp, in order.
+    recent_rows: Box<[RowId]>,
     /// A later deployment has been heard of since.
     is_superseded: bool,
 }
@@ -96,6 +101,7 @@ impl LockManager {
             reservations: Reservations::default(),
             leases: Leases::inherit(state.leases(), view),
             closed_timestamp: state.closed_timestamp(),
+            inherited_through: state.closed_timestamp(),
             vote_cutoff: state.vote_cutoff(),
             deployment: state.deployment(),
             pending: Slots::default(),
@@ -119,10 +125,18 @@ impl LockManager {
             let (uses, append_rows) =
                 Uses::pin(claims.iter().map(|(place, claim)| (*place, claim)), &mut locks.table);
             let holds = locks.take_holds(uses, &append_rows, vote.lane().is_some());
-            let (vote, stance) = (vote.clone(), *stance);
-            locks.keep(Held { vote, stance, holds, append_rows, is_superseded: false });
+            let (vote, stance, recent_rows) = (vote.clone(), *stance, Box::default());
+            locks.keep(Held {
+                vote,
+                stance,
+                holds,
+                append_rows,
+                recent_rows,
+                is_superseded: false,
+            });
         }
         locks.mark_superseded();
+        locks.close_inherited_cuts();
         Ok(locks)
     }
 
@@ -197,11 +211,13 @@ impl LockManager {
             let holds = self.take_holds(uses, &append_rows, prepare.lane().is_some());
             let vote = Vote::new(prepare, proposal, &mut self.writer);
             self.commands.push(Command::Yes(vote.clone()));
+            let recent_rows = self.hold_recent_reads(prepare);
             self.keep(Held {
                 vote,
                 stance: Stance::Open,
                 holds,
                 append_rows,
+                recent_rows,
                 is_superseded: false,
             });
         }
@@ -230,6 +246,12 @@ impl LockManager {
         }
         let mut keys = HashSet::default();
         for part in &prepare.parts {
+            for read in &part.recent_reads {
+                if !self.admits_recent_read(read, prepare, committed)? {
+                    let reason = Reason::Conflict(read.object.clone());
+                    objections.push(Objection { place: part.place, reason });
+                }
+            }
             let key = part.receipt.as_ref().map(|receipt| receipt.key);
             let is_twin = prepare.parts.len() > 1 && key.is_some_and(|key| !keys.insert(key));
             match self.refusal(part, is_twin, prepare, committed, view, out)? {
@@ -253,7 +275,9 @@ impl LockManager {
         let reserved = self.reservations.barring(object, prepare.lane());
         let has_room = !used.appends()
             || committed.state.appends().has_room(object, promised, view.limits.backlog_bytes);
-        let is_open = has_room && row.superseded == 0;
+        let is_too_early =
+            row.recent_readers.bar_append_at(self.proposal(prepare)) && used.appends();
+        let is_open = has_room && row.superseded == 0 && !is_too_early;
         let (holds, latest) = self.table.load(used.row(), committed)?;
         Ok(is_open && used.is_valid(latest) && holds.admit(&used.mode(), reserved.as_ref(), latest))
     }
@@ -347,6 +371,7 @@ impl LockManager {
     }
 
     fn release(&mut self, held: &Held) {
+        self.release_recent_reads(&held.recent_rows);
         for (id, mode) in &held.holds {
             let row = &mut self.table[*id];
             row.superseded -= u32::from(held.is_superseded);
@@ -391,6 +416,7 @@ impl LockManager {
             let claim = append.claim_on(self.table.object(row))?;
             let (_, latest) = self.table.load(row, committed)?;
             *latest = claim.applied_to(latest);
+            self.table[row].commits.note(id.time);
         }
         self.leases.note_commit(&held.vote, id.time);
         self.release(&held);
@@ -466,11 +492,10 @@ impl LockManager {
             self.deciding.remove(attempt);
         }
         if let (Command::Commit { attempt, .. }, Some(vote)) = (command, vote) {
-            self.deciding
-                .remove(attempt)
-                .into_iter()
-                .flatten()
-                .for_each(|row| self.table.unpin_append(row));
+            for row in self.deciding.remove(attempt).into_iter().flatten() {
+                self.table[row].commits.unapplied -= 1;
+                self.table.unpin_append(row);
+            }
             self.release_keys(vote);
         }
     }

@@ -39,7 +39,14 @@ impl LockManager {
         };
         let is_misrouted = |part: &&Part| {
             let addressed = part.receipt.iter().map(|receipt| &receipt.record.call.object);
-            !part.claims.iter().map(|claim| &claim.object).chain(addressed).all(&mut is_open)
+            let read = part.recent_reads.iter().map(|read| &read.object);
+            !part
+                .claims
+                .iter()
+                .map(|claim| &claim.object)
+                .chain(read)
+                .chain(addressed)
+                .all(&mut is_open)
         };
         let places = Vec::from_iter(prepare.parts.iter().filter(is_misrouted).map(|it| it.place));
         if places.is_empty() {
@@ -78,7 +85,8 @@ impl LockManager {
     /// told, under this controller's name, so its objects must still be here then.
     pub fn is_drained(&self, keys: KeyRange) -> bool {
         self.pending.values().all(|held| {
-            let claimed = held.holds.iter().map(|&(row, _)| self.table.object(row).key());
+            let rows = held.holds.iter().map(|(row, _)| row).chain(&held.recent_rows);
+            let claimed = rows.map(|&row| self.table.object(row).key());
             let changed = held.vote.changed().map(|object| object.key());
             !claimed.chain(changed).any(|key| keys.contains(key))
         })

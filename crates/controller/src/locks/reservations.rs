@@ -75,7 +75,12 @@ impl Reservations {
 
     /// Whether a lane means to write or add to `object`.
     pub fn is_for_appends(&self, object: &ObjectId) -> bool {
-        self.objects.get(object).is_some_and(|entry| entry.wanted.may_append())
+        self.is_for_appends_of_another(object, None)
+    }
+
+    /// The same, of any lane but `own`.
+    pub fn is_for_appends_of_another(&self, object: &ObjectId, own: Option<LaneId>) -> bool {
+        self.objects.get(object).is_some_and(|it| Some(it.lane) != own && it.wanted.may_append())
     }
 
     pub fn bars_key(&self, key: ReceiptKey, own: Option<LaneId>) -> bool {
@@ -315,7 +320,12 @@ impl LockManager {
         let entry = self.reservations.objects.get_mut(&object).expect("it was just seen");
         entry.set_aside =
             entry.wanted.with_room(|index| holds.spread_without(own_mode, index, expected));
-        let is_free = holds.admit_without(own_mode, &as_hold(&entry.set_aside), expected);
+        let own_reads =
+            own.zip(row).is_some_and(|(own, row)| own.recent_rows.binary_search(&row).is_ok());
+        let is_read =
+            row.is_some_and(|row| self.table[row].recent_readers.count > own_reads.into());
+        let is_free = !(is_read && entry.wanted.may_append())
+            && holds.admit_without(own_mode, &as_hold(&entry.set_aside), expected);
         let reservation = entry.set_aside.clone();
         Ok(is_free.then(|| Grant { subject: Subject::Object(object), reservation, version, after }))
     }

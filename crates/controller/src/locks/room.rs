@@ -115,6 +115,7 @@ mod tests {
             payer: hopwire_protocol::Payer { caller, holds_up_others: false },
             is_delivery: false,
             claims: claims.into(),
+            recent_reads: Vec::new(),
             receipt: None,
         }
     }

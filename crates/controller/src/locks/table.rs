@@ -5,9 +5,10 @@
 
 use std::ops::{Index, IndexMut};
 
-use hopwire_model::{Archive, ObjectId, StoreResult, Version};
+use hopwire_model::{Archive, ObjectId, StoreResult, Time, Version};
 
 use super::holds::Holds;
+use super::recent_reads::RecentReaders;
 use crate::state::{Committed, Promised, bytes_of_add};
 
 pub type RowId = hopwire_slots::Slot;
@@ -22,6 +23,7 @@ pub struct Table {
 #[derive(Default)]
 pub struct Row {
     pub holds: Holds,
+    pub recent_readers: RecentReaders,
     /// A program is waiting for the writer to finish.
     pub is_awaited: bool,
     /// The object as the whole log has it, committed or not, once that has been asked for.
@@ -32,7 +34,27 @@ pub struct Row {
     appends: u32,
     /// Of each of them, by the object's size at the last Yes.
     append_bytes: u32,
+    pub commits: Commits,
     pins: u32,
+}
+
+/// The appends whose commits this leader has logged since it made their row.
+#[derive(Clone, Copy, Default)]
+pub struct Commits {
+    /// How many have yet to reach the state machine.
+    pub unapplied: u32,
+    /// None of those is earlier.
+    pub unapplied_from: Time,
+    /// The time of the latest, applied or not.
+    pub through: Time,
+}
+
+impl Commits {
+    pub fn note(&mut self, time: Time) {
+        self.unapplied_from =
+            if self.unapplied == 0 { time } else { time.min(self.unapplied_from) };
+        (self.unapplied, self.through) = (self.unapplied + 1, time.max(self.through));
+    }
 }
 
 impl Table {
@@ -122,6 +144,10 @@ impl Table {
 }
 
 impl Row {
+    pub fn has_undecided_append(&self) -> bool {
+        self.appends > self.commits.unapplied
+    }
+
     /// The add that is decided last has nothing to wait for.
     fn promised_bytes(&self) -> usize {
         self.appends.saturating_sub(1) as usize * self.append_bytes as usize

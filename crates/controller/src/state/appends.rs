@@ -197,6 +197,10 @@ impl Appends {
         self.proposals.get(object).is_some_and(|proposals| proposals.may_change(time))
     }
 
+    pub fn has_backlog(&self, object: &ObjectId) -> bool {
+        self.backlogs.contains_key(object)
+    }
+
     pub fn take_bytes_stored(&mut self) -> u64 {
         std::mem::take(&mut self.bytes_stored)
     }

@@ -86,6 +86,7 @@ fn vote(origin: Origin) -> Vote {
         },
         is_delivery: false,
         claims: claims().into(),
+        recent_reads: Vec::new(),
         receipt,
     };
     let prepare = Prepare {

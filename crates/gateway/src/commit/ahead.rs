@@ -32,6 +32,10 @@ pub fn prepare_ahead(
     if view.attempt_time()?.since(run.invocation.time) > view.timing.ahead_within {
         return None;
     }
+    // The gateway's map might give such a read another owner than ours does.
+    if finished.recent_reads(run.invocation.time).next().is_some() {
+        return None;
+    }
     let attempt = Plan::name_attempt((&run.invocation, &run.journey), finished.called_now, view)?;
     out.count(Counter::PreparedAhead);
     let (invocation, journey) = (run.invocation.clone(), run.journey.clone());

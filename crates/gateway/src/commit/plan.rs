@@ -5,7 +5,7 @@ use hopwire_protocol::{Address, Journey, Origin};
 use hopwire_task::View;
 use hopwire_vm::{Finished, Invocation};
 
-use crate::coordinator::{Attempt, Coordinator, Submission};
+use crate::coordinator::{Attempt, Coordinator, Submission, with_owners};
 
 pub struct Plan {
     pub invocation: Invocation,
@@ -63,6 +63,7 @@ impl Plan {
             payer,
             sent: self.journey.sent,
             deployment: self.journey.deployment,
+            recent_reads: Vec::new(),
         }
     }
 
@@ -95,8 +96,10 @@ impl Plan {
         let mut attempt = Attempt::new(record.attempt, Origin::Gateway, now_ms)
             .not_after(self.finished.valid_until());
         attempt.note_leasing(&self.journey.leasing);
+        let recent_reads =
+            with_owners(self.finished.recent_reads(self.invocation.time), view.placement());
         self.finished.claims = attempt.push(
-            self.submission(record),
+            Submission { recent_reads, ..self.submission(record) },
             (std::mem::take(&mut self.finished.claims), owners),
             self.journey.sources().map(|stop| stop.controller),
         );

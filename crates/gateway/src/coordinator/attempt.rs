@@ -2,7 +2,7 @@
 
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{
-    AttemptId, Charge, Claim, ControllerId, NodeId, Placement, Record, Sent, Time,
+    AttemptId, Charge, Claim, ControllerId, NodeId, Placement, RecentRead, Record, Sent, Time,
 };
 use hopwire_protocol::{
     Address, LeaseUse, Leasing, NewReceipt, Origin, Part, Participants, Payer, Prepare, ReplyTo,
@@ -32,6 +32,8 @@ pub struct Submission<'a> {
     pub payer: Payer,
     pub sent: Sent,
     pub deployment: CatalogVersion,
+    /// Each with its owner.
+    pub recent_reads: Vec<(ControllerId, RecentRead)>,
 }
 
 impl Attempt {
@@ -76,11 +78,14 @@ impl Attempt {
     /// a replaced version. Gives back the claims that need no vote: mere reads, which the record names as leased.
     pub fn push(
         &mut self,
-        submission: Submission,
+        mut submission: Submission,
         (claims, owners): (Vec<Claim>, &[ControllerId]),
         sources: impl IntoIterator<Item = ControllerId>,
     ) -> Vec<Claim> {
         sources.into_iter().for_each(|source| _ = self.part(source, &submission));
+        for (owner, read) in std::mem::take(&mut submission.recent_reads) {
+            self.part(owner, &submission).recent_reads.push(read);
+        }
         let Submission { record, sent, .. } = submission;
         let (key, charge) = (record.call.receipt_key(), submission.charge.clone());
         let receipt = Box::new(NewReceipt { key, record: record.clone(), charge, sent });
@@ -121,6 +126,7 @@ impl Attempt {
                 payer,
                 is_delivery: call.is_delivery(),
                 claims: Vec::new(),
+                recent_reads: Vec::new(),
                 receipt: None,
             });
         }
@@ -172,6 +178,13 @@ pub fn owners(record: &Record, claims: &[Claim], placement: &Placement) -> Owner
     objects.map(|object| placement.owner(object)).collect()
 }
 
+pub fn with_owners(
+    reads: impl IntoIterator<Item = RecentRead>,
+    placement: &Placement,
+) -> Vec<(ControllerId, RecentRead)> {
+    reads.into_iter().map(|read| (placement.owner(&read.object), read)).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use hopwire_model::{Call, Caller, LeasedRead, Revision, Role, Seq, TallyClaim, Verdict};
@@ -211,6 +224,7 @@ mod tests {
             payer: Payer { caller, holds_up_others: false },
             sent: Sent::first(record.time),
             deployment: CatalogVersion(1),
+            recent_reads: Vec::new(),
         };
         let mut attempt = Attempt::new(record.attempt, Origin::Gateway, None);
         let unvoted = attempt.push(submission, (vec![add], owners), []);

@@ -6,7 +6,9 @@ use hopwire_protocol::{Address, Counter, Objection, Origin, Payer, Reason, Repor
 use hopwire_task::{Outputs, View};
 use hopwire_vm::Invocation;
 
-use crate::coordinator::{Attempt, Coordinator, Decision, Reminders, Submission, owners};
+use crate::coordinator::{
+    Attempt, Coordinator, Decision, Reminders, Submission, owners, with_owners,
+};
 
 pub struct Votes {
     lane: LaneId,
@@ -43,6 +45,7 @@ impl Votes {
                 invocation,
                 verdict,
                 claims,
+                recent_reads,
                 sources,
                 charge,
                 dates,
@@ -69,7 +72,15 @@ impl Votes {
             };
             let owners = owners(&record, &claims, view.placement());
             let payer = Payer { caller: payer, holds_up_others };
-            let submission = Submission { record: &record, charge, payer, sent: dates, deployment };
+            let recent_reads = with_owners(recent_reads, view.placement());
+            let submission = Submission {
+                record: &record,
+                charge,
+                payer,
+                sent: dates,
+                deployment,
+                recent_reads,
+            };
             attempt.push(submission, (claims, &owners), sources);
             records.push(record);
         }

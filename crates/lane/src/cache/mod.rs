@@ -5,6 +5,7 @@
 //! longer, as a copy that is good enough to speculate on.
 
 mod slot;
+mod timeline;
 mod users;
 mod versions;
 
@@ -13,11 +14,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_model::{
-    AttemptId, Claim, ControllerId, Moment, ObjectId, Placement, Subject, Version,
+    AttemptId, Claim, ControllerId, Moment, ObjectId, Placement, Subject, Time, Version,
 };
 use hopwire_slots::{Slot as SlotId, Table};
 
 use self::slot::{News, Slot};
+use self::timeline::Timeline;
 use self::versions::Versions;
 use crate::lane::Ticket;
 use crate::{Ask, Grant, LaneId, Reservation, Reserve, Timing};
@@ -44,6 +46,8 @@ pub struct Cache {
     alarms_set: u64,
     copy_bytes: usize,
     commits: VecDeque<AttemptId>,
+    /// The time of the last batch that was put to the vote. Its identifier may be later.
+    voting_from: Time,
 }
 
 /// One transaction's need of one object or key. It keeps the slot, and so finds it with no search.
@@ -80,12 +84,32 @@ impl Cache {
             alarms_set: 0,
             copy_bytes,
             commits,
+            voting_from: Time(0),
         }
     }
 
     /// The version on which the next transaction would run, if there is even a copy.
     pub fn latest(&self, object: &ObjectId) -> Option<&Version> {
         Some(&self.slots.get(&Subject::Object(object.clone()))?.versions.as_ref()?.latest)
+    }
+
+    /// Keeps the past of what is pinned from `time` on, unless it is kept already.
+    pub fn keep_timeline(&mut self, object: &ObjectId, time: Time) {
+        let slot = self.slots.get_mut(&Subject::Object(object.clone()));
+        if let Some(slot) = slot.filter(|slot| !slot.is_unused()) {
+            slot.timeline.get_or_insert_with(|| Timeline::new(time).into());
+        }
+    }
+
+    /// The object at a `cut` before the open batch, as it seems at `time`. `None` if the lane came too late
+    /// to know. For what is not reserved any guess will do, since the run is repeated after the grant.
+    pub fn at(&self, object: &ObjectId, cut: Time, time: Time) -> Option<Version> {
+        let slot = self.slots.get(&Subject::Object(object.clone()));
+        let Some(Slot { held: Some(_), versions: Some(versions), timeline, .. }) = slot else {
+            return Some(self.latest(object).cloned().unwrap_or_default());
+        };
+        let last = if cut < self.voting_from { &versions.committed } else { &versions.voting };
+        timeline.as_deref().unwrap_or(&Timeline::new(time)).at(cut, last).cloned()
     }
 
     pub fn covers(&self, pin: &Pin) -> bool {
@@ -216,8 +240,9 @@ impl Cache {
         }
     }
 
-    /// The open batch, which has `pins`, is put to the vote.
-    pub fn begin_vote<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
+    /// The open batch, which has `pins`, is put to the vote with this `time`.
+    pub fn begin_vote<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>, time: Time) {
+        self.voting_from = time;
         self.update(pins.filter(|pin| pin.need.may_append()), |it| it.voting = it.latest.clone());
     }
 
@@ -235,12 +260,23 @@ impl Cache {
         pins.for_each(|pin| self.slots[pin.slot].abandoned = 0);
     }
 
-    pub fn commit<'a>(&mut self, attempt: AttemptId, pins: impl Iterator<Item = &'a Pin>) {
+    pub fn commit<'a>(
+        &mut self,
+        attempt: AttemptId,
+        time: Time,
+        pins: impl Iterator<Item = &'a Pin>,
+    ) {
         self.commits.push_front(attempt);
         self.commits.truncate(COMMITS_REMEMBERED);
-        self.update(pins.filter(|pin| pin.need.may_append()), |it| {
-            it.committed = it.voting.clone()
-        });
+        for pin in pins.filter(|pin| pin.need.may_append()) {
+            let Slot { versions: Some(it), timeline, .. } = &mut self.slots[pin.slot] else {
+                continue;
+            };
+            let replaced = std::mem::replace(&mut it.committed, it.voting.clone());
+            if let Some(timeline) = timeline.as_mut().filter(|_| replaced != it.committed) {
+                timeline.note_commit(time, replaced);
+            }
+        }
     }
 
     /// Drops every undecided change to what is pinned.

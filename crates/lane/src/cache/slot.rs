@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hopwire_model::{ControllerId, Moment, Version};
 
+use super::timeline::Timeline;
 use super::users::Users;
 use super::versions::Versions;
 use crate::Reservation;
@@ -12,6 +13,8 @@ use crate::lane::Ticket;
 pub struct Slot {
     pub owner: ControllerId,
     pub versions: Option<Versions>,
+    /// Only once a transaction has read its recent past.
+    pub timeline: Option<Box<Timeline>>,
     pub held: Option<Reservation>,
     asked: Option<Asked>,
     /// The number of the last message that gave something up. A grant made before the leader heard
@@ -54,6 +57,7 @@ impl Slot {
         Self {
             owner,
             versions: None,
+            timeline: None,
             held: None,
             asked: None,
             lowered_in: 0,
@@ -114,6 +118,7 @@ impl Slot {
         let is_due = now >= self.due;
         let is_short = std::mem::take(&mut self.is_short);
         let Some(wanted) = self.wanted().or_else(|| self.lingering(linger, now)) else {
+            self.timeline = None;
             let was_reserved = self.held.take().is_some() | self.asked.take().is_some();
             self.lowered_in = if was_reserved { number } else { self.lowered_in };
             return was_reserved.then_some(News::Release);
@@ -145,6 +150,8 @@ impl Slot {
         }
         match &mut self.versions {
             Some(versions) => {
+                // Somebody else has changed it, and the grant does not say when.
+                self.timeline.take_if(|_| version != versions.committed);
                 versions.rebase(version);
                 versions.undecided_adds().for_each(|(index, delta)| granted.spend(index, delta));
             }

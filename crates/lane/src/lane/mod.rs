@@ -1,5 +1,6 @@
 //! A lane's transactions, from their hand-over to their reply.
 
+mod appointments;
 mod large;
 mod postponed;
 mod queues;
@@ -22,12 +23,14 @@ use hopwire_model::{
 };
 use hopwire_vm::Need;
 
+use self::appointments::Appointment;
 use self::large::Large;
 use self::postponed::Postponed;
 use self::queues::Queues;
 use self::roomless::Roomless;
 pub use self::running::Runner;
 pub use self::scouting::Scout;
+use self::scouting::Scouting;
 use self::silence::Silence;
 use self::speculating::Speculation;
 pub use self::voting::Setback;
@@ -107,6 +110,7 @@ struct Member {
     pins: Vec<Pin>,
     /// Its reads at a cut, which never change.
     past: BTreeMap<Need, Version>,
+    appointment: Option<Appointment>,
     speculation: Option<Speculation>,
     /// Objects that changed under one of its runs. From then on it keeps its place on them.
     moving: HashSet<ObjectId>,
@@ -122,8 +126,9 @@ struct Member {
     is_busy: bool,
     /// The silent controller that its last run would have enlisted.
     awaits: Option<ControllerId>,
-    /// What it is fetching.
-    scouting: Option<Need>,
+    scouting: Option<Scouting>,
+    /// How long its last scout was away.
+    scout_took: Duration,
     /// It has waited for a scout before.
     has_lacked: bool,
     /// It has fetched something that did not exist.
@@ -187,7 +192,8 @@ impl Lane {
         if !self.load.admits(&request) || !self.large.admit(ticket, &request, self.keys.len()) {
             return self.reply(request.id, Reply::Returned(Return::Shed(request.cause)));
         }
-        let copies = std::mem::take(&mut request.copies);
+        let mut copies = std::mem::take(&mut request.copies);
+        copies.retain(|(need, _)| need.recent_cut(request.invocation.time).is_none());
         self.next_ticket += 1;
         self.keys.insert(key.clone(), ticket);
         let work = self.load.work(&request);
@@ -202,6 +208,8 @@ impl Lane {
             work,
             pins,
             past,
+            appointment: None,
+            scout_took: Duration::ZERO,
             speculation,
             moving: HashSet::default(),
             relied_on: Vec::new(),

@@ -1,11 +1,10 @@
 //! Running the transactions that are ready, one at a time.
 
-use std::collections::BTreeMap;
-
 use foldhash::HashSet;
-use hopwire_model::{Claim, Moment, ObjectId, Subject, Time, Version};
-use hopwire_vm::{Finished, Need, Step, World};
+use hopwire_model::{Moment, ObjectId, Subject, Time, Version};
+use hopwire_vm::{Continuation, Finished, Invocation, Need, Step, World};
 
+use super::appointments::Appointment;
 use super::postponed::Candidate;
 use super::queues::Queues;
 use super::{Lane, Member, Note, Ticket};
@@ -45,6 +44,7 @@ impl Lane {
         if let Some(ticket) = self.postponed.pop(look_up) {
             self.ready.push_front(ticket);
         }
+        self.resume_appointed(time, now);
         while self.backlog() > 0 && runner.has_time() {
             let ticket = self.ready.pop_front().expect("there is work");
             let Some(member) = self.waiting.get_mut(&ticket) else { continue };
@@ -68,26 +68,32 @@ impl Lane {
                 self.note(Note::Deferred);
                 continue;
             }
-            member.is_busy = false;
-            member.request.invocation.now =
-                self.votes.time_to_tell(member.request.invocation.time, time, now);
+            let dates = self.votes.dates(member.request.invocation.time, time, now);
+            let wanted = member.appointment.map_or(dates.soonest, |it| it.date);
+            let Some(told) = dates.for_appointment(wanted) else {
+                self.votes.defer_until(ticket, wanted);
+                continue;
+            };
+            (member.is_busy, member.request.invocation.now) = (false, told);
             let has_speculated = member.speculation.is_some() && !member.must_speculate;
             match (self.may_run(ticket), has_speculated) {
                 (false, _) => self.stop_scouting(ticket),
-                (true, true) => self.run_in_turn(ticket, runner, now),
-                (true, false) => self.run_afresh(ticket, runner, now),
+                (true, true) => self.run_in_turn(ticket, runner, time, now),
+                (true, false) => self.run_afresh(ticket, runner, time, now),
             }
         }
     }
 
     /// Runs it behind every speculation. The run counts at once if it met none, and touched only
     /// what is reserved.
-    fn run_afresh(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) {
+    fn run_afresh(&mut self, ticket: Ticket, runner: &mut impl Runner, time: Time, now: Moment) {
         self.return_to_place(ticket);
-        let (step, sought_by_time) = self.run_guessing(ticket, runner, now);
+        let (step, sought_by_time) = self.run_guessing(ticket, runner, time, now);
         let finished = match step {
             Step::Finished(finished) => finished,
             Step::Suspended { need, continuation } => {
+                let (need, continuation) =
+                    self.appoint(ticket, (need, continuation), runner, time, now);
                 return self.scout(ticket, need, continuation, now);
             }
             // It stays waiting until it is shed.
@@ -97,7 +103,7 @@ impl Lane {
         if let Some(controller) = self.silent_participant(&finished) {
             return self.await_controller(ticket, controller);
         }
-        self.reserve_for_run(ticket, &finished, &sought_by_time, now);
+        self.reserve_for_run(ticket, &finished, &sought_by_time, time, now);
         let meets_a_queue =
             finished.claims.iter().any(|claim| self.queues.has_queue(&claim.object));
         if meets_a_queue || self.waiting[&ticket].lacking(&self.cache).is_some() {
@@ -107,18 +113,57 @@ impl Lane {
         }
     }
 
+    /// For a run that must scout. If its cut may have been made from `now()`, the transaction gets an
+    /// appointment. Returns the run that was told that time.
+    fn appoint(
+        &mut self,
+        ticket: Ticket,
+        (need, run): (Need, Continuation),
+        runner: &mut impl Runner,
+        time: Time,
+        now: Moment,
+    ) -> (Need, Continuation) {
+        let member = self.waiting.get_mut(&ticket).expect("it is waiting");
+        let Invocation { time: requested, now: told, .. } = member.request.invocation;
+        if need.at.is_none() || !run.called_now() {
+            return (need, run);
+        }
+        if need.recent_cut(requested).is_some() {
+            self.cache.keep_timeline(&need.object, time);
+        }
+        member.has_run = true;
+        let Appointment { date, missed } =
+            *member.appointment.get_or_insert(Appointment { date: told, missed: 0 });
+        if date.millisecond() == told.millisecond() {
+            return (need, run);
+        }
+        let (mut later, back) = (member.request.clone(), time + member.scout_took * 3 / 2);
+        later.invocation.now =
+            self.votes.appoint(self.votes.dates(requested, time, now), back, missed);
+        let view = &mut View::new(&self.cache, Some(&self.queues), member, time);
+        let (date, scout) = match runner.run(&later, view) {
+            Step::Suspended { need: moved, continuation } if moved != need => {
+                (later.invocation.now, (moved, continuation))
+            }
+            _ => (told, (need, run)),
+        };
+        member.request.invocation.now = date;
+        member.appointment = Some(Appointment { date, missed: missed.saturating_add(1) });
+        scout
+    }
+
     /// It is first in all its queues, and has all the grants that its speculation asked for.
-    fn run_in_turn(&mut self, ticket: Ticket, runner: &mut impl Runner, now: Moment) {
+    fn run_in_turn(&mut self, ticket: Ticket, runner: &mut impl Runner, time: Time, now: Moment) {
         let speculated = self.take_speculation_if_true(ticket);
         if let Some(finished) = speculated.filter(|run| self.silent_participant(run).is_none()) {
             return self.join_batch(ticket, finished, now);
         }
         let member = &self.waiting[&ticket];
-        let view = &mut View::new(&self.cache, None, &member.past);
+        let view = &mut View::new(&self.cache, None, member, time);
         if let Step::Finished(finished) = runner.run(&member.request, view)
             && self.silent_participant(&finished).is_none()
         {
-            self.reserve_for_run(ticket, &finished, &[], now);
+            self.reserve_for_run(ticket, &finished, &[], time, now);
             if self.waiting[&ticket].lacking(&self.cache).is_none() {
                 return self.join_batch(ticket, finished, now);
             }
@@ -134,11 +179,12 @@ impl Lane {
         &mut self,
         ticket: Ticket,
         runner: &mut impl Runner,
+        time: Time,
         now: Moment,
     ) -> (Step, Vec<ObjectId>) {
         let member = &self.waiting[&ticket];
         let is_sought = |need: &Need| self.scouts.contains_key(need);
-        let mut view = View::new(&self.cache, Some(&self.queues), &member.past);
+        let mut view = View::new(&self.cache, Some(&self.queues), member, time);
         view.may_guess = Some(&is_sought);
         let step = runner.run(&member.request, &mut view);
         let guessed = std::mem::take(&mut view.guessed);
@@ -172,11 +218,13 @@ impl Lane {
         ticket: Ticket,
         run: &Finished,
         sought_by_time: &[ObjectId],
+        time: Time,
         now: Moment,
     ) {
-        let need = |claim: &Claim| (Subject::Object(claim.object.clone()), Reservation::of(claim));
+        let requested = self.waiting[&ticket].request.invocation.time;
         let key = (self.waiting[&ticket].key.clone(), Reservation::Exclusive);
-        self.need(ticket, run.claims.iter().map(need).chain([key]), now);
+        self.need(ticket, Reservation::all_for(run, requested).chain([key]), now);
+        run.recent_reads(requested).for_each(|read| self.cache.keep_timeline(&read.object, time));
         // An id made from the time is another in every run, so its grant would always come too late.
         if run.called_now {
             let waived: HashSet<_> = run.tried_to_create().chain(sought_by_time).collect();
@@ -193,26 +241,26 @@ struct View<'a> {
     cache: &'a Cache,
     /// If it runs behind the speculations.
     queues: Option<&'a Queues>,
-    past: &'a BTreeMap<Need, Version>,
+    member: &'a Member,
+    /// The cluster's.
+    time: Time,
     /// Says what is being fetched, and so is known to be worth fetching.
     may_guess: Option<&'a dyn Fn(&Need) -> bool>,
     guessed: Vec<ObjectId>,
 }
 
 impl<'a> View<'a> {
-    fn new(
-        cache: &'a Cache,
-        queues: Option<&'a Queues>,
-        past: &'a BTreeMap<Need, Version>,
-    ) -> Self {
-        Self { cache, queues, past, may_guess: None, guessed: Vec::new() }
+    fn new(cache: &'a Cache, queues: Option<&'a Queues>, member: &'a Member, time: Time) -> Self {
+        Self { cache, queues, member, time, may_guess: None, guessed: Vec::new() }
     }
 }
 
 impl World for View<'_> {
     fn read(&mut self, need: &Need) -> Option<Version> {
         if need.at.is_some() {
-            return self.past.get(need).cloned();
+            let recent = need.recent_cut(self.member.request.invocation.time);
+            let fetched = self.member.past.get(need).cloned();
+            return fetched.or_else(|| self.cache.at(&need.object, recent?, self.time));
         }
         let expected = self.queues.and_then(|queues| queues.expected(&need.object));
         if let Some(known) = expected.or_else(|| self.cache.latest(&need.object)) {

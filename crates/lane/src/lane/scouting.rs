@@ -19,6 +19,14 @@ pub struct Scout {
     pub at_hand: BTreeSet<Need>,
 }
 
+/// A scout that is away.
+pub struct Scouting {
+    sought: Need,
+    since: Moment,
+    /// How many reads the lane had given it.
+    given: usize,
+}
+
 impl Lane {
     /// What a scout read, or else the controller that it could not reach, if that was why.
     pub fn handle_copies(
@@ -27,7 +35,8 @@ impl Lane {
         copies: Result<Vec<(Need, Version)>, Option<ControllerId>>,
         now: Moment,
     ) {
-        let Some(sought) = self.waiting.get_mut(&ticket).and_then(|member| member.scouting.take())
+        let Some(Scouting { sought, since, given }) =
+            self.waiting.get_mut(&ticket).and_then(|member| member.scouting.take())
         else {
             return;
         };
@@ -37,7 +46,11 @@ impl Lane {
                 let is_absent =
                     |(need, copy): &(Need, Version)| *need == sought && copy.state.is_none();
                 self.member(ticket).scouted_in_vain |= copies.iter().any(is_absent);
-                self.take_copies(ticket, copies, now);
+                self.member(ticket).scout_took = now.since(since);
+                // What the lane gave it at a cut may have been a guess.
+                let news = copies.into_iter().enumerate();
+                let news = news.filter(|(place, (need, _))| *place >= given || need.at.is_none());
+                self.take_copies(ticket, news.map(|(_, copy)| copy).collect(), now);
                 self.ready.push_front(ticket);
             }
             Err(Some(controller)) => self.send_back(ticket, Return::Unreachable(controller)),
@@ -82,7 +95,8 @@ impl Lane {
             let behind = std::mem::take(&mut member.behind);
             return self.member(leader).behind.extend([ticket].into_iter().chain(behind));
         }
-        member.scouting = Some(need.clone());
+        let given = continuation.reads().count();
+        member.scouting = Some(Scouting { sought: need.clone(), since: now, given });
         let invocation = member.request.invocation.clone();
         let cached = member.objects().filter(|object| self.cache.latest(object).is_some());
         let latest = cached.map(|object| Need { object: object.clone(), at: None });
@@ -102,7 +116,7 @@ impl Lane {
     pub(super) fn stop_scouting(&mut self, ticket: Ticket) {
         let member = self.member(ticket);
         let mut behind = std::mem::take(&mut member.behind);
-        if let Some(sought) = member.scouting.take() {
+        if let Some(Scouting { sought, .. }) = member.scouting.take() {
             self.scouts.remove(&sought);
         }
         while let Some(first) = behind.pop_front() {

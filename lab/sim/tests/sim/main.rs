@@ -53,6 +53,7 @@ mod packed;
 mod provisional;
 mod quotas;
 mod reads;
+mod recent_reads;
 mod refused_posts;
 mod replaced_versions;
 mod restarts;

@@ -1,0 +1,105 @@
+//! Validating a read at a cut that may not have closed yet, such as that of `db.at(now())`.
+//!
+//! A Yes says that the log gives the object that version at that cut, and that this will stay so. Above
+//! the closed timestamp it therefore bars appends that could fall at or below the cut. Its own commit
+//! closes the cut, since its identifier is later. To close it at the vote would make every other
+//! transaction on the controller miss its `now()`.
+
+use std::collections::BTreeSet;
+
+use hopwire_model::{Archive, HistoryId, RecentRead, StoreError, StoreResult, Time, Version};
+use hopwire_protocol::Prepare;
+
+use super::LockManager;
+use super::table::RowId;
+use crate::state::Committed;
+
+/// The pending votes that have read one object at a cut that was not closed.
+#[derive(Default)]
+pub struct RecentReaders {
+    pub count: u32,
+    /// No cut of theirs is later.
+    through: Time,
+}
+
+impl RecentReaders {
+    pub fn bar_append_at(&self, proposal: Time) -> bool {
+        self.count > 0 && proposal <= self.through
+    }
+}
+
+impl LockManager {
+    pub(super) fn admits_recent_read(
+        &self,
+        read: &RecentRead,
+        prepare: &Prepare,
+        committed: &mut Committed<impl Archive>,
+    ) -> StoreResult<bool> {
+        let is_dated_above = prepare.now_ms.is_some_and(|now| read.at.millisecond() < now);
+        let would_bar_a_lane = read.at > self.closed_timestamp
+            && self.reservations.is_for_appends_of_another(&read.object, prepare.lane());
+        Ok(is_dated_above
+            && !would_bar_a_lane
+            && self.version_at_cut_of(read, committed)?.is_some_and(|it| read.is_true_of(&it)))
+    }
+
+    /// As the whole log has it. `None` if that cannot be told without waiting.
+    fn version_at_cut_of(
+        &self,
+        RecentRead { object, at, .. }: &RecentRead,
+        committed: &mut Committed<impl Archive>,
+    ) -> StoreResult<Option<Version>> {
+        if let Some(row) = self.table.find(object).map(|id| &self.table[id]) {
+            if row.has_undecided_append() {
+                return Ok(None);
+            } else if row.commits.unapplied > 0 && row.commits.unapplied_from <= *at {
+                // Whatever committed before one of these had its Yes is earlier than that one.
+                let is_latest = row.commits.through.max(self.inherited_through) <= *at;
+                return is_latest.then(|| self.table.latest(object, committed)).transpose();
+            }
+        }
+        if committed.state.appends().has_backlog(object) {
+            return Ok(None);
+        }
+        match committed.archive.living_at(object, HistoryId::cut_at(*at)) {
+            Ok(entry) => Ok(Some(entry.map(|entry| entry.version).unwrap_or_default())),
+            Err(StoreError::Pending | StoreError::Unavailable(_) | StoreError::Damaged(_)) => {
+                Ok(None)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// For a Yes. Returns the rows that it has pinned, in order.
+    pub(super) fn hold_recent_reads(&mut self, prepare: &Prepare) -> Box<[RowId]> {
+        let mut rows = BTreeSet::new();
+        let reads = prepare.parts.iter().flat_map(|part| &part.recent_reads);
+        for read in reads.filter(|read| read.at > self.closed_timestamp) {
+            let id = self.table.pin(&read.object);
+            let readers = &mut self.table[id].recent_readers;
+            readers.through =
+                if readers.count == 0 { read.at } else { read.at.max(readers.through) };
+            if rows.insert(id) { readers.count += 1 } else { self.table.unpin(id) }
+        }
+        rows.into_iter().collect()
+    }
+
+    pub(super) fn release_recent_reads(&mut self, rows: &[RowId]) {
+        for &id in rows {
+            self.table[id].recent_readers.count -= 1;
+            self.reservations.stir_object(self.table.object(id));
+            self.table.unpin(id);
+        }
+    }
+
+    /// The log does not say what an inherited vote read at which cut. So a new leader closes every cut
+    /// that it may have read at.
+    pub(super) fn close_inherited_cuts(&mut self) {
+        let dated = self.pending.values().filter(|held| held.vote.is_dated);
+        let latest_now = dated.map(|held| held.vote.proposal.millisecond()).max();
+        let latest_cut = latest_now.map(|it| Time(Time::from_millisecond(it).0.saturating_sub(1)));
+        if let Some(cut) = latest_cut.filter(|&cut| cut > self.closed_timestamp) {
+            self.log_closing(cut);
+        }
+    }
+}
