@@ -14,9 +14,7 @@ A replica with a gap doubles its patience with each transfer, up to 64 s, and te
 **What failed.** Doubling the patience alone took the time of 283 pieces to bring 201, at 1.5 s each: every transfer that was given up left a window of them on the link.
 So a replica with a gap now asks for one piece first.
 
-**A fault test changed.** The new timing took seed 25769803824 of `nor_is_anything_lost_if_silent_voters_are_demoted` another way, and it failed. A late resend was the first guess,
-and wrong: no transfer was under way. One voter was silent and another had just died, and the leader logged the demotion of the first. `rest_without` excuses two replicas of
-which one has lost its vote, but looked only at the configuration in force. It now also excuses a demotion that is in both logs, and has yet to commit.
+**A fault test failed.** The new timing took one seed of the storms another way. A late resend was the first guess, and wrong: it had found [an older bug](bug-demotion-beside-a-fresh-death.md).
 
 **Cost.** If all that is in flight is lost again and again, while the peer answers heartbeats, a resend can take a quarter of the transfer's patience (7.5 s at first), and not 0.5 s.
 A replica with a gap takes one more round trip. No message changes.

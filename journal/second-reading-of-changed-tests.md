@@ -7,7 +7,6 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 | `25041702` | Five simulated tests, [named here](bug-old-directory-goes-unnoticed.md) | That a change is acknowledged while no node outside the directory hears. That is the price of the fix |
 | `c5f394f4` | `admission::retire` | That a drain is accepted at the first try |
 | `f63eaa25` | The model of admission | Runs that it now excludes, such as a copy that missed a move |
-| `17ed106a` | `rest_without`, in the storms of a group | That the group rests when a demotion is in both logs. Nor does it check that the demotion commits |
 | `8c004174` | Three cases of the archive, now crates' tests | The controller's call of `read_for`, and `scan::list` |
 | `f535114c` | `full_disk.rs` | Writes that wait once a cushion has run out, and restarts that overlap |
 | `862990d0` | The case of many cold objects, now simulated | 10,000 objects on real processes, and not 500 |

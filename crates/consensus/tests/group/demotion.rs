@@ -212,3 +212,20 @@ fn a_dead_voter_is_replaced_whether_or_not_it_has_been_demoted_yet() {
         }
     }
 }
+
+/// The leader has heard the dead one within an election's timeout, and the silent one is back soon after.
+#[test]
+fn nobody_is_demoted_in_favour_of_a_voter_that_has_just_died() {
+    for died_at_ms in [4600, 4700, 4800] {
+        let mut world = settled();
+        world.isolate(2);
+        world.run(died_at_ms);
+        world.isolate(1);
+        world.run(5300 - died_at_ms);
+        world.crash(1);
+        world.open_links();
+        world.run(3000);
+        assert!(!world.needs(&[1], 0), "it needs the one that died at {died_at_ms} ms");
+        assert_commits_within(&mut world, 1000);
+    }
+}

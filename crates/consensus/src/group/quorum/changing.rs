@@ -1,5 +1,6 @@
 //! Changes of voters: putting a configuration in force, and a leader's steps to the next.
 
+use bytes::Bytes;
 use hopwire_model::ReplicaSet;
 
 use crate::change::{Change, Roster};
@@ -43,7 +44,8 @@ impl Group {
 
     /// Takes the next step, if one is due and the last has committed.
     pub(in crate::group) fn advance_change(&mut self) {
-        let Some(leadership) = &self.leadership else { return };
+        let Some(leadership) = &mut self.leadership else { return };
+        let probe = leadership.removal_probe.take();
         let may_propose = (leadership.is_serving() || self.is_suspended)
             && !self.is_handing_over()
             && self.raft.commit_to_current_term()
@@ -57,8 +59,12 @@ impl Group {
             return;
         };
         if let Stage::Joint(previous) = next.stage {
+            let is_removal = next.voters.len() < previous.len();
+            if is_removal && !self.has_answered_probe(probe, &next) {
+                return;
+            }
             let is_move = next.members != self.configuration().members;
-            let counter = match next.voters.len() < previous.len() {
+            let counter = match is_removal {
                 _ if is_move => &mut self.counters.moves_begun,
                 true => &mut self.counters.demotions_begun,
                 false => &mut self.counters.promotions_begun,
@@ -66,6 +72,17 @@ impl Group {
             *counter += 1;
         }
         self.append_roster(Roster::Voters(next));
+    }
+
+    /// Whether a quorum of the `next` voters has synced an entry that was made after the change fell due.
+    /// One that was merely heard lately may have died since, and the voter that goes could not stand in for it.
+    fn has_answered_probe(&mut self, probe: Option<u64>, next: &Configuration) -> bool {
+        let index = probe.unwrap_or_else(|| {
+            self.append_command(Bytes::new());
+            self.last().index
+        });
+        self.leadership.iter_mut().for_each(|it| it.removal_probe = Some(index));
+        next.is_quorum_without(self.gone(), |it| self.matched(it) >= index)
     }
 
     pub(in crate::group) fn next_configuration(&self) -> Option<Configuration> {
