@@ -73,9 +73,6 @@ rebuild, as in the released tree. Throughput on real machines has not been measu
 - A laggard went on showing that it was below the landmark while the directory was what had stopped.
 
 ## What is left
-- **A hole beside an empty disk can stop a full group** until the empty one's real disk is back, if the hole is before entries that never committed and all have restarted. The
-  empty one cannot be sure that it never had them. Excusing it [would lose a commit](join-seeds.md#a-loss-that-was-none) if the third disk were old. The landmark cannot tell the two apart, since a full group commits beyond it.
-  `a_controller_restarts_with_an_empty_disk_beside_a_hole_in_entries_that_never_committed` is expected to fail.
 - A directory of three has no defence of its own against two forgetful disks, if either is old and not empty. Only [what the nodes remember](join-directory.md) notices them.
 - A quorum of the directory's disks that are empty follow a leader that they had deposed, if it was paused with its clock. The model shows it. Only the nodes notice that, too.
 - Work in a split's upper half waits 1.08 s on 30 ms links. The rebuild took under a second, and the limit in `splits::service` was raised. The child takes 330 ms to serve: 150 for

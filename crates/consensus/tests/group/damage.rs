@@ -3,7 +3,7 @@
 use hopwire_consensus::{Tuning, founding_log};
 use hopwire_model::{LogWrite, SavedLog};
 
-use crate::world::{Disk, FOUNDERS, World, founding_aim};
+use crate::world::{Disk, FOUNDERS, NODES, World, founding_aim};
 
 /// The log of `node`, were the writes that are `lost` unreadable.
 fn log_without(world: &mut World, node: u8, is_lost: impl Fn(&LogWrite) -> bool) -> SavedLog {
@@ -361,9 +361,8 @@ fn a_laggard_that_has_missed_a_thousand_elections_catches_up_past_a_lost_entry()
     assert!(takes_a_hole(with_a_gap, true), "it waits");
 }
 
-/// Open: see journal/join-groups.md. Two disks still have every commit.
+/// Two disks still have every commit.
 #[test]
-#[should_panic(expected = "it has stopped")]
 fn a_controller_restarts_with_an_empty_disk_beside_a_hole_in_entries_that_never_committed() {
     let restarts = |is_emptied: bool| {
         let mut world = World::controller(1);
@@ -386,4 +385,67 @@ fn a_controller_restarts_with_an_empty_disk_beside_a_hole_in_entries_that_never_
     };
     assert!(restarts(false), "the hole alone is too much");
     assert!(restarts(true), "it has stopped");
+}
+
+/// Its leader logs three entries that reach nobody, and loses the first. All restart, and 1 on an empty disk.
+fn assert_heals_beside_an_empty_disk(mut world: World) {
+    world.commit(2);
+    let first = world.status(0).last.index + 1;
+    world.isolate(0);
+    for _ in 0..3 {
+        world.propose(0);
+        world.run(20);
+    }
+    world.hosts().into_iter().for_each(|node| world.crash(node));
+    world.machine(0).disk = world.disk(0).with_hole(first..first + 1);
+    world.machine(1).disk = Disk::default();
+    world.open_links();
+    world.hosts().into_iter().for_each(|node| world.start(node));
+    assert!(world.status(0).gap.is_some());
+    world.run_until(30_000, |world| world.applied(1) == 2).expect("it has stopped");
+}
+
+#[test]
+fn so_does_one_whose_third_replica_was_away() {
+    let mut world = World::controller(1);
+    world.crash(2);
+    assert_heals_beside_an_empty_disk(world);
+}
+
+/// The three that committed are the one with the hole, the empty one and one more.
+#[test]
+fn so_does_a_directory_of_five_that_has_three_voters() {
+    let mut world = World::founded_on(&NODES[..5], 1);
+    NODES.into_iter().for_each(|node| world.start(node));
+    world.run(1000);
+    [3, 4].into_iter().for_each(|node| world.crash(node));
+    world.run(30_000);
+    assert_heals_beside_an_empty_disk(world);
+}
+
+/// The third disk ends below the landmark, so it is known to be old.
+#[test]
+fn a_hole_before_commits_is_kept_beside_an_empty_disk_and_an_old_one() {
+    let mut world = World::controller(1);
+    let old = world.disk(2);
+    world.commit(1);
+    world.run(1000);
+    let first = world.status(0).last.index + 1;
+    world.isolate(0);
+    for _ in 0..3 {
+        world.propose(0);
+        world.run(20);
+    }
+    let holed = world.disk(0).with_hole(first..first + 1);
+    world.stop_directory();
+    world.open_links();
+    world.run_until(1000, |world| world.applied(0) == 4).unwrap();
+    FOUNDERS.into_iter().for_each(|node| world.crash(node));
+    world.run(1000);
+    world.grantor().cut_off.clear();
+    for (node, disk) in FOUNDERS.into_iter().zip([holed, Disk::default(), old]) {
+        world.restart_with(node, disk);
+    }
+    world.run(30_000);
+    assert!(world.status(0).gap.is_some_and(|gap| gap.is_stuck) && world.leader().is_none());
 }

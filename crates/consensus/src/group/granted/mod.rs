@@ -25,7 +25,7 @@ use super::scheme::Rules;
 use super::{Group, Peers};
 use crate::change::Change;
 use crate::summary::Summary;
-use crate::{Aim, GroupReply, GroupRequest};
+use crate::{Aim, GroupReply, GroupRequest, Landmark};
 
 /// How many members must have synced an entry under a short members entry.
 const COPIES_WHEN_SHORT: usize = 2;
@@ -113,6 +113,15 @@ impl Granted {
         let GroupReply { record, hosts } = self.reply.as_ref()?;
         let members = record.landmark.members.replicas.without(&hosts.revoked).without(&[me]);
         Some((members.into_iter().collect(), record.landmark.position))
+    }
+
+    /// Beyond a short landmark nothing commits, and beyond a full one only what every member has.
+    pub fn have_every_commit(&self, intact_to: impl Fn(ReplicaId) -> Option<LogPosition>) -> bool {
+        self.reply.as_ref().is_some_and(|reply| {
+            let Landmark { position, members } = &reply.record.landmark;
+            !members.is_full()
+                || members.replicas.iter().any(|&it| intact_to(it) >= Some(*position))
+        })
     }
 }
 
