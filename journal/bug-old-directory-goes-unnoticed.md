@@ -39,18 +39,28 @@ On processes, `returning::after_a_freeze…` now counts its 10 s from when the r
 The other four now demand that the change is *in force* within the same time: `the_directory_obeys_commands_while_no_controller_runs`, `so_do_five_that_obeyed_while_no_controller_ran`,
 `the_directory_does_not_forget_a_command_of_its_last_moment` and `a_directory_whose_logs_have_lost_its_last_command…`.
 
+## An outsider with a full disk
+A tester of that fix filled the disk of the only outsider of six nodes. It could not save the landmark, was excused after 1 s as a dead one is, and the revocation was then lost unnoticed.
+
+Each save made a new file. Now a node makes the file when it starts, with two copies a page apart, and overwrites them in turn (`server/src/data_dir/landmark.rs`). Where even that needs room,
+it draws on [the cushion](bug-reads-stop-on-full-disks.md). Damage to one copy no longer erases the landmark either. A save takes two syncs, as before, and a start takes two more.
+
+`replicas/full_outsider_misses_a_revocation` was expected to fail, and passes. Excusing only an outsider that seems dead was passed over, since one hung disk would then stop every new token and deployment.
+
 ## What is left
-In each pair of runs, every disk that can be heard ends up the same. So no rule can stop the first and serve the second, and the second is promised.
+In each pair of runs, the nodes that are up at the last start have the same disks, bit for bit, and hear only each other. So whatever they do in one they do in the other. The second is a power cut beside
+at most one dead machine, and is promised to heal. That leaves only the moment of the revocation, when at most one machine is down, and an answer is promised too.
 
 | Loses a revocation | Its harmless twin |
 |---|---|
-| Six nodes. The sixth dies, a token is revoked, and the other five disks go back to the moment of that death | All six lose power at that moment |
+| Six nodes. The sixth dies, or its disk hangs. A token is revoked, all stop, the other five disks go back to the moment of that fault, and all start | All six lose power at that moment |
 | The sixth is away when the five disks are copied. It returns, a token is revoked, and it is away again when the copies are put back | It has been dead throughout, and the others lose power |
 | Seven nodes. One outsider is away at the copy and at the start, and the other from the copy until the start | The first has been dead throughout, and the others lose power |
 | Five nodes' disks are copied, three more nodes join, and a token is revoked. The copies are put back, and start before the three | Nobody joined, and the five lose power |
 
-A tester showed the last as `replicas/grown_cluster_forgets_a_revocation`, and the first with a sixth node that is up but has a full disk, as `replicas/full_outsider_misses_a_revocation`. Both cases are expected to fail.
-Excusing only an outsider that seems dead would close the second case, and is untried. One full or hung disk would then stop every new token and deployment, which a dead machine does not.
+A tester showed the last as `replicas/grown_cluster_forgets_a_revocation`, which is expected to fail. No wait before the answer helps there: all eight nodes had saved the landmark. The directory stops as soon as it hears
+one of the three, and serves again once its real disks are back. A second copy of the landmark beside `cluster.toml` would tell the runs apart only if that folder did not go back too.
+It was not built: a machine's snapshot takes both, and under the Debian package a node cannot write there.
 
 A region that has half of the outsiders or more can play the part of that one machine. Refusing every revocation while one machine is down would close the first and the third.
 `two_old_disks_of_three_nodes_lose_no_command_in_silence` is the smallest case of the kind, and is expected to fail. The model pins the limits for one outsider and for two.

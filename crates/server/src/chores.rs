@@ -67,7 +67,9 @@ pub fn keep_disk(
             }
         }
         let unsaved = host.unsaved_landmark.lock().take();
-        if let Some(saved) = unsaved.filter(|&landmark| directory.cache_landmark(landmark)) {
+        if let Some(saved) = unsaved
+            && directory.cache_landmark(saved, &storage.options().room)
+        {
             host.node.handle_remembered(saved, clock::now());
             host.pool.announce(clock::now());
         }

@@ -25,6 +25,7 @@
 //! The log's files and the manifests name their owner too, so lost stamps cost nothing.
 
 mod anchor;
+mod landmark;
 mod left;
 mod offline;
 mod origin;
@@ -65,7 +66,6 @@ use crate::{NodeError, frame};
 
 const CATALOG: &str = "catalog";
 const ADDRESSES: &str = "addresses";
-const LANDMARK: &str = "landmark";
 const CERTIFICATE: &str = "certificate";
 const GONE: &str = "gone";
 const RETIRED: &str = "retired";
@@ -246,12 +246,13 @@ impl DataDir {
     }
 
     pub fn cached_landmark(&self) -> Option<Landmark> {
-        frame::decode(&fs::read(self.path.join(LANDMARK)).ok()?).ok()
+        landmark::read(&self.path)
     }
 
     /// Returns whether it is durable.
-    pub fn cache_landmark(&self, landmark: Landmark) -> bool {
-        self.cache(LANDMARK, &landmark)
+    pub fn cache_landmark(&self, landmark: Landmark, room: &Room) -> bool {
+        let saved = self.anchored(|| landmark::save(&self.path, landmark, room));
+        saved.inspect_err(|error| warn!(%error, "cannot save the directory's landmark")).is_ok()
     }
 
     /// Those of the names given with `--gone` that the last start was not given too. A flag that is left
@@ -315,8 +316,13 @@ impl DataDir {
     }
 
     fn save(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        self.anchored(|| write_privately(&self.path.join(name), &frame::encode_file(value)?))
+    }
+
+    /// Fails if the directory has been moved.
+    fn anchored(&self, write: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         self.anchor.check()?;
-        write_privately(&self.path.join(name), &frame::encode_file(value)?)?;
+        write()?;
         self.anchor.check()
     }
 

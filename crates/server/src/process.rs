@@ -195,6 +195,8 @@ impl Running {
         let gone = directory.newly_gone(&options.gone, !logs.is_empty());
         let gone = gone.into_iter().map(other).collect::<Result<_, _>>()?;
         let remembered = directory.cached_landmark().unwrap_or_default();
+        // So that the file is there before the disk can fill.
+        directory.cache_landmark(remembered, &room);
         let settings =
             Settings { remembered, log_memory_bytes, timing, limits, balancing, gone, ..usual };
         let storage = open_storage(options, memory_bytes - log_memory_bytes, &directory, room)?;

@@ -41,6 +41,10 @@ pub fn is_lack_of_room(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
+fn is_refused<T>(result: &io::Result<T>) -> bool {
+    result.as_ref().is_err_and(is_lack_of_room)
+}
+
 impl Room {
     /// A write that finds no room calls `pause`, and tries again unless that returns false.
     pub fn awaited_by(pause: impl Fn() -> bool + Send + Sync + 'static) -> Self {
@@ -101,16 +105,22 @@ impl Room {
         file.size().is_ok_and(|size| size > 0 && file.truncate(size.saturating_sub(bytes)).is_ok())
     }
 
-    /// Does `write` until there is room for it. It must be harmless to repeat after any part of it, and
-    /// must not sync.
-    pub fn wait_for<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    /// Does `write` until it fits or the cushion is gone, and never waits. It must be harmless to repeat
+    /// after any part of it.
+    pub fn with_cushion<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         let mut result = write();
-        let is_refused = |result: &io::Result<T>| result.as_ref().is_err_and(is_lack_of_room);
         // A little at first, since whatever filled the disk may take what is left over.
         let mut drawn = PAGE_BYTES;
         while is_refused(&result) && self.draw_on_cushion(drawn) {
             (result, drawn) = (write(), drawn.saturating_mul(2));
         }
+        result
+    }
+
+    /// Does `write` until there is room for it. It must be harmless to repeat after any part of it, and
+    /// must not sync.
+    pub fn wait_for<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let mut result = self.with_cushion(&mut write);
         let Some(pause) = self.0.pause.as_ref().filter(|_| is_refused(&result)) else {
             return result;
         };

@@ -11,7 +11,7 @@ use hopwire_storage::{Bucket, Owner};
 
 use super::set_aside::SET_ASIDE;
 use super::stamps::Stamp;
-use super::{CATALOG, DATA, DataDir, LANDMARK, LOG, group_of, origin, protocol};
+use super::{CATALOG, DATA, DataDir, LOG, group_of, landmark, origin, protocol};
 use crate::archive::ObjectArchive;
 use crate::config::{ClusterConfig, ClusterId};
 use crate::{NodeError, frame};
@@ -75,7 +75,7 @@ impl StoppedDir {
     }
 
     pub fn landmark(&self) -> Option<Landmark> {
-        frame::decode(&fs::read(self.path.join(LANDMARK)).ok()?).ok()
+        landmark::read(&self.path)
     }
 
     /// Those that it ran, and then those that it has set aside.
