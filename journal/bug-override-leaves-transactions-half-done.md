@@ -2,6 +2,9 @@
 
 **Status.** Closed. `--accept-loss-of-commits` gave way to [a restore](backups.md#what-was-retired), and the override to `--gone`, which trusts no disk: see [granted terms](join-groups.md).
 
+A tester suspected that a controller which had lost a vote through the override would call it `Unopposed`, and so let a seal elsewhere commit a half. Neither the override nor that answer exists now.
+`so_are_two_beside_a_third_that_is_declared_gone`, in the simulator, plays the same scene with `--gone`, at ten moments of a commit. Each time the group stops, or both halves agree.
+
 **Until then.** Partly fixed. The override is now safe but for [what the directory forgets while no other node remembers it](bug-old-disk-beside-an-empty-one.md),
 and a last moment that both of the disks that are present have lost.
 `--accept-loss-of-commits` still leaves the other controllers' halves.

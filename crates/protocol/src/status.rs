@@ -66,8 +66,7 @@ pub struct ReplicaStatus {
     pub group: GroupId,
     pub leader: Option<NodeId>,
     pub consensus: hopwire_consensus::Status,
-    /// The directory's replica elects nobody until enough of these nodes have said how far
-    /// the directory had come.
+    /// It elects nobody until enough of these nodes have said how far its group had come.
     pub awaited_nodes: Vec<NodeId>,
     pub disk: Health,
     pub archive: ArchiveStatus,

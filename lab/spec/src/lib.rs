@@ -30,6 +30,7 @@ pub mod outsiders;
 pub mod quorum;
 pub mod receipt;
 pub mod rejoin;
+pub mod roll_call;
 pub mod seats;
 pub mod splits;
 pub mod testimony;
