@@ -13,7 +13,6 @@
 1. Each report names the last entry that its replica had applied, and each node keeps the highest (`task/src/reported.rs`).
 2. A seal or an outcome carries the other participants' positions. The leader logs those ahead of it (`controller/src/witness.rs`). So no half is on any disk without word of the other halves.
 3. If every replica of a full group has restarted, each asks every node before it claims a term (`node/src/roll_call.rs`). A node answers from memory and from its logs, applied or not.
-   It waits without limit for all but one replica of each other controller, since the other half is on two disks. Only a lost region is excused.
 4. No log below an answer is elected (`consensus/src/group/granted/witnesses.rs`). `hopwire status` then says that the group wants a disk with all its commits, and names the restore. One real disk heals it.
 
 | Passed over | Because |
@@ -21,17 +20,14 @@
 | Every commit waits for the directory | It closes both cases below. It was tried, and failed 40 tests of 385: all work then stops with the directory's disks |
 | Positions in every poll | That traffic grows as nodes times controllers |
 | Comparing the outcomes that each participant remembers | It needs no new field, but only a leader knows those. A term that is opened on the old log shuts the real disks out |
-| Waiting only for the nodes that seem alive | Built first, so that a lost controller stopped no other. If the other participant's machines were merely slow to boot, reads missed the half until they were up |
+| Waiting without limit for two replicas of every other controller | Built, in the commit "Have a controller that restarts whole hear two replicas of every other", and undone. It closes the second case below, but two machines that stay dead after a power cut can then stop every controller. It fails the release's `the_directory_restarts_without_a_controller_that_is_gone` |
 
-**Test.** In `sim/forgetting/controller.rs`: `three_disks_that_forget_their_half_of_a_transaction_are_noticed_by_the_other_participant` and the six after it.
-`a_group_that_has_restarted_whole_waits_for_two_replicas_of_its_only_witness` has the scene that was expected to fail under the first rule. `lab/spec/src/roll_call.rs` has a counterexample without each of its four rules.
+**Test.** In `sim/forgetting/controller.rs`: `three_disks_that_forget_their_half_of_a_transaction_are_noticed_by_the_other_participant` and those after it.
+`lab/spec/src/roll_call.rs` has a counterexample without each of its four rules.
 
 ## What it costs
 A position in each report, one for each other participant in a seal or an outcome, and one more command in most log entries. Each takes a short lock, and each list an allocation. No speed was measured.
 A checkpoint has one more table. A group whose replicas have all restarted takes a round trip longer to elect. It waits for a dead node until that is suspected, and 10 s for one that cannot open its replicas.
-
-**If two replicas of another controller are down, in different regions, it waits until one is back, revoked or replaced.** So two machines that stay dead after a power cut of all, and share a controller, stop every controller and not just their own.
-`hopwire status` names them. That is the twin of a run in which those two alone have the other half, so it cannot be served. A controller of which one replica has kept running waits for nobody.
 
 ## What is left
 In each pair of runs, the nodes that are up have the same disks and hear only each other, and the second run is promised to heal.
@@ -44,12 +40,11 @@ In each pair of runs, the nodes that are up have the same disks and hear only ea
 Only a wait for a fourth disk before each answer would tell them apart, and four forgetful disks would then do the same. Nothing is left half done.
 The same holds if all of a transaction's controllers lie on the same three nodes. `three_disks_that_all_forget_their_last_moment_are_noticed` is the first run, and is expected to fail.
 
-**The other half is homed in a lost region:**
+**Every node that knows is silent** when the group starts:
 
-1. After T a payment commits on A, and on B, whose replicas share a region. Every node loses power, A's disks go back to T, and B's region stays down.
-2. Every node loses power at T, and B's region stays down.
+1. After T a payment commits on the controllers A and B. Every node loses power, A's disks go back to T, and B's machines stay down.
+2. Every node loses power at T, and B's machines stay down.
 
+Two of B's machines are enough if the third had fallen behind. A node that cannot open its replicas counts as down after 10 s.
 So A serves, and goes on asking. The first answer stops it, and the way out is then a restore. Until that answer, reads miss the lost half. The loss stays unnoticed if B logs a position of the new history before it is asked,
-or if all of A's replicas restart in turn meanwhile. `a_loss_is_noticed_though_its_only_witness_is_homed_in_a_lost_region` is expected to fail.
-
-A also goes on after 10 s if the nodes that know are alive, and cannot open some replica of theirs. That is a choice, and has no test: a replica that stays stopped for damage would otherwise stop every other controller.
+or if all of A's replicas restart in turn meanwhile. `so_is_a_group_whose_only_witness_is_down` is the first run, and is expected to fail. The release's test in the table above is the second.

@@ -30,16 +30,6 @@ pub(crate) struct Missing {
 }
 
 impl Absence {
-    fn of(nodes: &[NodeId], map: &Placement) -> Option<Self> {
-        let (&first, others) = nodes.split_first()?;
-        if others.is_empty() {
-            return Some(Self::Machine(first));
-        }
-        let is_one_region = others.iter().all(|&it| map.share_a_region(it, first));
-        (is_one_region && map.regions().len() >= REGIONS_MIN)
-            .then(|| Self::Region(map.region(first)))
-    }
-
     pub fn covers(self, node: NodeId, map: &Placement) -> bool {
         self == Self::Machine(node) || self == Self::Region(map.region(node))
     }
@@ -57,13 +47,14 @@ impl Missing {
 
     /// The one fault that would explain them all.
     pub fn absence(&self, map: &Placement) -> Option<Absence> {
-        Absence::of(&self.nodes, map)
+        let (&first, others) = self.nodes.split_first()?;
+        if others.is_empty() {
+            return Some(Absence::Machine(first));
+        }
+        let is_one_region = others.iter().all(|&it| map.share_a_region(it, first));
+        (is_one_region && map.regions().len() >= REGIONS_MIN)
+            .then(|| Absence::Region(map.region(first)))
     }
-}
-
-/// Whether the loss of one machine or one region would explain that all these nodes are down.
-pub fn is_one_fault(nodes: &[NodeId], map: &Placement) -> bool {
-    Absence::of(nodes, map).is_some()
 }
 
 pub(crate) fn admitted(catalog: &Catalog) -> impl Iterator<Item = NodeId> {

@@ -303,10 +303,9 @@ impl<S: Store> Hosted<S> {
             group: self.id,
             leader: group.leader(view.now).map(|leader| leader.node),
             consensus,
-            awaited_nodes: match self.directory() {
-                Some(directory) => directory.awaited_nodes(view.now).into(),
-                None => self.roll_call.awaited_nodes(group, view),
-            },
+            awaited_nodes: self
+                .directory()
+                .map_or(Vec::new(), |it| it.awaited_nodes(view.now).into()),
             disk,
             archive: controller.map(|it| it.archive_status(view.now)).unwrap_or_default(),
             pending: controller.map_or(0, Replica::pending),

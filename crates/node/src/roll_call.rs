@@ -1,17 +1,12 @@
 //! Asking every node how far a controller had come, once all of its replicas have restarted.
 //!
 //! A node knows that from the reports that it has received, and from the logs of its own replicas. The
-//! controller waits for every node that seems alive. **Without limit, it waits for all but one replica of each
-//! other controller,** since the other half of a transaction is on two.
-//!
-//! A lost region must stop no other, though it may be the home of whole controllers. So it is not
-//! awaited, and the silent nodes are asked until they answer.
+//! controller waits for every node that seems alive. It must not wait for a controller that is down, which
+//! can show no half of a transaction meanwhile. So the silent nodes are asked until they answer.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hopwire_consensus::Group;
-use hopwire_directory::is_one_fault;
 use hopwire_model::{ControllerId, GroupId, LogPosition, Moment, NodeId, Store};
 use hopwire_protocol::{Message, ToNode, ToReplica};
 use hopwire_task::{Outputs, View};
@@ -42,9 +37,7 @@ impl RollCall {
                 self.unheard.extend(view.placement().nodes());
             }
             let is_over = view.now >= *self.began_at.get_or_insert(view.now) + PATIENCE;
-            if (is_over || self.unheard.iter().all(|&it| view.peers.is_suspect(it)))
-                && self.awaited_nodes(group, view).is_empty()
-            {
+            if is_over || self.unheard.iter().all(|&it| view.peers.is_suspect(it)) {
                 group.note_witnesses_heard(view.now);
             }
         }
@@ -60,18 +53,6 @@ impl RollCall {
                 out.send(peer, Message::Replica(of.into(), ToReplica::Witnessed(lost)));
             }
         }
-    }
-
-    /// Those that seem dead, and may hold every copy of another controller's half of a transaction.
-    pub fn awaited_nodes(&self, group: &Group, view: &View) -> Vec<NodeId> {
-        if !group.awaits_witnesses() {
-            return Vec::new();
-        }
-        let map = view.placement();
-        let is_silent = |it: &NodeId| view.peers.is_suspect(*it) && self.unheard.contains(it);
-        let silent = |of| Vec::from_iter(map.replicas(of).hosted.nodes().filter(is_silent));
-        let awaited = map.controllers().map(silent).filter(|nodes| !is_one_fault(nodes, map));
-        BTreeSet::from_iter(awaited.flatten()).into_iter().collect()
     }
 
     pub fn next_wakeup(&self, group: &Group) -> Moment {

@@ -66,7 +66,8 @@ pub struct ReplicaStatus {
     pub group: GroupId,
     pub leader: Option<NodeId>,
     pub consensus: hopwire_consensus::Status,
-    /// It elects nobody until enough of these nodes have said how far its group had come.
+    /// The directory's replica elects nobody until enough of these nodes have said how far
+    /// the directory had come.
     pub awaited_nodes: Vec<NodeId>,
     pub disk: Health,
     pub archive: ArchiveStatus,

@@ -2,8 +2,8 @@
 //!
 //! Stands for the controller's `witness.rs`, the node's `roll_call.rs`, and `granted/witnesses.rs` of consensus.
 //!
-//! The other half is logged by three *witnesses*, and commits on any two. Any of them may be silent for any
-//! time. A witness that is alive and cannot open its replicas is left out.
+//! The other half is logged by three *witnesses*, and commits on any two. Some may seem dead, and are
+//! not awaited.
 
 use stateright::{Model, Property};
 
@@ -17,14 +17,13 @@ const WITNESSES: Set = 0b111;
 pub enum Rule {
     ThePositionIsLoggedWithTheHalf,
     UnappliedEntriesCount,
-    TwoWitnessesAreAwaited,
+    AllThatSeemAliveAreAwaited,
     NoLogBelowAnAnswerIsElected,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct RollCall {
-    /// The witnesses share a region, and so are not awaited.
-    pub is_homed: bool,
+    pub seeming_dead: u32,
     pub without: Option<Rule>,
 }
 
@@ -66,9 +65,10 @@ impl RollCall {
     }
 
     fn may_elect(&self, (heard, is_told): (Set, bool)) -> bool {
-        let awaited = if self.keeps(Rule::TwoWitnessesAreAwaited) { 2 } else { 1 };
+        let awaited =
+            if self.keeps(Rule::AllThatSeemAliveAreAwaited) { 3 - self.seeming_dead } else { 1 };
         let is_refused = is_told && self.keeps(Rule::NoLogBelowAnAnswerIsElected);
-        (self.is_homed || heard.count_ones() >= awaited) && !is_refused
+        heard.count_ones() >= awaited && !is_refused
     }
 }
 
@@ -125,9 +125,9 @@ mod tests {
     use crate::explore::{assert_breaks, assert_sound};
 
     #[test]
-    fn a_lost_half_is_noticed_unless_its_witnesses_share_a_lost_region() {
-        assert_sound(RollCall { is_homed: false, without: None });
-        assert_breaks(RollCall { is_homed: true, without: None }, WHOLE);
+    fn a_lost_half_is_noticed_unless_two_witnesses_seem_dead() {
+        assert_sound(RollCall { seeming_dead: 1, without: None });
+        assert_breaks(RollCall { seeming_dead: 2, without: None }, WHOLE);
     }
 
     #[test]
@@ -135,10 +135,10 @@ mod tests {
         for rule in [
             Rule::ThePositionIsLoggedWithTheHalf,
             Rule::UnappliedEntriesCount,
-            Rule::TwoWitnessesAreAwaited,
+            Rule::AllThatSeemAliveAreAwaited,
             Rule::NoLogBelowAnAnswerIsElected,
         ] {
-            assert_breaks(RollCall { is_homed: false, without: Some(rule) }, WHOLE);
+            assert_breaks(RollCall { seeming_dead: 1, without: Some(rule) }, WHOLE);
         }
     }
 }

@@ -63,19 +63,11 @@ impl<'a> OutageView<'a> {
             && (group == GroupId::Directory || running().all(is_unable))
             && (is_emptied || running().any(|it| it.lacks_commits()))
             && !replicas.hosted.into_iter().any(is_waiting);
-        let lacks_witnesses = !is_led
-            && replicas
-                .hosted
-                .into_iter()
-                .filter_map(replica)
-                .any(|it| !it.awaited_nodes.is_empty());
         // One replica of a controller that need not wait is enough to claim a term.
         let goes_on = match group {
             GroupId::Directory => configuration.is_quorum(|id| !is_down(id) && !is_waiting(id)),
             GroupId::Controller(_) => {
-                configuration.is_quorum(|id| !is_down(id))
-                    && !running().all(is_unable)
-                    && !lacks_witnesses
+                configuration.is_quorum(|id| !is_down(id)) && !running().all(is_unable)
             }
         };
         let voters = || replicas.hosted.into_iter().filter(|&id| configuration.is_voter(id));
@@ -91,9 +83,8 @@ impl<'a> OutageView<'a> {
             GroupId::Directory => !is_down(id),
             GroupId::Controller(_) => is_waiting(id),
         };
-        let has_survivor = group != GroupId::Directory
-            && !lacks_witnesses
-            && running().any(|it| it.last.index > 0 && !is_unable(it));
+        let has_survivor =
+            group != GroupId::Directory && running().any(|it| it.last.index > 0 && !is_unable(it));
         Some(Self {
             controller: group.controller().map(|controller| controller.0),
             needs: names(down.into_iter(), map),

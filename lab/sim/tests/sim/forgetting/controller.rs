@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopwire_model::{ControllerId, Layout, NodeId};
+use hopwire_model::{Layout, NodeId};
 use hopwire_sim::world::{Backup, Death, Notice, World};
 use hopwire_sim::{Cluster, Plan, await_service};
 
@@ -288,31 +288,26 @@ fn assert_whole_groups_last_moment_is_noticed(forgetful: &[usize]) {
 
 /// Every node dies `after` a transaction on two controllers was sent, and the disks of [`GROUP`] go back to
 /// before it. The directory has heard nothing of it from that group.
-fn forget_one_half(mut world: World, after: Duration) -> Scene {
-    let ([own, other, _], nodes) = (open_cells(&mut world), world.replicas(GROUP));
-    let old = nodes.map(|node| world.backup(node));
-    let stalled = DIRECTORY.map(|node| (node, world.backup(node)));
+fn forget_one_half(after: Duration) -> Scene {
+    let mut world = stage();
+    let [own, other, _] = open_cells(&mut world);
+    let old = NODES.map(|node| world.backup(node));
     DIRECTORY.into_iter().for_each(|node| world.stall_disk(node, after + ms(500)));
     world.request(GATEWAY, append(&[&other, &own], "last"));
     world.run_for(after);
     stop_all(&mut world);
     world.run_for(ms(1_000));
-    let real = nodes.map(|node| world.backup(node));
-    // A power cut may spare what a stalled disk had not synced.
-    nodes
-        .into_iter()
-        .zip(old.clone())
-        .chain(stalled)
-        .for_each(|(node, disk)| world.restore(node, disk));
-    Scene { world, cells: [own, other], old, real, unshared: 0 }
+    let real = NODES.map(|node| world.backup(node));
+    let mut scene = Scene { world, cells: [own, other], old, real, unshared: 0 };
+    (0..3).for_each(|seat| scene.forget(seat, Forgets::TheLatest));
+    scene
 }
 
 #[test]
 fn three_disks_that_forget_their_half_of_a_transaction_are_noticed_by_the_other_participant() {
     let mut stops = 0;
     for after_ms in (40..=400).step_by(40) {
-        let Scene { mut world, cells, real: [real, ..], .. } =
-            forget_one_half(stage(), ms(after_ms));
+        let Scene { mut world, cells, real: [real, ..], .. } = forget_one_half(ms(after_ms));
         world.heal();
         world.run_for(ms(12_000));
         if world.has_stopped_for_a_loss(GROUP.into()) {
@@ -333,7 +328,7 @@ fn three_disks_that_forget_their_half_of_a_transaction_are_noticed_by_the_other_
 fn so_are_two_beside_a_third_that_is_declared_gone() {
     let (mut stops, [a, b, gone]) = (0, NODES);
     for after_ms in (40..=400).step_by(40) {
-        let Scene { mut world, cells, .. } = forget_one_half(stage(), ms(after_ms));
+        let Scene { mut world, cells, .. } = forget_one_half(ms(after_ms));
         [a, b].into_iter().for_each(|node| world.start_without(node, &[gone]));
         world.others(&NODES).into_iter().for_each(|node| world.start_now(node));
         world.run_for(ms(20_000));
@@ -348,64 +343,28 @@ fn so_are_two_beside_a_third_that_is_declared_gone() {
     assert!((1..10).contains(&stops), "the scene was missed: {stops}");
 }
 
-fn forget_one_half_while_the_other_is_down(layout: Layout) -> World {
-    let plan = Plan::ordinary(1, 3);
-    let world = stage_planned(Plan { cluster: Cluster { layout, ..plan.cluster }, ..plan });
-    let Scene { mut world, .. } = forget_one_half(world, ms(400));
+fn forget_one_half_while_the_other_is_down() -> World {
+    let (Scene { mut world, .. }, away) = (forget_one_half(ms(400)), spread(1));
     world.let_diverge(GROUP.into());
-    let away = world.replicas(ControllerId(1));
     world.others(&away).into_iter().for_each(|node| world.start_now(node));
     world.run_for(ms(20_000));
     world
 }
 
-#[test]
-fn a_group_that_has_restarted_whole_waits_for_two_replicas_of_its_only_witness() {
-    let (mut world, away) = (forget_one_half_while_the_other_is_down(Layout::Spread), spread(1));
-    assert_eq!(world.leader(GROUP.into()), None, "it went on");
-    assert_eq!(replica_on(&world, NODES[0]).awaited_nodes, away);
-    world.empty_disk(away[0]);
-    world.start_now(away[0]);
-    world.run_for(ms(4_000));
-    assert_eq!(replica_on(&world, NODES[0]).awaited_nodes, away[1..]);
-    world.start_now(away[1]);
-    assert_stops_and_says_so(&mut world, GROUP);
-}
-
-#[test]
-fn one_that_has_lost_nothing_goes_on_once_it_has_heard_two_or_the_dead_are_gone() {
-    for are_gone in [false, true] {
-        let (mut world, [_, dead @ ..]) = (stage(), spread(1));
-        let [own, ..] = open_cells(&mut world);
-        stop(&mut world, NODES.into_iter().chain(dead));
-        NODES.into_iter().for_each(|node| world.start_now(node));
-        world.run_for(ms(3_000));
-        assert_eq!(replica_on(&world, NODES[0]).awaited_nodes, dead);
-        if are_gone {
-            stop(&mut world, [NODES[0]]);
-            world.start_without(NODES[0], &dead);
-        } else {
-            world.start_now(dead[0]);
-        }
-        world.run_for(ms(10_000));
-        assert_eq!(history(&mut world, &own), ["open"]);
-    }
-}
-
 /// See journal/bug-three-disks-forget-a-half.md.
 #[test]
 #[should_panic(expected = "it went on")]
-fn a_loss_is_noticed_though_its_only_witness_is_homed_in_a_lost_region() {
-    assert_stops_and_says_so(&mut forget_one_half_while_the_other_is_down(Layout::Homed), GROUP);
+fn so_is_a_group_whose_only_witness_is_down() {
+    assert_stops_and_says_so(&mut forget_one_half_while_the_other_is_down(), GROUP);
 }
 
 #[test]
 fn a_participant_that_returns_late_stops_the_group_that_has_gone_on_without_its_half() {
-    let mut world = forget_one_half_while_the_other_is_down(Layout::Homed);
+    let mut world = forget_one_half_while_the_other_is_down();
     assert!(world.leader(GROUP.into()).is_some(), "it waits for a controller that is down");
     world.heal();
     assert_stops_and_says_so(&mut world, GROUP);
-    for node in world.replicas(GROUP) {
+    for node in NODES {
         world.crash(node, Death::Killed, ms(100));
         world.run_for(ms(2_000));
     }
