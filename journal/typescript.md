@@ -65,10 +65,7 @@ comparisons mean much. Each figure is of one run. No light send failed, and no e
 | TypeScript loops; as queries | 1 | 4 | 7; 6 | 21; 20 | 39; 23 |
 | AssemblyScript loops; TypeScript loops | 1 | 1 | 6; 8 | 26; **317** | 27; 390 |
 
-One member cannot hold up another on a node with several threads. Four can, for one or two sends in a run. The queue's rules would explain that, though it was not traced: a member counts as heavy only once
-a long run has ended, and until then each may have half of the threads. Keeping a thread back from all members would cost every cluster some of its peak, and was not built.
-`several_members_first_long_runs_leave_a_thread_for_a_light_one`, in `executor/src/queue/tests.rs`, is expected to fail. No rule of the queue can pass it, since a first run's length is unknown.
-That takes a run that can be stopped at a little fuel, and queued again as heavy.
+So four members could hold up another, and one could on a node with one thread. [Long runs are now interrupted](bug-long-runs-take-every-thread.md), which ends both.
 
 With only Node.js on the path and empty caches, `hopwire new` and the first `hopwire test` took 3.9 s together, and a test after an edit 0.5 s.
 

@@ -150,6 +150,7 @@ impl Case<'_> {
         match step.map_err(|error| failed(&error))? {
             Step::Finished(it) => Ok(Some(Finished { verdict: it.verdict, claims: it.claims })),
             Step::Suspended { .. } => Err(world.into_failure()),
+            Step::Interrupted(_) => unreachable!("its world allows any fuel"),
             Step::Failed(failure) => Err(failed(&failure)),
         }
     }

@@ -36,6 +36,7 @@ enum Start {
 pub fn host(
     mut run: Box<Run>,
     seconds_over_quota: Option<u64>,
+    fuel_allowed: Option<u64>,
     replicas: &impl Replicas,
     machine: &mut Machine,
     view: &View,
@@ -65,7 +66,7 @@ pub fn host(
     match proceed(run, start, view, out) {
         Err(cost) => cost,
         Ok(run) if view.programs.install(run.invocation.program, machine) => {
-            execute(run, owner, replicas, machine, view, out)
+            execute(run, Some(owner), fuel_allowed, replicas, machine, view, out)
         }
         // This node's catalog may be a moment behind, or its compiler.
         Ok(run) => {
@@ -74,6 +75,22 @@ pub fn host(
             0
         }
     }
+}
+
+/// For a program that was interrupted. Its journey has its reads, so it must not start afresh anywhere.
+pub fn restart(
+    run: Box<Run>,
+    replicas: &impl Replicas,
+    machine: &mut Machine,
+    view: &View,
+    out: &mut Outputs,
+) -> u64 {
+    if view.programs.install(run.invocation.program, machine) {
+        return execute(run, None, None, replicas, machine, view, out);
+    }
+    // Only a version that has been replaced is dropped.
+    go_home(*run, Ending::Stopped(Failure::OutOfDate), out);
+    0
 }
 
 /// Another core has made it. Its parts would otherwise be waited for one after another.
@@ -272,40 +289,45 @@ fn is_out_of_date(run: &Run, replica: &Replica<impl Store>, view: &View) -> bool
         || run.launched.zip(view.passed_time()).is_some_and(is_old)
 }
 
-/// `first` owns the object that the program needs now.
+/// `first` owns the object that the program needs now, if it needs one.
 fn execute(
     mut run: Box<Run>,
-    first: ControllerId,
+    first: Option<ControllerId>,
+    fuel_allowed: Option<u64>,
     replicas: &impl Replicas,
     machine: &mut Machine,
     view: &View,
     out: &mut Outputs,
 ) -> u64 {
     set_now(&mut run, view);
-    let suspended = run.suspended.take();
-    out.count(if suspended.is_some() { Counter::ProgramResumed } else { Counter::ProgramStarted });
+    let (suspended, interrupted) = (run.suspended.take(), run.stay.interrupted.take());
+    let is_restart = interrupted.is_some();
+    let has_begun = is_restart || suspended.is_some();
+    out.count(if has_begun { Counter::ProgramResumed } else { Counter::ProgramStarted });
     let pass = run.pass();
     let Run { invocation, journey, stay, .. } = &mut *run;
     let visits = Visits::new(journey, stay, pass, view, out);
     let leased = &view.leases.load();
-    let mut reader = Reader { replicas, invocation, leased, visits, refusal: Refusal::Elsewhere };
+    let refusal = Refusal::Elsewhere;
+    let mut reader = Reader { replicas, invocation, leased, visits, fuel_allowed, refusal };
     let revision = view.draw_revision(invocation.time);
-    let step = match suspended {
-        None => Ok(machine.start(invocation, revision, &mut reader)),
-        Some((_, program)) => machine.resume(invocation, program, revision, &mut reader),
+    let step = match (suspended, interrupted) {
+        (None, None) => Ok(machine.start(invocation, revision, &mut reader)),
+        (None, Some(it)) => Ok(machine.restart(invocation, *it, revision, &mut reader)),
+        (Some((_, program)), _) => machine.resume(invocation, program, revision, &mut reader),
     };
     let refusal = reader.into_refusal();
     let for_data = step.as_ref().map_or(0, |step| fuel::for_data(&invocation.call, step));
     let burnt = machine.take_fuel_burnt();
     out.note_burnt(burnt);
-    journey.fuel = journey.fuel.saturating_add(burnt);
+    journey.fuel = if is_restart { burnt } else { journey.fuel.saturating_add(burnt) };
     journey.cost = journey.cost.saturating_add(burnt + for_data);
     match step {
         Ok(Step::Suspended { need, mut continuation }) => {
             if journey.hops() >= HOPS_BEFORE_READING_AHEAD {
                 continuation.read_ahead(invocation);
             }
-            if view.placement().owner(&need.object) != first {
+            if Some(view.placement().owner(&need.object)) != first {
                 (run.detours, run.redirections, run.stay.began) = (0, 0, Some(view.now));
             }
             run.suspended = Some((need, continuation));
@@ -321,6 +343,11 @@ fn execute(
             }
         }
         Ok(Step::Finished(finished)) => finish(*run, finished, view, out),
+        Ok(Step::Interrupted(interruption)) => {
+            out.count(Counter::RunInterrupted);
+            run.stay.interrupted = Some(interruption.into());
+            out.send(view.me, Message::Job(Job::Run(run)));
+        }
         // As if it had been lost on the way: its gateway launches it again.
         Ok(Step::Failed(_)) | Err(_) => out.count(Counter::RunLost),
     }
@@ -429,7 +456,8 @@ fn bring_reads_home(run: Run, out: &mut Outputs) {
 
 /// Moves `now()` on until the program has asked, so that the lead need cover only what follows.
 fn set_now(run: &mut Run, view: &View) {
-    let has_asked = run.suspended.as_ref().is_some_and(|(_, program)| program.called_now());
+    let has_asked = run.suspended.as_ref().is_some_and(|(_, program)| program.called_now())
+        || run.stay.interrupted.as_ref().is_some_and(|it| it.called_now());
     if let (false, None, Some(time)) = (has_asked, run.journey.cut, view.attempt_time()) {
         run.invocation.now = (time + run.journey.lead).max(run.invocation.time.next());
     }

@@ -20,7 +20,7 @@ mod reader;
 use hopwire_controller::{Replica, Window};
 use hopwire_model::{ControllerId, Store};
 use hopwire_protocol::{Ending, Failure, Job};
-use hopwire_task::{Outputs, View};
+use hopwire_task::{Outputs, View, fuel};
 use hopwire_vm::Machine;
 
 pub use self::gather::Gatherer;
@@ -64,7 +64,7 @@ pub fn execute(
     view: &View,
     out: &mut Outputs,
 ) -> u64 {
-    let Turn { mut job, queued_at, seconds_over_quota } = turn;
+    let Turn { mut job, queued_at, seconds_over_quota, may_be_long } = turn;
     job.stay().portion = None;
     // Its gateway has launched another by now. Its age is no guide: in a slow cluster all are old.
     let is_stale = view.now >= queued_at + view.timing.relaunch_after;
@@ -83,7 +83,13 @@ pub fn execute(
             hop::go_home(*run, Ending::Stopped(failure), out);
             0
         }
-        Job::Run(run) => hop::host(run, seconds_over_quota, replicas, machine, view, out),
+        Job::Run(run) if run.stay.interrupted.is_some() => {
+            hop::restart(run, replicas, machine, view, out)
+        }
+        Job::Run(run) => {
+            let fuel_allowed = view.limits.unbroken_fuel.or((!may_be_long).then_some(fuel::LONG));
+            hop::host(run, seconds_over_quota, fuel_allowed, replicas, machine, view, out)
+        }
         Job::Fetch(_) if is_stale => 0,
         Job::Fetch(fetch) => fetch::serve(fetch, replicas, view, out),
     }

@@ -1,8 +1,9 @@
 //! Shares a node's threads out among callers, and keeps each member to its quota of fuel.
 //!
 //! The caller that has burnt least goes next (start-time fair queueing). That is not enough against
-//! a long run, since it cannot be interrupted. So no member gets more than half of the threads, and
-//! all the heavy ones together get a quarter.
+//! runs that keep their threads for long. So no member gets more than half of the threads, and
+//! members' long runs get a quarter between them. On any other thread a run is interrupted once it
+//! proves long. Heavy members' shorter runs share another quarter.
 
 #[cfg(test)]
 mod tests;
@@ -36,11 +37,23 @@ pub struct Queue<T = Job> {
     waiting: usize,
     running: usize,
     running_heavy: usize,
+    running_long: usize,
+}
+
+/// Which of the threads a caller's next job may have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Class {
+    Light,
+    Heavy,
+    Long,
 }
 
 struct Account<T> {
     caller: Caller,
     waiting: VecDeque<(Moment, T)>,
+    /// So many of those are known to be long. They come first: they have passed the quota, and no
+    /// more must do so before their cost is known.
+    known_long: usize,
     running: usize,
     /// The virtual time at which its last run ended.
     tag: u64,
@@ -58,13 +71,15 @@ pub struct Turn<T = Job> {
     pub job: T,
     pub queued_at: Moment,
     pub seconds_over_quota: Option<u64>,
+    /// If not and it proves long, it must be interrupted, and pushed again.
+    pub may_be_long: bool,
 }
 
 /// One of the threads. Give it back with [`Queue::finish`].
 #[must_use]
 pub struct Slot {
     place: usize,
-    is_heavy: bool,
+    class: Class,
 }
 
 impl<T> Queue<T> {
@@ -80,11 +95,12 @@ impl<T> Queue<T> {
             waiting: 0,
             running: 0,
             running_heavy: 0,
+            running_long: 0,
         }
     }
 
     /// Returns the job if it finds no room.
-    pub fn push(&mut self, payer: &Caller, job: T, now: Moment) -> Option<T> {
+    pub fn push(&mut self, payer: &Caller, job: T, is_long: bool, now: Moment) -> Option<T> {
         let place = self.place_of(payer, now);
         let account = &mut self.accounts[place];
         if account.waiting.is_empty() {
@@ -94,7 +110,13 @@ impl<T> Queue<T> {
         if account.waiting.len() >= self.capacity {
             return Some(job);
         }
-        account.waiting.push_back((now, job));
+        let position = if is_long && account.is_limited() {
+            account.known_long += 1;
+            account.known_long - 1
+        } else {
+            account.waiting.len()
+        };
+        account.waiting.insert(position, (now, job));
         self.waiting += 1;
         None
     }
@@ -102,6 +124,8 @@ impl<T> Queue<T> {
     pub fn pop(&mut self, catalog: &Catalog, now: Moment) -> Option<(Turn<T>, Slot)> {
         let (tag, place) = self.next()?;
         let account = &mut self.accounts[place];
+        let class = account.class();
+        account.known_long = account.known_long.saturating_sub(1);
         let (queued_at, job) = account.waiting.pop_front().expect("it is in the order");
         if account.waiting.is_empty() {
             self.order.remove(&(tag, place));
@@ -109,18 +133,18 @@ impl<T> Queue<T> {
         self.virtual_time = self.virtual_time.max(tag);
         self.waiting -= 1;
         self.running += 1;
-        self.running_heavy += usize::from(account.is_heavy());
+        self.running_heavy += usize::from(class == Class::Heavy);
+        self.running_long += usize::from(class == Class::Long);
         account.running += 1;
         let seconds_over_quota = account.drain(catalog, now).filter(|&seconds| seconds > 0);
-        Some((
-            Turn { job, queued_at, seconds_over_quota },
-            Slot { place, is_heavy: account.is_heavy() },
-        ))
+        let may_be_long = class == Class::Long || !account.is_limited();
+        Some((Turn { job, queued_at, seconds_over_quota, may_be_long }, Slot { place, class }))
     }
 
-    pub fn finish(&mut self, Slot { place, is_heavy }: Slot, cost: u64) {
+    pub fn finish(&mut self, Slot { place, class }: Slot, cost: u64) {
         self.running -= 1;
-        self.running_heavy -= usize::from(is_heavy);
+        self.running_heavy -= usize::from(class == Class::Heavy);
+        self.running_long -= usize::from(class == Class::Long);
         let account = &mut self.accounts[place];
         account.running -= 1;
         account.spent = account.spent.saturating_add(cost);
@@ -144,15 +168,17 @@ impl<T> Queue<T> {
 
     /// How many more threads it could keep busy.
     pub fn threads_wanted(&self) -> usize {
-        self.next()
-            .map_or(0, |_| self.waiting.div_ceil(JOBS_PER_THREAD).min(self.threads - self.running))
+        self.next().map_or(0, |_| self.waiting.div_ceil(JOBS_PER_THREAD).min(self.free_threads()))
     }
 
     /// The longest wait. Admission counts requests, so it would answer a heavy caller's queue by
     /// refusing whoever sends many light ones. Therefore that queue does not count.
     pub fn delay(&self, now: Moment) -> Duration {
-        let light =
-            self.order.iter().map(|&(_, at)| &self.accounts[at]).filter(|it| !it.is_heavy());
+        let light = self
+            .order
+            .iter()
+            .map(|&(_, at)| &self.accounts[at])
+            .filter(|it| it.class() == Class::Light);
         let oldest = light.filter_map(|account| Some(account.waiting.front()?.0)).min();
         oldest.map_or(Duration::ZERO, |since| now.since(since))
     }
@@ -185,13 +211,22 @@ impl<T> Queue<T> {
         [("backlogged programs", self.waiting), ("callers with turns", self.places.len())]
     }
 
+    /// A long run never has the only thread. A second then shares the core with it.
+    fn free_threads(&self) -> usize {
+        self.threads.max(self.running_long + 1).saturating_sub(self.running)
+    }
+
     fn next(&self) -> Option<(u64, usize)> {
         let has_room = |account: &Account<T>| {
             !account.is_limited()
                 || account.running < self.threads.div_ceil(2)
-                    && !(account.is_heavy() && self.running_heavy >= self.threads.div_ceil(4))
+                    && match account.class() {
+                        Class::Light => true,
+                        Class::Heavy => self.running_heavy < self.threads.div_ceil(4),
+                        Class::Long => self.running_long < self.threads.div_ceil(4),
+                    }
         };
-        let mut order = self.order.iter().copied().take_while(|_| self.running < self.threads);
+        let mut order = self.order.iter().copied().take_while(|_| self.free_threads() > 0);
         order.find(|&(_, place)| has_room(&self.accounts[place]))
     }
 
@@ -199,9 +234,17 @@ impl<T> Queue<T> {
         if let Some(&place) = self.places.get(caller) {
             return place;
         }
-        let (waiting, running, tag, weight, spent) = Default::default();
-        let account =
-            Account { caller: caller.clone(), waiting, running, tag, weight, spent, ran_at: now };
+        let (waiting, known_long, running, tag, weight, spent) = Default::default();
+        let account = Account {
+            caller: caller.clone(),
+            waiting,
+            known_long,
+            running,
+            tag,
+            weight,
+            spent,
+            ran_at: now,
+        };
         let place = self.vacant.pop().unwrap_or(self.accounts.len());
         match self.accounts.get_mut(place) {
             Some(vacant) => *vacant = account,
@@ -218,8 +261,14 @@ impl<T> Account<T> {
         self.caller.role != Role::Operator
     }
 
-    fn is_heavy(&self) -> bool {
-        self.is_limited() && self.weight >= fuel::HEAVY
+    fn class(&self) -> Class {
+        match self.weight {
+            _ if !self.is_limited() => Class::Light,
+            _ if self.known_long > 0 => Class::Long,
+            fuel::LONG.. => Class::Long,
+            fuel::HEAVY.. => Class::Heavy,
+            _ => Class::Light,
+        }
     }
 
     fn quota(&self, catalog: &Catalog) -> Option<u64> {

@@ -19,6 +19,7 @@ pub struct Reader<'a, R> {
     pub invocation: &'a Invocation,
     pub leased: &'a Leased,
     pub visits: Visits<'a>,
+    pub fuel_allowed: Option<u64>,
     /// Why it was last refused an object.
     pub refusal: Refusal,
 }
@@ -80,6 +81,10 @@ impl<R: Replicas> World for Reader<'_, R> {
 
     fn cut(&self) -> Option<HistoryId> {
         self.visits.journey.cut
+    }
+
+    fn fuel_allowed(&self) -> Option<u64> {
+        self.fuel_allowed
     }
 }
 

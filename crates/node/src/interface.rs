@@ -30,8 +30,8 @@ pub struct Settings {
     pub seed: u64,
     /// Each coordinates its share of the node's requests, on one thread at a time.
     pub gateways: u8,
-    /// How many threads may be inside programs at once. Run at least one more than this, so that
-    /// no program can make a heartbeat late.
+    /// How many threads may be inside programs at once, or two if this is one and a run is long. Run
+    /// at least one more than that, so that no program can make a heartbeat late.
     pub program_threads: usize,
     /// For the log entries that all the replicas keep in memory.
     pub log_memory_bytes: u64,

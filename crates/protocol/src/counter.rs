@@ -31,6 +31,7 @@ pub enum Counter {
     FollowerReported,
     Relayed,
     RunBacklogged,
+    RunInterrupted,
     Gathered,
     FetchResent,
     RanAtSnapshot,

@@ -11,7 +11,7 @@ use hopwire_model::{
     AttemptId, Call, Caller, ControllerId, HistoryId, Moment, NodeId, ObjectId, Placement, SendId,
     Sent, Time, Version,
 };
-use hopwire_vm::{Continuation, Finished, Invocation, Need};
+use hopwire_vm::{Continuation, Finished, Interruption, Invocation, Need};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -56,6 +56,8 @@ pub struct Stay {
     pub waited_for: Option<ObjectId>,
     /// What has been gathered for it, and it has not yet read.
     pub copies: HashMap<Need, ObjectCopy>,
+    /// If it has proved long, and waits to start again. It waits for nothing else meanwhile.
+    pub interrupted: Option<Box<Interruption>>,
     /// Of its node's memory, while it waits.
     pub portion: Option<Arc<Portion>>,
 }

@@ -20,7 +20,9 @@ impl Run {
             let objects: usize = program.object_sizes().map(|it| BYTES_PER_OBJECT + it).sum();
             program.program_bytes() + objects + BYTES_PER_OBJECT * program.prefetched().len()
         });
-        let copies: usize = self.stay.copies.values().map(|it| of_version(&it.version)).sum();
+        let read = self.stay.interrupted.iter().flat_map(|it| it.versions());
+        let copies: usize =
+            self.stay.copies.values().map(|it| &it.version).chain(read).map(of_version).sum();
         let stops = size_of_val(self.journey.stops.as_slice());
         let journey = stops + BYTES_PER_OBJECT * self.journey.at_hand.len();
         self.invocation.call.arguments.len() + journey + program + copies
@@ -65,6 +67,11 @@ impl Job {
                 Some((fetch.asker, Message::Fetched(Box::new(fetched))))
             }
         }
+    }
+
+    /// Whether its program is known to burn more than `fuel`.
+    pub fn exceeds(&self, fuel: u64) -> bool {
+        matches!(self, Self::Run(run) if run.stay.interrupted.is_some() || run.journey.fuel > fuel)
     }
 
     /// Whether its program can go on without the answer.

@@ -55,6 +55,8 @@ pub struct Pool {
     poller: Arc<Poller>,
     cadence: Arc<Cadence>,
     threads: usize,
+    /// Those of them that are there only to share a core with a long run. They add nothing to its capacity.
+    spares: usize,
     /// Those that are not waiting for an event.
     awake: AtomicUsize,
     /// When a worker last came back from a turn or from waiting.
@@ -69,12 +71,15 @@ impl Pool {
         poller: Arc<Poller>,
         cadence: Arc<Cadence>,
         threads: usize,
+        spares: usize,
         wakeups: Counter,
     ) -> Arc<Self> {
+        let threads = threads + spares;
         Arc::new(Self {
             poller,
             cadence,
             threads,
+            spares,
             awake: AtomicUsize::new(threads),
             last_seen: AtomicU64::new(clock::now().0),
             announcements: Mutex::default(),
@@ -159,7 +164,7 @@ impl Pool {
             }
         };
         job.flush(now);
-        self.cadence.note_work(self.threads, began, now);
+        self.cadence.note_work(self.threads - self.spares, began, now);
         is_busy
     }
 

@@ -204,7 +204,9 @@ impl Running {
 
         let (metrics, poller) = (Arc::new(Metrics::default()), Arc::new(Poller::new()?));
         let cadence = Arc::new(Cadence::new(metrics.peer_writes.clone()));
-        let pool = Pool::new(poller.clone(), cadence.clone(), workers, metrics.wakeups.clone());
+        let spares = usize::from(cores == 1);
+        let pool =
+            Pool::new(poller.clone(), cadence.clone(), workers, spares, metrics.wakeups.clone());
         let mut edits = Edits::since(directory.cached_addresses(), &config, &catalog);
         // Before any peer can log an edit, or the next start might not notice that it was undone.
         directory.cache_addresses(edits.to_save());

@@ -10,6 +10,8 @@ use hopwire_vm::{Finished, Step};
 
 /// A caller is heavy if a recent run cost this much, which is some fifteen trades.
 pub const HEAVY: u64 = 500_000;
+/// A run is long if it costs this much, which takes some milliseconds.
+pub const LONG: u64 = 4_000_000;
 
 /// Finding an object, and later sending, judging and logging the claim on it.
 const FUEL_PER_OBJECT: u64 = 2_000;
@@ -51,7 +53,7 @@ pub fn for_data(call: &Call, step: &Step) -> u64 {
             (continuation.object_sizes().len(), continuation.program_bytes() + named, large.sum())
         }
         Step::Finished(finished) => (finished.reads.len(), 0, bytes_stored(call, finished)),
-        Step::Failed(_) => (0, 0, 0),
+        Step::Interrupted(_) | Step::Failed(_) => (0, 0, 0),
     };
     FUEL_PER_OBJECT * objects as u64
         + FUEL_PER_BYTE_SENT * (call.arguments.len() + sent) as u64

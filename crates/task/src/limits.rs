@@ -43,6 +43,9 @@ pub struct Limits {
     /// their windows, and the next is made for it in a turn, as when a replica is busy.
     /// So a low value makes it really suspend within one node.
     pub reads_between_turns: usize,
+    /// Anybody's run that burns more is interrupted, and not only a member's long one. So a low value makes
+    /// that common.
+    pub unbroken_fuel: Option<u64>,
     /// A controller's room for waiting letters. Each is about 150 bytes of every checkpoint.
     pub letters: usize,
     /// What lanes may burn in one turn, before they look at their messages again.
@@ -99,6 +102,7 @@ impl Default for Limits {
             votes_without_time: 1_000_000,
             entry_bytes: 1 << 20,
             reads_between_turns: usize::MAX,
+            unbroken_fuel: None,
             letters: 250_000,
             lane_fuel_per_turn: 4_000_000,
             lane: hopwire_lane::Limits::default(),

@@ -150,6 +150,7 @@ impl Stage {
             let bytes = match step {
                 Step::Finished(finished) => return Ok(finished),
                 Step::Suspended { continuation, .. } => encode(&continuation),
+                Step::Interrupted(_) => unreachable!("its world allows any fuel"),
                 Step::Failed(failure) => return Err(failure),
             };
             self.travel.hops += 1;

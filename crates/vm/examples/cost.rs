@@ -104,6 +104,7 @@ impl Bench {
             let (need, continuation) = match step {
                 Step::Finished(finished) => return Ok(finished),
                 Step::Suspended { need, continuation } => (need, continuation),
+                Step::Interrupted(_) => unreachable!("its world allows any fuel"),
                 Step::Failed(failure) => return Err(failure.into()),
             };
             self.wire.clear();

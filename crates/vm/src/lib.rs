@@ -51,7 +51,7 @@ pub use compiler::Compiler;
 pub use continuation::{Continuation, InvalidContinuation};
 pub use declaration::parse as parse_schema;
 pub use engine::{keep_compiled_code_in, obstacle_to_native_code};
-pub use machine::Machine;
+pub use machine::{Interruption, Machine};
 pub use module::InvalidModule;
 pub use program::{Program, inspect, is_compiled};
 pub use script::{is_script, module_of_script};
@@ -101,6 +101,11 @@ pub trait World {
         None
     }
 
+    /// A program that burns more than this here, without a break, ends in [`Step::Interrupted`].
+    fn fuel_allowed(&self) -> Option<u64> {
+        None
+    }
+
     /// A line of UTF-8 from a script's `console`. A node drops it.
     fn log(&mut self, _line: &[u8]) {}
 }
@@ -118,7 +123,9 @@ pub enum Step {
         continuation: Continuation,
     },
     Finished(Finished),
-    /// This is no verdict. Treat the run as lost, as if its machine had crashed.
+    /// This is no verdict, and comes only of [`World::fuel_allowed`].
+    Interrupted(Interruption),
+    /// Nor is this. Treat the run as lost, as if its machine had crashed.
     Failed(EngineFailure),
 }
 

@@ -31,16 +31,32 @@ struct Turn<'a> {
     guest: &'a mut Guest,
     fuel_burnt: &'a mut u64,
     world: &'a mut dyn World,
-    /// All that the program had read, if it has outgrown the native stack and must start again.
-    to_replay: &'a mut Option<Reads>,
 }
 
-type Reads = BTreeMap<Need, Version>;
+/// What is kept of a program that was stopped in the middle of its code, to [start it again](Machine::restart).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Interruption {
+    reads: BTreeMap<Need, Version>,
+    called_now: bool,
+    /// It has outgrown the native stack, and will be interpreted.
+    is_out_of_stack: bool,
+}
+
+impl Interruption {
+    pub fn versions(&self) -> impl Iterator<Item = &Version> {
+        self.reads.values()
+    }
+
+    /// If so, it must be told the same time again.
+    pub fn called_now(&self) -> bool {
+        self.called_now
+    }
+}
 
 /// The world of a second start, which asks for all that the first did. A world notes its reads, as
 /// of leases, so it must see only one run.
 struct Replay<'a> {
-    reads: Reads,
+    reads: BTreeMap<Need, Version>,
     world: &'a mut dyn World,
 }
 
@@ -102,23 +118,50 @@ impl Machine {
         revision: Revision,
         world: &mut impl World,
     ) -> Step {
-        let mut to_replay = None;
-        let turn = self.turn(invocation, world, &mut to_replay).expect("the program is installed");
-        let step = turn.start(Transaction::new(invocation, revision));
-        to_replay.map_or(step, |reads| self.start_again(invocation, revision, reads, world))
+        let step = self.start_once(invocation, revision, world);
+        self.outgrow_stack(step, invocation, revision, world)
     }
 
-    /// In the interpreter, after the native stack has run out.
-    fn start_again(
+    /// Runs an interrupted program from its beginning, whatever fuel `world` allows. That is asked only
+    /// for what the program had not yet read.
+    ///
+    /// # Panics
+    /// If the invocation's program is not installed.
+    pub fn restart(
+        &mut self,
+        invocation: &Invocation,
+        Interruption { reads, .. }: Interruption,
+        revision: Revision,
+        world: &mut dyn World,
+    ) -> Step {
+        let world = &mut Replay { reads, world };
+        let step = self.start_once(invocation, revision, world);
+        self.outgrow_stack(step, invocation, revision, world)
+    }
+
+    fn start_once(
         &mut self,
         invocation: &Invocation,
         revision: Revision,
-        reads: Reads,
         world: &mut dyn World,
     ) -> Step {
-        let (mut world, mut unused) = (Replay { reads, world }, None);
-        let turn = self.turn(invocation, &mut world, &mut unused).expect("it has just run");
+        let turn = self.turn(invocation, world).expect("the program is installed");
         turn.start(Transaction::new(invocation, revision))
+    }
+
+    fn outgrow_stack(
+        &mut self,
+        step: Step,
+        invocation: &Invocation,
+        revision: Revision,
+        world: &mut dyn World,
+    ) -> Step {
+        match step {
+            Step::Interrupted(it) if it.is_out_of_stack && world.fuel_allowed().is_none() => {
+                self.restart(invocation, it, revision, world)
+            }
+            step => step,
+        }
     }
 
     /// Asks `world` for the same need again. If it is still not met, the continuation comes back
@@ -130,8 +173,7 @@ impl Machine {
         revision: Revision,
         world: &mut impl World,
     ) -> Result<Step, InvalidContinuation> {
-        let mut to_replay = None;
-        let turn = (self.turn(invocation, world, &mut to_replay))
+        let turn = (self.turn(invocation, world))
             .ok_or(InvalidContinuation::ProgramNotLoaded(invocation.program))?;
         if !continuation.could_come_from(invocation) {
             return Err(InvalidContinuation::Damaged);
@@ -141,17 +183,16 @@ impl Machine {
         };
         let step = turn.carry_on(Transaction::new(invocation, revision), continuation, version);
         let step = step.ok_or(InvalidContinuation::Damaged)?;
-        Ok(to_replay.map_or(step, |reads| self.start_again(invocation, revision, reads, world)))
+        Ok(self.outgrow_stack(step, invocation, revision, world))
     }
 
     fn turn<'a>(
         &'a mut self,
         invocation: &Invocation,
         world: &'a mut dyn World,
-        to_replay: &'a mut Option<Reads>,
     ) -> Option<Turn<'a>> {
         let (program, guest) = self.programs.get_mut(&invocation.program)?;
-        Some(Turn { program, guest, fuel_burnt: &mut self.fuel_burnt, world, to_replay })
+        Some(Turn { program, guest, fuel_burnt: &mut self.fuel_burnt, world })
     }
 }
 
@@ -236,7 +277,7 @@ impl<'a> Turn<'a> {
         entry: Entry,
         go: impl FnOnce(&mut Run, &mut dyn Instance) -> Option<Ending>,
     ) -> Option<Step> {
-        let Self { program, guest, fuel_burnt, world, to_replay } = self;
+        let Self { program, guest, fuel_burnt, world } = self;
         let mut run = Run::new(program, transaction, world);
         let ending = guest.take_turn(program, fuel_burnt, |instance| go(&mut run, instance));
         *fuel_burnt += run.fuel_burnt;
@@ -247,20 +288,26 @@ impl<'a> Turn<'a> {
                 Step::Finished(transaction.finish(ending))
             }
             Ending::Suspended(need, frozen) => transaction.suspend(need, Some(frozen)),
-            Ending::Failed(failure) => {
-                if failure.0 == OUT_OF_STACK {
-                    program.interpret_from_now_on();
-                    *guest = Guest::default();
-                    let reads = to_replay.insert(Reads::new());
-                    for (need, version) in transaction.footprint.reads() {
-                        reads.insert(need.clone(), version.clone());
-                    }
-                    if let Phase::Rewinding { need, version, .. } = phase {
-                        reads.insert(need, version);
-                    }
-                }
-                Step::Failed(failure)
+            Ending::Interrupted => interrupt(&transaction, phase, false),
+            Ending::Failed(failure) if failure.0 == OUT_OF_STACK => {
+                program.interpret_from_now_on();
+                *guest = Guest::default();
+                interrupt(&transaction, phase, true)
             }
+            Ending::Failed(failure) => Step::Failed(failure),
         })
     }
+}
+
+fn interrupt(
+    Transaction { footprint, .. }: &Transaction,
+    phase: Phase,
+    is_out_of_stack: bool,
+) -> Step {
+    let reads = footprint.reads().map(|(need, version)| (need.clone(), version.clone()));
+    let mut reads = BTreeMap::from_iter(reads);
+    if let Phase::Rewinding { need, version, .. } = phase {
+        reads.insert(need, version);
+    }
+    Step::Interrupted(Interruption { reads, called_now: footprint.called_now, is_out_of_stack })
 }

@@ -40,6 +40,8 @@ pub(crate) struct Run<'a> {
     pub fuel_burnt: u64,
     /// What the instance was last given.
     fuel_given: i32,
+    /// What the program has a right to beyond that, and its world does not allow it here.
+    fuel_withheld: u32,
 }
 
 pub(crate) enum Phase {
@@ -64,6 +66,7 @@ pub(crate) enum Phase {
 pub(crate) enum Ending {
     Finished(Result<(), Refusal>),
     Suspended(Need, Frozen),
+    Interrupted,
     Failed(EngineFailure),
 }
 
@@ -74,12 +77,21 @@ impl<'a> Run<'a> {
         world: &'a mut dyn World,
     ) -> Self {
         let phase = Phase::Running;
-        Self { program, transaction, world, phase, entry: 0, fuel_burnt: 0, fuel_given: 0 }
+        let (entry, fuel_burnt, fuel_given, fuel_withheld) = Default::default();
+        Self { program, transaction, world, phase, entry, fuel_burnt, fuel_given, fuel_withheld }
     }
 
     /// Runs a message from its beginning, on an instance as good as new.
     pub fn begin(&mut self, instance: &mut dyn Instance, entry: Entry) -> Ending {
-        self.enter(instance, entry, self.program.fuel_max())
+        let fuel = self.withhold_from(self.program.fuel_max().cast_unsigned());
+        self.enter(instance, entry, fuel)
+    }
+
+    /// Returns how much of the program's `fuel` it may burn here.
+    fn withhold_from(&mut self, fuel: u32) -> i32 {
+        let allowed = self.world.fuel_allowed().map_or(fuel, |it| it.min(fuel.into()) as u32);
+        self.fuel_withheld = fuel - allowed;
+        allowed.cast_signed()
     }
 
     /// Brings the program back to its call to `open`, which finds `version`, and runs on. `None` if
@@ -115,7 +127,7 @@ impl<'a> Run<'a> {
     pub fn depart(&mut self, memory: &mut Memory, need: Need) {
         let mut state = Vec::with_capacity(USUAL_STATE_BYTES);
         memory.write_patch(&self.program.image, &mut state);
-        let fuel = memory.get(Cell::FUEL).cast_unsigned();
+        let fuel = memory.get(Cell::FUEL).cast_unsigned() + self.fuel_withheld;
         self.phase = Phase::Unwinding { need, fuel, pages: memory.pages(), state };
         self.start_moving(memory, UNWINDING, &[]);
         self.refuel(memory, MOVE_FUEL);
@@ -130,7 +142,8 @@ impl<'a> Run<'a> {
         };
         let borrowed = memory.restore_globals(&self.program.image, &saved);
         memory.write(0, borrowed);
-        self.refuel(memory, fuel.cast_signed());
+        let fuel = self.withhold_from(fuel);
+        self.refuel(memory, fuel);
         Some(self.transaction.footprint.insert(need, version))
     }
 
@@ -162,6 +175,8 @@ impl<'a> Run<'a> {
             Ending::Finished(Err(refusal)) if refusal.is_crash() => refusal,
             ending => return ending,
         };
+        // That has fuel of its own, and running out of it only leaves the place unknown.
+        self.fuel_withheld = 0;
         let place = match self.call(instance, script::LOCATE, script::LOCATE_FUEL) {
             Ending::Finished(Ok(())) => str::from_utf8(&self.transaction.result).ok(),
             Ending::Failed(failure) => return Ending::Failed(failure),
@@ -197,6 +212,12 @@ impl<'a> Run<'a> {
         };
         let refusal = match (std::mem::replace(&mut self.phase, Phase::Running), crash) {
             (Phase::Running, None) => return Ok(Ending::Finished(Ok(()))),
+            (Phase::Running, Some(Refusal::OutOfFuel))
+            | (Phase::Refused(Refusal::OutOfFuel), _)
+                if self.fuel_withheld > 0 =>
+            {
+                return Ok(Ending::Interrupted);
+            }
             (Phase::Running, Some(refusal)) | (Phase::Refused(refusal), _) => {
                 self.locate(refusal, memory)
             }

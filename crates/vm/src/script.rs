@@ -139,6 +139,7 @@ fn load(
     let mut run = Run::new(program, Transaction::new(&invocation, Revision::UNBORN), &mut console);
     let schema = match run.call_script(&mut *instance, LOAD, LOAD_FUEL) {
         Ending::Finished(ending) => ending.map(|()| run.transaction.result),
+        Ending::Interrupted => unreachable!("the console allows any fuel"),
         Ending::Suspended(..) => Err(Refusal::misuse("it read an object as it loaded")),
         Ending::Failed(failure) if failure.0 == OUT_OF_STACK => {
             program.interpret_from_now_on();

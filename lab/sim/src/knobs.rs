@@ -118,6 +118,7 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         votes_without_time: random.pick(&[1, 4, usual.votes_without_time]),
         entry_bytes: random.pick(&[1, 1_000, usual.entry_bytes]),
         reads_between_turns: random.pick(&[0, 2, usual.reads_between_turns]),
+        unbroken_fuel: None,
         letters: usual.letters,
         lane_fuel_per_turn: random.pick(&[1, 80_000, 200_000, usual.lane_fuel_per_turn]),
         lane: hopwire_lane::Limits {
@@ -130,6 +131,7 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
     // Where eight may wait at each replica, a payer has room for twelve on the whole node.
     Limits {
         waiting_bytes: if limits.waiters == 8 { 200_000 } else { usual.waiting_bytes },
+        unbroken_fuel: (limits.early_reports == 1).then_some(10_000),
         ..limits
     }
 }

@@ -16,7 +16,7 @@ fn member(name: &str) -> Caller {
 }
 
 fn push(queue: &mut Costed, caller: &'static str, fuel: u64, count: usize) {
-    (0..count).for_each(|_| _ = queue.push(&member(caller), (caller, fuel), NOW));
+    (0..count).for_each(|_| _ = queue.push(&member(caller), (caller, fuel), false, NOW));
 }
 
 /// Runs so many, one after the other, and returns their callers.
@@ -47,7 +47,7 @@ fn callers_get_equal_fuel_however_much_each_has_queued() {
 fn an_operator_does_not_wait_behind_a_member_of_its_name() {
     let mut queue = Costed::new(1, 1_000);
     push(&mut queue, "a", 100, 500);
-    queue.push(&Caller { role: Role::Operator, ..member("a") }, ("O", 10), NOW);
+    queue.push(&Caller { role: Role::Operator, ..member("a") }, ("O", 10), false, NOW);
     assert!(run(&mut queue, 2).contains('O'));
 }
 
@@ -63,17 +63,56 @@ fn a_newcomer_gets_half_of_the_threads_and_heavy_members_share_a_quarter() {
     assert_eq!(start_all(&mut queue), "nnnn");
 }
 
-/// Open: see journal/typescript.md.
-#[test]
-#[should_panic(expected = "long runs have every thread")]
-fn several_members_first_long_runs_leave_a_thread_for_a_light_one() {
-    let mut queue = Queue::new(4, 1_000);
-    for member in ["a", "b", "c", "d"] {
-        push(&mut queue, member, hopwire_vm::limits::SCRIPT_FUEL_MAX, 12);
+/// Starts all that may run at once, and interrupts those that it must. Returns the callers of the rest.
+fn start_and_interrupt(queue: &mut Costed) -> String {
+    let mut running = String::new();
+    loop {
+        let started = Vec::from_iter(std::iter::from_fn(|| queue.pop(&catalog(), NOW)));
+        if started.is_empty() {
+            return running;
+        }
+        for (Turn { job: (caller, fuel), may_be_long, .. }, slot) in started {
+            if may_be_long || fuel <= fuel::LONG {
+                running += caller;
+            } else {
+                queue.push(&member(caller), (caller, fuel), true, NOW);
+                queue.finish(slot, fuel::LONG);
+            }
+        }
     }
-    start_all(&mut queue);
-    push(&mut queue, "l", 100, 1);
-    assert_eq!(start_all(&mut queue), "l", "long runs have every thread");
+}
+
+#[test]
+fn several_members_first_long_runs_leave_a_thread_for_a_light_one() {
+    for threads in [1, 2, 4] {
+        let mut queue = Queue::new(threads, 1_000);
+        for member in ["a", "b", "c", "d"] {
+            push(&mut queue, member, hopwire_vm::limits::SCRIPT_FUEL_MAX, 12);
+        }
+        assert_eq!(start_and_interrupt(&mut queue).len(), 1);
+        push(&mut queue, "l", 100, 1);
+        assert_eq!(start_all(&mut queue), "l", "long runs have every thread");
+    }
+}
+
+#[test]
+fn nor_does_a_heavy_member_wait_for_long_runs() {
+    let mut queue = Queue::new(4, 1_000);
+    push(&mut queue, "h", fuel::HEAVY, 1);
+    run(&mut queue, 1);
+    push(&mut queue, "a", 100 * fuel::LONG, 9);
+    assert_eq!(start_and_interrupt(&mut queue), "a");
+    push(&mut queue, "h", fuel::HEAVY, 1);
+    assert_eq!(start_all(&mut queue), "h");
+}
+
+#[test]
+fn a_run_is_interrupted_only_once_however_light_its_callers_others_are() {
+    let mut queue = Queue::new(4, 1_000);
+    push(&mut queue, "a", 100, 9);
+    queue.push(&member("a"), ("A", fuel::LONG), true, NOW);
+    let (turn, _) = queue.pop(&catalog(), NOW).unwrap();
+    assert!(turn.job.0 == "A" && turn.may_be_long);
 }
 
 #[test]

@@ -1,16 +1,14 @@
 //! Keeping one member's long programs from taking a whole lane.
 //!
-//! A run cannot be interrupted. So after a long one, long transactions wait for a few times its
+//! A lane interrupts no run. So after a long one, long transactions wait for a few times its
 //! length, and the others go ahead.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use hopwire_model::{Caller, Moment};
-use hopwire_task::fuel::HEAVY;
+use hopwire_task::fuel::{HEAVY, LONG};
 
-/// Of the program's own running: some milliseconds.
-const LONG_RUN_FUEL: u64 = 4_000_000;
 const PAUSE_PER_RUN: u32 = 3;
 /// How long after such a run its payer is expected to bring another.
 const REMEMBERED_FOR: Duration = Duration::from_secs(2);
@@ -34,7 +32,7 @@ impl Pause {
     }
 
     pub fn note_run(&mut self, payer: &Caller, fuel: u64, began: Moment) {
-        if fuel >= LONG_RUN_FUEL {
+        if fuel >= LONG {
             self.long_run_began = Some(began);
             self.long_runs.insert(payer.clone(), began);
         }
@@ -44,7 +42,7 @@ impl Pause {
     /// it holds back only those whose own runs are long.
     pub fn may_run(&self, payer: &Caller, fuel: u64, now: Moment) -> bool {
         let is_over = self.long_run_began.is_none() && now >= self.until;
-        fuel < HEAVY || is_over || fuel < LONG_RUN_FUEL && !self.long_runs.contains_key(payer)
+        fuel < HEAVY || is_over || fuel < LONG && !self.long_runs.contains_key(payer)
     }
 }
 
@@ -58,9 +56,9 @@ mod tests {
     fn in_a_lane_a_pause_holds_back_only_those_whose_own_runs_are_long() {
         let firm = |name: &str| Caller { role: Role::Member, name: name.into() };
         let (mut pause, now) = (Pause::default(), Moment(1));
-        pause.note_run(&firm("a"), LONG_RUN_FUEL, Moment(0));
+        pause.note_run(&firm("a"), LONG, Moment(0));
         assert!(!pause.may_run(&firm("a"), HEAVY, now));
-        assert!(!pause.may_run(&firm("b"), LONG_RUN_FUEL, now));
+        assert!(!pause.may_run(&firm("b"), LONG, now));
         assert!(pause.may_run(&firm("b"), HEAVY, now));
         assert!(pause.may_run(&firm("a"), 1, now));
     }

@@ -97,7 +97,7 @@ impl Lane {
                 return self.scout(ticket, need, continuation, now);
             }
             // It stays waiting until it is shed.
-            Step::Failed(_) => return,
+            Step::Interrupted(_) | Step::Failed(_) => return,
         };
         self.stop_scouting(ticket);
         if let Some(controller) = self.silent_participant(&finished) {

@@ -101,7 +101,7 @@ impl End {
             Arc::default(),
         );
         let (sender, received) = mpsc::unbounded_channel();
-        let pool = Pool::new(poller, peers.cadence.clone(), 3, Default::default());
+        let pool = Pool::new(poller, peers.cadence.clone(), 3, 0, Default::default());
         pool.start(&Arc::new(Relay { peers: peers.clone(), received: sender })).unwrap();
         Self { peers, pool, received, downs }
     }

@@ -61,8 +61,13 @@ pub struct Running {
 
 impl Running {
     pub fn with_threads(threads: usize) -> Self {
-        let pool =
-            Pool::new(Poller::new().unwrap().into(), Arc::default(), threads, Counter::default());
+        let pool = Pool::new(
+            Poller::new().unwrap().into(),
+            Arc::default(),
+            threads,
+            0,
+            Counter::default(),
+        );
         let running = Self { pool, turns: Arc::default() };
         running.pool.start(&running.turns).unwrap();
         running.await_sleep();

@@ -1,7 +1,7 @@
 //! Objects in a map, and the fixture program run against them with hops and without.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use hopwire_model::encoding::{decode, encode};
@@ -83,6 +83,22 @@ impl World for Visit<'_> {
     }
 }
 
+struct Impatient<'a> {
+    visit: Visit<'a>,
+    fuel: u64,
+    met: BTreeSet<Need>,
+}
+
+impl World for Impatient<'_> {
+    fn read(&mut self, need: &Need) -> Option<Version> {
+        self.visit.read(need).inspect(|_| assert!(self.met.insert(need.clone()), "{need:?} again"))
+    }
+
+    fn fuel_allowed(&self) -> Option<u64> {
+        Some(self.fuel)
+    }
+}
+
 impl Ledger {
     /// `account:a`, `account:b` and `account:c`, with 100 each.
     pub fn with_accounts() -> Self {
@@ -98,11 +114,15 @@ impl Ledger {
     }
 
     /// Runs a message in one place, and again with a hop before every read, and commits it.
-    /// So every test is also a test that hops make no difference.
+    /// So every test is also a test that hops and interruptions make no difference.
     pub fn send(&mut self, object: &str, message: &str, arguments: Value) -> Finished {
         let invocation = invocation(object, message, arguments);
         let finished = self.run(&invocation, [usize::MAX]);
         assert_eq!(self.run(&invocation, [0]), finished, "hops made a difference");
+        for (fuel, reads) in [(1, usize::MAX), (500, 1), (3_000, usize::MAX), (3_000, 1)] {
+            let interrupted = self.run_interrupted(&invocation, fuel, reads);
+            assert_eq!(interrupted, finished, "an interruption made a difference");
+        }
         self.commit(&finished.claims);
         finished
     }
@@ -119,12 +139,34 @@ impl Ledger {
                 let bytes = match step {
                     Step::Finished(finished) => return finished,
                     Step::Suspended { continuation, .. } => encode(&continuation),
+                    Step::Interrupted(_) => unreachable!("its world allows any fuel"),
                     Step::Failed(failure) => panic!("{failure}"),
                 };
                 std::mem::swap(here, there);
                 step = here
                     .resume(invocation, decode(&bytes).unwrap(), revision, &mut next_visit())
                     .unwrap();
+            }
+        })
+    }
+
+    /// Each stop allows so much `fuel`, and meets so many needs. None may be met twice.
+    pub fn run_interrupted(&self, invocation: &Invocation, fuel: u64, reads: usize) -> Finished {
+        let revision = Revision::new(NOW, self.commits + 1);
+        let world = &mut Impatient { visit: self.visit(reads), fuel, met: BTreeSet::new() };
+        MACHINES.with_borrow_mut(|[here, there]| {
+            let mut step = here.start(invocation, revision, world);
+            loop {
+                std::mem::swap(here, there);
+                world.visit.reads = reads;
+                step = match step {
+                    Step::Finished(finished) => return finished,
+                    Step::Suspended { continuation, .. } => {
+                        here.resume(invocation, continuation, revision, world).unwrap()
+                    }
+                    Step::Interrupted(it) => here.restart(invocation, it, revision, world),
+                    Step::Failed(failure) => panic!("{failure}"),
+                };
             }
         })
     }
