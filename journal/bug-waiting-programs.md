@@ -1,7 +1,7 @@
 # Waiting programs are not bounded in bytes
 
-**Status.** Partly fixed. A program counts against its payer wherever it waits, a link's queue included, in [one count for a whole node](join-shares.md).
-What is half received, relayed, or a result is bounded only for each link.
+**Status.** Fixed. A program counts against its payer wherever it waits, in [one count for a whole node](join-shares.md). So do its result, and
+every large message of its own that is in transit.
 
 **Found by.** [The first hostile review](a-hostile-review.md).
 
@@ -38,13 +38,26 @@ The link keeps that portion until the bytes are written or dropped.
 | One bound for all of a node's links | It knows no payer, so a flood would get others' programs and log entries dropped |
 | **The payer's share, as for all that waits** | No new mechanism, and the flooder alone is refused, at once |
 
-**What is left.** A node holds one half-received frame for each connection. What it relays, and results, copies and prepares that it sends, have only each link's bound.
-So members can still take memory that grows with the number of peers.
+**Results and other messages.** That left a half-received frame for each connection, and all that a node relays or answers, with only each link's bound. Nor did
+anything count a result at its gateway, or a hand-over in a lane. Each can have 4 MB for a request of a few bytes, and stays until its vote is over. Now whatever has over 16 KiB counts:
+
+| Where | Until | Without room |
+|---|---|---|
+| A result at its gateway | Its vote is over | `overloaded` |
+| A hand-over in a lane | Its reply | `overloaded` |
+| A result, copies, a prepare, a hand-over or a read's answer on a link, relayed or not | It is written | Dropped, and asked for again |
+| Any of those, or a program, that has half come in | It is whole | Passed over, and never decoded |
+
+A message names its payer in its first bytes (`server/src/wire.rs`), so the receiver needs no grants. Results and transit each have 256 MiB apart from what waits. In one
+pool, a payer's results could leave no room for the prepares that would end them. The log and a lane's own messages are for many payers, and are bounded by windows, batches and each link's queue.
 
 **Test.** `large_programs_that_wait_for_a_held_object_take_half_of_the_room_at_most`, `so_do_those_that_wait_for_their_turn`, `so_do_those_that_wait_for_a_link` and
 `errands_that_find_no_leader_take_half_of_the_room_at_most`, in lab/sim/tests/sim/memory_shares.rs.
 `a_program_counts_against_its_payer_until_it_is_written` and `nor_do_other_bulky_frames_shut_small_ones_out`, in crates/server/src/peer/tests.rs.
-The case `security/waiting_programs_are_not_bounded_in_bytes` is expected to fail, but **has not shown** since `23f71df`. A node reached 523 and 439 MB on `2222cca`,
-and 366 MB on `6c3b6c96`, before links were counted. So it says nothing of that fix.
+`so_do_results_that_wait_for_their_votes`, `so_do_transactions_in_a_lane` and `frames_that_have_half_come_take_only_their_payers_share_and_the_next_is_still_read` fail without the counts.
+The case `security/waiting_programs_are_not_bounded_in_bytes` has not shown since `23f71df`, before links were counted, so it says nothing of the later fixes, and is retired. Its last run reached 384 MB.
+Six members that each rewrote 750 kB as fast as they could took a real node to about 200 MB, with the counts or without: the fuel quota stopped them first. So no real flood has reached the new bounds.
 
 **Cost.** `PROTOCOL` 13. One caller, an operator too, can have 64 MiB waiting at a replica, and 8,192 programs and reads in its lobby. A caller's large programs that wait for a slow peer use up its share, so its others are refused sooner.
+A message about one transaction carries its payer's name once more. With homed placement, a result of over 16 KiB is no longer prepared ahead, which costs it one crossing.
+Many members together can hold all three pools.

@@ -6,6 +6,7 @@ mechanism of its own. Their tests now run against this one.
 | What is scarce | Counted | One that has too much |
 |---|---|---|
 | Memory for what waits | Once for a node, 256 MiB. Each thing counts as 8 KiB at least, so no payer can fill a queue with small ones | A program is turned away. A read or a prepare is dropped, and sent again |
+| Memory for [large results, and for messages in transit](bug-waiting-programs.md) | As much again for each | `overloaded`, or the message is dropped |
 | A gateway's places | By caller, for sends and for reads | `overloaded` |
 | Letters and deliveries | By poster, on each controller | Its send gets No, and its letters wait |
 | Disks | By member in each state machine, and summed by each node against its own disk | `disk_space`, from each controller on [that disk](bug-member-fills-the-disks.md) |

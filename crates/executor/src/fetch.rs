@@ -63,7 +63,8 @@ pub fn serve(
         }
     };
     let cost = fuel::for_copies(fetch.needs.len(), &copies);
-    let fetched = Fetched { id: fetch.id, answer: answer.map(|stop| (stop, copies)) };
+    let payer = Some(fetch.pass.payer.caller);
+    let fetched = Fetched { id: fetch.id, answer: answer.map(|stop| (stop, copies)), payer };
     out.send(fetch.asker, Message::Fetched(Box::new(fetched)));
     cost
 }

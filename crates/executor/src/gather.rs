@@ -117,7 +117,7 @@ impl Gatherer {
 
     pub fn handle_fetched(
         &mut self,
-        Fetched { id, answer }: Fetched,
+        Fetched { id, answer, .. }: Fetched,
         view: &View,
         out: &mut Outputs,
     ) {

@@ -119,6 +119,8 @@ pub enum Return {
     Refused,
     /// It would store something on this controller, whose disks are nearly full.
     DiskFull(ControllerId),
+    /// Its payer has all of the node's memory that it may.
+    OverMemoryShare,
 }
 
 /// To a leader: all that has changed in what a lane wants there.

@@ -11,9 +11,10 @@ use hopwire_consensus::{LogBudget, Tenure};
 use hopwire_directory::Catalog;
 use hopwire_executor::{Gatherer, LeaseKeeper, Queue};
 use hopwire_gateway::Gateway;
-use hopwire_model::{GroupId, Health, Moment, NodeId, Store, StoreResult, WriteNumber};
+use hopwire_model::{Caller, GroupId, Health, Moment, NodeId, Store, StoreResult, WriteNumber};
 use hopwire_protocol::{
-    Answer, Build, CertificateStatus, Counter, Counters, Failure, Message, Ticket, ToNode,
+    Answer, Build, CertificateStatus, Counter, Counters, Failure, Message, OverShare, Portion,
+    Ticket, ToNode,
 };
 use hopwire_task::{Counts, Knowledge, Outputs};
 use parking_lot::Mutex;
@@ -331,6 +332,16 @@ impl<S: Store> Node<S> {
     /// Whether admission holds any work back, if only that for some controllers.
     pub fn has_threshold(&self) -> bool {
         self.admission.has_threshold()
+    }
+
+    /// For a message of so many `bytes` that waits for a link, or is coming in. Keep what this returns
+    /// for as long as the bytes. After an error drop the message, as if it had been lost on the way.
+    pub fn count_in_transit(
+        &self,
+        payer: Option<&Caller>,
+        bytes: usize,
+    ) -> Result<Option<Arc<Portion>>, OverShare> {
+        payer.map_or(Ok(None), |payer| self.knowledge.transit.take_if_large(payer, bytes))
     }
 
     pub fn catalog(&self) -> Arc<Catalog> {

@@ -1,7 +1,7 @@
 //! Bringing many objects to a program, instead of sending the program to each.
 
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{ControllerId, NodeId, Version};
+use hopwire_model::{Caller, ControllerId, NodeId, Version};
 use hopwire_vm::Need;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +46,9 @@ pub struct Fetched {
     /// Who answered, and copies of the first few needs, in order. There is at least one. A hint that
     /// is in doubt or cannot be read has `None`.
     pub answer: Result<(Stop, Vec<Option<ObjectCopy>>), Failure>,
+    /// Only for [`Message::payer`](crate::Message::payer).
+    #[serde(skip)]
+    pub payer: Option<Caller>,
 }
 
 /// An object, as a program that hopped to it would have found it.

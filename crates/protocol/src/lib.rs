@@ -28,7 +28,7 @@ pub use message::{
 pub use peer::{Detour, Forwarded, Ping, ToNode};
 pub use read::{Found, Query, Read, Reader, SCAN_PAGE_BYTES, Scan, entry_bytes};
 pub use run::{Ahead, Ending, Journey, Run, RunResult, Stay, Stop, TransactionId};
-pub use shares::{Overdraft, Pass, Payer, Pool, Portion, Shares};
+pub use shares::{OverShare, Overdraft, Pass, Payer, Pool, Portion, Shares};
 pub use status::{
     ArchiveStatus, BlockedLetter, Build, CertificateStatus, Holdup, InDoubt, Letters,
     ReplicaStatus, Requests, Status,
@@ -37,7 +37,7 @@ pub use vote::{
     AttemptStatus, LeaderRequest, NewReceipt, Objection, Origin, Outcome, Part, Participants,
     Positions, Prepare, Reason, ReplyTo, Report,
 };
-pub use weight::BYTES_PER_WAITER;
+pub use weight::{BYTES_PER_WAITER, UNCOUNTED_BYTES_MAX, hand_over_bytes, result_bytes};
 
 /// The newest version that this build speaks. The encoding does not describe itself, so a released
 /// message must never change: see `docs/upgrading.md` for how to add one.

@@ -42,6 +42,9 @@ pub enum ToGateway {
     Found {
         read: u64,
         found: Box<Found>,
+        /// Only for [`Message::payer`].
+        #[serde(skip)]
+        payer: Option<Caller>,
     },
     /// A read waits on an attempt in doubt, about which this controller does not answer.
     HeldUp {

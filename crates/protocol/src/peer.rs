@@ -7,7 +7,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use hopwire_directory::SettledMark;
 use hopwire_model::encoding::{decode, encode};
-use hopwire_model::{ControllerId, NodeId, Split, StoredBytes};
+use hopwire_model::{Caller, ControllerId, NodeId, Split, StoredBytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, Overdraft, Portion, Status};
@@ -92,6 +92,7 @@ pub struct Forwarded {
     /// How many nodes have forwarded it.
     pub hops: u8,
     pub is_bulk: bool,
+    pub(crate) payer: Option<Caller>,
     contents: Bytes,
     #[serde(skip)]
     pub(crate) portion: Option<Arc<Portion>>,
@@ -100,7 +101,8 @@ pub struct Forwarded {
 impl Forwarded {
     pub fn wrap(from: NodeId, to: NodeId, message: &Message, may_detour: bool) -> Self {
         let (is_bulk, contents) = (message.is_bulk(), encode(message).into());
-        Self { from, to, may_detour, hops: 0, is_bulk, contents, portion: message.portion() }
+        let (payer, portion) = (message.payer().cloned(), message.portion());
+        Self { from, to, may_detour, hops: 0, is_bulk, payer, contents, portion }
     }
 
     /// Nothing is ever wrapped twice.

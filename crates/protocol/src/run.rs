@@ -152,6 +152,9 @@ pub struct Journey {
     pub leasing: Leasing,
     /// Only if the transaction is traced.
     pub marks: Option<Vec<Mark>>,
+    /// Of its gateway's memory, once it has brought a large result home.
+    #[serde(skip)]
+    pub portion: Option<Arc<Portion>>,
 }
 
 impl Journey {
@@ -180,6 +183,7 @@ impl Journey {
             lead,
             leasing: Leasing::default(),
             marks,
+            portion: None,
         }
     }
 

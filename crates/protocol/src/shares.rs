@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use hopwire_model::{Caller, ControllerId};
 use serde::{Deserialize, Serialize};
 
-use crate::BYTES_PER_WAITER;
+use crate::{BYTES_PER_WAITER, UNCOUNTED_BYTES_MAX};
 
 /// A payer may hold this much memory however little is free: a few small programs.
 const BYTES_ALWAYS_GRANTED: usize = 64 << 10;
@@ -52,7 +52,11 @@ pub struct Shares<H> {
     total: usize,
 }
 
-/// The memory that one node has for whatever waits there: programs, reads and leader requests.
+/// Its payer has all the memory that it may.
+#[derive(Debug)]
+pub struct OverShare;
+
+/// The memory that one node has for one stage of its callers' work.
 #[derive(Clone)]
 pub struct Pool {
     taken: Arc<Mutex<Taken>>,
@@ -153,6 +157,17 @@ impl Pool {
         shares.add(&payer, bytes);
         *largest = bytes.max(*largest);
         Some(Portion { pool: self.clone(), payer, bytes })
+    }
+
+    /// For things whose number is bounded in another way. Small ones are not counted, since that would
+    /// cost every transaction a lock.
+    pub fn take_if_large(
+        &self,
+        payer: &Caller,
+        bytes: usize,
+    ) -> Result<Option<Arc<Portion>>, OverShare> {
+        let take = || self.take(Some(payer), bytes).map(Arc::new).ok_or(OverShare);
+        (bytes > UNCOUNTED_BYTES_MAX).then(take).transpose()
     }
 
     pub fn payers(&self) -> usize {

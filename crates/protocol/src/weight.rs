@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
-use hopwire_model::{Caller, Claim, ControllerId, NodeId, Record, Verdict, Version, Write};
+use hopwire_lane::{HandOver, Reply};
+use hopwire_model::{Call, Caller, Claim, ControllerId, NodeId, Record, Verdict, Version, Write};
+use hopwire_vm::{Finished, Need};
 
 use crate::{
     Ending, Failure, Fetched, Job, LeaderRequest, Message, Part, Pool, Portion, Run, RunResult,
-    Stay,
+    Stay, ToGateway, ToLane, ToReplica,
 };
 
 /// Whatever waits counts as at least this much, so no payer can fill a queue with small things.
 pub const BYTES_PER_WAITER: usize = 8 << 10;
+/// See [`Pool::take_if_large`].
+pub const UNCOUNTED_BYTES_MAX: usize = 16 << 10;
 /// An object's name and bookkeeping.
 const BYTES_PER_OBJECT: usize = 128;
 
@@ -63,7 +67,7 @@ impl Job {
                 Some((home.node, home.task.run_result(result)?))
             }
             Self::Fetch(fetch) => {
-                let fetched = Fetched { id: fetch.id, answer: Err(failure) };
+                let fetched = Fetched { id: fetch.id, answer: Err(failure), payer: None };
                 Some((fetch.asker, Message::Fetched(Box::new(fetched))))
             }
         }
@@ -80,7 +84,48 @@ impl Job {
     }
 }
 
+impl RunResult {
+    fn payer(&self) -> Option<&Caller> {
+        self.journey.poster.as_deref().or(match &self.ending {
+            Ending::Finished { invocation, .. } => Some(&invocation.call.caller),
+            Ending::Receipt(receipt) => Some(&receipt.record.call.caller),
+            Ending::Scouted(_) | Ending::Stopped(_) | Ending::TurnedAway(_) => None,
+        })
+    }
+
+    /// As it comes home, where it stays until its vote is over. Without room, it is turned away. One
+    /// whose vote has begun cannot be, and is small.
+    pub fn take_portion(&mut self, pool: &Pool) {
+        if let Ending::Finished { invocation, finished, ahead: None } = &self.ending
+            && let Some(payer) = self.payer()
+        {
+            match pool.take_if_large(payer, result_bytes(&invocation.call, finished)) {
+                Ok(portion) => self.journey.portion = portion,
+                Err(_) => self.ending = Ending::TurnedAway(Failure::OverMemoryShare(None)),
+            }
+        }
+    }
+}
+
 impl Message {
+    /// Who has decided its size. Nobody has for the log or for a lane's own messages, which are for many.
+    pub fn payer(&self) -> Option<&Caller> {
+        match self {
+            Self::Job(job) => Some(job.payer()),
+            Self::Fetched(fetched) => fetched.payer.as_ref(),
+            Self::Gateway(_, ToGateway::RunResult(result))
+            | Self::Lane(_, ToLane::RunResult(result)) => result.payer(),
+            Self::Gateway(_, ToGateway::Found { payer, .. }) => payer.as_ref(),
+            Self::Gateway(_, ToGateway::LaneReply(_, Reply::Committed(_, record))) => {
+                Some(&record.call.caller)
+            }
+            Self::Lane(_, ToLane::HandOver(hand_over)) => Some(&hand_over.payer),
+            Self::Replica(_, ToReplica::ForLeader { request, .. }) => request.payer(),
+            Self::Forwarded(forwarded) => forwarded.payer.as_ref(),
+            _ => None,
+        }
+    }
+
     /// What a program counts as against its payer. Whoever keeps its encoding keeps this too.
     pub fn portion(&self) -> Option<Arc<Portion>> {
         match self {
@@ -95,25 +140,47 @@ impl LeaderRequest {
     /// Whose it is, and its bytes, if it can be large. All of those are sent again if they are dropped.
     /// A lane's is nobody's.
     pub fn weight(&self) -> Option<(Option<&Caller>, usize)> {
+        let bytes = match self {
+            Self::Prepare(prepare) => prepare.parts.iter().map(of_part).sum(),
+            Self::CommitSnapshot(_, record, _) => of_record(record),
+            Self::Reserve(reserve) => BYTES_PER_OBJECT * reserve.asks.len(),
+            _ => return None,
+        };
+        Some((self.payer(), bytes))
+    }
+
+    fn payer(&self) -> Option<&Caller> {
         match self {
-            Self::Prepare(prepare) => {
-                let alone = prepare.parts.first().filter(|_| prepare.lane().is_none());
-                Some((alone.map(|it| &it.payer.caller), prepare.parts.iter().map(of_part).sum()))
-            }
-            Self::CommitSnapshot(_, record, _) => {
-                Some((Some(&record.call.caller), of_record(record)))
-            }
-            Self::Reserve(reserve) => Some((None, BYTES_PER_OBJECT * reserve.asks.len())),
+            Self::Prepare(it) if it.lane().is_none() => Some(&it.parts.first()?.payer.caller),
+            Self::CommitSnapshot(_, record, _) => Some(&record.call.caller),
             _ => None,
         }
     }
 }
 
-fn of_part(part: &Part) -> usize {
-    let of_claim = |claim: &Claim| match &claim.write {
+pub fn result_bytes(call: &Call, Finished { verdict, claims, reads, .. }: &Finished) -> usize {
+    call.arguments.len()
+        + verdict.bytes()
+        + claims.iter().map(of_claim).sum::<usize>()
+        + of_reads(reads)
+}
+
+pub fn hand_over_bytes(HandOver { invocation, needs, copies, .. }: &HandOver) -> usize {
+    invocation.call.arguments.len() + BYTES_PER_OBJECT * needs.len() + of_reads(copies)
+}
+
+fn of_reads(reads: &[(Need, Version)]) -> usize {
+    reads.iter().map(|(_, version)| of_version(version)).sum()
+}
+
+fn of_claim(claim: &Claim) -> usize {
+    match &claim.write {
         Some(Write::Put(_, plain)) => BYTES_PER_OBJECT + plain.len(),
         _ => BYTES_PER_OBJECT,
-    };
+    }
+}
+
+fn of_part(part: &Part) -> usize {
     let receipt = part.receipt.as_ref().map_or(0, |receipt| of_record(&receipt.record));
     let recent: usize = part.recent_reads.iter().map(|read| read.bytes()).sum();
     receipt + recent + part.claims.iter().map(of_claim).sum::<usize>()

@@ -89,9 +89,12 @@ impl Job for Host {
 
     fn read(&self, worker: &mut Worker, socket: SocketId) {
         let mut for_server = Vec::new();
-        self.peers.receive(socket, &mut worker.arrived, |from, arrived| {
+        let count = |beginning: &[u8], bytes| {
+            self.node.count_in_transit(Wire::payer_in(beginning).as_ref(), bytes)
+        };
+        self.peers.receive(socket, &mut worker.arrived, count, |from, arrived| {
             let messages = arrived.drain(..).filter_map(|wire| match wire {
-                Wire::Node(message) => Some(message),
+                Wire::Node(_, message) => Some(message),
                 other => {
                     for_server.push((from, other));
                     None
@@ -108,7 +111,7 @@ impl Job for Host {
                     renewal.handle_message(self, from, message);
                 }
                 (Wire::ExpectMove { node, address }, _) => self.peers.expect_move(node, address),
-                (Wire::Certification(_) | Wire::Node(_), _) => {}
+                (Wire::Certification(_) | Wire::Node(..), _) => {}
             }
         }
     }
@@ -156,8 +159,18 @@ impl Io for ThreadIo<'_> {
             Output::Send { message, .. } if host.peers.withholds(&message) => {}
             Output::Send { to, message } => {
                 let channel = if message.is_bulk() { Channel::Bulk } else { Channel::Main };
-                let portion = message.portion();
-                self.outbox.add(&host.peers, to, channel, &Wire::Node(message), portion);
+                let (payer, portion) = (message.payer().cloned(), message.portion());
+                let count = |bytes| match portion {
+                    None => host.node.count_in_transit(payer.as_ref(), bytes),
+                    counted => Ok(counted),
+                };
+                self.outbox.add(
+                    &host.peers,
+                    to,
+                    channel,
+                    &Wire::Node(payer.clone(), message),
+                    count,
+                );
             }
             Output::Write { group, write } => host.log.write(group, write),
             Output::Answer { ticket, answer, trace } => {

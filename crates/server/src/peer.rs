@@ -11,6 +11,7 @@
 mod admission;
 mod clog;
 mod connection;
+mod frames;
 mod handshake;
 mod inquiry;
 mod lending;
@@ -34,7 +35,7 @@ use foldhash::HashMap;
 use hopwire_client::Resolver;
 use hopwire_directory::{Catalog, Protocols};
 use hopwire_model::{Moment, NodeId};
-use hopwire_protocol::Portion;
+use hopwire_protocol::{OverShare, Portion};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -78,6 +79,9 @@ struct Route {
 
 /// The nodes whose last connection broke, or that could not be dialled.
 pub type Downs = mpsc::UnboundedReceiver<NodeId>;
+
+/// What to keep for as long as a large message, or else that it must be dropped.
+type Counted = Result<Option<Arc<Portion>>, OverShare>;
 
 pub struct Peers {
     me: NodeId,
@@ -146,7 +150,7 @@ impl Peers {
     /// Queues a message. A thread outside the pool must then see to it that a worker comes by.
     pub fn send(&self, to: NodeId, channel: Channel, message: &impl Serialize, now: Moment) {
         let mut outbox = Outbox::default();
-        outbox.add(self, to, channel, message, None);
+        outbox.add(self, to, channel, message, |_| Ok(None));
         outbox.dispatch(self, now);
     }
 
@@ -221,10 +225,11 @@ impl Peers {
         self: &Arc<Self>,
         socket: SocketId,
         messages: &mut Vec<M>,
+        count: impl FnOnce(&[u8], usize) -> Counted,
         deliver: impl FnOnce(NodeId, &mut Vec<M>),
     ) {
         let Some(connection) = self.connections.lock().get(&socket).cloned() else { return };
-        let (from, read) = (connection.route.node, connection.read(messages));
+        let (from, read) = (connection.route.node, connection.read(messages, count));
         if !messages.is_empty() {
             // Of two that were dialled at once, the higher node takes to the one that the lower uses.
             if from < self.me {

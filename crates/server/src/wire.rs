@@ -1,6 +1,7 @@
 //! What travels between nodes: the protocol's messages, the console's, the indexers', and certificates.
 
-use hopwire_model::NodeId;
+use hopwire_model::encoding::decode_prefix;
+use hopwire_model::{Caller, NodeId};
 use hopwire_protocol::Message;
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +11,8 @@ use crate::renewal::Certification;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Wire {
-    Node(Message),
+    /// Its payer comes first, so that it can be counted while it comes in.
+    Node(Option<Caller>, Message),
     Console(Console),
     Certification(Certification),
     Indexing(Indexing),
@@ -25,4 +27,34 @@ pub enum Wire {
 pub enum Console {
     AskGlance { gathering: u64, wanted: Wanted },
     Glance { gathering: u64, glance: Box<Glance> },
+}
+
+impl Wire {
+    /// The payer of a message whose encoding has this `beginning`.
+    pub fn payer_in(beginning: &[u8]) -> Option<Caller> {
+        #[derive(Deserialize)]
+        enum Beginning {
+            Node(Option<Caller>),
+        }
+        decode_prefix(beginning).ok().and_then(|(Beginning::Node(payer), _)| payer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::Role;
+    use hopwire_model::encoding::encode;
+    use hopwire_protocol::ToGateway;
+
+    use super::*;
+
+    #[test]
+    fn a_messages_payer_is_known_before_its_end() {
+        let payer = Some(Caller { role: Role::Member, name: "firm".into() });
+        let bytes = encode(&Wire::Node(
+            payer.clone(),
+            Message::Gateway(0, ToGateway::Misrouted { read: 0 }),
+        ));
+        assert_eq!(Wire::payer_in(&bytes[..bytes.len() - 1]), payer);
+    }
 }

@@ -25,7 +25,13 @@ pub struct Knowledge {
     pub programs: Programs,
     pub leases: Leases,
     pub dates: Dates,
+    /// For programs, reads and leader requests that wait.
     pub pool: Pool,
+    /// For transactions that have run, until their gateway or lane has done with them. Each stage has a pool
+    /// of its own, or what a payer holds in one could leave no room for the step that would free it.
+    pub results: Pool,
+    /// For messages that wait for a link, or have half come in.
+    pub transit: Pool,
     snapshot: ArcSwap<Snapshot>,
     last_serial: Apart<AtomicU64>,
 }
@@ -91,6 +97,8 @@ impl Knowledge {
             leases: Leases::default(),
             dates: Dates::default(),
             pool: Pool::new(limits.waiting_bytes),
+            results: Pool::new(limits.waiting_bytes),
+            transit: Pool::new(limits.waiting_bytes),
             snapshot: ArcSwap::from_pointee(snapshot),
             last_serial: Apart(serial.into()),
         }
@@ -140,6 +148,10 @@ impl View<'_> {
     /// until they have been heard.
     pub fn said_time(&self) -> Time {
         self.knowledge.dates.said().max(self.snapshot.said)
+    }
+
+    pub fn results(&self) -> &Pool {
+        &self.knowledge.results
     }
 
     pub fn pool(&self) -> &Pool {

@@ -19,7 +19,8 @@ pub struct Limits {
     pub waiters: usize,
     /// Requests that wait for a leader. The same goes for these.
     pub stranded_requests: usize,
-    /// For all that waits on one node. No payer has more of it than it leaves free.
+    /// For all that waits on one node, and as much again for results, and for messages in transit. No
+    /// payer has more of any than it leaves free.
     pub waiting_bytes: usize,
     /// Of the adds that may pile up behind those in doubt, on all of a controller's objects. Each
     /// counts with its whole object, since all their entries are written at once when the doubt ends.

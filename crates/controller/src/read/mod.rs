@@ -174,7 +174,11 @@ impl<S: Store> Replica<S> {
             read.node,
             Message::Gateway(
                 read.gateway,
-                ToGateway::Found { read: read.serial, found: Box::new(found) },
+                ToGateway::Found {
+                    read: read.serial,
+                    found: Box::new(found),
+                    payer: Some(read.reader.caller.clone()),
+                },
             ),
         );
         Ok(())

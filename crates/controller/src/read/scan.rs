@@ -71,7 +71,8 @@ impl ScanPages {
                 Ok(stretch) => {
                     let found =
                         Box::new(Found::Stretch { keys, from: Some(view.me), stretch, expired });
-                    out.send(node, Message::Gateway(gateway, ToGateway::Found { read, found }));
+                    let found = ToGateway::Found { read, found, payer: None };
+                    out.send(node, Message::Gateway(gateway, found));
                 }
                 Err(StoreError::Pending) => self.0.push(page),
                 Err(StoreError::Unavailable(why)) => {

@@ -10,7 +10,7 @@
 //! gateway had died.
 
 use hopwire_model::{ControllerId, Record};
-use hopwire_protocol::{Address, Ahead, Counter, Prepare, Run};
+use hopwire_protocol::{Address, Ahead, Counter, Prepare, Run, UNCOUNTED_BYTES_MAX, result_bytes};
 use hopwire_task::{Outputs, View};
 use hopwire_vm::Finished;
 
@@ -34,6 +34,10 @@ pub fn prepare_ahead(
     }
     // The gateway's map might give such a read another owner than ours does.
     if finished.recent_reads(run.invocation.time).next().is_some() {
+        return None;
+    }
+    // Its gateway may have no room for it.
+    if result_bytes(&run.invocation.call, finished) > UNCOUNTED_BYTES_MAX {
         return None;
     }
     let attempt = Plan::name_attempt((&run.invocation, &run.journey), finished.called_now, view)?;

@@ -5,6 +5,7 @@ mod pause;
 mod vote;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use hopwire_lane::{
     HandOver, HandOverId, Intake, Lane, LaneId, Note, Output, ProgramId, Reply, Return, Runner,
@@ -12,8 +13,8 @@ use hopwire_lane::{
 };
 use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, RequestKey, Role};
 use hopwire_protocol::{
-    Address, Counter, Ending, Failure, Job, Journey, LeaderRequest, Message, Run, RunResult, Task,
-    ToGateway, ToLane, TransactionId,
+    Address, Counter, Ending, Failure, Job, Journey, LeaderRequest, Message, Portion, Run,
+    RunResult, Task, ToGateway, ToLane, TransactionId, hand_over_bytes,
 };
 use hopwire_task::timing::TICK;
 use hopwire_task::{Footprint, Local, Outputs, View, fuel};
@@ -35,6 +36,8 @@ pub struct Lanes {
 struct Hosted {
     lane: Lane,
     votes: Votes,
+    /// Of the large hand-overs, until their replies.
+    portions: BTreeMap<HandOverId, Arc<Portion>>,
 }
 
 impl Lanes {
@@ -47,7 +50,7 @@ impl Lanes {
         match message {
             ToLane::HandOver(request) => self.handle_hand_over(*request, view, out),
             ToLane::Grants(from, grants) if view.placement().has_controller(from) => {
-                if let Some(lane) = self.open(grants.program, view) {
+                if let Some(Hosted { lane, .. }) = self.open(grants.program, view) {
                     lane.handle_grants(from, grants, view.now);
                 }
             }
@@ -71,7 +74,14 @@ impl Lanes {
         }
         if !view.programs.has(request.invocation.program) {
             out.tell(Local::Compile(request.invocation.program));
-        } else if let Some(lane) = self.open(request.program, view) {
+        } else if let Some(Hosted { lane, portions, .. }) = self.open(request.program, view) {
+            let Ok(portion) =
+                view.results().take_if_large(&request.payer, hand_over_bytes(&request))
+            else {
+                // To shed it would have its gateway throttle everybody who wants that object.
+                return reply(request.id, Reply::Returned(Return::OverMemoryShare), out);
+            };
+            portions.extend(portion.map(|it| (request.id, it)));
             return lane.handle_hand_over(request, view.now);
         }
         reply(request.id, Reply::Returned(Return::NoLane(known_leader(self.host, view))), out);
@@ -90,14 +100,14 @@ impl Lanes {
         hosted.lane.handle_copies(journey.transaction.serial, copies, view.now);
     }
 
-    fn open(&mut self, program: ProgramId, view: &View) -> Option<&mut Lane> {
+    fn open(&mut self, program: ProgramId, view: &View) -> Option<&mut Hosted> {
         let time = view.attempt_time().filter(|_| view.peers.leads_here(self.host))?;
         let id = LaneId { program, host: self.host, node: view.me };
-        let hosted = self.hosted.entry(program).or_insert_with(|| Hosted {
+        Some(self.hosted.entry(program).or_insert_with(|| Hosted {
             lane: Lane::new(id, view.placement().clone(), view.timing.lane, view.limits.lane, time),
             votes: Votes::new(id),
-        });
-        Some(&mut hosted.lane)
+            portions: BTreeMap::new(),
+        }))
     }
 
     /// Ends a turn, and says when it wants the next.
@@ -107,7 +117,7 @@ impl Lanes {
         let is_leading = view.peers.leads_here(self.host);
         let time = view.attempt_time().filter(|_| is_leading);
         let me = Address { node: view.me, task: Task::Lanes(self.host) };
-        for (&program, Hosted { lane, votes }) in &mut self.hosted {
+        for (&program, Hosted { lane, votes, portions }) in &mut self.hosted {
             lane.follow(view.placement());
             lane.suit_links(
                 view.round_trip(),
@@ -129,11 +139,14 @@ impl Lanes {
                 lane.advance(view.now);
             }
             while let Some(output) = lane.poll_output() {
+                if let Output::Reply(id, _) = &output {
+                    portions.remove(id);
+                }
                 obey(output, (program, me), view, out);
             }
         }
         // A lane whose node no longer leads still sees its last batch through, if that is quick.
-        let is_over = |_: &ProgramId, Hosted { lane, votes }: &mut Hosted| match is_leading {
+        let is_over = |_: &ProgramId, Hosted { lane, votes, .. }: &mut Hosted| match is_leading {
             true => lane.is_empty(),
             false => votes.began().is_none_or(|at| view.now >= at + view.timing.inquire_after),
         };
@@ -141,7 +154,7 @@ impl Lanes {
             let last_words = lane.end(known_leader(self.host, view));
             last_words.for_each(|output| obey(output, (program, me), view, out));
         }
-        let wakeups = self.hosted.values().map(|Hosted { lane, votes }| match time {
+        let wakeups = self.hosted.values().map(|Hosted { lane, votes, .. }| match time {
             Some(_) if lane.backlog() > 0 => view.now,
             _ => lane.next_wakeup().min(votes.next_wakeup(view)).min(view.now + TICK),
         });

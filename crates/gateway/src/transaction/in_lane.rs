@@ -124,6 +124,7 @@ impl InLane {
             Return::Refused => request.rest(addressed, turn),
             Return::TooOld => request.give_up_for_age(view),
             Return::DiskFull(controller) => request.fail(Failure::DiskFull(Some(controller))),
+            Return::OverMemoryShare => request.fail(Failure::OverMemoryShare(None)),
             Return::Splitting(controller) => {
                 request.rest(Failure::Overloaded(Some(controller)), turn)
             }

@@ -15,14 +15,15 @@ use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use socket2::SockRef;
 
-use super::Route;
 use super::admission::Machine;
+use super::frames::Frames;
 use super::handshake::{ProcessId, Verdict};
+use super::{Counted, Route};
+use crate::clock;
 use crate::tls::Detached;
-use crate::{clock, frame};
 
 /// A reader takes about this much at a time, and then lets other connections have their turn.
-const READ_BYTES: usize = 256 << 10;
+pub const READ_BYTES: usize = 256 << 10;
 
 pub struct Connection {
     pub route: Route,
@@ -41,8 +42,7 @@ pub struct Connection {
 
 struct Incoming {
     encrypted: Vec<u8>,
-    /// Between reads, the beginning of one frame.
-    plain: Vec<u8>,
+    frames: Frames,
 }
 
 impl Connection {
@@ -65,7 +65,10 @@ impl Connection {
             is_closed: AtomicBool::new(false),
             favoured_at: AtomicU64::new(clock::now().0),
             session: stream.session.map(Mutex::new),
-            incoming: Mutex::new(Incoming { encrypted: stream.read_ahead, plain: Vec::new() }),
+            incoming: Mutex::new(Incoming {
+                encrypted: stream.read_ahead,
+                frames: Frames::default(),
+            }),
         }
     }
 
@@ -83,12 +86,17 @@ impl Connection {
     }
 
     /// Reads once, and adds the messages that are whole. After an error the connection is useless.
-    pub fn read<M: DeserializeOwned>(&self, messages: &mut Vec<M>) -> io::Result<()> {
+    pub fn read<M: DeserializeOwned>(
+        &self,
+        messages: &mut Vec<M>,
+        count: impl FnOnce(&[u8], usize) -> Counted,
+    ) -> io::Result<()> {
         // What the kernel still holds may be from a machine that has been shut out.
         if self.is_closed.load(Relaxed) {
             return Err(io::Error::new(ErrorKind::ConnectionAborted, "closed by this end"));
         }
-        let Incoming { encrypted, plain } = &mut *self.incoming.lock();
+        let Incoming { encrypted, frames } = &mut *self.incoming.lock();
+        let plain = &mut frames.received;
         let received = match &self.session {
             None => self.receive(plain),
             Some(session) => {
@@ -96,15 +104,7 @@ impl Connection {
                 decrypt(&mut session.lock(), encrypted, plain).and(received)
             }
         };
-        let mut decoded = 0;
-        while let Some((message, taken)) = frame::decode_first(&plain[decoded..])? {
-            messages.push(message);
-            decoded += taken;
-        }
-        if decoded > 0 {
-            plain.drain(..decoded);
-            plain.shrink_to(4 * READ_BYTES);
-        }
+        frames.decode(messages, count)?;
         received
     }
 

@@ -3,15 +3,12 @@
 //! Encoding a program can take microseconds, and other threads send on the same links. So a link's
 //! lock is taken only to copy frames into its queue, once for all of a turn's.
 
-use std::sync::Arc;
-
 use hopwire_model::{Moment, NodeId};
-use hopwire_protocol::Portion;
 use serde::Serialize;
 use tracing::error;
 
 use super::queue::SMALL_BYTES_MAX;
-use super::{Channel, Peers, Route};
+use super::{Channel, Counted, Peers, Route};
 use crate::{clock, frame};
 
 /// So much is handed over at once, and the buffers stay in the cache.
@@ -31,14 +28,15 @@ struct Parcel {
 }
 
 impl Outbox {
-    /// Follow with [`Self::dispatch`]. `portion` is kept until the message is written or dropped.
+    /// Follow with [`Self::dispatch`]. `count` is told the length of a large message, and its portion is kept
+    /// until that is written or dropped.
     pub fn add(
         &mut self,
         peers: &Peers,
         to: NodeId,
         channel: Channel,
         message: &impl Serialize,
-        portion: Option<Arc<Portion>>,
+        count: impl FnOnce(usize) -> Counted,
     ) {
         let parcel = self.parcel_for(Route { node: to, channel });
         let start = parcel.frames.len();
@@ -48,7 +46,10 @@ impl Outbox {
                 // A queue counts large messages apart.
                 let ((earlier, last), now) = (parcel.frames.split_at(start), clock::now());
                 peers.enqueue(parcel.route, (earlier, parcel.count), 0, None, now);
-                peers.enqueue(parcel.route, (last, 1), length, portion, now);
+                match count(length) {
+                    Ok(portion) => peers.enqueue(parcel.route, (last, 1), length, portion, now),
+                    Err(_) => _ = peers.metrics.messages_dropped.inc(),
+                }
                 parcel.frames.clear();
                 parcel.count = 0;
             }

@@ -40,11 +40,16 @@ impl Job for Relay {
     }
 
     fn read(&self, messages: &mut Vec<String>, socket: SocketId) {
-        self.peers.receive(socket, messages, |from, messages| {
-            messages
-                .drain(..)
-                .for_each(|text| drop(self.received.send(Event::Message(from, text))));
-        });
+        self.peers.receive(
+            socket,
+            messages,
+            |_, _| Ok(None),
+            |from, messages| {
+                messages
+                    .drain(..)
+                    .for_each(|text| drop(self.received.send(Event::Message(from, text))));
+            },
+        );
     }
 
     fn fire_timers(&self, _: Moment) {}
@@ -235,7 +240,9 @@ async fn a_turns_messages_of_any_size_arrive_in_order_and_only_where_they_were_s
     let texts = [1, 2, 20_000, 3, 15_000, 15_001, 15_002, 4, 5].map(|length| "x".repeat(length));
     for order in [[B, C], [C, B]] {
         for (text, to) in texts.iter().flat_map(|text| order.map(|to| (text.as_str(), to))) {
-            outbox.add(&a, to, Channel::Main, &if to == B { text } else { "for another" }, None);
+            outbox.add(&a, to, Channel::Main, &if to == B { text } else { "for another" }, |_| {
+                Ok(None)
+            });
         }
         outbox.dispatch(&a, clock::now());
         a.poller.wake();
@@ -277,7 +284,8 @@ async fn a_program_counts_against_its_payer_until_it_is_written() {
     let (pool, program) = (hopwire_protocol::Pool::new(1 << 20), "x".repeat(100_000));
     {
         let _stalled = a.link(Route { node: B, channel: Channel::Main }).outlet.lock();
-        outbox.add(&a, B, Channel::Main, &program, pool.take(None, program.len()).map(Arc::new));
+        outbox
+            .add(&a, B, Channel::Main, &program, |bytes| Ok(pool.take(None, bytes).map(Arc::new)));
         assert_eq!(pool.payers(), 1);
     }
     // The second is taken from the queue only once the program has been written.
@@ -491,7 +499,12 @@ async fn a_machine_is_not_heard_once_its_seat_has_moved() {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
     b.edit_machine(A, |machine| machine.bar = Some(Refusal::Revoked));
-    b.peers.receive::<String>(socket, &mut Vec::new(), |_, heard| panic!("it heard {heard:?}"));
+    b.peers.receive::<String>(
+        socket,
+        &mut Vec::new(),
+        |_, _| Ok(None),
+        |_, heard| panic!("it heard {heard:?}"),
+    );
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use hopwire_check::probe;
 use hopwire_model::encoding::decode;
 use hopwire_model::{ControllerId, HistoryId, Layout, NodeId};
 use hopwire_node::{Limits, Request};
-use hopwire_protocol::{Answer, Counter, Failure};
+use hopwire_protocol::{Answer, Counter, Failure, Ticket};
 use hopwire_sim::world::{Death, Notice, World, request_in};
 use hopwire_sim::{Cluster, Plan, await_drained};
 use serde_json::json;
@@ -18,26 +18,15 @@ use crate::stage::*;
 const LARGE_BYTES: usize = 100_000;
 
 /// Sends 30 programs of 100 KB to a replica that has 1 MB for those that wait, and then another
-/// firm's small one. Returns how many were turned away.
-fn crowd(world: &mut World, cell: &str) -> usize {
+/// firm's small one. At `least` so many must be turned away.
+fn crowd(world: &mut World, cell: &str, least: usize) {
     let large = json!({"ballast": "x".repeat(LARGE_BYTES)});
     for key in 0..30 {
         world.request(GATEWAY, by("flood", cell, "look", large.clone(), &key.to_string()));
     }
     world.run_for(ms(10));
     let small = world.request(GATEWAY, by("other", cell, "look", json!({}), "small"));
-    let mut turned_away = 0;
-    for notice in world.run_for(ms(5_000)) {
-        match notice {
-            Notice::Answered(ticket, answer) if Some(ticket) == small => {
-                assert!(is_committed(&answer), "{answer:?}");
-            }
-            Notice::Answered(_, Answer::Failed(Failure::OverMemoryShare(_))) => turned_away += 1,
-            _ => {}
-        }
-    }
-    await_drained(world);
-    turned_away
+    assert_only_the_flood_is_turned_away(world, small, least);
 }
 
 fn small_room() -> Plan {
@@ -54,14 +43,14 @@ fn large_programs_that_wait_for_a_held_object_take_half_of_the_room_at_most() {
         call(&held, "write", json!({"boxes": [held, far], "bytes": 1}), "holder"),
     );
     world.run_for(ms(200));
-    assert!(crowd(&mut world, &held) >= 25);
+    crowd(&mut world, &held, 25);
 }
 
 #[test]
 fn so_do_those_that_wait_for_their_turn() {
     let (mut world, [cell, ..]) = stage_post(Plan { threads: 1, ..small_room() });
     world.pause(near(&world, 0), DATING + ms(100));
-    assert!(crowd(&mut world, &cell) >= 24);
+    crowd(&mut world, &cell, 24);
 }
 
 /// They all leave the gateway in one turn, and the replica is in no state to turn any away.
@@ -80,6 +69,69 @@ fn so_do_those_that_wait_for_a_link() {
     assert!(turned_away >= 20, "{turned_away}");
     assert!(is_committed(&world.ask(GATEWAY, by("other", &cell, "look", large, "k"))));
     await_drained(&mut world);
+}
+
+/// Each request is small, and so is its program until it ends.
+#[test]
+fn so_do_results_that_wait_for_their_votes() {
+    let (mut world, [cell, ..]) = stage_post(small_room());
+    let boxes = Vec::from_iter(owned(&world, 0, "box").filter(|it| *it != cell).take(30));
+    for own in &boxes {
+        settled(world.ask(GATEWAY, call(own, "open", json!({}), "open")));
+    }
+    await_drained(&mut world);
+    let write =
+        |firm, own| by(firm, own, "write", json!({"boxes": [own], "bytes": LARGE_BYTES}), "k");
+    boxes.iter().for_each(|own| _ = world.request(GATEWAY, write("flood", own)));
+    let other = world.request(GATEWAY, write("other", &cell));
+    assert_only_the_flood_is_turned_away(&mut world, other, 20);
+}
+
+/// They come through three gateways, one after another, so that only the lane has many at once.
+#[test]
+fn so_do_transactions_in_a_lane() {
+    let (mut world, [cell, ..]) = stage_post(small_room());
+    let write = |firm, key: usize| {
+        by(
+            firm,
+            &cell,
+            "write",
+            json!({"boxes": [cell], "bytes": LARGE_BYTES / 3 + key}),
+            &key.to_string(),
+        )
+    };
+    let mut most = 0;
+    for key in 0..400 {
+        world.request(DIRECTORY[key % 3], write("flood", key));
+        world.run_for(ms(5));
+        let in_lane = |node| world.footprint(node).unwrap().get("lane transactions").copied();
+        // The first have read an empty box, or bring no copy.
+        most = world
+            .placement()
+            .nodes()
+            .filter_map(in_lane)
+            .filter(|_| key > 300)
+            .fold(most, usize::max);
+    }
+    assert!((5..=15).contains(&most), "{most} were in the lane");
+    let other = world.request(GATEWAY, write("other", 0));
+    assert_only_the_flood_is_turned_away(&mut world, other, 1);
+}
+
+#[track_caller]
+fn assert_only_the_flood_is_turned_away(world: &mut World, other: Option<Ticket>, least: usize) {
+    let (mut turned_away, mut is_served) = (0, false);
+    for notice in world.run_for(ms(5_000)) {
+        match notice {
+            Notice::Answered(ticket, answer) if Some(ticket) == other => {
+                is_served = is_committed(&answer)
+            }
+            Notice::Answered(_, Answer::Failed(Failure::OverMemoryShare(_))) => turned_away += 1,
+            _ => {}
+        }
+    }
+    assert!(is_served && turned_away >= least, "{is_served}, and {turned_away} were turned away");
+    await_drained(world);
 }
 
 /// One prepare comes again and again to a replica that has no leader to take it.
