@@ -10,7 +10,8 @@ So the test [had passed by chance](a-transactions-cpu.md).
 | Option | Result |
 |---|---|
 | Give each send 700 ms, the mean of what the first and the last had | A second reader found that looser for the very sends that had failed |
-| Reserve before the date has come, which should save up to 30 ms | Not tried |
+| Reserve before the date has come, which should save up to 30 ms | Not built. A request with no date may be a revoked token's, and must hold nothing |
+| Let a gateway reserve ahead even while it throttles | Tried, over forty lengths of flood. The worst fell from 534 to 503 ms, and those over 500 from eight to one. Not kept: it still fails, and what is reserved for a send that is then shed is in others' way |
 | **Keep the limit of 500 ms, as an expected failure over every phase of the batches** | Built. The rest of the test, with the 700 ms, must still pass |
 
 **Test.** `lane::a_lane_has_answered_all_within_half_a_second_of_a_floods_end` is expected to fail.
