@@ -120,6 +120,8 @@ pub trait Io {
 pub enum Output {
     /// Never to this node itself.
     Send { to: NodeId, message: Message },
+    /// Another node has sent this with [`crate::Node::send_to_indexer`].
+    ForIndexer { from: NodeId, message: Vec<u8> },
     /// Write this, sync it, and then call [`crate::Node::handle_synced`].
     Write { group: GroupId, write: LogWrite },
     /// The catalog that it may speak of has been published already.

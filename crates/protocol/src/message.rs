@@ -25,6 +25,8 @@ pub enum Message {
     Replica(GroupId, ToReplica),
     Node(ToNode),
     Forwarded(Forwarded),
+    /// For the indexer, which runs beside the node and has an encoding of its own.
+    Indexer(Bytes),
 }
 
 /// Work that takes its payer's turn, and reads from one controller first.
@@ -158,7 +160,7 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Replica(_, ToReplica::Consensus(message)) => message.is_bulk(),
-            Self::Replica(_, ToReplica::Repair(_)) => true,
+            Self::Replica(_, ToReplica::Repair(_)) | Self::Indexer(_) => true,
             Self::Gateway(_, ToGateway::Found { found, .. }) => {
                 matches!(**found, Found::Stretch { .. } | Found::Kind { .. })
             }

@@ -106,7 +106,6 @@ impl Job for Host {
         for (from, wire) in for_server {
             match (wire, &self.renewal) {
                 (Wire::Console(message), _) => self.handle_console(from, message),
-                (Wire::Indexing(message), _) => self.index_mail.handle_message(from, message),
                 (Wire::Certification(message), Some(renewal)) => {
                     renewal.handle_message(self, from, message);
                 }
@@ -172,6 +171,7 @@ impl Io for ThreadIo<'_> {
                     count,
                 );
             }
+            Output::ForIndexer { from, message } => host.index_mail.handle_encoded(from, &message),
             Output::Write { group, write } => host.log.write(group, write),
             Output::Answer { ticket, answer, trace } => {
                 host.answers.push(ticket, (answer, trace), host.cadence.interval());

@@ -16,6 +16,7 @@ use foldhash::HashMap;
 use hopwire_directory::Catalog;
 use hopwire_indexer::{Audiences, Definition, Plan, Question, Reply};
 use hopwire_model::NodeId;
+use hopwire_model::encoding::{decode, encode};
 use hopwire_model::schema::Kind;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -25,14 +26,13 @@ pub use self::asking::{Indexers, Uncovered};
 pub use self::keeper::start;
 use crate::clock;
 use crate::host::Host;
-use crate::peer::Channel;
-use crate::wire::Wire;
+use crate::peer::Outbox;
 
 /// One more is dropped, and its node asks another.
 const QUESTIONS_WAITING_MAX: usize = 4096;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Indexing {
+enum Indexing {
     Question(u64, Question),
     Reply(u64, Reply),
 }
@@ -52,7 +52,11 @@ impl IndexMail {
         (Self { questions, awaited: Mutex::default() }, asked)
     }
 
-    pub fn handle_message(&self, from: NodeId, message: Indexing) {
+    pub fn handle_encoded(&self, from: NodeId, message: &[u8]) {
+        decode(message).into_iter().for_each(|message| self.handle_message(from, message));
+    }
+
+    fn handle_message(&self, from: NodeId, message: Indexing) {
         match message {
             Indexing::Question(number, question) => {
                 drop(self.questions.try_send((from, number, question)));
@@ -69,7 +73,7 @@ fn send(host: &Host, to: NodeId, message: Indexing) {
     if to == host.node.view(clock::now).me {
         return host.index_mail.handle_message(to, message);
     }
-    host.peers.send(to, Channel::Bulk, &Wire::Indexing(message), clock::now());
+    host.node.send_to_indexer(to, encode(&message), &mut host.io(&mut Outbox::default()));
     host.pool.announce(clock::now());
 }
 

@@ -1,11 +1,10 @@
-//! What travels between nodes: the protocol's messages, the console's, the indexers', and certificates.
+//! What travels between nodes: the protocol's messages, the console's, and certificates.
 
 use hopwire_model::encoding::decode_prefix;
 use hopwire_model::{Caller, NodeId};
 use hopwire_protocol::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::indexing::Indexing;
 use crate::observe::{Glance, Wanted};
 use crate::renewal::Certification;
 
@@ -15,7 +14,6 @@ pub enum Wire {
     Node(Option<Caller>, Message),
     Console(Console),
     Certification(Certification),
-    Indexing(Indexing),
     /// The operator has given the sender a new peer address for `node`, during an outage of the directory.
     ExpectMove {
         node: NodeId,

@@ -115,7 +115,7 @@ fn choose(cover: &mut Cover, view: &View) -> BTreeMap<NodeId, Vec<KeyRange>> {
     chosen
 }
 
-/// The nearest first. Questions take no detours, so a node behind a broken link comes last.
+/// The nearest first, and any behind a broken link last.
 fn candidates(controller: ControllerId, view: &View) -> Vec<NodeId> {
     let nearest = view.nearest_alive(controller).unwrap_or_else(|| view.nearest(controller));
     let nodes = view.placement().replicas(controller).starting_at(nearest);

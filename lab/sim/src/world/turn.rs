@@ -199,7 +199,7 @@ impl World {
                 process.orders.push((group, if is_open { Order::Open } else { Order::Delete }));
                 self.restart_replicas(node);
             }
-            Output::Threshold(_) => {}
+            Output::Threshold(_) | Output::ForIndexer { .. } => {}
             Output::Stopped { group, error, has_forgotten_nothing } => {
                 self.note_stop(node, group, error, has_forgotten_nothing);
                 self.restart_replicas(node);
