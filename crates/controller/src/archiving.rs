@@ -242,7 +242,9 @@ impl Archiver {
 
     pub fn note_failed_read(&mut self, why: String, now: Moment, out: &mut Outputs) {
         out.count(Counter::ArchiveReadFailed);
-        self.note_failure(why, now);
+        if why != StoreError::TOO_MANY_READS {
+            self.note_failure(why, now);
+        }
     }
 
     fn note_failure(&mut self, why: String, now: Moment) {

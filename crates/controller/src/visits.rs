@@ -11,7 +11,7 @@ use hopwire_model::{
     Caller, ControllerId, HistoryId, ObjectId, ReceiptKey, Sent, Store, StoreError, StoreResult,
     Subject, Time,
 };
-use hopwire_protocol::{Counter, Failure, Job, Message, ObjectCopy, Receipt, Stop};
+use hopwire_protocol::{Counter, Failure, Job, Message, ObjectCopy, Pass, Receipt, Stop};
 use hopwire_slots::Hash;
 use hopwire_task::{Obstacle, Outputs, View};
 
@@ -61,26 +61,41 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    /// A value with a write pending is doomed, so a program that is to be voted on as it is
-    /// `may_wait` for the next. That is sooner than by way of a lane.
+    /// As [`Self::copy_latest`] if there is no `cut`.
     pub fn copy(
         &mut self,
         object: &ObjectId,
         cut: Option<HistoryId>,
         may_wait: bool,
+        pass: &Pass,
+        out: &mut Outputs,
+    ) -> Result<ObjectCopy, Halt> {
+        let Some(cut) = cut else { return self.copy_latest(object, may_wait, out) };
+        self.check_owner(object, out)?;
+        if let Some(obstacle) = read::obstacle(&self.state, Subject::Object(object.clone()), cut) {
+            return Err(Halt::Wait(obstacle));
+        }
+        self.store.read_for(Some(&pass.payer.caller));
+        // A query can create nothing, so it need not tell a destroyed id from an unused one. That may
+        // take the archive, whose failure would tell a rival too.
+        let entry = self.ask_store(out, |Self { store, .. }| match pass.is_query {
+            true => store.living_at(object, cut),
+            false => store.entry_at(object, cut),
+        });
+        self.store.read_for(None);
+        let version = entry?.map(|entry| entry.version).unwrap_or_default();
+        Ok(ObjectCopy { version, is_hot: false, is_doomed: false })
+    }
+
+    /// A value with a write pending is doomed, so a program that is to be voted on as it is
+    /// `may_wait` for the next. That is sooner than by way of a lane.
+    pub fn copy_latest(
+        &mut self,
+        object: &ObjectId,
+        may_wait: bool,
         out: &mut Outputs,
     ) -> Result<ObjectCopy, Halt> {
         self.check_owner(object, out)?;
-        if let Some(cut) = cut {
-            if let Some(obstacle) =
-                read::obstacle(&self.state, Subject::Object(object.clone()), cut)
-            {
-                return Err(Halt::Wait(obstacle));
-            }
-            let entry = self.ask_store(out, |replica| replica.store.entry_at(object, cut))?;
-            let version = entry.map(|entry| entry.version).unwrap_or_default();
-            return Ok(ObjectCopy { version, is_hot: false, is_doomed: false });
-        }
         match &self.leading {
             Some(leading) => leading.locks.anticipate_object(Hash::of(object)),
             None => self.state.anticipate_object(Hash::of(object)),

@@ -106,7 +106,7 @@ fn copy(
     replica.store().anticipate(&Vec::from_iter(needs.iter().map(|need| &need.object)));
     for need in needs {
         let is_hint = !(fetch.is_awaited && copies.made.is_empty());
-        let copy = match replica.copy(&need.object, need.at, fetch.may_wait, out) {
+        let copy = match replica.copy(&need.object, need.at, fetch.may_wait, &fetch.pass, out) {
             Err(Halt::Wait(Obstacle::Pending(..) | Obstacle::Damage) | Halt::ArchiveFailed)
                 if is_hint =>
             {

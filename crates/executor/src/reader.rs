@@ -160,7 +160,7 @@ impl<'a> Visits<'a> {
         }
         let may_wait =
             !self.journey.is_for_a_lane() && self.stay.waited_for.as_ref() != Some(object);
-        let copy = replica.copy(object, cut, may_wait, self.out);
+        let copy = replica.copy(object, cut, may_wait, &self.pass, self.out);
         if let Err(Halt::Wait(Obstacle::Writer(_))) = copy {
             self.stay.waited_for = Some(object.clone());
         }

@@ -49,6 +49,11 @@ pub enum StoreError {
     Unavailable(String),
 }
 
+impl StoreError {
+    /// The one cause of [`Self::Unavailable`] that is its caller's fault, and not the archive's.
+    pub const TOO_MANY_READS: &str = "too many reads wait for it";
+}
+
 /// Decodes `what` from bytes whose checksum was good.
 pub fn decode_stored<T: DeserializeOwned>(bytes: &[u8], what: &str) -> StoreResult<T> {
     let unknown = || StoreError::OtherVersion(format!("{what} is intact, but does not decode"));

@@ -55,6 +55,7 @@ def query(name: str, nanosecond: int) -> str:
     return look("POST", f"{name}/queries/count?at={nanosecond:016x}{'f' * 16}")
 
 
+telling: list[str] = []
 at = f"{early:016x}{'f' * 16}"
 for method, rest in (
     ("GET", ""),
@@ -63,14 +64,18 @@ for method, rest in (
     ("GET", f"/history?from={at}"),
     ("POST", "/queries/count"),
     ("POST", f"/queries/count?at={at}"),
+    ("POST", f"/queries/unknown?at={at}"),
 ):
-    print(method, rest[:18], {name: look(method, name + rest) for name in ("unused", "secret", "gone")})
+    told = {name: look(method, name + rest) for name in ("unused", "secret", "gone")}
+    print(method, rest[:18], told)
+    telling += [f"{method} {rest[:18]}"] * (len(set(told.values())) > 1)
 unused, used, reads = query("unused", early), query("secret", early), 0
 while used != unused and late - early > 1:
     middle, reads = (early + late) // 2, reads + 1
     early, late = (middle, late) if query("secret", middle) == used else (early, middle)
 cluster.down()
 verdict(
-    used != unused,
-    f"{unused} for an unused id, {used} for a rival's; {reads} more date it at {late:016x}, truly {secret[:16]}",
+    used != unused or bool(telling),
+    f"{unused} for an unused id, {used} for a rival's; {reads} more date it at {late:016x}, truly {secret[:16]}; "
+    f"these tell ids apart: {telling}",
 )

@@ -138,7 +138,7 @@ fn read(
             let view = &knowledge.view(|| *now);
             replicas[owner(&trade.touches[0].0)].receipt(*key, attempt.time, view, out)?;
             for (object, _) in &trade.touches {
-                let copy = replicas[owner(object)].copy(object, None, true, out)?;
+                let copy = replicas[owner(object)].copy_latest(object, true, out)?;
                 revisions.push(copy.version.revision);
             }
         }

@@ -68,14 +68,19 @@ pub fn not_found(object: &ObjectId) -> Problem {
 
 /// A failing archive fails the read of another's object before its owner is known. So it must fail
 /// that of an unused id too. No read of the present needs the archive.
-pub async fn not_found_at(reading: &Reading, object: &ObjectId, at: Option<HistoryId>) -> Problem {
-    let query = Query::Archive { object: object.clone(), is_of_history: false };
-    if at.is_some()
-        && let Err(problem) = reading.peek(query, at).await
-    {
-        return problem;
+pub async fn probe_archive(
+    reading: &Reading,
+    object: &ObjectId,
+    at: Option<HistoryId>,
+) -> Result<(), Problem> {
+    if at.is_some() {
+        reading.peek(Query::Archive { object: object.clone(), is_of_history: false }, at).await?;
     }
-    not_found(object)
+    Ok(())
+}
+
+pub async fn not_found_at(reading: &Reading, object: &ObjectId, at: Option<HistoryId>) -> Problem {
+    probe_archive(reading, object, at).await.err().unwrap_or_else(|| not_found(object))
 }
 
 /// The next entries that a member may see: none, unless it is the last owner at `at`, where they end,
@@ -93,7 +98,7 @@ pub async fn own_history(
         false => (at, was_owner),
     };
     if !is_owner {
-        // See `not_found_at`.
+        // See `probe_archive`.
         reading
             .peek(Query::Archive { object: object.clone(), is_of_history: true }, Some(at))
             .await?;

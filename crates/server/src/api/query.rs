@@ -4,16 +4,16 @@ use axum::body::Body;
 use bytes::Bytes;
 use compact_str::CompactString;
 use hopwire_model::schema::{Shown, Type};
-use hopwire_model::{Call, Role, Verdict};
+use hopwire_model::{Call, HistoryId, ObjectId, Role, Verdict};
 use hopwire_node::NamedCall;
-use hopwire_protocol::Answer;
+use hopwire_protocol::{Answer, Query};
 use http::StatusCode;
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::input::{self, InPath, InQuery};
 use super::problem::{Code, Problem};
-use super::read::At;
+use super::read::{At, first_entry};
 use super::reading::Reading;
 use super::{Reply, json_response, privacy, render};
 
@@ -82,7 +82,8 @@ pub async fn query(
     let call = Call::clone(&named);
     named.encode_ahead(&input::parse_any_json(&body)?, &api.node.catalog());
 
-    let (cut, answer) = reading.query(named, reading.cut(at.as_deref()).await?).await?;
+    let cut = fix_cut(&reading, &call.object, reading.cut(at.as_deref()).await?).await?;
+    let answer = reading.query(named, cut).await;
     let catalog = api.node.catalog();
     let (program, verdict) = match answer {
         Answer::Queried { program, verdict } => (program, verdict),
@@ -112,4 +113,20 @@ pub async fn query(
         Ok(json_response(status, memory.hold_until_sent(json)?))
     };
     reading.render(bytes, work).await
+}
+
+/// Reading the addressed object fixes the cut as any read's is, and the program then finds its first
+/// stop ready. For a member that fails alike whether the object is another's or its id is unused.
+async fn fix_cut(
+    reading: &Reading,
+    object: &ObjectId,
+    given: Option<HistoryId>,
+) -> Result<HistoryId, Problem> {
+    let (cut, found) = reading.peek(Query::Living(object.clone()), given).await?;
+    let (caller, catalog) = (&reading.caller, reading.api.node.catalog());
+    let is_shown = |entry| privacy::may_see(caller, &catalog, object, &entry);
+    if caller.role == Role::Member && !first_entry(found).is_some_and(is_shown) {
+        privacy::probe_archive(reading, object, given).await?;
+    }
+    Ok(cut)
 }

@@ -160,16 +160,10 @@ impl Reading {
         }
     }
 
-    /// Runs a query, and gives its cut too. Reading the addressed object first fixes that cut as any
-    /// read's is, and the program then finds its first stop ready.
-    pub async fn query(
-        &self,
-        call: NamedCall,
-        at: Option<HistoryId>,
-    ) -> Result<(HistoryId, Answer), Problem> {
-        let (at, _) = self.peek(Query::Object(call.object.clone()), at).await?;
+    /// Runs a query at a cut that a read has given.
+    pub async fn query(&self, call: NamedCall, at: HistoryId) -> Answer {
         let (priority, timeout) = (self.priority, self.time_left());
-        Ok((at, self.ask(Request::Query { call, at, priority, timeout }).await))
+        self.ask(Request::Query { call, at, priority, timeout }).await
     }
 
     pub async fn make_room_for(&mut self, bytes: usize) -> Result<(), Problem> {

@@ -216,7 +216,7 @@ pub fn start<T>(
                 );
             }
             Err(StoreError::Pending) => {
-                Err(StoreError::Unavailable("too many reads wait for it".into()))
+                Err(StoreError::Unavailable(StoreError::TOO_MANY_READS.into()))
             }
             answer => answer,
         };
