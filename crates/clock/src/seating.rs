@@ -4,7 +4,7 @@
 //! Any two of those have a majority, and no one has. A seat moves when the replica that is to have
 //! it asks, and is then silent for a lease, so seats move only as fast as the others can spare them.
 
-use hopwire_model::{ReplicaId, ReplicaSet};
+use hopwire_model::{NodeId, ReplicaId, ReplicaSet};
 
 use crate::roster::Seat;
 use crate::{MAJORITY, Roster, SEATS};
@@ -32,6 +32,12 @@ impl Roster {
     /// Each once.
     pub fn keepers(&self) -> ReplicaSet {
         self.seats.iter().map(|seat| seat.keeper).collect()
+    }
+
+    /// For each seat, the node without which it cannot speak: its keeper, or the last one while the
+    /// seat waits for that one's word.
+    pub fn nodes_needed(&self) -> [NodeId; SEATS] {
+        self.seats.map(|seat| seat.released_by.unwrap_or(seat.keeper).node)
     }
 
     /// Whether the members speak from every seat that they have room for. Until then, a replica
@@ -80,8 +86,6 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
-
-    use hopwire_model::NodeId;
 
     use super::*;
 

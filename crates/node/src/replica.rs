@@ -306,6 +306,7 @@ impl<S: Store> Hosted<S> {
             awaited_nodes: self
                 .directory()
                 .map_or(Vec::new(), |it| it.awaited_nodes(view.now).into()),
+            seats_need: self.directory().map_or(Vec::new(), Directory::nodes_needed_by_seats),
             disk,
             archive: controller.map(|it| it.archive_status(view.now)).unwrap_or_default(),
             pending: controller.map_or(0, Replica::pending),

@@ -69,6 +69,8 @@ pub struct ReplicaStatus {
     /// The directory's replica elects nobody until enough of these nodes have said how far
     /// the directory had come.
     pub awaited_nodes: Vec<NodeId>,
+    /// From the directory's replica: the node that each of time's seats needs. Time needs most seats.
+    pub seats_need: Vec<NodeId>,
     pub disk: Health,
     pub archive: ArchiveStatus,
     /// Yes votes whose outcome is not yet known here.

@@ -104,3 +104,9 @@ fn the_operators_word_that_one_of_three_dead_keepers_is_gone_lets_time_go_on() {
     let register = stage.register();
     assert!(register.date(0).is_some_and(|date| date.is_final && date.time > last_date));
 }
+
+#[test]
+fn a_seat_that_has_moved_still_needs_the_keeper_whose_word_it_waits_for() {
+    let (stage, revoked, _) = with_three_paused();
+    assert!(stage.state.roster.nodes_needed().contains(&revoked));
+}

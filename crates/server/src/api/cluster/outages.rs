@@ -63,16 +63,27 @@ impl<'a> OutageView<'a> {
             && (group == GroupId::Directory || running().all(is_unable))
             && (is_emptied || running().any(|it| it.lacks_commits()))
             && !replicas.hosted.into_iter().any(is_waiting);
+        // The directory's log can run while its time cannot: see `hopwire_clock::Testimony`.
+        let latest =
+            replicas.hosted.into_iter().filter_map(replica).max_by_key(|it| it.consensus.applied);
+        let seats = latest.map_or(&[][..], |it| &it.seats_need);
+        let mut stop_time = Vec::from_iter(seats.iter().copied().filter(|&it| is_node_down(it)));
+        if 2 * stop_time.len() < seats.len() {
+            stop_time.clear();
+        }
         // One replica of a controller that need not wait is enough to claim a term.
         let goes_on = match group {
-            GroupId::Directory => configuration.is_quorum(|id| !is_down(id) && !is_waiting(id)),
+            GroupId::Directory => {
+                stop_time.is_empty()
+                    && configuration.is_quorum(|id| !is_down(id) && !is_waiting(id))
+            }
             GroupId::Controller(_) => {
                 configuration.is_quorum(|id| !is_down(id)) && !running().all(is_unable)
             }
         };
         let voters = || replicas.hosted.into_iter().filter(|&id| configuration.is_voter(id));
         let needed = voters().map(|id| id.node).chain(voters().flat_map(awaited));
-        let down = Vec::from_iter(needed.filter(|&node| is_node_down(node)));
+        let down = Vec::from_iter(needed.filter(|&node| is_node_down(node)).chain(stop_time));
         if !lacks_commits && (goes_on || down.is_empty()) {
             return None;
         }

@@ -9,6 +9,7 @@ use super::*;
 fn replica(group: impl Into<GroupId>, leader: Option<u16>, term: u64) -> ReplicaStatus {
     ReplicaStatus {
         awaited_nodes: Vec::new(),
+        seats_need: Vec::new(),
         group: group.into(),
         leader: leader.map(NodeId),
         consensus: hopwire_consensus::Status { term, ready: true, ..Default::default() },
@@ -145,5 +146,24 @@ async fn a_controller_mends_itself_only_with_a_replica_that_has_all_and_a_node_t
         let outage = &get("/v1/cluster", statuses).await["outages"][0];
         let said = json!([outage["controller"], outage["has_survivor"], outage["mends_itself"]]);
         assert_eq!(said, json!([0, has_all, has_all && has_room]));
+    }
+}
+
+#[tokio::test]
+async fn a_directory_that_has_a_leader_is_stopped_while_three_seats_need_nodes_that_are_down() {
+    for (seats_need, expected) in
+        [([0, 1, 2, 4, 5], None), ([0, 1, 4, 4, 5], Some(json!(["west-2", "north-2"])))]
+    {
+        let mut directory = replica(GroupId::Directory, Some(0), 1);
+        (directory.consensus.last.index, directory.seats_need) = (9, seats_need.map(NodeId).into());
+        let statuses = Vec::from_iter((0..4).map(|node| holding(node, [directory.clone()])));
+        let cluster = get("/v1/cluster", statuses).await;
+        let outage =
+            cluster["outages"].as_array().unwrap().iter().find(|it| it["controller"].is_null());
+        assert_eq!(outage.map(|it| it["needs"].clone()), expected);
+        assert!(
+            outage.is_none_or(|it| it["waiting"][0] == "east-1"),
+            "no node is named for --gone"
+        );
     }
 }
