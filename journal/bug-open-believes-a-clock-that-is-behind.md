@@ -12,11 +12,11 @@ And after a `restore` on a machine that was 40 days ahead, `open` with a right c
 **Fix.** It uses the difference with its sign. So it leaves both clusters closed, and says of the second that it should be restored again.
 
 A tester of the fix found two more faults. `open` ignored its own clock if the nodes' agreed with the cluster, and now stays closed then too. And it undid a `halt` that was given while it waited for the leap,
-since it read the catalog's version only afterwards. It now reads that first. Neither has a test of its own yet.
+since it read the catalog's version only afterwards. It now reads that first.
 
 A restore still starts no earlier than its own machine's clock. Leaving that out was weighed and not built: the old cluster may have run on after its sources end,
 and a new one that was opened with no leap would tell those times again. Nothing fires while it is closed, and the sources are unchanged, so a wrong clock costs one more restore.
 
-**Test.** `clocks::after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_same_time_opens_it`, on real processes.
+**Test.** `clocks::after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_same_time_opens_it`, on real processes, and for those two faults the test after it.
 
 **Cost.** A halted cluster whose time is over a minute ahead of every clock opens only with `--keep-time`. `PUT /v1/closed` looks at no clock, as before.

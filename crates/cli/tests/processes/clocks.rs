@@ -1,5 +1,7 @@
 //! Machines whose clocks stand still, and wall clocks that are far ahead.
 
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use hopwire_client::{Client, Outcome};
@@ -7,7 +9,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::clock_shim::Shimmed;
-use crate::harness::{TestCluster, apart, committed, eventually, run};
+use crate::harness::{Background, TestCluster, apart, committed, eventually, run};
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -24,6 +26,22 @@ async fn cold_start(cluster: &TestCluster, hours: impl Fn(&str) -> i64) {
         Shimmed::restart(cluster, &name, hours(&name));
     }
     cluster.wait_ready().await.unwrap();
+}
+
+fn distrust_wall_clocks(cluster: &TestCluster) {
+    let mut config = cluster.folder().config().unwrap().unwrap();
+    config.trust_wall_clocks = None;
+    config.save(&cluster.folder().config_path()).unwrap();
+}
+
+/// For a cluster that has had a [`cold_start`], which builds the shim.
+fn open_from_a_machine_ahead_by(cluster: &TestCluster, hours: i64) -> Command {
+    let (folder, mut open) = (cluster.folder().path(), cluster.hopwire(["open", "--patience=90s"]));
+    let shifts = [(hours * 3_600_000_000_000).to_ne_bytes(), [0; 8]].concat();
+    std::fs::write(folder.join("own.shifts"), shifts).unwrap();
+    open.env("LD_PRELOAD", folder.join("clock_shim.so"));
+    open.env("CLOCK_SHIFTS", folder.join("own.shifts"));
+    open
 }
 
 #[tokio::test]
@@ -102,23 +120,14 @@ async fn after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_sa
     cluster.commit(&account, "deposit", json!({"escrow": escrow, "amount": 10})).await;
     let due = (SystemTime::UNIX_EPOCH.elapsed().unwrap() + HOUR).as_millis() as u64;
     cluster.commit(escrow, "expireAt", json!({"time": due, "refundTo": account})).await;
-    let mut config = cluster.folder().config().unwrap().unwrap();
-    config.trust_wall_clocks = None;
-    config.save(&cluster.folder().config_path()).unwrap();
+    distrust_wall_clocks(&cluster);
 
     cold_start(&cluster, |_| 2).await;
     let refusal = cluster.client.send_once("account:new", "open", &json!({}), "k").await;
     assert!(matches!(&refusal, Outcome::Aborted(it) if it.code == "closed"), "{refusal}");
     assert_eq!(hours_ahead(&cluster.client).await, 0);
     run(&mut cluster.hopwire(["status"])).expect_text("CLOSED");
-    let open = |hours: i64| {
-        let (folder, mut open) =
-            (cluster.folder().path(), cluster.hopwire(["open", "--patience=90s"]));
-        let shifts = [(hours * 3_600_000_000_000).to_ne_bytes(), [0; 8]].concat();
-        std::fs::write(folder.join("own.shifts"), shifts).unwrap();
-        open.env("LD_PRELOAD", folder.join("clock_shim.so"));
-        run(open.env("CLOCK_SHIFTS", folder.join("own.shifts")))
-    };
+    let open = |hours| run(&mut open_from_a_machine_ahead_by(&cluster, hours));
     open(1).expect_code(1).expect_text("the clocks disagree");
     open(-2).expect_code(1).expect_text("stays closed");
     assert!(cluster.client.cluster().await.unwrap().closed);
@@ -143,6 +152,37 @@ async fn after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_sa
     // As after a restore on a machine whose clock was ahead.
     open(0).expect_code(1).expect_text("its time seems to be ahead");
     open(2).expect_code(0);
+}
+
+#[tokio::test]
+async fn open_undoes_no_halt_that_came_while_it_waited_and_heeds_its_own_clock() {
+    let cluster = TestCluster::start_small().await;
+    distrust_wall_clocks(&cluster);
+    cold_start(&cluster, |_| 2).await;
+    let open = open_from_a_machine_ahead_by(&cluster, 2).stdout(Stdio::piped()).spawn();
+    let mut open = Background(open.unwrap());
+    let mut said = BufReader::new(open.0.stdout.take().unwrap()).lines();
+    assert!(said.any(|line| line.unwrap().contains("Waiting for its time to leap")));
+    let signal =
+        |name| run(Command::new("kill").args([name, &open.0.id().to_string()])).expect_code(0);
+    signal("-STOP");
+    eventually("the halt", async || cluster.client.halt().await.ok()).await;
+    signal("-CONT");
+    assert!(!open.0.wait().unwrap().success(), "the earlier open undid the halt");
+    eventually("the leap", async || (hours_ahead(&cluster.client).await == 2).then_some(())).await;
+    assert!(cluster.client.cluster().await.unwrap().closed);
+
+    // The nodes' clocks now agree with its time, as they would had they stood still for three hours.
+    eventually("the witnesses to see that", async || {
+        let nodes = cluster.client.cluster().await.ok()?.nodes;
+        let mut offsets = nodes.iter().filter_map(|node| node.wall_offset).peekable();
+        (offsets.peek().is_some() && offsets.all(|it| it.ahead_ms.abs() < 30_000)).then_some(())
+    })
+    .await;
+    run(&mut open_from_a_machine_ahead_by(&cluster, 5))
+        .expect_code(1)
+        .expect_text("the clocks disagree");
+    run(&mut open_from_a_machine_ahead_by(&cluster, 2)).expect_code(0);
 }
 
 #[tokio::test]
