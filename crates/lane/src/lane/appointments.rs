@@ -11,7 +11,7 @@ use hopwire_model::Time;
 /// A lane may sleep for half of this.
 const REACH_MIN: Duration = Duration::from_millis(20);
 /// The soonest date of a batch is an estimate, which wavers by so much.
-const SLACK: Duration = Duration::from_millis(1);
+pub const SLACK: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy)]
 pub struct Appointment {

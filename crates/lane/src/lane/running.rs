@@ -4,7 +4,7 @@ use foldhash::HashSet;
 use hopwire_model::{Moment, ObjectId, Subject, Time, Version};
 use hopwire_vm::{Continuation, Finished, Invocation, Need, Step, World};
 
-use super::appointments::Appointment;
+use super::appointments::{Appointment, SLACK};
 use super::postponed::Candidate;
 use super::queues::Queues;
 use super::{Lane, Member, Note, Ticket};
@@ -135,6 +135,11 @@ impl Lane {
         let Appointment { date, missed } =
             *member.appointment.get_or_insert(Appointment { date: told, missed: 0 });
         if date.millisecond() == told.millisecond() {
+            return (need, run);
+        }
+        // So quick a scout has missed by bad luck, and is best simply sent again.
+        if member.scout_took < SLACK {
+            member.appointment = Some(Appointment { date: told, missed });
             return (need, run);
         }
         let (mut later, back) = (member.request.clone(), time + member.scout_took * 3 / 2);
