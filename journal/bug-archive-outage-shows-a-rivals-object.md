@@ -17,8 +17,19 @@ A member's read of the present never needs the archive, even for a destroyed obj
 
 **Cost.** One more round trip for each 404 at a given cut, and for each history that is not the member's. With dropped history, one small read of the archive too. The protocol has two more queries.
 
-**What is left.** If the archive lacks only some files, a read that needs one still fails where others do not. And a read from the archive takes longer.
-The fix also missed queries: `Reading::query` peeks at the whole object, and its 404 does not probe the archive. With 34 of those, the fix's tester dated a change to the nanosecond.
-The case `copies/query_shows_a_rivals_object` is expected to fail.
+**The fix missed queries.** Their 404 did not probe the archive, and with 34 of them its tester dated a change to the nanosecond. A member's query now probes before it runs, unless the member may read the object,
+so no verdict can tell. And a query reads a destroyed object as unborn, with no archive.
 
 **Tests.** `no_read_of_the_living_needs_the_archive_at_a_cut_where_the_probe_does_not`, in `storage`, and `a_failing_archive_fails_a_members_old_read_of_an_unused_id_as_it_would_a_rivals`, in `server`.
+The cases `archive/archive_outage_shows_a_rivals_object` and `copies/query_shows_a_rivals_object` try objects, histories and queries on real processes.
+
+## What is left
+
+If the archive lacks only some files, a read that needs one still fails where others do not. And a read from the archive takes longer: with 0.5 s for each request, 404 took 1.0 s for an unused id, and 2.0 s for a rival's.
+The case `archive/slow_archive_shows_a_rivals_object` is expected to fail. These were weighed, and none was built.
+
+| Option | Why not |
+|---|---|
+| Have the probe repeat the last read that failed | A search from late cuts to early ones still finds the first that fails |
+| Probe while reading, and answer when both are done | A read may take more requests than a probe, or none |
+| Keep with each object's head everyone who could ever read it | **This would mend it,** since a stranger would be told 404 with no read of the past. But replicas do not look inside fields, a deployment may name another field as the owner, and the released disks have no such list |

@@ -16,6 +16,9 @@ and 1 of 20 timers had arrived after 41 s. With the time rounded to the hour, al
 **Fix.** The time that a scout was told is its transaction's *appointment* (`lane/src/lane/appointments.rs`), and the open batch takes that date if it still can. If not, the next appointment lies half as far
 again ahead as that scout was away. Appointments that are close are made the same, so that they share a batch.
 
+A scout that took under a millisecond is simply sent again. At first it too was given an appointment ahead. With spread placement and no link delay, the busiest controller of the case then committed 260 sends where the old build did 659.
+It now did 633. The three were debug builds that ran side by side, once.
+
 **Cost.** A missed appointment costs one more run in the lane. A batch that keeps one is put off by at most the length of a vote, or 20 ms. [The figures](bug-past-time-called-future.md#a-read-at-now-or-just-before) include a window of a day.
 
 **Test.** `timers_that_read_a_day_before_their_now_all_arrive_through_a_distant_lane`, in `crates/cli/tests/processes/past_times.rs`, and the case `commit/rolling_window_starves_in_a_lane`, which was expected to fail.

@@ -50,7 +50,8 @@ At first a node dropped its largest index, so one member's 600 long rows, under 
 | How sizes are known | By reading every row, only once the budget is passed. So an eighth is freed at a time | A count for each name, which every row would pay for, and which made-up names could swell |
 | Trying again | The kind is listed into the same table, which serves the other shares meanwhile | A new table. All three replicas drop a share together, so every member would get `index_building` every ten minutes |
 
-A member that names another can still overfill that one's share: `nor_does_one_that_makes_its_objects_under_anothers_name` is expected to fail. No fix has been tried.
+A member that names another can still overfill that one's share: `nor_does_one_that_makes_its_objects_under_anothers_name` is expected to fail. No fix has been built.
+Those objects really are the other's, since the program let them be made, so a right page must list them whoever is charged. It would take rows on disk, or a scan of the whole kind for each page.
 
 The model test covers trying again. On real processes it was watched once: a member destroyed 997 of its 1,000 objects, and ten minutes after the drop it listed the other three. Another's 76 pages around that moment all had its two objects.
 

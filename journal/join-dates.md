@@ -40,7 +40,8 @@ Each rule was taken out in turn.
 - A test had a frozen node's request outlive its token, but the request bore none, so it showed nothing.
 
 ## What is left
-- If the keepers of three seats die before any seat has moved, time waits for one of them or for `--gone`. `hopwire status` names that flag only if the directory is stopped too.
+- If the keepers of three seats die before any seat has moved, time waits for one of them or for `--gone`.
   The wait cannot be mended by moving seats on the directory's quorum alone: three paused keepers look like three dead ones, and on waking [give a stale date](trying-to-break-the-mends.md#the-stale-date).
-  Naming the cause is left to do. The directory's status would list the node that each seat needs, and three that are down would be an outage.
+  `hopwire status` used to say nothing of it while the directory's log ran. Each replica now reports the node that each seat needs, and three that are down are shown as an outage of the directory, with `--gone`.
+  `a_directory_that_has_a_leader_is_stopped_while_three_seats_need_nodes_that_are_down` tests that on scripted statuses. It has not been tried on real processes.
 - A run of a replaced version may still read a leased object that has not changed since, as [the promises](../docs/promises.md) say.

@@ -7,10 +7,7 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 | `25041702` | Five simulated tests, [named here](bug-old-directory-goes-unnoticed.md) | That a change is acknowledged while no node outside the directory hears. That is the price of the fix |
 | `c5f394f4` | `admission::retire` | That a drain is accepted at the first try |
 | `f63eaa25` | The model of admission | Runs that it now excludes, such as a copy that missed a move |
-| `8c004174` | Three cases of the archive, now crates' tests | The controller's call of `read_for`, and `scan::list` |
 | `f535114c` | `full_disk.rs` | Writes that wait once a cushion has run out, and restarts that overlap |
-| `862990d0` | The case of many cold objects, now simulated | 10,000 objects on real processes, and not 500 |
-| `be1dfbdb` | The case of a halt's timeout, now a test of the API | That timeout on real processes |
 | `e2ce2194` | `leap` and `leap_over_waiting_sends`, in the check from outside | Service during a long gap. `leap` now demands the closure, but has not been run |
 
 ## Arguments that no fix is possible

@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use hopwire_client::{Client, Outcome};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -163,11 +164,10 @@ async fn open_undoes_no_halt_that_came_while_it_waited_and_heeds_its_own_clock()
     let mut open = Background(open.unwrap());
     let mut said = BufReader::new(open.0.stdout.take().unwrap()).lines();
     assert!(said.any(|line| line.unwrap().contains("Waiting for its time to leap")));
-    let signal =
-        |name| run(Command::new("kill").args([name, &open.0.id().to_string()])).expect_code(0);
-    signal("-STOP");
+    let signal = |signal| kill_process(Pid::from_child(&open.0), signal).unwrap();
+    signal(Signal::STOP);
     eventually("the halt", async || cluster.client.halt().await.ok()).await;
-    signal("-CONT");
+    signal(Signal::CONT);
     assert!(!open.0.wait().unwrap().success(), "the earlier open undid the halt");
     eventually("the leap", async || (hours_ahead(&cluster.client).await == 2).then_some(())).await;
     assert!(cluster.client.cluster().await.unwrap().closed);
@@ -175,8 +175,11 @@ async fn open_undoes_no_halt_that_came_while_it_waited_and_heeds_its_own_clock()
     // The nodes' clocks now agree with its time, as they would had they stood still for three hours.
     eventually("the witnesses to see that", async || {
         let nodes = cluster.client.cluster().await.ok()?.nodes;
-        let mut offsets = nodes.iter().filter_map(|node| node.wall_offset).peekable();
-        (offsets.peek().is_some() && offsets.all(|it| it.ahead_ms.abs() < 30_000)).then_some(())
+        let mut offsets = nodes
+            .iter()
+            .filter_map(|node| node.rest.get("wall_offset")?["ahead_ms"].as_i64())
+            .peekable();
+        (offsets.peek().is_some() && offsets.all(|ms| ms.abs() < 30_000)).then_some(())
     })
     .await;
     run(&mut open_from_a_machine_ahead_by(&cluster, 5))

@@ -2,10 +2,10 @@
 
 use hopwire_check::probe;
 use hopwire_consensus::Tuning;
-use hopwire_model::{ControllerId, HistoryId, KeyRange};
+use hopwire_model::{Caller, ControllerId, HistoryId, KeyRange, Role};
 use hopwire_node::{Priority, Request};
 use hopwire_protocol::{Answer, Counter, Failure, Query, Scan};
-use hopwire_sim::world::World;
+use hopwire_sim::world::{Notice, World};
 use hopwire_sim::{Ailment, Plan, StoragePlan};
 
 use crate::retention::{RETENTION, SLACK};
@@ -111,5 +111,48 @@ fn a_key_does_not_age_while_its_receipt_is_in_an_archive_that_fails() {
         assert_eq!(settled(resend(&mut world)), first);
         world.run_for(RETENTION + SLACK);
         assert_ne!(settled(resend(&mut world)), first, "it never expires");
+    }
+}
+
+/// Fills every replica's places at a slow archive with reads at so many cuts after `first`.
+fn crowd(world: &mut World, first: HistoryId, request: impl Fn(HistoryId) -> Request) {
+    world.ail_archive(Ailment::Slow, 1, FOR_GOOD);
+    for place in 1..=900 {
+        world.request(DIRECTORY[usize::from(place) % 3], request(first.of_place(place)));
+    }
+    world.run_for(ms(300));
+    assert!(world.coverage().times(Counter::ArchiveReadFailed) > 0, "there was room for all");
+}
+
+#[test]
+fn one_callers_programs_leave_anothers_a_place_at_the_archive() {
+    let (mut world, cell, first) = archiving_stage();
+    age(&mut world, &cell, 0);
+    let recall = |name: &str, cut: HistoryId| {
+        let caller = Caller { role: Role::Operator, name: name.into() };
+        send_as(caller, &cell, probe::RUN, &[format!("recall {cell} {cut}")], &cut.to_string())
+    };
+    // Their reads keep their places long after they have timed out.
+    crowd(&mut world, first, |cut| within(ms(150), recall("heavy", cut)));
+    let failed = world.coverage().times(Counter::ArchiveReadFailed);
+    let light = |place| world.request(GATEWAY, recall("light", first.of_place(place))).unwrap();
+    let tickets = Vec::from_iter((1_000..1_008).map(light));
+    let mut notices = world.run_for(ms(100));
+    world.heal();
+    notices.extend(world.run_for(ms(5_000)));
+    notices.retain(|it| matches!(it, Notice::Answered(of, answer) if tickets.contains(of) && is_committed(answer)));
+    assert_eq!((notices.len(), world.coverage().times(Counter::ArchiveReadFailed)), (8, failed));
+}
+
+#[test]
+fn a_callers_own_flood_is_not_blamed_on_the_archive() {
+    let (mut world, cell, first) = archiving_stage();
+    age(&mut world, &cell, 0);
+    crowd(&mut world, first, |cut| {
+        let [read, ..] = needing_the_past(&cell, cut);
+        read
+    });
+    for node in world.replicas(OWNER) {
+        assert_eq!(world.replica(node, OWNER).unwrap().archive.failure, None);
     }
 }
