@@ -1,11 +1,14 @@
-# A moved lead drops commits that wait for their time
+# A moved lead dropped commits that waited for their time
 
-**Open.** Found by a tester of the transaction core. No fix has been tried.
+**Fixed.** Found by a tester of the transaction core.
 
-**How it shows.** After a lead is moved, reads wait for about 0.8 s behind transactions that called `now()`. Nothing is lost.
+**How it showed.** After a lead was moved, reads waited for about 0.8 s behind transactions that called `now()`. Nothing was lost.
 
-**Cause,** from the code. `stop_leading`, in `crates/controller/src/applying.rs`, does not pass on the lock manager's `early`, so those commits are left to recovery.
+**Cause.** `stop_leading`, in `crates/controller/src/applying.rs`, did not pass on the lock manager's `early`, so those commits were left to recovery.
 
-**Left to try.** Pass them on as outcomes too.
+**Fix.** They are passed on as outcomes too. In the tester's case, eight moves left 108 commits to recovery, and 108 of 4,946 reads waited over 0.6 s. With the fix, none of 5,077 did.
 
-**Test.** Expected to fail, in `lab/cases`: `commit/moved_lead_drops_commits_that_wait`.
+**Test.** `now::a_commit_that_waits_for_its_date_goes_with_the_lead`, in the simulator, seen to fail. Its first versions passed without the fix.
+They taught the gateway to date far ahead seconds before the move, and it had probably forgotten.
+
+**Cost.** None is known.

@@ -14,7 +14,10 @@ A copy that is under way counts twice, so the next may go to another region and 
 
 **Test.** `no_replica_is_sent_to_a_disk_that_it_would_fill`, in the balancer's `plans`. The simulator reports no sizes.
 
+The status names a node that is being drained while nothing leaves it, and says what may be lacking. It does not know the cause, since only the balancer does.
+Only the choice of those nodes has a test.
+
 ## What is left
-The status does not say that a repair, or a drain that was accepted, waits for a larger disk.
 Parts of a split controller are taken to share all their files, so that no repair is refused which would fit. Parts that have long since grown apart can thus still fill a disk.
 So can `hopwire replace`, which orders every replica to the new machine unmeasured, and a replica that only just fits and then grows.
+`parts_of_a_controller_that_have_grown_apart_are_not_sent_to_a_disk_that_holds_one` is expected to fail. Reports would have to say which files two parts share.

@@ -41,8 +41,10 @@ class DevCluster:
 
 
 @contextmanager
-def dev_cluster(*flags: str) -> Iterator[DevCluster]:
+def dev_cluster(*flags: str, under_a_root: bool = False) -> Iterator[DevCluster]:
     with tempfile.TemporaryDirectory() as folder:
+        if under_a_root:
+            subprocess.run([os.environ["HOPWIRE_INTERMEDIATE"], folder], check=True)
         command = [BINARY, "dev", "--dir", folder, *flags]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
             try:

@@ -175,3 +175,11 @@ def test_a_client_that_follows_the_nodes_outlives_the_only_one_that_it_was_given
             client.send("account:payee", "open", {"balance": 0})
             cluster.signal("east-2", signal.SIGKILL)
             client.send("account:payer", "pay", {"to": "account:payee", "amount": 5})
+
+
+def test_the_clusters_authority_need_not_be_a_root() -> None:
+    with (
+        dev_cluster("--tls", "--nodes", "3", under_a_root=True) as cluster,
+        Client(cluster.urls, cluster.token, ca=cluster.ca) as client,
+    ):
+        assert client.get("account:none") is None

@@ -189,3 +189,9 @@ def test_the_nearer_node_is_preferred_though_it_is_given_last() -> None:
         for _ in range(20):
             client.send("a:b", "m")
         assert len(far_keys) < 10
+
+
+@pytest.mark.parametrize(("object", "key"), [("a:" + "b" * 20_000, "k"), ("a:b", "k" * 20_000)])
+def test_a_send_whose_head_no_node_would_read_is_not_sent(object: str, key: str) -> None:
+    with Client("http://127.0.0.1:1", "t") as client, pytest.raises(ValueError, match="too long"):
+        client.send(object, "m", key=key)

@@ -56,7 +56,9 @@ export class Connection {
     this.#socket = socket;
     const transport = isSecure ? { socket } : { createConnection: () => socket };
     const options = { settings, maxSessionMemory: SESSION_MEGABYTES, ...transport };
-    this.#session = connect(url, ca === undefined ? options : { ...options, ca });
+    // The cluster's authority may be an intermediate one.
+    const trust = ca === undefined ? {} : { ca, allowPartialTrustChain: true };
+    this.#session = connect(url, { ...options, ...trust });
     this.#session.once(
       "connect",
       () => this.isClosed || this.#session.setLocalWindowSize(WINDOW_BYTES),

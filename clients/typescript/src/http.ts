@@ -94,14 +94,20 @@ export function path(segments: string[], query: Record<string, unknown> = {}): s
   const given = Object.entries(query).filter(([, value]) => value !== undefined);
   const spell = (it: unknown): string => (it instanceof Date ? it.toISOString() : String(it));
   const pairs = given.map(([name, value]) => `${name}=${encodeURIComponent(spell(value))}`);
-  const start = `/v1/${segments.map(encodeURIComponent).join("/")}`;
+  const start = `/v1/${segments.map((it) => encodeURIComponent(short("id or name", it))).join("/")}`;
   return pairs.length > 0 ? `${start}?${pairs.join("&")}` : start;
 }
 
 export function headerText(what: string, text: string): string {
   // HTTP would drop spaces at either end, and so make two keys into one.
-  if (/^[ -~]+$/.test(text) && text === text.trim()) return text;
+  if (/^[ -~]+$/.test(text) && text === text.trim()) return short(what, text);
   throw new TypeError(`the ${what} must be printable ASCII, with no space at either end`);
+}
+
+/** A request whose head is too large gets no node's answer, and so would end as unknown. */
+function short(what: string, text: string): string {
+  if (Buffer.byteLength(text) <= 1 << 10) return text;
+  throw new TypeError(`the ${what} is too long`);
 }
 
 function hasNames(body: Names, { id, key }: Names): boolean {

@@ -45,5 +45,7 @@ function compound(type: Exclude<Type, string>, value: unknown, onMisfit: () => v
   const entries = Object.entries(value as object).map(
     ([name, it]) => [name, revive(typeOf(name), it, onMisfit)] as const,
   );
-  return map ? new Map(entries) : record && Object.fromEntries(entries);
+  if (!map) return record && Object.fromEntries(entries);
+  // An object lists keys such as "9" first, and a program has them all in the order of their bytes.
+  return new Map(entries.sort(([a], [b]) => Buffer.compare(Buffer.from(a), Buffer.from(b))));
 }

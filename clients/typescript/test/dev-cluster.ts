@@ -20,6 +20,8 @@ export interface DevCluster {
 /** It stops when the test ends. */
 export async function devCluster(test: TestContext, ...flags: string[]): Promise<DevCluster> {
   const folder = mkdtempSync(join(tmpdir(), "hopwire-"));
+  // An authority that is no root is the harder case.
+  if (flags.includes("--tls")) execFileSync(process.env["HOPWIRE_INTERMEDIATE"]!, [folder]);
   const dev = spawn(BINARY, ["dev", "--dir", folder, ...flags], { stdio: "ignore" });
   const exited = once(dev, "exit");
   test.after(async () => {

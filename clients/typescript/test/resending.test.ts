@@ -226,3 +226,11 @@ test("an invalid date is not sent as null", async () => {
   }
   assert.deepEqual(keys, []);
 });
+
+test("a send whose head no node would read is not sent", async () => {
+  const { url, keys } = await serve([COMMITTED]);
+  const [client, long] = [new Client({ urls: url, token: "t" }), "k".repeat(20_000)];
+  await assert.rejects(client.send("a:b", "m", {}, { key: long }), /too long/);
+  await assert.rejects(client.send(`a:${long}`, "m"), /too long/);
+  assert.deepEqual(keys, []);
+});

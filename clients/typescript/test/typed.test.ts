@@ -18,6 +18,8 @@ const TERMS: State<typeof sampler, "deal">["terms"] = {
   side: "buy",
   quantity: 3,
   fees: new Map([
+    ["10", 1n],
+    ["9", 1n],
     ["__proto__", 1n],
     ["a_b", -(2n ** 127n)],
   ]),
@@ -45,7 +47,9 @@ test("a typed client", async (context) => {
   const struck = await hopwire.send("deal:1", "strike", { firm: "acme", terms: TERMS });
 
   await context.test("gets every type back as it was sent", async () => {
-    assert.deepEqual((await hopwire.send("deal:1", "pay")).result, TERMS);
+    const { result } = await hopwire.send("deal:1", "pay");
+    assert.deepEqual([...result.fees.keys()], [...TERMS.fees.keys()]);
+    assert.deepEqual(result, TERMS);
     const fields = {
       firm: "acme",
       parties: [],

@@ -664,3 +664,19 @@ fn a_drain_that_waits_for_its_region_holds_up_no_other() {
         assert_eq!(*cluster.map.replicas(GroupId::Directory), directory);
     }
 }
+
+/// Open: see journal/bug-replica-sent-to-a-disk-too-small.md.
+#[test]
+#[should_panic(expected = "both parts are sent there")]
+fn parts_of_a_controller_that_have_grown_apart_are_not_sent_to_a_disk_that_holds_one() {
+    let (mut cluster, parent) = (Cluster::new(3, 1, Layout::Spread), ControllerId(0));
+    let (child, at) = (ControllerId(1), Key(1 << 20));
+    cluster.map.take(cluster.map.split_step(parent, None)).unwrap();
+    cluster.map.take(Step::ConfirmSplit(Split { parent, child, at })).unwrap();
+    cluster.work.push(USUAL_WORK);
+    let small = cluster.map.add_node("east-2", "east").unwrap();
+    cluster.small_disks.insert(small, 1);
+    cluster.dead.insert(NodeId(0));
+    cluster.run(200);
+    assert!(cluster.controllers_on(small) < 2, "both parts are sent there");
+}

@@ -20,7 +20,7 @@ pub enum Error {
         reason: String,
     },
     /// A token, key or path cannot be carried by HTTP.
-    #[error("the {0} has characters that HTTP cannot carry: use printable ASCII")]
+    #[error("HTTP cannot carry the {0}: keep it short, and use printable ASCII")]
     InvalidText(&'static str),
     /// The request was never sent.
     #[error("cannot connect to {url}: {reason}; check the URL, and that the node is running")]

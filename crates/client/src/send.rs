@@ -18,6 +18,9 @@ const PATH_ROOM: usize = 64;
 pub fn fresh_key() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
+/// Far beyond a node's limits. A request whose head is too large gets no node's answer, and so would
+/// end as unknown.
+const NAME_BYTES_MAX: usize = 1 << 10;
 
 impl Client {
     /// [`send_with_key`](Self::send_with_key) under a fresh key. To be able to ask again after
@@ -104,6 +107,11 @@ impl Client {
         key: &str,
         date: u64,
     ) -> Outcome {
+        for (what, text) in [("object's id", object), ("message's name", message), ("key", key)] {
+            if text.len() > NAME_BYTES_MAX {
+                return Outcome::from_error(Error::InvalidText(what));
+            }
+        }
         let Ok(written) = Written::new(object, message, arguments, key) else {
             return Outcome::from_error(Error::InvalidText("JSON"));
         };

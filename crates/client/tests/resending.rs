@@ -80,6 +80,17 @@ async fn a_request_that_never_left_is_aborted() {
 }
 
 #[tokio::test]
+async fn a_send_whose_head_no_node_would_read_is_rejected_unsent() {
+    let ((url, keys), long) = (serve(&[UNKNOWN]).await, &*"k".repeat(20_000));
+    let client = Client::new([url], "token").unwrap();
+    for [object, message, key] in [[long, "m", "k"], ["a:b", long, "k"], ["a:b", "m", long]] {
+        let outcome = client.send_once(object, message, &json!({}), key).await;
+        assert!(matches!(outcome, Outcome::Rejected(_)), "{outcome:?}");
+    }
+    assert!(keys.lock().unwrap().is_empty());
+}
+
+#[tokio::test]
 async fn a_proxys_503_does_not_pass_for_an_abort() {
     let (url, _) = serve(&[(503, r#"{"code":"upstream_reset"}"#)]).await;
     let outcome = Client::new([url], "token").unwrap().send_once("a:b", "m", &json!({}), "k").await;

@@ -98,15 +98,14 @@ impl<S: Store> Replica<S> {
     /// A snapshot transaction's is left out: it was decided here, and its coordinator does ask again.
     fn stop_leading(&mut self, view: &View) {
         let Some(Leading { mut locks, .. }) = self.leading.take() else { return };
-        for command in locks.take_commands() {
-            if let Command::Commit { attempt, id, closing: None } = command {
-                let request = LeaderRequest::Outcome(
-                    attempt,
-                    Outcome::Committed(id),
-                    self.positions(attempt, view),
-                );
-                self.strand(view.me, self.address(view), request, view);
-            }
+        let unlogged = locks.take_commands().into_iter().filter_map(|command| match command {
+            Command::Commit { attempt, id, closing: None } => Some((id, attempt)),
+            _ => None,
+        });
+        for (id, attempt) in unlogged.chain(locks.early_commits()) {
+            let positions = self.positions(attempt, view);
+            let request = LeaderRequest::Outcome(attempt, Outcome::Committed(id), positions);
+            self.strand(view.me, self.address(view), request, view);
         }
     }
 

@@ -19,7 +19,7 @@ use crate::config::{ClusterConfig, NodeAddress};
 use crate::data_dir::DataDir;
 use crate::host::Host;
 use crate::peer::Channel;
-use crate::tls::{Authority, Identity, KeyError, KeyFolder};
+use crate::tls::{Authority, Chain, Identity, KeyError, KeyFolder};
 use crate::wire::Wire;
 
 const EVERY: Duration = Duration::from_millis(250);
@@ -62,8 +62,9 @@ impl Renewal {
 
     pub fn run(&self, host: &Host, directory: &DataDir) {
         let (mut saved, mut rounds, mut rounds_due) = (self.identity.chain(), 0, 0);
+        let mut in_file = self.keys.chain(self.config.name(self.me)).unwrap_or_default();
         while !host.pool.is_stopping() {
-            if let Err(error) = self.read_folder(host)
+            if let Err(error) = self.read_folder(host, &mut in_file)
                 && rounds % ROUNDS_PER_WARNING == 0
             {
                 warn!(%error, "cannot use a key or a certificate");
@@ -73,7 +74,10 @@ impl Renewal {
             let (chain, expires) = (self.identity.chain(), self.identity.expires());
             if chain != saved {
                 info!(until = %clock::as_date(expires), "renewed this node's certificate");
-                directory.cache_certificate(&chain);
+                // A copy of the operator's file would outlive its replacement.
+                if chain != in_file {
+                    directory.cache_certificate(&chain);
+                }
                 saved = chain;
             }
             host.node.note_certificate(CertificateStatus {
@@ -106,7 +110,7 @@ impl Renewal {
     }
 
     /// The operator may bring or take away the authority's key, or bring a certificate, at any time.
-    fn read_folder(&self, host: &Host) -> Result<(), KeyError> {
+    fn read_folder(&self, host: &Host, in_file: &mut Chain) -> Result<(), KeyError> {
         let authority = self.keys.authority_key().exists().then(|| Authority::load(&self.keys));
         match authority.transpose() {
             Ok(authority) => *self.authority.lock() = authority,
@@ -118,17 +122,23 @@ impl Renewal {
         let name = self.config.name(self.me);
         let path = self.keys.certificate(name);
         if path.exists() {
-            let adopted = self.identity.adopt(self.keys.chain(name)?, &clocks(host));
+            let chain = self.keys.chain(name)?;
+            let adopted = match std::mem::replace(in_file, chain.clone()) == chain {
+                true => self.identity.adopt(chain, &clocks(host)),
+                false => self.identity.adopt_if_valid(chain),
+            };
             adopted.map_err(|cause| KeyError::Unfit { path, cause })?;
         }
         Ok(())
     }
 
     /// After a third of its life, which leaves twice as long to mend whatever is in the way.
-    /// Also before its life, which shows that a clock that was ahead has signed it.
+    /// Also before its life, which shows that a clock that was ahead has signed it, and while
+    /// it lacks a shared host.
     fn is_due(&self, host: &Host) -> bool {
         let latest = *times(host).end();
         self.identity.expires().since(latest) < self.config.certificate_lifetime * 2 / 3
+            || !self.identity.has_shared_hosts()
             || host.node.time_if_current(clock::now).is_some_and(|now| now < self.identity.begins())
     }
 
@@ -146,7 +156,7 @@ impl Renewal {
         if round % ROUNDS_PER_WARNING == EAGER_ROUNDS {
             warn!(
                 expires = %clock::as_date(self.identity.expires()),
-                "nobody renews this node's certificate; put tls/ca.key on a node that is up"
+                "nobody renews this node's certificate; put tls/ca.key on a node that is up, and has the same shared_hosts"
             );
         }
         round

@@ -81,6 +81,9 @@ class Cluster:
         }
         ca = options.get("ca") or _trimmed(os.environ.get("HOPWIRE_CA", ""))
         self._trust = ssl.create_default_context(cafile=ca) if ca else None
+        if self._trust:
+            # The cluster's authority may be an intermediate one.
+            self._trust.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
         self._places = asyncio.Semaphore(_OPEN_REQUESTS_MAX)
         #: Those that a lost controller has failed would otherwise pile up, and take every place.
         self._places_of_the_stuck = asyncio.Semaphore(_OPEN_REQUESTS_MAX // 4)

@@ -102,7 +102,7 @@ def _is_problem(body: Any) -> bool:
 
 
 def path(*segments: str, **query: str | int | date | None) -> str:
-    escaped = "/".join(quote(segment, safe=":@") for segment in segments)
+    escaped = "/".join(quote(_short("id or name", segment), safe=":@") for segment in segments)
     given = {
         name: spell_time(value) if isinstance(value, date) else value
         for name, value in query.items()
@@ -115,4 +115,11 @@ def header_text(what: str, text: str) -> str:
     # HTTP would drop spaces at either end, and so make two keys into one.
     if not (text and text.isascii() and text.isprintable() and text == text.strip()):
         raise ValueError(f"the {what} must be printable ASCII, with no space at either end")
+    return _short(what, text)
+
+
+def _short(what: str, text: str) -> str:
+    """A request whose head is too large gets no node's answer, and so would end as unknown."""
+    if len(text.encode()) > 1 << 10:
+        raise ValueError(f"the {what} is too long")
     return text

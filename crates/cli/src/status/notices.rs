@@ -17,6 +17,7 @@ const LINES_MAX: usize = 40;
 
 pub fn show(cluster: &Cluster) {
     explain_balancer(&cluster.balancer);
+    explain_waiting_drains(cluster);
     explain_full_disks(cluster);
     list_storage_quotas(cluster);
     explain_certificates(cluster);
@@ -44,8 +45,8 @@ fn explain_balancer(Balancer { paused, moves, given_up, lost_regions, slow }: &B
     if !given_up.is_empty() {
         say!(
             "
-Given up for dead: {}. The replicas are made again elsewhere, if there is room.
-If there is none, add a machine with `hopwire join`.
+Given up for dead: {}. The replicas are made again elsewhere, if a disk is large enough.
+If none is, add a machine with `hopwire join`.
 A node that returns is used again. If it never will, retire it with `hopwire drain`.",
             given_up.join(", ")
         );
@@ -61,6 +62,24 @@ overload the rest. If they will not return, have others join and `hopwire drain`
     if *paused {
         say!("\nThe balancer is switched off. It still drains nodes, and replaces the dead.");
     }
+}
+
+fn explain_waiting_drains(cluster: &Cluster) {
+    let draining = cluster.nodes.iter().filter(|it| it.draining).map(|it| it.name.as_str());
+    let waiting = left_by_none(draining, &cluster.balancer.moves);
+    if !waiting.is_empty() {
+        say!(
+            "
+Being drained, but nothing is leaving: {}. If that lasts, no working node in the same region has a
+disk that is large enough. Add one with `hopwire join`, or use `hopwire drain --force` or `--cancel`.",
+            waiting.join(", ")
+        );
+    }
+}
+
+fn left_by_none<'a>(nodes: impl IntoIterator<Item = &'a str>, moves: &[Move]) -> Vec<&'a str> {
+    let is_left = |node| moves.iter().flat_map(|it| &it.from).any(|it| it == node);
+    nodes.into_iter().filter(|&node| !is_left(node)).collect()
 }
 
 fn describe_move(Move { controller, from, to, reason }: &Move) -> String {
@@ -310,4 +329,16 @@ fn location(node: &Node, replica: &ReplicaStatus) -> String {
 
 fn span(milliseconds: u64) -> String {
     format!("{:.1?}", Duration::from_millis(milliseconds))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_drain_waits_unless_a_replica_is_leaving_its_node() {
+        let (from, to) = (vec!["a".into()], vec!["b".into()]);
+        let moves = [Move { controller: None, from, to, reason: "drain".into() }];
+        assert_eq!(left_by_none(["a", "b", "c"], &moves), ["b", "c"]);
+    }
 }

@@ -69,6 +69,32 @@ async fn founding_and_joined_nodes_renew_under_load_and_no_request_or_link_is_lo
     ledger.audit(&joined).await;
 }
 
+async fn await_certified_as_localhost(cluster: &TestCluster) {
+    let url = cluster.survey().await.into_iter().find(|it| it.name == SIGNER).unwrap().url;
+    let client = cluster.client.with_nodes([url.replace("127.0.0.1", "localhost")]).unwrap();
+    eventually("a certificate for that name", async || client.is_ready().await.then_some(())).await;
+}
+
+#[tokio::test]
+async fn a_shared_host_that_is_added_is_certified_after_a_restart() {
+    let cluster = secure_cluster().await;
+    let mut config = cluster.folder().config().unwrap().unwrap();
+    config.shared_hosts.push("localhost".into());
+    config.save(&cluster.folder().config_path()).unwrap();
+    cluster.restart(SIGNER).unwrap();
+    await_certified_as_localhost(&cluster).await;
+}
+
+#[tokio::test]
+async fn the_operators_certificate_is_taken_up_though_it_ends_sooner() {
+    let cluster = secure_cluster().await;
+    let mut config = cluster.folder().config().unwrap().unwrap();
+    config.shared_hosts.push("localhost".into());
+    config.certificate_lifetime = config.certificate_lifetime * 9 / 10;
+    hopwire_server::tls::certify_all(&cluster.folder().keys(), &mut config).unwrap();
+    await_certified_as_localhost(&cluster).await;
+}
+
 #[tokio::test]
 async fn a_node_that_was_off_past_its_expiry_renews_and_a_revoked_one_expires() {
     let (cluster, _) = cluster_with_one_signer().await;

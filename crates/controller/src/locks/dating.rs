@@ -48,6 +48,10 @@ impl LockManager {
         self.early.first().map(|(id, _)| id.time)
     }
 
+    pub fn early_commits(&self) -> impl Iterator<Item = (HistoryId, AttemptId)> {
+        self.early.iter().copied()
+    }
+
     pub fn commit_passed(
         &mut self,
         passed: Time,

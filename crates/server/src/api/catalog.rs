@@ -70,6 +70,7 @@ pub struct Rollback {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct Deployment {
     // Gains a wider type for a stored field. Off because no narrower version can then be rolled back to.
     // Turn it on once a release that only widens has been tested. See journal/renaming-and-widening.md.

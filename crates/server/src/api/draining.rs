@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use axum::extract::{Query, State};
+use axum::extract::State;
 use hopwire_balancer::{Objection, objection_to_draining};
 use hopwire_directory::{Catalog, Command};
 use hopwire_model::{GroupId, NodeId, Standing};
@@ -11,12 +11,13 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::cluster::survey;
-use super::input::InPath;
+use super::input::{InPath, InQuery};
 use super::problem::{Code, Problem};
 use super::{Api, Reply, Shared, catalog, ok};
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct Options {
     /// Go ahead even if some controllers will then lie in fewer regions, or outside their home.
     #[serde(default)]
@@ -44,7 +45,7 @@ struct Progress {
 pub async fn drain(
     State(api): Shared,
     InPath(name): InPath<String>,
-    Query(Options { force }): Query<Options>,
+    InQuery(Options { force }): InQuery<Options>,
     headers: HeaderMap,
 ) -> Reply {
     let before = catalog::refreshed(&api).await?;

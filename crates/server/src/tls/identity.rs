@@ -24,6 +24,7 @@ pub struct Identity {
     name: String,
     /// Where clients reach it.
     host: String,
+    shared_hosts: Vec<String>,
     roots: RootCertStore,
     shown: RwLock<Shown>,
 }
@@ -34,12 +35,17 @@ struct Shown {
     begins: Time,
     /// Zero for one that is of no use to clients.
     expires: Time,
+    has_shared_hosts: bool,
 }
 
 impl Shown {
-    fn merit(&self, clocks: &[Time]) -> (usize, Time) {
-        let life = self.begins..self.expires;
-        (clocks.iter().filter(|now| life.contains(now)).count(), self.expires)
+    fn merit(&self, clocks: &[Time]) -> (usize, bool, Time) {
+        let valid_by = clocks.iter().filter(|now| self.is_valid(**now)).count();
+        (valid_by, valid_by > 0 && self.has_shared_hosts, self.expires)
+    }
+
+    fn is_valid(&self, now: Time) -> bool {
+        (self.begins..self.expires).contains(&now)
     }
 }
 
@@ -58,8 +64,10 @@ impl Identity {
             cluster: config.cluster_id,
             name: name.clone(),
             host: address.http_socket().map_err(|_| KeyError::Host(address.url.clone()))?.0,
+            shared_hosts: config.shared_hosts.clone(),
             roots: folder.roots()?,
-            shown: Shown { certified, begins: Time(0), expires: Time(0) }.into(),
+            shown: Shown { certified, begins: Time(0), expires: Time(0), has_shared_hosts: false }
+                .into(),
         };
         if folder.certificate(name).exists() {
             identity.adopt(folder.chain(name)?, &[]).map_err(unfit)?;
@@ -75,21 +83,35 @@ impl Identity {
         self.shown.read().expires
     }
 
+    pub fn has_shared_hosts(&self) -> bool {
+        self.shown.read().has_shared_hosts
+    }
+
     pub fn chain(&self) -> Chain {
         self.shown.read().certified.cert.clone()
     }
 
     /// Shows it on new connections, unless the present one is valid by more of the `clocks`, or by
-    /// as many and lasts longer. It may have expired.
+    /// as many and has more names or lasts longer. It may have expired.
     pub fn adopt(&self, chain: Chain, clocks: &[Time]) -> Result<(), Error> {
+        self.adopt_if(chain, |offered, shown| offered.merit(clocks) >= shown.merit(clocks))
+    }
+
+    /// For the operator's choice, which need not outlast the present one.
+    pub fn adopt_if_valid(&self, chain: Chain) -> Result<(), Error> {
+        self.adopt_if(chain, |offered, _| offered.is_valid(clock::wall()))
+    }
+
+    fn adopt_if(&self, chain: Chain, wins: impl Fn(&Shown, &Shown) -> bool) -> Result<(), Error> {
+        let has_shared_hosts = self.shared_hosts.iter().all(|it| names(&chain, it));
         let (begins, ends) = validity(&chain)?;
         self.check(&chain, &self.name, clock::wall().max(begins).min(ends))?;
         let expires = if check_name(&chain, &self.host).is_ok() { ends } else { Time(0) };
         let mut shown = self.shown.write();
         let certified = CertifiedKey::new(chain, shown.certified.key.clone());
         certified.keys_match()?;
-        let offered = Shown { certified: certified.into(), begins, expires };
-        if offered.merit(clocks) >= shown.merit(clocks) {
+        let offered = Shown { certified: certified.into(), begins, expires, has_shared_hosts };
+        if wins(&offered, &shown) {
             *shown = offered;
         }
         Ok(())
@@ -135,6 +157,11 @@ fn parse<'a>(chain: &'a [CertificateDer<'_>]) -> Result<ParsedCertificate<'a>, E
 fn check_name(chain: &[CertificateDer<'_>], name: &str) -> Result<(), Error> {
     let name = ServerName::try_from(name).map_err(|_| CertificateError::NotValidForName)?;
     verify_server_name(&parse(chain)?, &name)
+}
+
+/// A host may be a wildcard, which is no name that could be checked.
+fn names(chain: &[CertificateDer<'_>], host: &str) -> bool {
+    check_name(chain, &host.trim_matches(['[', ']']).replace('*', "any")).is_ok()
 }
 
 fn validity(chain: &[CertificateDer<'_>]) -> Result<(Time, Time), Error> {

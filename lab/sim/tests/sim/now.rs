@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hopwire_model::{ControllerId, Layout, Verdict, value};
+use hopwire_directory::Command;
+use hopwire_model::{ControllerId, Layout, Step, Verdict, value};
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Counter, Receipt};
-use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
+use hopwire_sim::world::{Cut, Death, FOUNDER, Notice, Sign, World};
 use hopwire_sim::{Cluster, Plan};
 use serde_json::json;
 
@@ -136,22 +137,58 @@ fn a_program_that_runs_for_seconds_after_it_asked_settles_beside_readers() {
     assert!(check(&answer.unwrap()) <= 2);
 }
 
-/// A prepare that is held up teaches its gateway a long lead. The next commit is dated so far ahead
-/// that, were it entered at once, every identifier after it would have to wait too.
+/// A prepare that is held up teaches [`GATEWAY`] to date such requests far ahead.
+fn teach_a_long_lead(world: &mut World, timed: Request, plain: Request) {
+    world.request(GATEWAY, timed);
+    run_until_shown(world, Sign::Hop, 2);
+    let cut = Cut { until: world.now() + ms(190), holds_messages: true };
+    world.sever(&[GATEWAY], &[leader(world, 0)], cut);
+    world.run_for(ms(175));
+    world.ask(OTHER_GATEWAY, plain);
+    world.run_for(ms(1_000));
+    assert_eq!(world.coverage().times(Counter::Mistimed), 1);
+}
+
+#[test]
+fn a_commit_that_waits_for_its_date_goes_with_the_lead() {
+    let moves_after = commit_after_moving_the_lead(Duration::ZERO);
+    for before in (1_200..1_400).step_by(40) {
+        commit_after_moving_the_lead(moves_after - ms(before));
+    }
+}
+
+/// Returns how long the lead took to move.
+fn commit_after_moving_the_lead(delay: Duration) -> Duration {
+    let mut world = stage_auction(plan(Layout::Spread, 1));
+    let (lots, purses) = (open(&mut world, "lot", 2), open(&mut world, "purse", 7));
+    let touch = |key: &str| call(&lots[0], "touch", json!({"purses": []}), key);
+    let give = call(&purses[0], "give", json!({"to": purses[6]}), "raises the floor");
+    let heir = sibling(&world, leader(&world, 0), 1);
+    let step = Step::Prefer { group: ControllerId(0).into(), leader: heir };
+    world.request(OTHER_GATEWAY, Request::Command(Command::Place(step), FOUNDER));
+    let ordered = world.now();
+    world.run_for(delay);
+    teach_a_long_lead(&mut world, touch("held up"), give);
+    check(&world.ask(GATEWAY, touch("ahead")));
+    while replica_on(&world, heir).leader != Some(heir) {
+        assert!(world.now() - ordered < ms(30_000), "the lead stays");
+        world.run_for(ms(5));
+    }
+    let took = world.now() - ordered;
+    world.run_for(ms(2_000));
+    assert!(world.coverage().times(Counter::CommitAwaitedItsTime) > 0);
+    assert_eq!(world.coverage().times(Counter::RecoveredCommit), 0);
+    took
+}
+
+/// Were it entered at once, every identifier after it would have to wait too.
 #[test]
 fn a_commit_that_is_dated_ahead_delays_nobody_else_and_is_recovered_at_its_date() {
     let mut world = stage_auction(plan(Layout::Spread, 1));
     let (lots, purses) = (open(&mut world, "lot", 2), open(&mut world, "purse", 7));
     let touch = |key| call(&lots[0], "touch", json!({"purses": []}), key);
     let give = |key| call(&purses[0], "give", json!({"to": purses[6]}), key);
-    world.request(GATEWAY, touch("held up"));
-    run_until_shown(&mut world, Sign::Hop, 2);
-    let cut = Cut { until: world.now() + ms(190), holds_messages: true };
-    world.sever(&[GATEWAY], &[leader(&world, 0)], cut);
-    world.run_for(ms(175));
-    world.ask(OTHER_GATEWAY, give("raises the floor"));
-    world.run_for(ms(1_000));
-    assert_eq!(world.coverage().times(Counter::Mistimed), 1);
+    teach_a_long_lead(&mut world, touch("held up"), give("raises the floor"));
 
     world.request(GATEWAY, touch("ahead"));
     world.run_for(ms(30));

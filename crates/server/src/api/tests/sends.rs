@@ -159,6 +159,24 @@ async fn each_send_runs_as_the_owner_of_its_token_and_with_the_dates_of_the_requ
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_send_whose_token_is_null_does_not_run_with_the_requests() {
+    let mut node = Node::new();
+    let sends = r#"{"sends":[{"object":"letter:a","message":"m","key":"k","token":null}]}"#;
+    let answers = tokio::spawn(json_of(node.post("operator", &[], sends.into()).await));
+    assert!(node.all_asked().await.is_empty());
+    assert_eq!(column(&answers.await.unwrap(), "status"), json!([400]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_does_not_run_without_the_arguments_in_its_query() {
+    let mut node = Node::new();
+    let _call = node.call("member", "POST /v1/objects/letter:a/m?amount=500");
+    assert!(node.all_asked().await.is_empty());
+    let _call = node.call("member", "POST /v1/objects/letter:a/m");
+    assert_eq!(node.all_asked().await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_more_are_admitted_than_if_they_came_alone() {
     let (mut alone, mut together) = (Node::new(), Node::new());
     let _calls =
