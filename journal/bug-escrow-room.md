@@ -4,8 +4,8 @@
 Asking last and a refusal's holds, which are described below, are gone. A module that was built before is as open as it was.
 
 No rule of the host closes that and keeps such a module working: its members' bounded adds must get true answers, and those tell the room. So it is the operator's choice.
-Making its tallies private in silence would have waiting letters refused for good. Making `hopwire open` refuse until it is built again, or is given a flag, was built and passes its test.
-But it stops the released steps of a restore, for every cluster that runs Tallyhall.
+Making its tallies private in silence would have waiting letters refused for good. So [the first opening after a restore](bug-restore-misses-a-late-revocation.md) is refused until it is built again, or is given `--share-tallies`.
+That adds a step to the migration of every cluster that runs Tallyhall. `41ed481e` had the command ask instead, at every opening, which plain HTTP passed by. The tests of `frozen.rs` that open a release's folder show it.
 
 **Found by.** The developers, who admitted it in [Free questions](free-questions.md). A tester of recent fixes found the way by a timeout.
 The developer who closed that found the two by way of a second guarantor. A tester of the fix for the escrow's room found the ways by a broker

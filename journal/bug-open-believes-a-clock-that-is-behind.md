@@ -14,9 +14,10 @@ And after a `restore` on a machine that was 40 days ahead, `open` with a right c
 A tester of the fix found two more faults. `open` ignored its own clock if the nodes' agreed with the cluster, and now stays closed then too. And it undid a `halt` that was given while it waited for the leap,
 since it read the catalog's version only afterwards. It now reads that first.
 
-A restore still starts no earlier than its own machine's clock. Leaving that out was weighed and not built: the old cluster may have run on after its sources end,
-and a new one that was opened with no leap would tell those times again. Nothing fires while it is closed, and the sources are unchanged, so a wrong clock costs one more restore.
+A restore at first still started no earlier than its own machine's clock, lest a cluster that was opened with no leap told the old one's last times again.
+But by the code, `open` on the same wrong machine agreed with that time, so one clock could fire timers early. A restore now reads no clock, and its cluster leaps at `open` as after any outage.
+The node refuses the first opening while its time is over a minute behind, unless it is told to keep that.
 
-**Test.** `clocks::after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_same_time_opens_it`, on real processes, and for those two faults the test after it.
+**Test.** `clocks::after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_same_time_opens_it`, on real processes, and for those two faults the test after it. For the restore, `a_restore_takes_no_time_from_its_own_machine_and_its_cluster_leaps_before_it_opens`.
 
-**Cost.** A halted cluster whose time is over a minute ahead of every clock opens only with `--keep-time`. `PUT /v1/closed` looks at no clock, as before.
+**Cost.** A halted cluster whose time is over a minute ahead of every clock opens only with `--keep-time`. Opening a restored cluster waits for a leap, of up to half a minute. Otherwise `PUT /v1/closed` looks at no clock, as before.

@@ -14,5 +14,5 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 
 A reader checked two, and neither holds in full.
 
-- **[Proven on a word](bug-proven-on-a-word.md).** Folders that were left cannot be told from others. But no release has `proven`, so that can be withheld while `whole` stays.
+- **[Proven on a word](bug-proven-on-a-word.md).** Folders that were left cannot be told from others. But no release has `proven`, so that can be withheld while `whole` stays. It now is.
 - **[A slow bucket](bug-slow-bucket-leaves-a-backup-behind.md).** It holds only for uploads of about 2.5 to 5 s or more. Its own table has a design that meets the failing test, and no release has backups to S3. That design is now built.

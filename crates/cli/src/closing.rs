@@ -4,7 +4,8 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use hopwire_client::Client;
+use futures_util::future::try_join_all;
+use hopwire_client::{Client, Risks};
 use hopwire_model::{PublicId, Time};
 
 use crate::connection::Connection;
@@ -32,6 +33,17 @@ pub struct OpenArgs {
     /// Open it even if its time is off, and do not let that leap
     #[arg(long)]
     keep_time: bool,
+    // Gains a restore after which no firm needs a new token; there is no figure to measure. Off because
+    // a token that was revoked after the backup then works again. Turn it on once you have repeated
+    // those revocations. See journal/bug-restore-misses-a-late-revocation.md.
+    /// After a restore whose sources may lack the last revocations: let the old tokens work
+    #[arg(long)]
+    keep_tokens: bool,
+    // Gains service from a migrated program that cannot be built again yet. Off because every member can
+    // then learn the room in a rival's tally. Turn it on if that is no secret. See journal/bug-escrow-room.md.
+    /// After a restore: open it even if a program is from before tallies were private, and shares them all
+    #[arg(long)]
+    share_tallies: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -46,6 +58,12 @@ pub async fn halt(Args { connection }: Args) -> Result<ExitCode> {
     }
     if unsettled.is_empty() {
         say!("Nothing more can commit.");
+        if let Err(error) = log_a_last_time(&client).await {
+            eprintln!(
+                "warning: not every controller has logged a later time ({error}), so a restore from \
+                 copies may abandon the last identifiers; run `hopwire halt` again"
+            );
+        }
         return Ok(ExitCode::SUCCESS);
     }
     say!(
@@ -56,7 +74,17 @@ See `hopwire status`, or run `hopwire halt` again to ask them again. A restore n
     Ok(exit::UNKNOWN.into())
 }
 
-pub async fn open(OpenArgs { keep_time, connection }: OpenArgs) -> Result<ExitCode> {
+/// A read makes each controller log its cut. Even a copy of an idle one's disks then shows that it lacks
+/// nothing, so a restore cuts above every transaction.
+async fn log_a_last_time(client: &Client) -> Result<()> {
+    let (now, controllers) = (client.now().await?, client.controllers().await?.controllers);
+    try_join_all(controllers.iter().map(|it| client.scan_page(&it.range, &now, &now, false)))
+        .await?;
+    Ok(())
+}
+
+pub async fn open(args: OpenArgs) -> Result<ExitCode> {
+    let OpenArgs { keep_time, keep_tokens, share_tallies, connection } = args;
     let client = connection.client()?;
     // A cold start has closed it by when it tells the time. Any later halt overtakes this order.
     client.now().await?;
@@ -64,7 +92,8 @@ pub async fn open(OpenArgs { keep_time, connection }: OpenArgs) -> Result<ExitCo
     if !keep_time && client.cluster().await?.closed {
         make_up_for_an_outage(&client).await?;
     }
-    client.set_closed(false).await?;
+    // The time has been judged above, by more clocks than one node's.
+    client.open(Risks { keep_tokens, share_tallies, keep_time: true }).await?;
     say!("The cluster is open. Members are served, and letters are delivered.");
     Ok(ExitCode::SUCCESS)
 }

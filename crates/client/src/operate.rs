@@ -31,6 +31,17 @@ pub struct Era {
     pub kept_through: Option<String>,
 }
 
+/// What an operator can accept, to open a restored cluster.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Risks {
+    /// The old tokens work, though the restore's sources may lack their revocations.
+    pub keep_tokens: bool,
+    /// A program from before tallies were private shows their room to every member.
+    pub share_tallies: bool,
+    /// Its time may be behind.
+    pub keep_time: bool,
+}
+
 impl Client {
     /// A client whose deployments, relocations, quotas and leaps replace only what has not changed
     /// from now on, and are otherwise `overtaken`. For a change that rests on what is read first.
@@ -131,6 +142,13 @@ impl Client {
     pub async fn set_closed(&self, closed: bool) -> Result<(), Error> {
         let body = json!({"closed": closed}).to_string();
         confirmed(self.replace(Method::PUT, "/v1/closed", body.into()).await?, "closed")
+    }
+
+    /// Opens the cluster. After a restore, that is refused for any risk that is not `accepted`.
+    pub async fn open(&self, accepted: Risks) -> Result<(), Error> {
+        let mut body = json!(accepted);
+        body["closed"] = false.into();
+        confirmed(self.replace(Method::PUT, "/v1/closed", body.to_string().into()).await?, "closed")
     }
 
     /// Closes the cluster, and returns the controllers on which a transaction may still commit.

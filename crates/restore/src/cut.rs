@@ -25,7 +25,7 @@ pub struct Cut<'a> {
     pub(crate) sources: &'a Sources,
     /// Nothing above this is kept.
     pub(crate) at: Id,
-    /// Whether the sources are proven to hold all that was ever acknowledged.
+    /// Whether the sources hold all that was acknowledged before the disks were taken.
     pub(crate) has_whole_sources: bool,
     /// The disks' histories, by share.
     ranges: Vec<Option<Settled>>,
@@ -201,7 +201,10 @@ impl<'a> Cut<'a> {
                 }
             }
         }
-        cut.at = cut.at.min(Id::new(cut.newest_time(), u64::MAX));
+        // A client may hold a later cut that no controller logged, as from `/v1/now` or a stream's opening.
+        let are_originals = cut.has_whole_sources && sources.possible_copy().is_none();
+        let told = if are_originals { cut.time_ceiling() } else { 0 };
+        cut.at = cut.at.min(Id::new(cut.newest_time().max(told), u64::MAX));
         Ok(cut)
     }
 

@@ -37,10 +37,8 @@ pub struct Progress {
 pub struct Restored {
     /// Nothing at or below this is missing, and identifiers up to here mean what they did.
     pub cut: PublicId,
-    /// It has lost nothing that was acknowledged, by proof or by the operator's word.
+    /// It has lost nothing that was acknowledged, provided that no node ran after the disks were taken.
     pub is_whole: bool,
-    /// The sources show that by themselves.
-    pub is_proven: bool,
     /// All that was found up to here is kept. It is as the new cluster shows it, and never below the cut.
     pub kept_through: PublicId,
     pub transactions: u64,
@@ -133,7 +131,6 @@ pub fn restore(
     Ok(Restored {
         cut: eras.publish(after),
         is_whole,
-        is_proven: is_whole && cut.sources.possible_copy().is_none(),
         kept_through: eras.publish(kept_through),
         transactions: kept,
         kept_above_cut,
@@ -153,10 +150,12 @@ fn request_of(record: &Record) -> (AttemptId, ObjectId, String) {
     (record.attempt, record.call.object.clone(), record.call.key.to_string())
 }
 
-/// The old cluster may have run on after its sources end, so this machine's clock counts too.
+/// No clock counts here, since time that is ahead cannot be taken back. It leaps over the rest of the
+/// gap as after any outage, once the nodes and the operator agree on that.
 fn time_above_all_used(cut: &Cut) -> SystemTime {
     let at = |nanoseconds| SystemTime::UNIX_EPOCH + Duration::from_nanos(nanoseconds);
-    (at(cut.newest_time()) + TIME_MARGIN).max(at(cut.time_ceiling() + 1)).max(SystemTime::now())
+    let issued = cut.sources.catalog.tokens.iter().map(|token| token.issued);
+    (at(issued.fold(cut.newest_time(), u64::max)) + TIME_MARGIN).max(at(cut.time_ceiling() + 1))
 }
 
 impl Progress {

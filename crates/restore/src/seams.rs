@@ -18,7 +18,8 @@ use crate::{Error, Result, Sources};
 type Name = (Id, ObjectId, Option<Digest>);
 
 /// A quiet range's last transaction may lie in an archive that is lost. It is then compared from the latest
-/// that any other range has shown both to have. If that fails too, only a `salvage` goes on, and gets false.
+/// that any other range has shown both to have. Its snapshot may have been older than that one's, so its disk
+/// must have its last entry too. If that cannot be read either, only a `salvage` goes on, and gets false.
 pub fn check(sources: &Sources, salvage: bool) -> Result<bool> {
     let Some(disks) = sources.disks.as_ref().filter(|_| sources.backup.is_some()) else {
         return Ok(true);
@@ -40,8 +41,11 @@ pub fn check(sources: &Sources, salvage: bool) -> Result<bool> {
         }
     }
     let mut has_seen_all = true;
-    for (settled, keys, seam) in unread.into_iter().filter(|&(.., seam)| shared < seam) {
-        match compare(sources, &*settled.history, keys, (shared, seam)) {
+    for (settled, keys, seam) in unread {
+        let disk = &*settled.history;
+        let compare_the_rest =
+            |()| if shared < seam { compare(sources, disk, keys, (shared, seam)) } else { Ok(()) };
+        match check_last_entry(sources, disk, keys, seam).and_then(compare_the_rest) {
             Err(Error::NoArchive { .. }) if salvage => has_seen_all = false,
             Err(Error::NoArchive { path, cause }) => return Err(Error::UnseenSeam { path, cause }),
             compared => compared?,
@@ -57,6 +61,57 @@ fn last_copied(sources: &Sources, keys: KeyRange, seam: Id) -> Result<Option<Id>
         .try_fold(None, |last, range| Ok(backup.last_transaction(range, seam)?.max(last)))
 }
 
+/// The backup's last entry must be its object's last on the disk. If the disk has one beyond the seam,
+/// the restore checks the chain of hashes between the two.
+fn check_last_entry(sources: &Sources, disk: &dyn History, keys: KeyRange, seam: Id) -> Result<()> {
+    let mut last = None;
+    visit_copied(sources, keys, (Id::default(), seam), |name| {
+        last = last.take().max(Some(name).filter(|(.., hash)| hash.is_some()));
+    })?;
+    let Some(name) = last else { return Ok(()) };
+    match disk.head(&name.1)? {
+        Some(head) if Some(head.hash) == name.2 || id_of(head.history_id) > seam => Ok(()),
+        _ => Err(differs(name)),
+    }
+}
+
+/// Gives `visit` all that the backup has of `keys` in that span.
+fn visit_copied(
+    sources: &Sources,
+    keys: KeyRange,
+    (after, seam): (Id, Id),
+    mut visit: impl FnMut(Name),
+) -> Result<()> {
+    let (path, backup) = sources.backup.as_ref().expect("there is a seam");
+    for range in sources.copied(keys) {
+        for page in backup.pages(range, after) {
+            let page = page?;
+            let items = decode(page.rows(), backup.identity().item_encoding, path)?;
+            names_within(sources, &items, keys, seam).for_each(&mut visit);
+            if page.through >= seam {
+                break;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn names_within(
+    sources: &Sources,
+    items: &[Item],
+    keys: KeyRange,
+    seam: Id,
+) -> impl Iterator<Item = Name> {
+    let is_within = move |(id, object, _): &Name| {
+        *id <= seam && keys.contains(key_in(sources.key_space, object))
+    };
+    items.iter().map(name_of).filter(is_within)
+}
+
+fn differs((id, object, _): Name) -> Error {
+    Error::BrokenChain { object: object.to_string(), id }
+}
+
 /// Both sources are complete for `keys` through `seam`.
 fn compare(
     sources: &Sources,
@@ -64,27 +119,14 @@ fn compare(
     keys: KeyRange,
     (after, seam): (Id, Id),
 ) -> Result<()> {
-    let (path, backup) = sources.backup.as_ref().expect("there is a seam");
     // Before the backup is read, of which all may lie above `after`.
     let mut pages = disk.pages(after);
     let first = pages.next().transpose()?;
-    let is_compared =
-        |(id, object, _): &Name| *id <= seam && keys.contains(key_in(sources.key_space, object));
     let mut copied = BTreeSet::new();
-    for range in sources.copied(keys) {
-        for page in backup.pages(range, after) {
-            let page = page?;
-            let items = decode(page.rows(), backup.identity().item_encoding, path)?;
-            copied.extend(items.iter().map(name_of).filter(is_compared));
-            if page.through >= seam {
-                break;
-            }
-        }
-    }
-    let differs = |(id, object, _): Name| Error::BrokenChain { object: object.to_string(), id };
+    visit_copied(sources, keys, (after, seam), |name| copied.extend([name]))?;
     for page in first.map(Ok).into_iter().chain(pages) {
         let page = page?;
-        let mut names = page.iter().map(name_of).filter(is_compared);
+        let mut names = names_within(sources, &page, keys, seam);
         if let Some(only_on_disk) = names.find(|name| !copied.remove(name)) {
             return Err(differs(only_on_disk));
         } else if page.last().is_some_and(|item| id_of(item.history_id()) > seam) {

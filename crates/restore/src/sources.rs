@@ -134,7 +134,13 @@ impl Sources {
         self.has_newest_catalog() && (self.possible_copy().is_none() || is_vouched_for)
     }
 
-    /// Whether the catalog is sure to have every revocation and deployment that was acknowledged.
+    /// Whether the cluster may have revoked a token after all that the sources show.
+    pub fn may_lack_a_revocation(&self) -> bool {
+        let are_last = self.word_stands == Some(true) || self.show_old_disks();
+        !are_last || self.disks.as_ref().is_some_and(|disks| disks.suspends_tokens)
+    }
+
+    /// Whether the catalog has every revocation and deployment from before the disks were taken.
     pub fn has_newest_catalog(&self) -> bool {
         self.has_current_directory() && self.disks.as_ref().is_some_and(|it| it.has_whole_directory)
     }

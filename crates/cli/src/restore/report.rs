@@ -10,6 +10,9 @@ use serde_json::json;
 use crate::init;
 use crate::output::{Table, say_json};
 
+/// No folder can show this. See journal/bug-proven-on-a-word.md.
+const PROVISO: &str = "no node ran after these disks were taken, in them or in any copy";
+
 pub struct Report<'a> {
     pub sources: &'a Sources,
     pub reaches: Vec<Reach>,
@@ -58,8 +61,13 @@ impl Report<'_> {
             "
 It starts closed to members and to letters, with its time at {} or later.
 Stop the old cluster for good, check the clocks, and then run `hopwire open`. Never open a drill.
-Old tokens work. A new operator's is in {}.",
+Old tokens {}. A new operator's is in {}.",
             humantime::format_rfc3339_seconds(self.restored.resumes_at),
+            if self.sources.may_lack_a_revocation() {
+                "wait for `open --keep-tokens`"
+            } else {
+                "work"
+            },
             folder.token_path().display(),
         );
     }
@@ -79,7 +87,7 @@ Old tokens work. A new operator's is in {}.",
             "cut": cut.to_string(),
             "cut_time": time_of(*cut),
             "whole": is_whole,
-            "proven": self.restored.is_proven,
+            "proviso": is_whole.then_some(PROVISO),
             "kept_through": self.restored.kept_through.to_string(),
             "kept_above_cut": self.restored.kept_above_cut,
             "prepared_through": self.restored.prepared_through.map(|id| id.to_string()),
@@ -103,17 +111,19 @@ Old tokens work. A new operator's is in {}.",
     }
 
     fn verdict(&self) -> String {
-        if self.restored.is_proven {
-            return "It is proven whole: nothing that was acknowledged is lost.".into();
+        if self.restored.is_whole && self.sources.possible_copy().is_none() {
+            return format!(
+                "It is whole: nothing that was acknowledged is lost, provided that {PROVISO}."
+            );
         } else if self.restored.is_whole {
             return format!(
-                "It is not proven whole, but it is whole if --stopped is true, and no source contradicts that.
+                "It is whole if --stopped is true: that {PROVISO}.
 Above the cut, {} transactions are kept under new identifiers.",
                 self.restored.kept_above_cut
             );
         }
         format!(
-            "It is not proven whole. Above the cut, {} transactions are kept under new identifiers, {} are dropped, and {} are in doubt.
+            "It may not be whole. Above the cut, {} transactions are kept under new identifiers, {} are dropped, and {} are in doubt.
 Others may have left no trace, so members must send again all that is above the cut, with the same keys.",
             self.restored.kept_above_cut,
             self.dropped(),
@@ -161,10 +171,13 @@ Others may have left no trace, so members must send again all that is above the 
         }));
         warnings.extend(self.restored.outdated.iter().map(|Outdated { name, refusal }| match refusal {
             Some(why) => format!("the program {name} cannot run here ({why}); build and deploy it again before you open the cluster"),
-            None => format!("the program {name} is from before tallies were private, and keeps none so; build and deploy it again"),
+            None => format!("the program {name} is from before tallies were private, and keeps none so; build and deploy it again, or open the cluster with --share-tallies"),
         }));
         if !self.sources.has_newest_catalog() {
             warnings.push("without most of the directory's disks, the latest changes to tokens, quotas and programs may be missing; repeat them before you open the cluster".into());
+        }
+        if self.sources.may_lack_a_revocation() {
+            warnings.push("a token may have been revoked after these sources end, so the old ones are suspended; revoke any such again, and open the cluster with --keep-tokens".into());
         }
         if self.sources.lacks_a_deployment() {
             warnings.push("a controller had heard of a deployment or a halt that no source has; deploy your programs again before you open the cluster".into());

@@ -112,7 +112,7 @@ async fn damage_to_a_shared_log_or_a_store_is_named_and_a_salvage_does_without_i
     ];
     for (name, (number, harm)) in cluster.names().iter().cycle().zip(harms.iter().enumerate()) {
         let copy = tempfile::tempdir().unwrap();
-        // The originals are harmed, and then mended, since no copy can be proven whole.
+        // The originals are harmed, and then mended, since no copy's cut is raised.
         let (given, disk) = ([cluster.folder().path().to_owned()], cluster.folder().data_dir(name));
         copy_dir(&disk, copy.path());
         println!("harm {number}");
@@ -120,12 +120,12 @@ async fn damage_to_a_shared_log_or_a_store_is_named_and_a_salvage_does_without_i
         assert_refused(&given, &[], &disk, "damaged");
         let restored = restore(&given, &["--salvage"]);
         assert!(restored.report["damage"].to_string().contains(name), "{}", restored.report);
-        assert_eq!(restored.report["proven"], true, "{}", restored.report);
+        assert_eq!(restored.report["whole"], true, "{}", restored.report);
         assert!(restored.cut() >= last_paid, "{}", restored.report);
         let copies = tempfile::tempdir().unwrap();
         copy_dir(cluster.folder().path(), copies.path());
         let vouched = restore(&[copies.path().into()], &["--salvage", "--stopped"]).report;
-        assert_eq!([&vouched["whole"], &vouched["proven"]], [true, false], "{vouched}");
+        assert_eq!(vouched["whole"], true, "{vouched}");
         assert_eq!(vouched["transactions"], restored.report["transactions"], "{vouched}");
         assert!(vouched["damage"].to_string().contains(name), "{vouched}");
         for harmed in [STORE, "data/log"] {

@@ -10,7 +10,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::clock_shim::Shimmed;
-use crate::harness::{Background, TestCluster, apart, committed, eventually, run};
+use crate::harness::{Background, TestCluster, apart, committed, eventually, hopwire, run};
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -36,13 +36,17 @@ fn distrust_wall_clocks(cluster: &TestCluster) {
 }
 
 /// For a cluster that has had a [`cold_start`], which builds the shim.
-fn open_from_a_machine_ahead_by(cluster: &TestCluster, hours: i64) -> Command {
-    let (folder, mut open) = (cluster.folder().path(), cluster.hopwire(["open", "--patience=90s"]));
+fn on_a_machine_ahead_by(cluster: &TestCluster, hours: i64, mut command: Command) -> Command {
+    let folder = cluster.folder().path();
     let shifts = [(hours * 3_600_000_000_000).to_ne_bytes(), [0; 8]].concat();
     std::fs::write(folder.join("own.shifts"), shifts).unwrap();
-    open.env("LD_PRELOAD", folder.join("clock_shim.so"));
-    open.env("CLOCK_SHIFTS", folder.join("own.shifts"));
-    open
+    command.env("LD_PRELOAD", folder.join("clock_shim.so"));
+    command.env("CLOCK_SHIFTS", folder.join("own.shifts"));
+    command
+}
+
+fn open_from_a_machine_ahead_by(cluster: &TestCluster, hours: i64) -> Command {
+    on_a_machine_ahead_by(cluster, hours, cluster.hopwire(["open", "--patience=90s"]))
 }
 
 #[tokio::test]
@@ -111,6 +115,24 @@ async fn a_cold_start_follows_three_wall_clocks_but_not_two_and_not_for_two_cent
     assert_eq!(hours_ahead(&cluster.client).await, 0);
     cold_start(&cluster, |_| 25).await;
     assert_eq!(hours_ahead(&cluster.client).await, 25);
+}
+
+/// See journal/bug-open-believes-a-clock-that-is-behind.md.
+#[tokio::test]
+async fn a_restore_takes_no_time_from_its_own_machine_and_its_cluster_leaps_before_it_opens() {
+    let (cluster, dir) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());
+    cold_start(&cluster, |_| 0).await;
+    cluster.kill_all();
+    let mut restore = hopwire(["restore", "--nodes", "3", "--disks"]);
+    restore.arg(cluster.folder().path()).arg("--dir").arg(dir.path());
+    run(&mut on_a_machine_ahead_by(&cluster, 40 * 24, restore)).expect_code(0);
+    let new = cluster.start_another(dir).await;
+    cold_start(&new, |_| 100).await;
+    assert_eq!(hours_ahead(&new.client).await, 0);
+    let refusal = new.client.set_closed(false).await.unwrap_err().to_string();
+    assert!(refusal.contains("its time is behind"), "{refusal}");
+    run(&mut open_from_a_machine_ahead_by(&new, 100)).expect_code(0);
+    assert_eq!(hours_ahead(&new.client).await, 100);
 }
 
 #[tokio::test]

@@ -335,7 +335,7 @@ impl Drill {
     /// Opens the restored cluster, and checks all that shows only then.
     pub async fn reopen(&self) {
         let cluster = &self.cluster;
-        run(&mut cluster.hopwire(["open", "--patience", "90s"])).expect_code(0);
+        run(&mut cluster.hopwire(["open", "--keep-tokens", "--patience", "90s"])).expect_code(0);
         for Round { firm, token, revoked, opened, .. } in &self.rounds {
             for name in cluster.names() {
                 let with = |token: &str| cluster.client_of(&name).with_token(token).unwrap();

@@ -5,6 +5,7 @@ use serde_json::{Value, json};
 
 use crate::audits::audit;
 use crate::harness::{TestCluster, committed, eventually, hopwire, run};
+use crate::restoring::open_anyway;
 
 const CELL: &str = "cell:a";
 
@@ -15,7 +16,7 @@ async fn restored_from(original: &TestCluster) -> TestCluster {
     run(hopwire(["restore", "--from"]).arg(backup.path()).arg("--dir").arg(dir.path()))
         .expect_code(0);
     let restored = original.start_another(dir).await;
-    restored.client.set_closed(false).await.unwrap();
+    open_anyway(&restored).await;
     restored
 }
 

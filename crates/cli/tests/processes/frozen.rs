@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use crate::audits::audit;
 use crate::harness::{TestCluster, eventually, hopwire, run};
 use crate::prepared::Places;
-use crate::restoring::{Restored, disks_in, lines_of, restore};
+use crate::restoring::{Restored, disks_in, lines_of, open_anyway, restore};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 
@@ -145,7 +145,11 @@ async fn assert_is_the_crashed_cluster(restored: Restored, told: Value) {
     let (overdue, distant) = (told["timer_overdue"].as_str(), told["timer_in_2200"].as_str());
     assert!(fields(overdue.unwrap()).await.is_some(), "a timer ran while it was closed");
     let coins = cluster.field(listener, "coins").await;
-    cluster.client.set_closed(false).await.unwrap();
+    let refusal = cluster.client.set_closed(false).await.unwrap_err().to_string();
+    assert!(refusal.contains("tallies of keepsake, tallyhall"), "{refusal}");
+    assert!(cluster.client.cluster().await.unwrap().closed);
+    run(&mut cluster.hopwire(["open", "--keep-tokens", "--share-tallies", "--patience=90s"]))
+        .expect_code(0);
     let line = Vec::from_iter(0..told["letters"].as_u64().unwrap());
     let heard = eventually("the line of letters", async || {
         let heard = fields(listener).await?["heard"].clone();
@@ -166,7 +170,7 @@ async fn assert_is_the_crashed_cluster(restored: Restored, told: Value) {
 }
 
 #[tokio::test]
-async fn a_copy_of_the_crashed_folder_is_not_proven_whole_and_yet_all_of_it_is_kept() {
+async fn a_copy_of_the_crashed_folder_is_not_called_whole_and_yet_all_of_it_is_kept() {
     let frozen = Frozen::unpack("crashed");
     let given = [frozen.path.clone()];
     let (copy, vouched) = (restore(&given, &[]), restore(&given, &["--stopped"]));
@@ -195,6 +199,16 @@ async fn a_copy_of_the_crashed_folder_is_not_proven_whole_and_yet_all_of_it_is_k
     assert_eq!(restore(&given, &[]).report["whole"], false, "a snapshot passed for the original");
 }
 
+/// Open: see journal/bug-proven-on-a-word.md.
+#[test]
+#[should_panic(expected = "the cut rests on the word")]
+fn in_a_migration_the_operators_word_does_not_raise_the_cut() {
+    let frozen = Frozen::unpack("crashed");
+    let given = [frozen.path.clone()];
+    let (plain, vouched) = (restore(&given, &[]), restore(&given, &["--stopped"]));
+    assert_eq!(vouched.cut(), plain.cut(), "the cut rests on the word");
+}
+
 /// An old letter lives at another key than its sender's new ones.
 #[tokio::test]
 async fn new_letters_stay_behind_the_old_ones_of_their_line_through_a_split_and_a_second_restore() {
@@ -207,7 +221,7 @@ async fn new_letters_stay_behind_the_old_ones_of_their_line_through_a_split_and_
     let (listener, old) = (told["listener"].as_str().unwrap(), told["letters"].as_u64().unwrap());
     let owner = cluster.client.owner(sender).await.unwrap().to_string();
     run(&mut cluster.hopwire(["split", &owner])).expect_code(0);
-    cluster.client.set_closed(false).await.unwrap();
+    open_anyway(&cluster).await;
     cluster.commit(sender, "tell", json!({"to": listener, "letters": 5})).await;
     let heard =
         async || cluster.client.get(listener, None).await.unwrap().unwrap().fields["heard"].clone();
@@ -226,7 +240,7 @@ async fn a_payment_that_was_stored_under_a_quoted_key_is_made_once_under_either_
     let frozen = Frozen::unpack("crashed");
     let restored = restore(std::slice::from_ref(&frozen.path), &["--stopped"]);
     let cluster = TestCluster::start_restored(restored.dir).await;
-    cluster.client.set_closed(false).await.unwrap();
+    open_anyway(&cluster).await;
     let (quoted, told) = ("\"invoice-17\"", told("crashed"));
     let first = told["receipts"].as_array().unwrap().iter().find(|it| it["key"] == quoted).unwrap();
     for key in [quoted, "invoice-17"] {
@@ -254,7 +268,7 @@ async fn the_halves_of_an_accepted_loss_are_carried_over_and_listed_through_two_
     for (account, balance) in told["balances"].as_object().unwrap() {
         assert_eq!(cluster.field(account, "balance").await, *balance);
     }
-    cluster.client.set_closed(false).await.unwrap();
+    open_anyway(&cluster).await;
     assert_has_receipts(&cluster, &told, &[]).await;
     let half = told["halves"][0].as_str().unwrap();
     run(&mut cluster.hopwire(["audit", "--patience", "90s"])).expect_code(6).expect_text(half);

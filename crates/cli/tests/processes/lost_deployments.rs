@@ -102,7 +102,7 @@ async fn only_the_very_module_that_was_lost_will_do_and_no_older_one_is_put_in_f
     let restored = restore(&disks, &["--module", &second, "--module", &first]);
     let cut = restored.cut().to_owned();
     let new = cluster.start_another(restored.dir).await;
-    run(&mut new.hopwire(["open", "--patience=90s"])).expect_code(0);
+    run(&mut new.hopwire(["open", "--keep-tokens", "--patience=90s"])).expect_code(0);
     let resent = committed(new.client.send_with_key("bell:a", "open", &json!({}), "k").await);
     // Beside an old directory, the last transaction may be kept above the cut, with the new era's tag.
     assert_eq!(resent.history_id[..32], opened.history_id);

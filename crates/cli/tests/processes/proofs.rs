@@ -5,9 +5,11 @@ use std::fs;
 use hopwire_backup::Row;
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, copy_dir, eventually, hopwire, packed, run};
+use crate::damage::erase;
+use crate::harness::{BINARY, TestCluster, copy_dir, eventually, hopwire, packed, run};
 use crate::restoring::{
-    assert_refused, crash_with_segments, digest, restore, rewrite_backup, start_again,
+    assert_refused, crash_with_segments, digest, disks_in, has_file, named_apart, quick_archive,
+    restore, rewrite_backup, start_again,
 };
 
 /// The copy of an idle controller looks like an earlier copy of a busy one.
@@ -22,11 +24,40 @@ async fn the_operators_word_proves_nothing_and_does_not_raise_the_cut() {
     let disks = [copy.path().into()];
     let (plain, vouched) = (restore(&disks, &[]), restore(&disks, &["--stopped"]));
     assert_eq!(vouched.cut(), plain.cut());
-    assert_eq!([&vouched.report["whole"], &vouched.report["proven"]], [true, false]);
+    assert_claims_no_proof(&vouched.report);
+    assert_eq!(vouched.report["whole"], true);
     assert_eq!(vouched.report["transactions"], 1);
     let mut in_words = hopwire(["restore", "--stopped", "--disks"]);
     in_words.arg(copy.path()).arg("--dir").arg(new.path());
-    run(&mut in_words).expect_code(0).expect_text("It is not proven whole");
+    run(&mut in_words).expect_code(0).expect_text("It is whole if --stopped is true");
+}
+
+fn assert_claims_no_proof(report: &Value) {
+    assert!(!report.to_string().contains("proven"), "{report}");
+    assert_eq!(report["whole"], report["proviso"].to_string().contains("any copy"), "{report}");
+}
+
+/// One controller is idle, and no disk has noted the commit of its last entry.
+#[tokio::test]
+async fn copies_of_a_halted_cluster_keep_every_identifier() {
+    let cluster = TestCluster::start_shaped(packed(2)).await;
+    let account = cluster.id_on(1, "account:last").await;
+    let last = cluster.commit(&account, "open", json!({"balance": 1})).await.history_id;
+    run(&mut cluster.hopwire(["halt", "--patience=90s"])).expect_code(0);
+    cluster.kill_all();
+    let copy = tempfile::tempdir().unwrap();
+    copy_dir(cluster.folder().path(), copy.path());
+    let restored = restore(&[copy.path().into()], &["--stopped"]);
+    assert!(restored.cut() >= last.as_str(), "{last} {}", restored.report);
+}
+
+#[tokio::test]
+async fn the_nodes_own_folders_keep_a_cut_that_was_told_and_never_read_at() {
+    let cluster = TestCluster::start_shaped(packed(1)).await;
+    let told = cluster.client.now().await.unwrap();
+    cluster.kill_all();
+    let restored = restore(&[cluster.folder().path().into()], &[]);
+    assert!(restored.cut() >= told.as_str(), "{told} {}", restored.report);
 }
 
 /// Every node goes on in a copy of its folder. Returns the report of a restore from the folders that
@@ -60,10 +91,8 @@ async fn folders_that_every_node_has_left_for_a_copy_are_not_called_whole() {
 
 /// See journal/bug-proven-on-a-word.md.
 #[tokio::test]
-#[should_panic(expected = "folders that were left are called whole")]
-async fn nor_are_they_if_no_node_could_reach_them() {
-    let report = restore_what_was_left(false).await;
-    assert_eq!(report["whole"], false, "folders that were left are called whole");
+async fn nor_are_they_called_proven_if_no_node_could_reach_them() {
+    assert_claims_no_proof(&restore_what_was_left(false).await);
 }
 
 /// The two pasts write no object in common, so every history's chain of hashes would hold.
@@ -80,7 +109,7 @@ async fn a_backup_is_not_joined_to_disks_that_went_on_from_before_its_end() {
     run(&mut cluster.hopwire(["backup", "--patience=90s", "--to", backup])).expect_code(0);
     let copied_by = cluster.client.now().await.unwrap();
     cluster.kill_all();
-    assert_eq!(restore(&disks, &["--from", backup]).report["proven"], true);
+    assert_eq!(restore(&disks, &["--from", backup]).report["whole"], true);
 
     fs::remove_dir_all(&disks[0]).unwrap();
     copy_dir(snapshot.path(), &disks[0]);
@@ -103,14 +132,7 @@ async fn nor_is_it_if_only_a_lost_archive_would_show_that_their_pasts_differ() {
     start_again(&cluster).await;
     let [whole, other] = [(); 2].map(|()| tempfile::tempdir().unwrap());
     run(cluster.hopwire(["backup", "--patience=90s", "--to"]).arg(whole.path())).expect_code(0);
-    for name in cluster.names() {
-        eventually("the first segment to leave", async || {
-            let mut files = fs::read_dir(cluster.replica_dir(&name, 1)).unwrap().flatten();
-            (!files.any(|it| it.file_name().to_string_lossy().starts_with("segment-0.")))
-                .then_some(())
-        })
-        .await;
-    }
+    await_first_segment_gone(&cluster).await;
     cluster.kill_all();
     rewrite_backup(whole.path(), other.path(), |range, rows: &mut Vec<Row>| {
         rows.clear();
@@ -120,6 +142,63 @@ async fn nor_is_it_if_only_a_lost_archive_would_show_that_their_pasts_differ() {
     fs::remove_dir_all(folder.join("archive")).unwrap();
     let from = ["--from", other.path().to_str().unwrap()];
     assert_refused(&[folder.into()], &from, "".as_ref(), "past");
+}
+
+/// From every disk of controller 1.
+async fn await_first_segment_gone(cluster: &TestCluster) {
+    for name in cluster.replicas(1) {
+        let has = |prefix| has_file(cluster, &name, prefix);
+        let is_gone = async || (has("index-") && !has("segment-0.")).then_some(());
+        eventually("the first segment to leave", is_gone).await;
+    }
+}
+
+/// Controller 0's disks share the backup's last transaction. Those of controller 1 parted from it earlier.
+#[tokio::test]
+async fn nor_does_one_controllers_last_transaction_vouch_for_anothers_older_snapshot() {
+    let archive = Some(quick_archive(false));
+    let cluster = TestCluster::start_with(BINARY.as_ref(), named_apart(2), archive).await;
+    let (folder, scratch) = (cluster.folder(), tempfile::tempdir().unwrap());
+    let [snapshot, backup, first] =
+        ["snapshot", "backup", "nodes"].map(|it| scratch.path().join(it));
+    digest(&cluster, &[]);
+    cluster.kill_all();
+    copy_dir(&folder.disks_path(), &snapshot);
+    start_again(&cluster).await;
+    let forgotten = cluster.open_account(1, "forgotten", 1).await;
+    cluster.open_account(0, "shared", 1).await;
+    run(cluster.hopwire(["backup", "--patience=90s", "--to"]).arg(&backup)).expect_code(0);
+    let copied_by = cluster.client.now().await.unwrap();
+    cluster.kill_all();
+
+    fs::rename(folder.disks_path(), first).unwrap();
+    copy_dir(&snapshot, &folder.disks_path());
+    let mut config = folder.config().unwrap().unwrap();
+    config.archive = Some(quick_archive(true));
+    config.save(&folder.config_path()).unwrap();
+    for own in Vec::from_iter(fs::read_dir(folder.path().join("archive")).unwrap().flatten()) {
+        erase(&own.path());
+        fs::create_dir_all(own.path()).unwrap();
+    }
+    start_again(&cluster).await;
+    let is_later = async || cluster.client.now().await.ok().filter(|now| *now > copied_by);
+    eventually("the second past to outlast the first", is_later).await;
+    let keep_busy = async {
+        for number in 0.. {
+            cluster.open_account(1, &format!("later{number}-"), 1).await;
+        }
+    };
+    tokio::select! {
+        () = await_first_segment_gone(&cluster) => {}
+        () = keep_busy => {}
+    }
+    cluster.kill_all();
+
+    erase(&folder.path().join("archive"));
+    let mut disks = disks_in(folder.path(), |name| name.starts_with("c1"));
+    disks.extend(disks_in(scratch.path(), |name| name.starts_with("c0")));
+    let flags = ["--salvage", "--from", backup.to_str().unwrap()];
+    assert_refused(&disks, &flags, forgotten.as_ref(), "different pasts");
 }
 
 #[tokio::test]

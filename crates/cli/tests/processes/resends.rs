@@ -207,7 +207,7 @@ async fn the_resend_that_a_restore_asks_for_finds_its_receipt_however_old_the_cu
     let restored = restore(&disks, &[]);
     assert!(restored.cut() < first.history_id.as_str(), "{}", restored.report);
     let new = cluster.start_another(restored.dir).await;
-    run(&mut new.hopwire(["open"])).expect_code(0);
+    run(&mut new.hopwire(["open", "--keep-tokens"])).expect_code(0);
     assert!(open(&new.client).await.from_receipt);
 }
 

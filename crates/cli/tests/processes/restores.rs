@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hopwire_check::probe::{MODULE, OPEN, RUN};
-use hopwire_client::{Outcome, Quotas};
+use hopwire_client::{Method, Outcome, Quotas};
 use hopwire_local::Shape;
 use serde_json::json;
 
@@ -16,8 +16,8 @@ use crate::harness::{TestCluster, committed, compile, copy_dir, eventually, hopw
 use crate::ledger::Ledger;
 use crate::letters::time_of;
 use crate::restoring::{
-    PAYERS, assert_refused, crash_under_load, digest, disks_in, named_apart, restore, start_again,
-    start_traffic,
+    PAYERS, assert_refused, crash_under_load, digest, disks_in, named_apart, open_anyway, restore,
+    start_again, start_traffic,
 };
 
 /// How long before its disks stopped a busy controller's last logged commit may be.
@@ -224,7 +224,7 @@ async fn above_the_cut_transactions_are_kept_until_one_has_read_what_is_lost() {
     assert_eq!(Vec::from_iter(restored.listed_keys(None)), ["4", "5"]);
     assert!(restored.cut() < first.as_str(), "{}", restored.report);
     let new = cluster.start_another(restored.dir).await;
-    new.client.set_closed(false).await.unwrap();
+    open_anyway(&new).await;
     let again = send(&new, &own, 2, &recall).await;
     assert_eq!((&again.history_id[..32], again.result), (&*recalled.history_id, recalled.result));
     assert_eq!(audit(&new, &[])["replayed"], 4);
@@ -506,18 +506,42 @@ async fn with_hosts_it_is_for_other_machines_and_has_a_new_identity() {
     assert_eq!(cluster.start_another(again.dir).await.field("account:acme", "balance").await, 7);
 }
 
-/// Open: see journal/bug-restore-misses-a-late-revocation.md.
+/// See journal/bug-restore-misses-a-late-revocation.md.
 #[tokio::test]
-#[should_panic(expected = "the revoked token works again")]
 async fn a_token_that_was_revoked_after_the_last_backup_does_not_return() {
     let cluster = TestCluster::start_small().await;
     let issued = cluster.client.issue_tokens("auditor", &["gone"], None).await.unwrap().remove(0);
+    let good = cluster.token_for("acme").await;
     let backup = cluster.folder().path().join("backup");
-    run(cluster.hopwire(["backup", "--to"]).arg(&backup)).expect_code(0);
+    run(cluster.hopwire(["backup", "--patience=90s", "--to"]).arg(&backup)).expect_code(0);
     cluster.client.revoke_token(&issued.about.id).await.unwrap();
     cluster.kill_all();
     let restored = restore(&[], &["--from", backup.to_str().unwrap()]);
-    let new = cluster.start_another(restored.dir).await;
-    let answer = new.client.clone().with_token(&issued.token).unwrap().now().await;
-    assert!(answer.is_err(), "the revoked token works again");
+    // Whole disks of a cluster that was never opened know no more than its backup did.
+    let again = restore(&[restored.dir.path().into()], &["--stopped", "--nodes", "3"]);
+    for dir in [restored.dir, again.dir] {
+        let new = cluster.start_another(dir).await;
+        let code_for = async |token: &str| {
+            let client = new.client.clone().with_token(token).unwrap();
+            eventually("a verdict on the token", async || {
+                let reply = client.request(Method::GET, "/v1/now", None, "").await.ok()?;
+                let code = reply.json::<serde_json::Value>().ok()?["code"].take();
+                (reply.status < 429 || code == "closed").then_some(code)
+            })
+            .await
+        };
+        assert_eq!(code_for(&issued.token).await, "closed", "the revoked token works again");
+        run(&mut new.hopwire(["open", "--patience=90s"])).expect_text("give --keep-tokens");
+        new.client.set_closed(false).await.unwrap_err();
+        for token in [&issued.token, &good, &cluster.manifest().token] {
+            assert_eq!(code_for(token).await, "closed");
+        }
+        new.client.revoke_token(&issued.about.id).await.unwrap();
+        run(&mut new.hopwire(["open", "--keep-tokens", "--patience=90s"])).expect_code(0);
+        assert_eq!(code_for(&issued.token).await, "unauthorized");
+        assert!(code_for(&good).await.is_null());
+        for is_closed in [true, false] {
+            new.client.set_closed(is_closed).await.unwrap();
+        }
+    }
 }

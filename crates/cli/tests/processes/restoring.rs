@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hopwire_backup::{Backup, Expiry, Id, Page, Range, Row, Writer};
+use hopwire_client::Risks;
 use hopwire_local::{ArchiveConfig, Shape};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -127,6 +128,12 @@ pub async fn crash_under_load(cluster: &TestCluster, ledger: &Ledger) -> u64 {
     time
 }
 
+/// Opens a restored cluster as it is.
+pub async fn open_anyway(cluster: &TestCluster) {
+    let all = Risks { keep_tokens: true, share_tallies: true, keep_time: true };
+    cluster.client.open(all).await.unwrap();
+}
+
 pub async fn start_again(cluster: &TestCluster) {
     cluster.names().iter().for_each(|name| cluster.restart(name).unwrap());
     cluster.wait_ready().await.unwrap();
@@ -137,23 +144,29 @@ pub fn digest(cluster: &TestCluster, arguments: &[&str]) -> Value {
     run(command.args(arguments)).expect_code(0).json()
 }
 
-/// Three nodes, killed under load, with the first of their history in archived segments and the rest
-/// in their logs.
-pub async fn crash_with_segments(drop_local_copies: bool) -> (TestCluster, Ledger) {
-    let archive = ArchiveConfig {
+pub fn quick_archive(drop_local_copies: bool) -> ArchiveConfig {
+    ArchiveConfig {
         seal_every: Duration::from_millis(300),
         close_index_every: Duration::from_secs(1),
         drop_local_copies,
         ..ArchiveConfig::beside_config()
-    };
+    }
+}
+
+/// In that node's replica of controller 1.
+pub fn has_file(cluster: &TestCluster, node: &str, prefix: &str) -> bool {
+    let mut files = fs::read_dir(cluster.replica_dir(node, 1)).into_iter().flatten().flatten();
+    files.any(|file| file.file_name().to_string_lossy().starts_with(prefix))
+}
+
+/// Three nodes, killed under load, with the first of their history in archived segments and the rest
+/// in their logs.
+pub async fn crash_with_segments(drop_local_copies: bool) -> (TestCluster, Ledger) {
+    let archive = quick_archive(drop_local_copies);
     let cluster = TestCluster::start_with(BINARY.as_ref(), packed(3), Some(archive)).await;
     let ledger = Ledger::open(&cluster, 60).await;
     let traffic = start_traffic(&cluster, &ledger);
-    let has = |prefix: &str| {
-        let mut files =
-            fs::read_dir(cluster.replica_dir("east-1", 1)).into_iter().flatten().flatten();
-        files.any(|file| file.file_name().to_string_lossy().starts_with(prefix))
-    };
+    let has = |prefix| has_file(&cluster, "east-1", prefix);
     eventually("an index", async || has("index-").then_some(())).await;
     eventually("dropping", async || (has("segment-0.") != drop_local_copies).then_some(())).await;
     traffic.stop().await;

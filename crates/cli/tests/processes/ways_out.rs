@@ -83,7 +83,7 @@ async fn the_feed_stops_just_before_half_a_transaction_and_can_be_followed_past_
     let mut restore = hopwire(["restore", "--from"]);
     run(restore.arg(halved.path()).arg("--dir").arg(restored.path())).expect_code(0);
     let cluster = original.start_another(restored).await;
-    run(&mut cluster.hopwire(["open", "--patience=90s"])).expect_code(0);
+    run(&mut cluster.hopwire(["open", "--keep-tokens", "--patience=90s"])).expect_code(0);
     let later = cluster.open_account(0, "later", 0).await;
 
     let objects = |list: &Value| -> Vec<String> {

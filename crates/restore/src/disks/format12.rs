@@ -40,6 +40,7 @@ pub fn open(given: &[PathBuf], salvage: bool) -> Result<Disks> {
         catalogs: std::mem::take(&mut cluster.catalogs),
         has_current_directory: cluster.has_current_directory,
         has_whole_directory: cluster.has_newest_catalog(),
+        suspends_tokens: false,
         time_ceiling: cluster.time_ceiling,
         last_deployment: cluster.last_deployment(),
         accepted_losses_through: cluster.accepted_losses_through(),

@@ -32,6 +32,8 @@ pub struct Disks {
     pub has_current_directory: bool,
     /// Whether so many of its disks survive that one has every command that it obeyed.
     pub has_whole_directory: bool,
+    /// Whether they are of a restored cluster whose old tokens were still suspended.
+    pub suspends_tokens: bool,
     /// The latest time that the directory had let any node show, in nanoseconds, or zero.
     pub time_ceiling: u64,
     /// The last that any controller has heard of, as a version of the catalog.
@@ -100,6 +102,11 @@ pub trait History {
 
     /// About how much those pages hold.
     fn bytes(&self, after: Id) -> u64;
+
+    /// An object's last entry. It is asked only of a history of which part has gone to an archive.
+    fn head(&self, _object: &ObjectId) -> Result<Option<Entry>> {
+        Ok(None)
+    }
 }
 
 impl Disks {

@@ -57,6 +57,7 @@ pub(crate) struct Writer<'a> {
     draft: Draft,
     destination: &'a Destination,
     format12_through: HistoryId,
+    suspends_tokens: bool,
 }
 
 impl<'a> Writer<'a> {
@@ -72,7 +73,8 @@ impl<'a> Writer<'a> {
         let open = move |id: ControllerId| theirs.open_first(id.into());
         let filling = Filling::begin(cut, base, disks.map.clone(), open)?;
         let format12_through = history_id(cut.sources.format12_through());
-        Ok(Self { filling, disks, draft, destination, format12_through })
+        let suspends_tokens = cut.sources.may_lack_a_revocation();
+        Ok(Self { filling, disks, draft, destination, format12_through, suspends_tokens })
     }
 
     pub fn report_path(&self) -> PathBuf {
@@ -92,6 +94,7 @@ impl<'a> Writer<'a> {
         let kept_through = eras.iter().next_back().map(|era| era.kept_through).unwrap_or_default();
         let (mut catalog, outdated) = directory::catalog(map.clone(), old, eras)?;
         catalog.set_format12_through(self.format12_through.min(kept_through));
+        catalog.await_opening(if self.suspends_tokens { time } else { Time(0) });
         let memory = hopwire_directory::restored_memory(catalog.clone(), time);
         let directory = self.disks.open_first(GroupId::Directory)?;
         self.disks.finish(GroupId::Directory, directory, memory)?;

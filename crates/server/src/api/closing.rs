@@ -11,18 +11,31 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 use utoipa::ToSchema;
 
+use super::problem::{Code, Problem};
 use super::reading::Reading;
-use super::{Api, Reply, Shared, catalog, cluster, input, ok, ok_in};
+use super::{Api, Reply, Shared, catalog, cluster, input, ok, ok_in, tokens};
+use crate::clock;
 
 /// Enough for an election and a recovery, and within a client's usual timeout.
 const SETTLED_WITHIN: Duration = Duration::from_secs(3);
 const SURVEY_EVERY: Duration = Duration::from_millis(100);
+/// Beyond this, the cluster's time follows the wall clocks only at an operator's word.
+const TIME_BEHIND_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 struct Closed {
     /// While it is, no send or delivery of a letter begins, and members cannot read.
     closed: bool,
+    /// Open a restored cluster with its old tokens, though its sources may lack their revocations.
+    #[serde(default)]
+    keep_tokens: bool,
+    /// Open a restored cluster though a program is from before tallies were private.
+    #[serde(default)]
+    share_tallies: bool,
+    /// Open a restored cluster though its time is over a minute behind this node's wall clock.
+    #[serde(default)]
+    keep_time: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -59,6 +72,7 @@ struct EraView {
 /// Closes the cluster, or opens it. It holds for every request that is made after the answer.
 ///
 /// Closing waits until nothing more can commit, and names any controller that does not show that.
+/// The first opening after a restore is refused as `unsafe`, unless it accepts each risk that is left.
 #[utoipa::path(
     put, path = "/v1/closed", tag = "cluster", params(input::Seen, input::Timeout),
     request_body = Closed,
@@ -67,9 +81,43 @@ struct EraView {
 pub async fn set(State(api): Shared, head: Parts, body: Body) -> Reply {
     let deadline = Instant::now() + input::timeout(&head.headers)?;
     let wanted: Closed = input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
+    if !wanted.closed {
+        check_is_safe_to_open(&api, &wanted).await?;
+    }
     catalog::replace(&api, &head.headers, Command::SetClosed(wanted.closed)).await?;
     let unsettled = if wanted.closed { await_settling(&api, deadline).await } else { Vec::new() };
     ok(&Closing { closed: wanted.closed, unsettled })
+}
+
+async fn check_is_safe_to_open(api: &Api, wanted: &Closed) -> Result<(), Problem> {
+    if !api.node.catalog().awaits_opening() {
+        return Ok(());
+    }
+    let (catalog, now) = (catalog::refreshed(api).await?, tokens::cluster_time(api)?);
+    let mut risks = Vec::new();
+    let suspended = catalog.credentials().filter(|it| catalog.suspends(it));
+    let living = suspended.filter(|it| !catalog.has_ended(&it.hash, now)).count();
+    if living > 0 && !wanted.keep_tokens {
+        risks.push(format!(
+            "any of {living} old tokens may have been revoked after the restore's sources end, so \
+             check `hopwire token list`, revoke those again, and give --keep-tokens"
+        ));
+    }
+    let outdated = catalog.programs().filter(|it| it.schema.predates_private_tallies());
+    let names = Vec::from_iter(outdated.map(|it| it.schema.name.as_str())).join(", ");
+    if !names.is_empty() && !wanted.share_tallies {
+        risks.push(format!(
+            "every member could learn the room in the tallies of {names}, so build and deploy each \
+             again, or give --share-tallies"
+        ));
+    }
+    if clock::wall().since(now) > TIME_BEHIND_MAX && !wanted.keep_time {
+        risks.push("its time is behind, so let that leap, or give --keep-time".into());
+    }
+    if risks.is_empty() || !catalog.awaits_opening() {
+        return Ok(());
+    }
+    Err(Code::Unsafe.because(format_args!("the cluster stays closed: {}", risks.join("; and "))))
 }
 
 /// A cluster is halted when a controller is lost, so this cannot wait for all. Returns those that are left.

@@ -108,7 +108,7 @@ class Run:
                 self.use(running.enter_context(restored))
                 self.client.call({"op": "unopened", "caller": FIRMS[0]}, "GET", f"/v1/objects/{PURSES[0]}")
                 with self.load(steps):
-                    self.demand("open")
+                    self.demand("open", *["--keep-tokens"] * bool(self.backup))
                     time.sleep(10)
             if self.backup:
                 self.ask_again()

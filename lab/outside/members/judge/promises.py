@@ -31,7 +31,7 @@ def judge(record: Record) -> Verdicts:
         check("O10", audit["exit"] == 0, "the audit failed", audit)
     if not record["backup"]:
         for restore in record["restore"]:
-            check("R8", restore["report"]["whole"], "a restore from every disk was not proven whole", restore)
+            check("R8", restore["report"]["whole"], "a restore from every disk was not called whole", restore)
     elif record["last_cut"]:
         from_backup = Restore(record, check)
         from_backup.judge()

@@ -62,7 +62,7 @@ class Restore:
         check("R2", self.cut >= self.backed_up(self.switched), "the restore fell short of the backup", self.report)
         check("R17", self.cut >= self.acknowledged(crash - LAG_SECONDS), "over 5 s were lost", self.report)
         is_whole = self.cut >= self.acknowledged(self.switched)
-        check("R7a", is_whole or not self.report["whole"], "it was wrongly proven whole", self.report)
+        check("R7a", is_whole or not self.report["whole"], "it was wrongly called whole", self.report)
         above = [send for send in self.answered if send["body"]["history_id"] > self.cut]
         check.observations.append(
             f"{len(self.record['backup'])} runs of the backup, and {len(self.record['drill'])} drills. "

@@ -48,6 +48,7 @@ impl Controller {
         has_whole_directory: bool,
     ) -> Result<Self> {
         let commits = group.known_commits.iter().copied().chain(landmark.map(|it| it.position));
+        let commits = commits.chain(group.last_on_every_disk());
         let (committed, logged) =
             replay(group, keys, &Vec::from_iter(commits)).map_err(Error::reading(&group.path))?;
         // Under short members no commit is beyond the landmark, and under full ones each is on every

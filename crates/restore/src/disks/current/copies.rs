@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use hopwire_consensus::Remains;
 use hopwire_format12::Error::{self as DiskError, Damaged, Forked};
-use hopwire_model::{GroupId, Health, LogPosition, ReplicaSet, SavedLog, StoreError};
+use hopwire_model::{GroupId, Health, LogPosition, REPLICAS, ReplicaSet, SavedLog, StoreError};
 use hopwire_server::{Copies, StoppedDir};
 use hopwire_storage::{Options, Owner, Storage, Wal, WalOptions, folder_name};
 
@@ -138,6 +138,16 @@ impl Group {
         let intact = pairs.into_iter().filter(|(_, log, _)| log.is_intact);
         let intact = intact.map(|(copy, log, _)| (copy.node, log)).collect();
         Ok((log.last.index > 0).then_some(Self { path, log, store, known_commits, intact }))
+    }
+
+    /// The last entry that all of a full group's disks have. No leader can undo it, though none of
+    /// them may have noted its commit.
+    pub fn last_on_every_disk(&self) -> Option<LogPosition> {
+        let (members, logs) = (self.log.members, self.intact.iter().map(|(_, log)| log));
+        let logs = logs.filter(|log| log.replica.is_none_or(|it| members.contains(&it)));
+        let least = logs.clone().map(|log| log.last).min()?;
+        let has_every_disk = self.survivors(members) >= members.len().max(REPLICAS.into());
+        (has_every_disk && logs.chain([&self.log]).all(|log| log.holds(least))).then_some(least)
     }
 
     /// How many of `members` have a disk that is not known to have lost anything.

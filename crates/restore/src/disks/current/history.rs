@@ -82,6 +82,15 @@ impl History for Part {
         let segments = files.filter(|it| it.file_name().to_string_lossy().starts_with("segment-"));
         COMPRESSION * segments.filter_map(|it| Some(it.metadata().ok()?.len())).sum::<u64>()
     }
+
+    fn head(&self, object: &ObjectId) -> Result<Option<Entry>> {
+        let added = self.added.iter().rev().find_map(|item| match item {
+            Item::Entry(own, entry) if own == object => Some(Ok(Some(entry.clone()))),
+            _ => None,
+        });
+        let found = added.unwrap_or_else(|| head(object, &mut *self.store.files.lock()));
+        found.map_err(Error::reading(&self.store.path))
+    }
 }
 
 /// Only what the state machine asks for when it applies a command.

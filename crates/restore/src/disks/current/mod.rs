@@ -97,6 +97,7 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
         catalogs: catalogs.iter().map(|catalog| listed(catalog)).collect(),
         has_current_directory: current.is_some(),
         has_whole_directory,
+        suspends_tokens: newest.is_some_and(|it| it.credentials().any(|token| it.suspends(token))),
         time_ceiling: directory.as_ref().map_or(0, |(state, _)| state.time_ceiling().0),
         last_deployment: by_id
             .values()
