@@ -20,6 +20,20 @@ An export's manifest names it, and the digest covers it, so `audit --dated-id-wi
 **Cost.** Only a migration can choose a window. The digest of a cluster whose window is not an hour has changed, which concerns no released cluster.
 
 **What is left.** If every node's note and `cluster.toml` are lost and there is no backup, the restore takes `--dated-id-window` or an hour.
-The retention is no input of a replay or a digest, and can be edited. After it is lengthened, a key that was legally used again under the shorter one is a finding, unless the audit is given `--retention`. The case `audit/a_fair_reuse_fails_under_a_longer_retention` shows that. Left to try: keep each retention in the catalog, with the time until which a node had it.
 
 **Tests.** `a_restore_keeps_the_window_even_without_the_configuration_and_refuses_another` and `an_export_names_its_window_and_its_digest_covers_that`.
+
+## The same with the retention
+
+After the retention was lengthened, by an edit or a restore, a key that had been legally used again under the shorter one was a finding. Only `cluster.toml` kept the retention too.
+
+| Option | Verdict |
+|---|---|
+| Judge by the shortest that was ever set | No. One rehearsal with a minute would hide every later double payment |
+| Keep each node's setting in the catalog, with its end | No. Every start would change the catalog, and a dead node's setting would never end |
+| **Each controller keeps every retention under which it has expired receipts, with the time up to which it did** | Built |
+
+Those are in the state machine, and go with every page of a scan, so an audit and a backup get them with the transactions that they excuse. A restore gives all of them to each new controller.
+`--retention` still overrides them. An export does not keep them, since no digest would cover them, and its auditor gives the retention as in the releases. The released formats kept only their last.
+
+The cost is a few bytes in each checkpoint and page. The tests are the case `audit/a_fair_reuse_fails_under_a_longer_retention`, which was expected to fail, and `a_keys_fair_reuse_passes_the_audit_after_a_restore_with_a_longer_retention`.

@@ -1,6 +1,6 @@
 # After a rollback, a day's export lacks later fields
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** A tester of the operator's tools. [The design](dates-and-days.md) had accepted it, but the manual promised otherwise.
 
@@ -8,7 +8,14 @@
 
 **Cause.** A day's export has only the versions that ran in it, and names fields by those.
 
-**Left to try.** Give a day the versions that ran before its start. With `--after` the earlier manifest has them, and an audit could hold the two together. With `--from` nothing has,
-short of reading the whole record. Taking them from the catalog would put modules in an export that its digest does not cover. Nothing has been built.
+| Option | Verdict |
+|---|---|
+| Take every version from the catalog | No. One that never ran is not in the record, so no digest would cover it |
+| Give every day the versions that ran before it | No. With `--from`, each would read the whole record |
+| **Do that only for a day that meets a field which its own versions do not name** | Built |
 
-**Test.** The case `audit/a_days_export_lacks_a_later_field`, which is expected to fail.
+The manifest lists those first, each with the export's start as its first run. An audit knows the past, and reports a list that is wrong, or missing where it is needed.
+
+**Cost.** Such a day's export begins again, and reads the earlier record unless the export before it has the list. A forger can add the true list to a day that did not need it, which then shows what a whole export would.
+
+**Test.** The case `audit/a_days_export_lacks_a_later_field`, which was expected to fail. It now also audits both days, and a forged list.

@@ -35,6 +35,8 @@ pub struct Audit {
     pub allows_later: bool,
     /// A key that is used again sooner than this is a finding.
     pub receipt_retention: Duration,
+    /// Unless the source says that the first receipt expired under a shorter one.
+    pub believes_shorter_retentions: bool,
     /// Where it keeps its place, and goes on from if it has been there before.
     pub workspace: PathBuf,
     /// The workspace will be deleted afterwards, so nothing in it needs to be durable.
@@ -220,7 +222,20 @@ impl Audit {
     ) -> Result<()> {
         let before = past.add(&window.transactions)?;
         progress.entries += before.iter().map(|entries| entries.len() as u64).sum::<u64>();
-        let reused = progress.reuses.take(&window.transactions, past, self.receipt_retention)?;
+        window.transactions.iter().for_each(|it| progress.versions.note(it));
+        if let Some((start, listed)) = window.earlier_versions
+            && !progress.versions.up_to(start).eq(listed)
+        {
+            let start = programs.eras.publish(start);
+            let detail =
+                format!("the export that follows {start} misstates which versions ran before it");
+            note(&mut progress.findings, Check::Form.failed(detail));
+        }
+        let retention_at = |time| {
+            let shorter = window.retentions.of(time).filter(|_| self.believes_shorter_retentions);
+            shorter.into_iter().fold(self.receipt_retention, Duration::min)
+        };
+        let reused = progress.reuses.take(&window.transactions, past, retention_at)?;
         let mut reused = reused.into_iter().peekable();
         let cases = window.transactions.into_par_iter().zip(before);
         // One transaction can be a hundred times the work of the next, so shares are kept small.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_client::{Client, Controllers};
-use hopwire_model::{Era, Eras, GivenCut, HistoryId, Key, KeyRange, Transaction};
+use hopwire_model::{Era, Eras, GivenCut, HistoryId, Key, KeyRange, Retentions, Transaction};
 use rayon::prelude::*;
 use tokio::runtime::{Builder, Runtime};
 
@@ -117,10 +117,18 @@ impl Source for Cluster {
         rows.par_sort_by_key(|(id, ..)| *id);
         let groups = rows.par_chunk_by(|a, b| a.0 == b.0);
         let (transactions, findings): (Vec<_>, Vec<_>) = groups.map(read_transaction).unzip();
+        let mut retentions = Retentions::default();
+        retentions.extend(streams.iter().flat_map(Stream::retentions));
         streams.iter_mut().for_each(|stream| stream.release(through));
         self.streams = Some((through, streams));
         let transactions = transactions.into_iter().flatten().collect();
-        Ok(Window { through, transactions, findings: findings.concat() })
+        Ok(Window {
+            through,
+            transactions,
+            findings: findings.concat(),
+            retentions,
+            earlier_versions: None,
+        })
     }
 }
 

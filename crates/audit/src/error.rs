@@ -39,6 +39,8 @@ pub enum Error {
     LacksBeginning(PublicId),
     #[error("an export must begin before it ends")]
     EmptySpan,
+    #[error("an object has a field that only a version from before this span names")]
+    UnnamedField,
     #[error("abandoned_history: {0}")]
     Abandoned(#[from] AbandonedHistory),
     #[error("{0}; run `hopwire audit` on it")]

@@ -9,8 +9,8 @@
 use std::time::Duration;
 
 use hopwire_model::{
-    Caller, Change, Digest, Entry, HistoryId, ObjectId, RequestKey, Seq, Transaction, Version,
-    hashed, letter,
+    Caller, Change, Digest, Entry, HistoryId, ObjectId, RequestKey, Seq, Time, Transaction,
+    Version, hashed, letter,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -40,19 +40,19 @@ pub struct Reuse {
 }
 
 impl Reuses {
-    /// `transactions` follow those that `past` has been given.
+    /// `transactions` follow those that `past` has been given. `retention_at` gives that of a receipt from a time.
     pub(crate) fn take(
         &mut self,
         transactions: &[Transaction],
         past: &Past,
-        retention: Duration,
+        retention_at: impl Fn(Time) -> Duration,
     ) -> Result<Vec<(HistoryId, Finding)>> {
         let uses: Vec<_> = transactions.par_iter().map(use_of_key).collect();
         let mut findings = Vec::new();
         for (Transaction { id, records, .. }, before) in transactions.iter().zip(past.add(&uses)?) {
             let Some(earlier) = before.first().and_then(|before| before.get()) else { continue };
             let (call, earlier) = (&records[0].call, earlier.history_id);
-            let apart = id.time.since(earlier.time);
+            let (apart, retention) = (id.time.since(earlier.time), retention_at(earlier.time));
             if apart < retention {
                 let detail = format!(
                     "{} used the key {:?} again {} s after {earlier}, though receipts are kept \

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::Duration;
 
-use hopwire_model::{HistoryId, Item, ObjectId, Time, Transaction, encoding};
+use hopwire_model::{Digest, HistoryId, Item, ObjectId, Retentions, Time, Transaction, encoding};
 use rayon::prelude::*;
 
 use crate::{Error, Finding, Programs, Result};
@@ -54,12 +54,17 @@ pub trait Source: Send {
     }
 }
 
+#[derive(Default)]
 pub struct Window {
     pub through: HistoryId,
     /// In identifier order.
     pub transactions: Vec<Transaction>,
     /// What was wrong with the way they were stored.
     pub findings: Vec<Finding>,
+    /// Under which a cluster says that receipts had expired by then.
+    pub retentions: Retentions,
+    /// If an export's rows depend on them: its start, and the versions that it says had run by then.
+    pub earlier_versions: Option<(HistoryId, Vec<Digest>)>,
 }
 
 /// How far a long read has come.
@@ -85,7 +90,7 @@ impl Window {
         let transactions = groups.filter_map(|group| {
             Some(Transaction::of(id(&group[0])?, group.iter_mut().filter_map(Option::take)))
         });
-        Self { through, transactions: transactions.collect(), findings }
+        Self { through, transactions: transactions.collect(), findings, ..Self::default() }
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_client::{Client, Controller};
-use hopwire_model::{ControllerId, Eras, HistoryId, KeyRange, Stretch, encoding};
+use hopwire_model::{ControllerId, Eras, HistoryId, KeyRange, Retentions, Stretch, Time, encoding};
 use tokio::sync::mpsc;
 
 use crate::Result;
@@ -43,6 +43,7 @@ pub(crate) struct Stream {
 /// A page whose rows have been found to lie within it.
 struct Page {
     through: HistoryId,
+    retentions: Retentions,
     data: Vec<u8>,
     /// Each item's identifier, and where its encoding is in `data`.
     rows: Vec<(HistoryId, Range<usize>)>,
@@ -159,6 +160,11 @@ impl Stream {
         })
     }
 
+    /// As of its latest page.
+    pub fn retentions(&self) -> impl Iterator<Item = (Duration, Time)> {
+        self.held.back().into_iter().flat_map(|page| page.retentions.iter())
+    }
+
     /// Lets go of the pages that have been read to their ends.
     pub fn release(&mut self, through: HistoryId) {
         self.held.retain(|page| page.through > through);
@@ -177,6 +183,6 @@ impl Page {
             data.extend_from_slice(item);
             (id, data.len() - item.len()..data.len())
         });
-        Ok(Self { through, rows: rows.collect(), data })
+        Ok(Self { through, rows: rows.collect(), data, retentions: stretch.retentions })
     }
 }

@@ -16,6 +16,7 @@ use same_file::Handle;
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
+use crate::export::FirstRuns;
 use crate::past::{Past, Reach, SHARDS, SYNCING_AT_ONCE};
 use crate::{ClusterDigest, Error, Finding, Result, Reuses, Total};
 
@@ -32,6 +33,7 @@ pub(crate) struct Progress {
     /// The same at the start of the last source that began late, by which to know that one again.
     pub opening: Option<ClusterDigest>,
     pub eras: Eras,
+    pub versions: FirstRuns,
     /// The last transaction and its hash, by which to know the same record again.
     pub last: Option<(HistoryId, Digest)>,
     pub entries: u64,

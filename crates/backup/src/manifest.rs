@@ -1,5 +1,6 @@
 //! What a backup holds. Its size follows the number of ranges, and not the length of history.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ pub(crate) struct Manifest {
     /// The catalog's version is at least this. `None` until there is a catalog.
     pub catalog_version: Option<u64>,
     pub ranges: Vec<Range>,
+    #[serde(default)]
+    pub retentions: Retentions,
     /// Only a backup that was written to a bucket has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub claim: Option<Claim>,
@@ -81,6 +84,9 @@ pub struct Expiry {
     pub expired_under: Duration,
 }
 
+/// For each retention that was ever set, in milliseconds, the latest [`Expiry::expired_before`] under it.
+pub type Retentions = BTreeMap<u64, u64>;
+
 impl Range {
     /// What had expired by `cut`, or less. To keep a receipt for longer never repeats a payment.
     pub fn expiry_at(&self, cut: Id) -> Expiry {
@@ -102,8 +108,9 @@ impl Range {
 
 impl Manifest {
     pub fn empty(identity: Identity) -> Self {
-        let (catalog_version, ranges, claim, is_suspect, scrubbed, inline) = Default::default();
-        Self { identity, catalog_version, ranges, claim, is_suspect, scrubbed, inline }
+        let (catalog_version, ranges, retentions, claim, is_suspect, scrubbed, inline) =
+            Default::default();
+        Self { identity, catalog_version, ranges, retentions, claim, is_suspect, scrubbed, inline }
     }
 
     pub fn encode(&self) -> Bytes {

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use crate::error::At;
 use crate::manifest::Manifest;
 use crate::{
-    Catalog, Error, Hash, Id, Identity, Pages, Place, Range, Result, Row, Scrub, ScrubPosition,
-    document, files, inventory,
+    Catalog, Error, Hash, Id, Identity, Pages, Place, Range, Result, Retentions, Row, Scrub,
+    ScrubPosition, document, files, inventory,
 };
 
 /// A backup as it was when it was opened.
@@ -69,6 +69,10 @@ impl Backup {
     /// keys have not been copied at all.
     pub fn cut(&self) -> Option<Id> {
         self.manifest.cut()
+    }
+
+    pub fn retentions(&self) -> &Retentions {
+        &self.manifest.retentions
     }
 
     /// Some may be complete beyond the cut.

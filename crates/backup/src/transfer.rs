@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Expiry, Id, Identity, KeyRange, Page, Settings};
+use crate::{ClusterId, Expiry, Id, Identity, KeyRange, Page, Retentions, Settings};
 
 /// What there is to copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,7 @@ pub struct Delivery {
     /// What it was read at. The page ends earlier if there is more.
     pub cut: Id,
     pub expiry: Expiry,
+    pub retentions: Retentions,
     pub page: Page,
 }
 
@@ -50,6 +51,8 @@ struct Head {
     identity: Identity,
     cut: Id,
     expiry: Expiry,
+    #[serde(default)]
+    retentions: Retentions,
     keys: KeyRange,
     after: Id,
     through: Id,
@@ -57,16 +60,19 @@ struct Head {
 
 impl Delivery {
     pub fn encode(&self) -> Vec<u8> {
-        let &Self { identity, cut, expiry, page: Page { keys, after, through, ref rows } } = self;
-        let head = Head { identity, cut, expiry, keys, after, through };
+        let &Self { identity, cut, expiry, page: Page { keys, after, through, ref rows }, .. } =
+            self;
+        let retentions = self.retentions.clone();
+        let head = Head { identity, cut, expiry, retentions, keys, after, through };
         let head = serde_json::to_vec(&head).expect("it has only strings for keys");
         [&head[..], b"\n", rows].concat()
     }
 
     pub fn decode(bytes: &Bytes) -> serde_json::Result<Self> {
         let line = bytes.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
-        let Head { identity, cut, expiry, keys, after, through } = serde_json::from_slice(line)?;
+        let Head { identity, cut, expiry, retentions, keys, after, through } =
+            serde_json::from_slice(line)?;
         let page = Page { keys, after, through, rows: bytes.slice(line.len()..) };
-        Ok(Self { identity, cut, expiry, page })
+        Ok(Self { identity, cut, expiry, retentions, page })
     }
 }

@@ -9,8 +9,8 @@ use crate::manifest::{End, Manifest};
 use crate::reader::read_catalog;
 use crate::uploader::Uploader;
 use crate::{
-    Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Page, Place, Range, Result, Scrub,
-    ScrubPosition, document, files, history, inventory,
+    Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Page, Place, Range, Result, Retentions,
+    Scrub, ScrubPosition, document, files, history, inventory,
 };
 
 /// A file that has reached this size is never written again.
@@ -234,6 +234,14 @@ impl Writer {
         range.complete_through = reach.max(page.through);
         range.note_expiry(expiry);
         Ok(if is_stuck { page.through } else { self.resume_after(keys) })
+    }
+
+    /// Those that came with a page.
+    pub fn note_retentions(&mut self, retentions: Retentions) {
+        for (retention, before) in retentions {
+            let known = self.draft.retentions.entry(retention).or_default();
+            *known = before.max(*known);
+        }
     }
 
     fn write_frame(&mut self, place: usize, page: Page, last: Id, fingerprint: Hash) -> Result<()> {

@@ -91,6 +91,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         allows_later: args.allow_later,
         receipt_retention: (args.retention.or(source.receipt_retention()))
             .unwrap_or(RECEIPT_RETENTION_DEFAULT),
+        believes_shorter_retentions: args.retention.is_none(),
         workspace: args.work.clone().unwrap_or_else(|| temporary.path().into()),
         is_temporary: args.work.is_none(),
         memory_bytes: (args.cache as usize) << 20,

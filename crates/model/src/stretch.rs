@@ -8,7 +8,7 @@ use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Malformed, decode_prefix, encode_into};
-use crate::{Entry, HistoryId, KeyRange, ObjectId, Record, Time};
+use crate::{Entry, HistoryId, KeyRange, ObjectId, Record, Retentions, Time};
 
 /// One thing that a transaction left on one controller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +91,8 @@ impl Expired {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stretch {
     pub through: HistoryId,
+    /// As their controller had them, once it had all of these rows.
+    pub retentions: Retentions,
     rows: Bytes,
 }
 
@@ -112,7 +114,9 @@ impl Stretch {
         let mut gathering = Gathering::new(HistoryId::default(), through, bytes_max);
         let rows = self.rows()?.into_iter().chain(other.rows()?);
         rows.for_each(|(id, item)| gathering.offer(id, item));
-        Ok(gathering.finish())
+        let mut joined = gathering.finish();
+        joined.retentions.extend(self.retentions.iter().chain(other.retentions.iter()));
+        Ok(joined)
     }
 
     /// The same stretch with only its entries, which are about half of it.
@@ -125,7 +129,7 @@ impl Stretch {
             }
             rest = next;
         }
-        Ok(Self { through: self.through, rows: kept.into() })
+        Ok(Self { rows: kept.into(), ..self.clone() })
     }
 }
 
@@ -221,7 +225,11 @@ impl Gathering {
     pub fn finish(mut self) -> Stretch {
         self.trim();
         let rows: Vec<_> = self.rows.into_iter().map(|(_, row, _)| &self.data[row]).collect();
-        Stretch { through: self.through, rows: rows.concat().into() }
+        Stretch {
+            through: self.through,
+            retentions: Retentions::default(),
+            rows: rows.concat().into(),
+        }
     }
 }
 

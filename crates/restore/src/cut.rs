@@ -11,9 +11,10 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use hopwire_backup::{Expiry, Id, KeyRange, KeySpace};
-use hopwire_model::{Eras, Item, PublicId, Record};
+use hopwire_model::{Eras, Item, PublicId, Record, Retentions, Time};
 
 use crate::disks::{Holding, Settled};
 use crate::sources::key_in;
@@ -179,6 +180,20 @@ impl<'a> Cut<'a> {
             parts.flat_map(|share| self.sources.copied_parts(share).map(move |it| (share, it.0)));
         let expiries = parts.map(|(share, part)| expiry_of(share, part));
         expiries.min_by_key(|expiry| expiry.expired_before).unwrap_or_default()
+    }
+
+    /// All under which any receipt has expired. The earlier formats kept only the last.
+    pub(crate) fn retentions(&self) -> Retentions {
+        let (sources, mut all) = (self.sources, Retentions::default());
+        let disks = sources.shares.iter().filter_map(|share| share.disk.as_ref());
+        all.extend(disks.clone().flat_map(|disk| disk.retentions.iter()));
+        let copied = sources.backup().into_iter().flat_map(|backup| backup.retentions());
+        all.extend(copied.map(|(&span, &before)| (Duration::from_millis(span), Time(before))));
+        if sources.format12_through() == Id::MAX {
+            all.extend(disks.map(|it| (it.expiry.expired_under, Time(it.expiry.expired_before))));
+            all.extend(sources.settings().receipt_retention.map(|it| (it, Time(self.at.time()))));
+        }
+        all
     }
 
     fn given(sources: &'a Sources, short: BTreeSet<usize>) -> Result<Self> {

@@ -32,6 +32,18 @@ with dev("--nodes", "3", "--empty", apart=False) as cluster:
     do("export", "first")
     do("send", "box:a", "count")
     do("export", "second", "--after", "first")
+    do("audit", "--export", "first", "--export", "second")
+    for day in "first", "second":
+        do("audit", "--work", "books", "--export", day)
+    manifest = json.loads((scratch / "second/manifest.json").read_text())
+    do("export", "dated", "--from", manifest["after"], "--to", manifest["parts"][-1]["through"])
+    assert json.loads((scratch / "dated/manifest.json").read_text()) == manifest
+    # The first version never ran before that start.
+    manifest.update(programs=hashes[::-1], first_runs=[manifest["after"]] * 2)
+    if all((scratch / f"dated/programs/{it}.wasm").exists() for it in hashes):
+        (scratch / "dated/manifest.json").write_text(json.dumps(manifest, indent=2))
+        forged = cluster.command("audit", "--export", "first", "--export", "dated", cwd=scratch)
+        assert "misstates which versions ran before it" in forged.stdout, forged
     python = f"{os.environ['PROJECT']}/target/test-venv/bin/python"
     fields = json.loads(subprocess.check_output([python, "-c", READ], cwd=scratch))
 verdict(fields.get("note") != "kept", f"the second export has {fields}")

@@ -6,10 +6,11 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use hopwire_model::{DATED_ID_WINDOW_DEFAULT, Digest, Era, Eras, HistoryId, PublicId, Transaction};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::{MANIFEST, TABLES, module_path, part_path};
-use crate::Migration;
+use crate::{Migration, Programs};
 
 /// Raise it with any change to the bytes that a given record makes.
 const FORMAT: u32 = 4;
@@ -38,9 +39,10 @@ pub struct Part {
 }
 
 /// Program versions in the order in which they first ran within the export, each with that transaction.
+/// If those leave a field unnamed, all that ran before the export come first, each with its start.
 ///
 /// A version that has not run is not in the record, so nothing that is shown may depend on it.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FirstRuns(Vec<(HistoryId, Digest)>);
 
 #[derive(Serialize, Deserialize)]
@@ -104,7 +106,9 @@ impl Manifest {
         for (first_run, program) in first_runs.iter().zip(programs) {
             let first_run = first_run.parse::<PublicId>()?.unchecked();
             let latest = manifest.versions.0.last().map_or(manifest.after, |(id, _)| *id);
-            if latest < first_run && first_run <= manifest.cut() {
+            let ran_earlier = manifest.after != HistoryId::default()
+                && [latest, first_run] == [manifest.after; 2];
+            if ran_earlier || latest < first_run && first_run <= manifest.cut() {
                 manifest.versions.0.push((first_run, program.parse()?));
             }
         }
@@ -172,6 +176,24 @@ impl Manifest {
 }
 
 impl FirstRuns {
+    /// For an export that begins after `start`.
+    pub fn inherited_at(&self, start: HistoryId) -> Self {
+        Self(self.up_to(start).map(|hash| (start, hash)).collect())
+    }
+
+    /// Whether they name every field in these, which they have been told of. After a rollback, an
+    /// object keeps the fields of a version that no longer runs.
+    pub fn name_all_in(&self, transactions: &[Transaction], programs: &Programs) -> bool {
+        transactions.par_iter().flat_map_iter(|it| &it.entries).all(|(object, entry)| {
+            let kind = programs.kind_among(self.up_to(entry.history_id), object.kind());
+            entry
+                .version
+                .state
+                .iter()
+                .all(|state| kind.is_some_and(|kind| kind.names_all_of(state)))
+        })
+    }
+
     /// `transaction` follows all that were noted before.
     pub fn note(&mut self, transaction: &Transaction) {
         for record in &transaction.records {

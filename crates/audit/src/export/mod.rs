@@ -13,7 +13,8 @@
 //!
 //! **Every byte of an export follows from its transactions and its cut**, which are what a digest
 //! covers. So the reader need not know what SQL believes of a file. It takes the transactions out,
-//! writes them again, and demands the same bytes.
+//! writes them again, and demands the same bytes. One that begins late may also list the versions that
+//! ran before it, and an audit holds that list against the past.
 
 mod manifest;
 mod pages;
@@ -28,6 +29,7 @@ use std::path::{Path, PathBuf};
 
 use hopwire_model::Digest;
 
+pub(crate) use self::manifest::FirstRuns;
 pub use self::read::{Export, file_being_decoded};
 use self::rows::{ENTRIES, TRANSACTIONS};
 pub use self::series::Series;

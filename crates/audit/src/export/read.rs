@@ -11,7 +11,7 @@ use hopwire_vm::limits::{ARGUMENT_BYTES_MAX, MODULE_BYTES_MAX, TALLIES_MAX};
 use rayon::prelude::*;
 use rustix::fs::{Mode, OFlags};
 
-use super::manifest::Manifest;
+use super::manifest::{FirstRuns, Manifest};
 use super::pages::{BYTES_MAX, ROWS_MAX, too_large};
 use super::part::{Budget, Rows};
 use super::table::{Cell, Row, Table};
@@ -82,6 +82,13 @@ impl Export {
         self.manifest.modules().filter_map(|hash| Some((hash, self.programs.module(hash)?)))
     }
 
+    /// Every version that had run by its cut, if it lists those from before its start.
+    pub(super) fn all_versions(&self) -> Option<&FirstRuns> {
+        let Manifest { after, ref versions, .. } = self.manifest;
+        (after == HistoryId::default() || versions.up_to(after).next().is_some())
+            .then_some(versions)
+    }
+
     fn read_part(&self, number: usize) -> Result<Window> {
         let part = &self.manifest.parts[number];
         let read = |(table, hash)| self.read_file(table, number, hash);
@@ -90,6 +97,13 @@ impl Export {
         let readings: Vec<_> = TABLES.par_iter().zip(&files).map(items).collect::<Result<_>>()?;
         let mut window = Window::of(part.through, readings.into_par_iter().flatten().collect());
         window.findings.extend(self.write_again(number, &window.transactions, &files)?);
+        let Manifest { after, ref versions, .. } = self.manifest;
+        let earlier = Vec::from_iter(versions.up_to(after));
+        let lacks_any = || {
+            after != HistoryId::default()
+                && !versions.name_all_in(&window.transactions, &self.programs)
+        };
+        window.earlier_versions = (!earlier.is_empty() || lacks_any()).then_some((after, earlier));
         Ok(window)
     }
 

@@ -6,13 +6,13 @@ use std::mem;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use hopwire_model::{Digest, HistoryId, Transaction};
+use hopwire_model::{Digest, HistoryId, Retentions, Transaction};
 use hopwire_storage::fs::{FileSystem, OsFileSystem};
 use serde::Serialize;
 
-use super::manifest::{Manifest, Part};
+use super::manifest::{FirstRuns, Manifest, Part};
 use super::part::Rows;
-use super::{FOLDERS, MANIFEST, TABLES, module_path, part_path};
+use super::{Export, FOLDERS, MANIFEST, TABLES, module_path, part_path};
 use crate::error::At;
 use crate::source::Pass;
 use crate::{Error, Migration, Programs, Result, Source, Watcher};
@@ -31,23 +31,57 @@ pub struct Exported {
     pub at: String,
     pub transactions: usize,
     pub entries: usize,
+    /// As the source told them. The export does not keep them.
+    #[serde(skip)]
+    pub retentions: Retentions,
 }
 
 impl Exporter {
     /// Copies what follows `after` to `dir`, sound or not. What it cannot copy faithfully it refuses.
+    /// The export that ends there, if it is given as `previous`, may save it from reading the past.
     pub fn copy(
         source: &mut dyn Source,
         after: HistoryId,
+        previous: Option<&Export>,
         dir: &Path,
         watcher: Watcher,
     ) -> Result<Exported> {
         if after != HistoryId::default() && after >= source.end() {
             return Err(Error::EmptySpan);
         }
+        let known = (after == HistoryId::default()).then(FirstRuns::default);
+        match Self::copy_with(source, after, known, dir, watcher) {
+            Err(Error::UnnamedField) => {}
+            exported => return exported,
+        }
+        FOLDERS.iter().try_for_each(|folder| fs::remove_dir_all(dir.join(folder))).at(dir)?;
+        let earlier = match previous.and_then(Export::all_versions) {
+            Some(listed) => listed.clone(),
+            None => versions_run_by(after, source, watcher)?,
+        };
+        Self::copy_with(source, after, Some(earlier.inherited_at(after)), dir, watcher)
+    }
+
+    /// Without the `earlier` versions, it stops at a field that only they can name.
+    fn copy_with(
+        source: &mut dyn Source,
+        after: HistoryId,
+        earlier: Option<FirstRuns>,
+        dir: &Path,
+        watcher: Watcher,
+    ) -> Result<Exported> {
         let (mut exporter, end) = (Self::create(dir, source.programs().clone())?, source.end());
-        exporter.manifest.after = after;
-        Pass::new(end, watcher)
-            .read_well_formed(source, (after, end), |window| exporter.add(&window.transactions))?;
+        let has_every_version = earlier.is_some();
+        (exporter.manifest.after, exporter.manifest.versions) =
+            (after, earlier.unwrap_or_default());
+        Pass::new(end, watcher).read_well_formed(source, (after, end), |window| {
+            exporter.add(&window.transactions)?;
+            let Self { manifest, programs, exported, .. } = &mut exporter;
+            exported.retentions.extend(window.retentions.iter());
+            let is_named =
+                has_every_version || manifest.versions.name_all_in(&window.transactions, programs);
+            is_named.then_some(()).ok_or(Error::UnnamedField)
+        })?;
         exporter.finish(end)
     }
 
@@ -127,6 +161,15 @@ impl Exporter {
         self.manifest.parts.push(Part { through, hashes: files.map(|file| Digest::of(&file)) });
         Ok(())
     }
+}
+
+fn versions_run_by(cut: HistoryId, source: &mut dyn Source, watcher: Watcher) -> Result<FirstRuns> {
+    let mut versions = FirstRuns::default();
+    Pass::new(cut, watcher).read_well_formed(source, (HistoryId::default(), cut), |window| {
+        window.transactions.iter().for_each(|it| versions.note(it));
+        Ok(())
+    })?;
+    Ok(versions)
 }
 
 fn write(path: &Path, bytes: &[u8]) -> Result<()> {

@@ -80,7 +80,7 @@ impl Source for Served {
     fn read(&mut self, after: HistoryId, through: HistoryId) -> Result<Window> {
         let next = self.transactions.iter().find(|it| after < it.id && it.id <= through);
         let through = next.map_or(through, |it| it.id);
-        Ok(Window { through, transactions: Vec::from_iter(next.cloned()), findings: Vec::new() })
+        Ok(Window { through, transactions: Vec::from_iter(next.cloned()), ..Window::default() })
     }
 }
 

@@ -36,6 +36,7 @@ pub fn audit_in(workspace: &Path) -> Audit {
         against: None,
         allows_later: false,
         receipt_retention: Duration::from_secs(86_400),
+        believes_shorter_retentions: false,
         workspace: workspace.into(),
         is_temporary: false,
         memory_bytes: 64 << 20,
@@ -72,7 +73,7 @@ impl Source for Relabelled {
     fn read(&mut self, after: HistoryId, through: HistoryId) -> hopwire_audit::Result<Window> {
         match after < self.0.end() {
             true => self.0.read(after, through),
-            false => Ok(Window { through, transactions: Vec::new(), findings: Vec::new() }),
+            false => Ok(Window { through, ..Window::default() }),
         }
     }
 }
@@ -122,8 +123,10 @@ fn a_migrated_cluster_exports_its_past_as_before_and_says_later_where_it_was_mig
     let copy = |name: &str, migrated_at, end| {
         let (to, migration) = (dir.path().join(name), Migration { cut: migrated_at });
         let mut source = Relabelled::new(&export, migration, end);
-        Exporter::copy(&mut source, Default::default(), &to, &mut |_| ControlFlow::Continue(()))
-            .unwrap();
+        Exporter::copy(&mut source, Default::default(), None, &to, &mut |_| {
+            ControlFlow::Continue(())
+        })
+        .unwrap();
         let report = audit(&mut Export::open(&to, None).unwrap(), None);
         assert_eq!(report.findings, []);
         let manifest = fs::read_to_string(to.join("manifest.json")).unwrap();

@@ -205,7 +205,7 @@ impl Copier {
 
     /// Gives the range's next request, unless it is done.
     fn take(&mut self, fetch: Fetch, delivery: Delivery) -> Result<Option<Fetch>> {
-        let Delivery { identity, cut, expiry, page } = delivery;
+        let Delivery { identity, cut, expiry, retentions, page } = delivery;
         self.writer.check_is_of(identity)?;
         if let Past::ToCheck(_) = fetch.past {
             self.writer.check_past(&page)?;
@@ -220,6 +220,7 @@ impl Copier {
             return Ok(Some(Fetch { past, fresh_cut_at, ..fetch }));
         }
         let after = self.writer.append(&page, expiry)?;
+        self.writer.note_retentions(retentions);
         self.progress.fetched(fetch.keys, cut, (fetch.fresh_cut_at - FRESH_CUT_EVERY).into_std());
         let cut = Some(cut).filter(|&cut| page.through < cut);
         Ok((self.follows || cut.is_some()).then_some(Fetch {

@@ -211,6 +211,27 @@ async fn the_resend_that_a_restore_asks_for_finds_its_receipt_however_old_the_cu
     assert!(open(&new.client).await.from_receipt);
 }
 
+/// See journal/bug-another-window-fails-the-audit.md.
+#[tokio::test]
+async fn a_keys_fair_reuse_passes_the_audit_after_a_restore_with_a_longer_retention() {
+    let (cluster, backup) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());
+    shorten_the_retention(&cluster).await;
+    let (from, to) = (cluster.open_account(0, "a", 2).await, cluster.open_account(0, "b", 0).await);
+    let payment = json!({"to": to, "amount": 1});
+    committed(cluster.client.send_with_key(&from, "pay", &payment, "key").await);
+    await_expiry(&cluster.client, &from, "key").await;
+    let again = committed(cluster.client.send_with_key(&from, "pay", &payment, "key").await);
+    assert!(!again.from_receipt);
+    run(cluster.hopwire(["backup", "--patience=90s", "--to"]).arg(backup.path())).expect_code(0);
+    cluster.kill_all();
+    for (flag, source) in [("--from", backup.path()), ("--disks", cluster.folder().path())] {
+        let flags = [flag, source.to_str().unwrap(), "--receipt-retention=1h", "--nodes=3"];
+        let new = cluster.start_another(restore(&[], &flags).dir).await;
+        assert_eq!(audit(&new, &[])["reused_keys"]["count"], 1);
+        run(&mut new.hopwire(["audit", "--patience=90s", "--retention=1h"])).expect_code(6);
+    }
+}
+
 #[tokio::test]
 async fn a_key_is_kept_for_the_configured_retention_and_not_for_the_default() {
     let cluster = TestCluster::start_small().await;

@@ -3,8 +3,8 @@
 //! stretch is gathered by the store, in the background.
 
 use hopwire_model::{
-    Archive, Entry, Expired, Gathering, HistoryId, KeyRange, NodeId, ObjectId, Store, StoreError,
-    StoreResult,
+    Archive, Entry, Expired, Gathering, HistoryId, KeyRange, NodeId, ObjectId, Retentions, Store,
+    StoreError, StoreResult,
 };
 use hopwire_protocol::{Counter, Found, Message, Query, Read, SCAN_PAGE_BYTES, Scan, ToGateway};
 use hopwire_task::{Footprint, Obstacle, Outputs, View};
@@ -22,7 +22,6 @@ const STRETCHES_MAX: usize = 32;
 #[derive(Default)]
 pub struct ScanPages(Vec<ScanPage>);
 
-#[derive(Clone, Copy)]
 struct ScanPage {
     ticket: u64,
     keys: KeyRange,
@@ -30,6 +29,7 @@ struct ScanPage {
     asker: (NodeId, u8, u64),
     /// Taken while the keys were this controller's.
     expired: Expired,
+    retentions: Retentions,
 }
 
 impl ScanPages {
@@ -53,7 +53,8 @@ impl ScanPages {
             let (before, under) =
                 (state.retention().expired_before(), state.retention().expired_under());
             let expired = Expired { before, under, as_of: state.closed_timestamp() };
-            self.0.push(ScanPage { ticket, keys, asker, expired });
+            let retentions = state.retention().used().clone();
+            self.0.push(ScanPage { ticket, keys, asker, expired, retentions });
         }
     }
 
@@ -66,9 +67,10 @@ impl ScanPages {
         out: &mut Outputs,
     ) -> StoreResult<()> {
         for page in std::mem::take(&mut self.0) {
-            let ScanPage { ticket, keys, asker: (node, gateway, read), expired } = page;
+            let ScanPage { ticket, keys, asker: (node, gateway, read), expired, .. } = page;
             match store.take_stretch(ticket) {
-                Ok(stretch) => {
+                Ok(mut stretch) => {
+                    stretch.retentions = page.retentions;
                     let found =
                         Box::new(Found::Stretch { keys, from: Some(view.me), stretch, expired });
                     let found = ToGateway::Found { read, found, payer: None };

@@ -459,7 +459,7 @@ mod tests {
     fn a_child_inherits_the_deployment_in_force_and_what_has_expired() {
         let mut parent = StateMachine {
             deployment: CatalogVersion(7),
-            retention: Retention::resumed(Time(9), Duration::from_secs(60)),
+            retention: Retention::resumed(Time(9), Duration::from_secs(60), Default::default()),
             ..StateMachine::new(Some(KeyRange::ALL))
         };
         let child = parent.split_off(KeyRange::part(1, 2));

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use hopwire_model::letter::Letter;
-use hopwire_model::{AttemptId, Charge, ControllerId, HistoryId, KeyRange, ObjectId, Record, Time};
+use hopwire_model::{
+    AttemptId, Charge, ControllerId, HistoryId, KeyRange, ObjectId, Record, Retentions, Time,
+};
 
 use super::fields::Text;
 use super::retention::Retention;
@@ -16,8 +18,13 @@ impl StateMachine {
     }
 
     /// Its receipts from before `expired_before` went under that retention.
-    pub fn restore_expiry(&mut self, expired_before: Time, expired_under: Duration) {
-        self.retention = Retention::resumed(expired_before, expired_under);
+    pub fn restore_expiry(
+        &mut self,
+        expired_before: Time,
+        expired_under: Duration,
+        used: Retentions,
+    ) {
+        self.retention = Retention::resumed(expired_before, expired_under, used);
     }
 
     /// For a record that is here.

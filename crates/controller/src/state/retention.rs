@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hopwire_model::{Moment, Sent, Time};
+use hopwire_model::{Moment, Retentions, Sent, Time};
 use hopwire_task::View;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +28,7 @@ pub struct Retention {
     expired_before: Time,
     /// The setting of the leader under which receipts last expired.
     expired_under: Duration,
+    used: Retentions,
 }
 
 /// What a leader logs.
@@ -54,8 +55,12 @@ pub struct Stopwatch {
 }
 
 impl Retention {
-    pub fn resumed(expired_before: Time, expired_under: Duration) -> Self {
-        Self { expired_before, expired_under, ..Self::default() }
+    pub fn resumed(expired_before: Time, expired_under: Duration, used: Retentions) -> Self {
+        Self { expired_before, expired_under, used, ..Self::default() }
+    }
+
+    pub fn used(&self) -> &Retentions {
+        &self.used
     }
 
     pub fn expired_under(&self) -> Duration {
@@ -80,6 +85,7 @@ impl Retention {
         let age = |(noted_at, _): &(Duration, Time)| self.uptime.saturating_sub(*noted_at);
         while let Some((_, time)) = self.notes.pop_front_if(|note| age(note) >= keep_for) {
             (self.expired_before, self.expired_under) = (time, retention);
+            self.used.extend([(retention, time)]);
         }
         let is_due = self.notes.back().is_none_or(|last| age(last) >= keep_for / PARTS);
         if is_due && complete_before > self.noted_before() {

@@ -23,6 +23,7 @@ pub fn open(given: &[PathBuf], salvage: bool) -> Result<Disks> {
         surely_complete_through: it.surely_complete_through(),
         at_most_complete_through: it.at_most_complete_through(),
         expiry: it.expiry(),
+        retentions: Default::default(),
     };
     let shares = (0..).zip(&cluster.controllers).map(|(number, controller)| Share {
         controller: number,

@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use hopwire_backup::{Expiry, Hash, Id, Identity, KeyRange};
 use hopwire_format12::Listed;
-use hopwire_model::{Archive, Entry, Item, Layout, ObjectId, Record, Revision, StoreResult};
+use hopwire_model::{
+    Archive, Entry, Item, Layout, ObjectId, Record, Retentions, Revision, StoreResult,
+};
 use hopwire_server::StoppedDir;
 
 use crate::{Error, Result};
@@ -75,6 +77,7 @@ pub struct Holding {
     /// If it was ever shown to be complete beyond this, it is old.
     pub at_most_complete_through: Id,
     pub expiry: Expiry,
+    pub retentions: Retentions,
 }
 
 /// Settles what was pending at the stop, given that only the shares in `short` have lost anything.

@@ -39,6 +39,7 @@ impl Filling {
     ) -> Result<Self> {
         let (mut controllers, mut expiries) = (Vec::new(), Vec::new());
         let format12_through = history_id(cut.sources.format12_through());
+        let retentions = cut.retentions();
         for id in map.controller_ids() {
             let (keys, part) = (map.range(id), base.controllers.get(usize::from(id.0)));
             let (mut state, mut expiry) = (StateMachine::restored(keys), cut.expiry(keys_of(keys)));
@@ -48,7 +49,11 @@ impl Filling {
                 // The state must not vouch for receipts that the base has dropped.
                 expiry = std::cmp::max_by_key(expiry, part.expiry, |it| it.expired_before);
             }
-            state.restore_expiry(Time(expiry.expired_before), expiry.expired_under);
+            state.restore_expiry(
+                Time(expiry.expired_before),
+                expiry.expired_under,
+                retentions.clone(),
+            );
             let (open, image) = (open.clone(), part.map(|part| part.image.clone()));
             let open = move || {
                 let mut new = open(id)?;

@@ -152,7 +152,10 @@ pub async fn history(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>)
         expired_before: expired.before.0,
         expired_under: expired.under,
     };
-    let delivery = Delivery { identity: identity(&api), cut: id(cut), expiry, page };
+    let retentions =
+        stretch.retentions.iter().map(|(span, before)| (span.as_millis() as u64, before.0));
+    let retentions = retentions.collect();
+    let delivery = Delivery { identity: identity(&api), cut: id(cut), expiry, retentions, page };
     let body = reading.reservation().hold_until_sent(delivery.encode())?;
     Ok(([(header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
 }

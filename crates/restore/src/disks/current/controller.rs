@@ -75,6 +75,7 @@ impl Controller {
             seems_whole: self.seems_whole,
             surely_complete_through: sure,
             at_most_complete_through: at_most.max(sure),
+            retentions: self.logged.state.retention().used().clone(),
             expiry: Expiry {
                 as_of: 0,
                 expired_before: retention.expired_before().0,
