@@ -36,6 +36,13 @@ impl StoppedDirectory {
         self.0.records.get(controller)
     }
 
+    /// Whether it shows that the node `name` ran after the `earlier` log ended.
+    pub fn has_seen_since(&self, name: &str, earlier: &Self) -> bool {
+        let map = self.catalog().placement();
+        let mut named = map.nodes().filter(|&node| map.name(node) == name);
+        named.any(|node| self.0.roster.has_seated_since(node, &earlier.0.roster))
+    }
+
     /// No node has shown a later time.
     pub fn time_ceiling(&self) -> Time {
         self.0.roster.logged_time() + LEASE

@@ -335,6 +335,7 @@ mod tests {
         old.create().and_then(|()| old.put(&prepared, &mut parts(&["whole"]))).unwrap();
         let archive = created(base.path());
         archive.get(&prepared, 0..1).unwrap();
+        archive.put(&format!("{prepared}-in-a/lost-folder"), &mut parts(&["whole"])).unwrap();
         archive.put("first", &mut parts(&["whole"])).unwrap();
     }
 

@@ -95,6 +95,30 @@ async fn nor_are_they_called_proven_if_no_node_could_reach_them() {
     assert_claims_no_proof(&restore_what_was_left(false).await);
 }
 
+/// See journal/bug-replaced-disks-are-called-whole.md.
+#[tokio::test]
+async fn disks_that_were_replaced_in_turn_by_empty_ones_are_not_called_whole() {
+    let cluster = TestCluster::start_shaped(packed(1)).await;
+    let (folder, mut replaced) = (cluster.folder(), Vec::new());
+    for name in cluster.names() {
+        cluster.kill(&name).unwrap();
+        let aside = folder.path().join(format!("old-{name}"));
+        fs::rename(folder.data_dir(&name), &aside).unwrap();
+        replaced.push(aside);
+        cluster.restart(&name).unwrap();
+        cluster.wait_ready().await.unwrap();
+        cluster.token_for(&name).await;
+        cluster.open_account(0, &name, 1).await;
+    }
+    cluster.kill_all();
+    for disks in [&replaced[..2], &replaced[1..], &replaced] {
+        let report = restore(disks, &[]).report;
+        assert_eq!(report["whole"], false, "{report}");
+    }
+    replaced.push(folder.disks_path());
+    assert_eq!(restore(&replaced, &[]).report["whole"], true);
+}
+
 /// The two pasts write no object in common, so every history's chain of hashes would hold.
 #[tokio::test]
 async fn a_backup_is_not_joined_to_disks_that_went_on_from_before_its_end() {

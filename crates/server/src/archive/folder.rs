@@ -22,7 +22,12 @@ pub fn put(
     if root.metadata()?.permissions().mode() & 0o077 != 0 {
         fs::set_permissions(root, Permissions::from_mode(0o700))?;
     }
-    let path = name.strip_prefix('/').map_or_else(|| root.join(name), |it| root.with_file_name(it));
+    // After a prepared restore, old history is in a folder beside it.
+    let (root, name) = match name.strip_prefix('/').and_then(|it| it.split_once('/')) {
+        Some((prepared, name)) => (&*root.with_file_name(prepared), name),
+        None => (root, name),
+    };
+    let path = root.join(name);
     let folder = path.parent().unwrap_or(root);
     create_within(root, folder)?;
     let draft = format!("{}#{}", path.display(), rand::random::<u64>());

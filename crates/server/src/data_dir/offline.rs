@@ -57,6 +57,10 @@ impl StoppedDir {
         self.stamp.cluster
     }
 
+    pub fn node_name(&self) -> &str {
+        &self.stamp.node
+    }
+
     pub fn owner(&self) -> Owner {
         self.stamp.owner()
     }

@@ -28,7 +28,7 @@ pub(super) struct Stamp {
     pub cluster: ClusterId,
     /// Of the map that the cluster was founded with.
     placement: Digest,
-    node: String,
+    pub node: String,
 }
 
 pub(super) struct Stamps {

@@ -8,7 +8,7 @@ use hopwire_consensus::Remains;
 use hopwire_format12::Error::{self as DiskError, Damaged, Forked};
 use hopwire_model::{GroupId, Health, LogPosition, REPLICAS, ReplicaSet, SavedLog, StoreError};
 use hopwire_server::{Copies, StoppedDir};
-use hopwire_storage::{Options, Owner, Storage, Wal, WalOptions, folder_name};
+use hopwire_storage::{Options, Storage, Wal, WalOptions, folder_name};
 
 use super::overlay::Overlay;
 use super::store::Store;
@@ -18,7 +18,7 @@ use crate::{Error, Result};
 pub struct Copy {
     pub group: GroupId,
     path: PathBuf,
-    node: Owner,
+    node: String,
     log: SavedLog,
     /// `None` if it cannot be opened.
     store: Option<Arc<Store>>,
@@ -33,7 +33,15 @@ pub struct Group {
     pub store: Arc<Store>,
     /// The latest that each copy had heard of.
     pub known_commits: Vec<LogPosition>,
-    intact: Vec<(Owner, Remains)>,
+    intact: Vec<Intact>,
+}
+
+/// A copy that is not known to have lost anything.
+pub struct Intact {
+    pub node: String,
+    pub log: Remains,
+    /// With the checkpoint that the log follows.
+    pub store: Arc<Store>,
 }
 
 /// Damage is added to `found`, and done without.
@@ -63,7 +71,13 @@ pub fn read(dir: &StoppedDir, options: &Options, found: &mut Vec<DiskError>) -> 
             let storage = Storage::new(Arc::new(Overlay::default()), options.clone());
             let store = unless_damaged(Store::open(storage, path), dir, &mut note)?.map(Arc::new);
             store.iter().flat_map(|store| findings(store.health())).for_each(&mut note);
-            list.push(Copy { group, path: dir.path().into(), node, log, store });
+            list.push(Copy {
+                group,
+                path: dir.path().into(),
+                node: dir.node_name().into(),
+                log,
+                store,
+            });
         }
     }
     // A node sets a store aside with a copy of its log, and may stop before it drops the original.
@@ -136,14 +150,16 @@ impl Group {
         }
         let (path, log, store) = (best.path.clone(), best.log_after(store)?, store.clone());
         let intact = pairs.into_iter().filter(|(_, log, _)| log.is_intact);
-        let intact = intact.map(|(copy, log, _)| (copy.node, log)).collect();
+        let intact = intact
+            .map(|(copy, log, store)| Intact { node: copy.node.clone(), log, store: store.clone() })
+            .collect();
         Ok((log.last.index > 0).then_some(Self { path, log, store, known_commits, intact }))
     }
 
     /// The last entry that all of a full group's disks have. No leader can undo it, though none of
     /// them may have noted its commit.
     pub fn last_on_every_disk(&self) -> Option<LogPosition> {
-        let (members, logs) = (self.log.members, self.intact.iter().map(|(_, log)| log));
+        let (members, logs) = (self.log.members, self.intact.iter().map(|it| &it.log));
         let logs = logs.filter(|log| log.replica.is_none_or(|it| members.contains(&it)));
         let least = logs.clone().map(|log| log.last).min()?;
         let has_every_disk = self.survivors(members) >= members.len().max(REPLICAS.into());
@@ -153,8 +169,13 @@ impl Group {
     /// How many of `members` have a disk that is not known to have lost anything.
     pub fn survivors(&self, members: ReplicaSet) -> usize {
         let is_member = |log: &Remains| log.replica.is_none_or(|it| members.contains(&it));
-        let nodes = self.intact.iter().filter(|(_, log)| is_member(log));
-        BTreeSet::from_iter(nodes.map(|(node, _)| node.to_string())).len()
+        let nodes = self.intact.iter().filter(|it| is_member(&it.log));
+        BTreeSet::from_iter(nodes.map(|it| &it.node)).len()
+    }
+
+    /// Stops counting each copy that lacks a commit, if its node has gone on without it.
+    pub fn discount(&mut self, is_outlived: impl Fn(&Intact) -> bool) {
+        self.intact.retain(|it| it.log.holds(self.log.known_commit) || !is_outlived(it));
     }
 
     pub fn has_all_known_commits(&self) -> bool {

@@ -13,6 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use hopwire_backup::{ClusterId, Hash, Id, Identity, KeySpace};
+use hopwire_consensus::Remains;
 use hopwire_directory::{Catalog, StoppedDirectory};
 use hopwire_format12::Error::{self as DiskError, Damaged, OtherCluster};
 use hopwire_model::{ControllerId, GroupId, Placement};
@@ -23,6 +24,7 @@ use rayon::prelude::*;
 
 use self::controller::Controller;
 use self::copies::Group;
+use self::store::Store;
 use self::votes::Controllers;
 use super::Disks;
 use crate::terms::{id_of, listed};
@@ -50,8 +52,16 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
     let cached = dirs.iter().filter_map(StoppedDir::catalog);
     let cached = BTreeMap::from_iter(cached.map(|catalog| (catalog.version(), catalog)));
     let directory = groups.remove(&GroupId::Directory);
-    let directory =
-        directory.map(|group| Result::Ok((replay(&group, config.as_ref(), &cached)?, group)));
+    let directory = directory.map(|mut group| {
+        let (path, founding) = (group.path.clone(), founding_catalog(config.as_ref(), &cached));
+        let state = replay(&path, &group.store, &group.log, &founding)?;
+        // On another disk, that node may have helped to commit what no disk here has.
+        group.discount(|copy| {
+            let earlier = replay(&path, &copy.store, &copy.log, &founding);
+            earlier.ok().is_none_or(|earlier| state.has_seen_since(&copy.node, &earlier))
+        });
+        Result::Ok((state, group))
+    });
     let directory = directory.transpose()?;
     let record = |id| directory.as_ref().and_then(|(state, _)| state.record(id));
     let groups =
@@ -153,19 +163,19 @@ fn read_groups(
 }
 
 /// Until its first checkpoint the directory needs the map that the cluster was founded with.
-fn replay<K>(
-    group: &Group,
-    config: Option<&ClusterConfig>,
-    cached: &BTreeMap<K, Catalog>,
+fn replay(
+    path: &Path,
+    store: &Store,
+    log: &Remains,
+    founding: &Option<Catalog>,
 ) -> Result<StoppedDirectory> {
-    let founding = founding_catalog(config, cached);
-    let mut directory = match &group.store.checkpoint.memory[..] {
+    let mut directory = match &store.checkpoint.memory[..] {
         [] => {
-            StoppedDirectory::founded(founding.ok_or_else(|| Error::NoConfig(group.path.clone()))?)
+            StoppedDirectory::founded(founding.clone().ok_or_else(|| Error::NoConfig(path.into()))?)
         }
-        memory => StoppedDirectory::at_checkpoint(memory).map_err(Error::reading(&group.path))?,
+        memory => StoppedDirectory::at_checkpoint(memory).map_err(Error::reading(path))?,
     };
-    directory.replay(&group.log).map_err(Error::reading(&group.path))?;
+    directory.replay(log).map_err(Error::reading(path))?;
     Ok(directory)
 }
 
