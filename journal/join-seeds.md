@@ -185,6 +185,11 @@ The rarest path is `stops_for_a_loss`, in 1.15% of 15,000 seeds, so 715 seeds mi
 To aim at a rare failure is far cheaper than to wait for it. With a tiny pool, large pages, no storm and 150 calls to the healed cluster,
 3 of 80 seeds crowded a program out before that mend, and none after it.
 
+## A read that outlasted a drawn patience
+Seed 1634592997078, the only failure of about 11,000 on `66c7aeff`, had a calm cluster answer `unreachable`. The program read an old cut, for which one job of the disk was drawn
+to take 478 ms, and that seed's gateways give up after 161 ms. So the node did as its timing told it, and the test's premise, that nothing is in the call's way, was false.
+While new work is demanded, a slow job now takes at most a third of the drawn patience. That is the proportion of the usual 1.5 s, whose seeds are unchanged. No judge was changed.
+
 ## What the seeds draw
 | Of seeds 0 to 999 | |
 |---|---|

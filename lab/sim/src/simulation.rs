@@ -301,6 +301,8 @@ impl Simulation {
     /// which excuses a call that sends a letter, if the room is seen to turn it away.
     fn demand_new_work(&mut self, who: &str) {
         self.clients.keys.least_timeout = ms(2_000);
+        // A read that outlasts a drawn patience is in the way. The usual patience cuts none short.
+        self.world.slow_job_max = self.plan.timing.give_up_after / 3;
         let may_be_full = self.plan.limits.letters < Limits::default().letters;
         let turned_away = |world: &World| world.coverage().times(Counter::LettersTurnedAway);
         let mut calls_taken = 0;
@@ -334,6 +336,7 @@ impl Simulation {
             let is_excused = lacks_room && is_post_told("contended", exchange);
             assert!(is_conclusive || is_excused, "{who} turned work away: {exchange}");
         }
+        self.world.slow_job_max = Duration::MAX;
     }
 
     fn judge(&mut self) -> Counts {

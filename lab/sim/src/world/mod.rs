@@ -89,6 +89,8 @@ pub struct World {
     pub ambush: Option<(Sign, u32)>,
     /// The share of requests for reservations that get a false answer.
     pub false_hints: f64,
+    /// The longest that a job which is drawn to be slow may take.
+    pub slow_job_max: Duration,
     notices: VecDeque<Notice>,
     tickets_issued: u64,
     chronicles: BTreeMap<GroupId, Rc<RefCell<Chronicle>>>,
@@ -148,6 +150,7 @@ impl World {
             last_arrival: Duration::ZERO,
             ambush: None,
             false_hints: 0.0,
+            slow_job_max: Duration::MAX,
             notices: VecDeque::new(),
             tickets_issued: 0,
             chronicles: BTreeMap::new(),
