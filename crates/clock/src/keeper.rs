@@ -28,6 +28,8 @@ pub enum KeeperEvent {
 pub struct Keeper {
     me: ReplicaId,
     witnesses: BTreeMap<u8, Witness>,
+    /// All its seats have shown a time together, since it was last a member with no seat.
+    has_spoken: bool,
     walls: Walls,
     trusts_walls: bool,
     /// How many moves it has followed, and the seats that it may answer for since.
@@ -61,6 +63,7 @@ impl Keeper {
         Self {
             me,
             witnesses,
+            has_spoken: false,
             walls,
             trusts_walls,
             moves,
@@ -92,9 +95,9 @@ impl Keeper {
         Testimony { moves: self.moves, keeps: self.keeps, shown }
     }
 
-    /// Whether each of its seats that has shown a time still does, and will go on doing so.
+    /// Whether it has spoken, and each seat that has shown a time still does, and will go on doing so.
     pub fn is_dependable(&self, now: Moment) -> bool {
-        self.witnesses.values().all(|witness| !witness.has_faltered(now))
+        self.has_spoken && self.witnesses.values().all(|witness| !witness.has_faltered(now))
     }
 
     /// Whether it keeps a seat, and each that it keeps shows a time.
@@ -130,6 +133,8 @@ impl Keeper {
     pub fn advance(&mut self, now: Moment, roster: Option<(&Roster, &Census)>) {
         if let Some((roster, census)) = roster {
             self.follow(roster, now);
+            // One that is leaving will get no seat again, and nobody counts on it.
+            self.has_spoken &= !self.witnesses.is_empty() || !census.members.contains(&self.me);
             self.acknowledge_moves(roster, now);
             self.claim_a_seat(roster, census, now);
         }
@@ -145,6 +150,7 @@ impl Keeper {
                 self.handle_readings(poll, &self.readings(now), now);
             }
         }
+        self.has_spoken = self.has_spoken || self.is_speaking(now);
     }
 
     /// Seats are claimed as the roster changes, which it does many times a second.

@@ -50,11 +50,25 @@ fn two_that_return_after_losing_their_seats_are_given_them_back_before_they_are_
         pair.into_iter().for_each(|node| cluster.kill(node));
         cluster.run_for(seconds(35));
         cluster.restart(pair);
-        cluster.run_until(3 * LEASE, |cluster| pair.into_iter().all(|node| cluster.is_ready(node)));
-        let others = cluster.witnesses().into_iter().filter(|it| !pair.contains(it));
-        others.take(2).for_each(|node| cluster.kill(node));
-        assert!(cluster.run_for(2 * LEASE) < ms(62), "after {pair:?}");
+        lose_two_others_once_ready(cluster, pair);
     }
+}
+
+#[test]
+fn so_are_two_that_were_only_cut_off() {
+    for (mut cluster, pair) in pairs() {
+        let cut = Cut { until: cluster.now() + seconds(35), holds_messages: false };
+        cluster.isolate(&pair, cut);
+        cluster.run_for(seconds(35));
+        lose_two_others_once_ready(cluster, pair);
+    }
+}
+
+fn lose_two_others_once_ready(mut cluster: Cluster, pair: [NodeId; 2]) {
+    cluster.run_until(3 * LEASE, |cluster| pair.into_iter().all(|node| cluster.is_ready(node)));
+    let others = cluster.witnesses().into_iter().filter(|it| !pair.contains(it));
+    others.take(2).for_each(|node| cluster.kill(node));
+    assert!(cluster.run_for(2 * LEASE) < ms(62), "after {pair:?}");
 }
 
 #[test]
