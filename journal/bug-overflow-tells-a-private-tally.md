@@ -20,7 +20,7 @@ is `read_only` before that. Reading `value` judges the sum first, and tells ever
 | Saturate or wrap | It loses money |
 
 **What is left.** A handler that lets a member commit any amount to another's tally, with nothing to bound it, answers `overflow` for too much, and commits otherwise.
-The first amount that fits is really added, and is in the owner's history. No rule can hide that while a tally has 64 bits and adds are exact.
+The first amount that fits is really added, and is in the owner's history. No rule can hide that while a tally has 64 bits and adds are exact. A second reader agreed: an add that fits must commit, and one that does not fit cannot.
 
 **Test.** `a_plain_add_that_is_not_kept_tells_nothing_by_its_verdict_or_its_claims` in `crates/vm/tests/vm/private_tallies.rs`, which failed before. The test after it guards the fix.
 

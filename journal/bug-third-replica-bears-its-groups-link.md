@@ -1,6 +1,8 @@
 # After a cut had healed, one paused follower got sends refused for 2 s
 
-**Status.** Partly fixed. No group stops any more after a plain cut between regions. But on links of 100 ms, a few sends can still be refused
+**Fixed.** `the_loss_of_a_follower_fails_no_send_after_a_cut_has_healed` passes at 64 seeds.
+
+**At first** it was partly fixed. No group stops any more after a plain cut between regions. But on links of 100 ms, a few sends can still be refused
 if a follower of the directory falls silent during a cut or within about 10 s of it. The likely cause is that their gateway still reached another
 directory replica through that one. And the third replica still bears if the first search for a bearer has had no answer within 300 ms. Its loss then costs what it did.
 
@@ -19,7 +21,7 @@ Its loss then took a replica and also the only way in use between the other two,
 
 **Test.** In `crates/sim/tests/sim/broken_links.rs`: `a_replica_does_not_bear_the_link_between_its_peers_if_another_node_can`.
 Over 16 seeds of that scene, a pause of `dir-c` failed 12 to 18 of 50 sends at 11 seeds without the fix. With it, 5 seeds fail one or two.
-A pause of `c0-c` failed 10 to 21 at 7 seeds, and now fails none. `the_loss_of_a_follower_fails_no_send_after_a_cut_has_healed` is expected to fail.
+A pause of `c0-c` failed 10 to 21 at 7 seeds, and now fails none. `the_loss_of_a_follower_fails_no_send_after_a_cut_has_healed` was then expected to fail.
 On real processes, the tester's script had failed 49 to 91 of 450 payments. With the fix it failed 3, 0, 7 and 8, at most 4 in one pause.
 
 **Cost.** Where only the third replica can bear, the detour is found at least one knock later, which is 300 ms.

@@ -518,6 +518,27 @@ The token had been revoked 10 s before the crash, so it came back. A restore wit
 On a copy of the same disks and bucket, with no load, a follower caught up in 3 s. The check did not find the cause. One guess is that the copier drops all its fetches whenever a range moves,
 and that a start in S3 takes several requests in turn. Seeds 931303 and 931305, also in S3, kept the 5 s.
 
+## After the redesigns of admission and orders, on 66c7aeff
+
+These shared three cores of a machine with a load of about 100. The cells had `--controllers 2 --rest 1 --rate 60 --once`, and the witness `--processes 1`.
+
+| Seed | Workload, and faults or options | Faults | Transactions | Rows broken |
+|---|---|--:|--:|---|
+| 941201 | Cells: `clocks,halts,crossings` | 9 | 61,808 | none |
+| 941202 | Cells: `seats` | 7 | 53,451 | none |
+| 941203 | Cells: `overrides` | 11 | 65,148 | none |
+| 941204 | Cells: `shapes` | 5 | 36,409 | none |
+| 941205 | Cells: `forgetting` | 11 | 67,798 | none |
+| 941206 | Cells: `space,rot` | 11 | 67,334 | none |
+| 941207 | Cells: `outages` | 13 | 80,046 | **F11a**, as is known |
+| 941101 | Witness: `--reshape --link-delay 30ms --seconds 90` | 11 | 5,327 | **F6b**, twice |
+| 941102 | Witness: `--seconds 240` | 24 | 51,848 | none |
+| 941301 | `--backup folder --restore --reshape --seconds 70 --self-test` | 7 | 14,409 | none, and all 39 planted lies were caught |
+| 941302 | `--backup s3 --reshape --link-delay 30ms --seconds 70` | 5 | 1,692 | none |
+
+So the changed `leap` has been dealt, and the data was judged after `replace_dir_down`. F6b again broke only amid splits. One cause may be that a vote which a split bars is given the failure `overloaded`
+(`Decision::Misrouted`, in the gateway's `voting.rs`). That was not shown.
+
 ## Under a crowd
 
 Python cannot load a cluster, so `--crowd` runs the benchmark beside the check's own clients. Modelling its

@@ -8,7 +8,7 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 | `c5f394f4` | `admission::retire` | That a drain is accepted at the first try |
 | `f63eaa25` | The model of admission | Runs that it now excludes, such as a copy that missed a move |
 | `f535114c` | `full_disk.rs` | Writes that wait once a cushion has run out, and restarts that overlap |
-| `e2ce2194` | `leap` and `leap_over_waiting_sends`, in the check from outside | Service during a long gap. `leap` now demands the closure, but has not been run |
+| `e2ce2194` | `leap` and `leap_over_waiting_sends`, in the check from outside | Service during a long gap. `leap` now demands the closure, which is the price of the fix |
 
 ## Arguments that no fix is possible
 

@@ -44,6 +44,20 @@ The sustained rate was searched for with `--rate 24000 --find-rate --seconds 30`
 
 The later fixes change only what follows a fault, a command, or a refusal by a member's bounded add.
 
+## Since the join
+
+`bench --scale 0.2 --link-delay 30ms --members --tls --rate 8000`, on 32 EPYC cores that ran nothing else. The commits took turns, and every run kept up with nothing wrong.
+`4dbcec8f` is the joined tree. `adfc1bc0` has [the new admission](whom-a-node-hears.md) and [orders that end](orders-that-end.md).
+
+| Each of three runs | `4dbcec8f` | `adfc1bc0` |
+|---|---|---|
+| Settled in a second | 7,976; 7,984; 7,988 | 7,976; 7,974; 8,008 |
+| The servers' µs for each transaction | 1,077; 1,051; 1,071 | 1,080; 1,140; 1,102 |
+| p99, in ms | 207; 281; 281 | 436; 212; 283 |
+| p99.9, in ms | 243; 557; 322 | 582; 537; 541 |
+
+The median wait was 199 ms in both, and a transaction's bytes went from 9,340 to 9,601.
+
 ## Availability
 
 - Without the directory's majority, service [stops at once](bug-short-loss-of-the-directory.md), and not after 5 s.

@@ -108,6 +108,19 @@ fn a_cold_start_after_over_a_minute_is_closed_until_an_operator_opens_it() {
     }
 }
 
+/// Open: see journal/checked-from-outside.md. The check allows 14 s for the promised 6 to 8.
+#[test]
+#[should_panic(expected = "off by")]
+fn a_leap_that_is_allowed_as_soon_as_a_cold_start_is_ready_is_made_within_14_s_of_that_start() {
+    let (mut cluster, gap) = (wary_cluster(5, 0), HOUR_NANOS / 36);
+    cluster.step_walls(everyone(), gap);
+    cluster.restart(everyone());
+    cluster.run_for(seconds(8));
+    allow_leap(&mut cluster, HOUR_NANOS);
+    cluster.run_for(seconds(6));
+    assert_ahead_by(&cluster, gap);
+}
+
 #[test]
 fn a_few_wrong_wall_clocks_do_not_close_a_cold_start() {
     let mut cluster = wary_cluster(3, 0);
