@@ -19,6 +19,9 @@ again ahead as that scout was away. Appointments that are close are made the sam
 A scout that took under a millisecond is simply sent again. At first it too was given an appointment ahead. With spread placement and no link delay, the busiest controller of the case then committed 260 sends where the old build did 659.
 It now did 633. The three were debug builds that ran side by side, once.
 
+**A bug that the fix caused.** Its tester's handler read a day back, and then at `now()`. The scout waited for that second cut to close, and so missed every appointment: 5 of 18 letters behind such a one had arrived after 41 s.
+A scout now waits for no cut above the one that it was sent for. It guesses those, and the lane drops its guesses. The test is `so_do_timers_that_go_on_to_read_at_their_now`.
+
 **Cost.** A missed appointment costs one more run in the lane. A batch that keeps one is put off by at most the length of a vote, or 20 ms. [The figures](bug-past-time-called-future.md#a-read-at-now-or-just-before) include a window of a day.
 
 **Test.** `timers_that_read_a_day_before_their_now_all_arrive_through_a_distant_lane`, in `crates/cli/tests/processes/past_times.rs`, and the case `commit/rolling_window_starves_in_a_lane`, which was expected to fail.

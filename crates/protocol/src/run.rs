@@ -145,6 +145,8 @@ pub struct Journey {
     pub scout_for: Option<ProgramId>,
     /// For a scout: what its lane has already.
     pub at_hand: BTreeSet<Need>,
+    /// For a scout: the time of the cut that it was sent to read at, if any.
+    pub sought_cut: Time,
     /// For a run under a snapshot transaction: the cut that all its reads are pinned to.
     pub cut: Option<HistoryId>,
     /// How far ahead of its host's clock `now()` is.
@@ -175,6 +177,7 @@ impl Journey {
             deadline,
             cost: 0,
             at_hand: BTreeSet::new(),
+            sought_cut: Time(0),
             fuel,
             hot,
             doomed_by,
@@ -217,10 +220,11 @@ impl Journey {
     }
 
     /// The cut at which a replica is to read `need`, for a request of time `requested`. The latest version
-    /// stands in for that at a [recent cut](Need::recent_cut), unless no vote is to check it.
+    /// stands in for that at a [recent cut](Need::recent_cut), unless no vote is to check it. A scout waits
+    /// for the cut that it was sent for. If it waited for a later one, it would miss its `now()` too.
     pub fn cut_for(&self, need: &Need, requested: Time) -> Option<HistoryId> {
-        let is_voted_on = self.cut.is_none() && self.scout_for.is_none();
-        need.at.or(self.cut).filter(|_| !is_voted_on || need.recent_cut(requested).is_none())
+        let is_recent = need.recent_cut(requested.max(self.sought_cut)).is_some();
+        need.at.or(self.cut).filter(|_| self.cut.is_some() || !is_recent)
     }
 
     pub fn send(&self) -> SendId {

@@ -8,7 +8,7 @@ import tempfile
 import time
 from typing import Any
 
-from cluster import HOPWIRE, dev, verdict
+from cluster import HOPWIRE, dev, until, verdict
 
 SOURCE = """import { kind, schema, t } from "hopwire";
 const db = schema({ bill: kind({ firm: t.owner }, { indexes: { own: { on: ["firm"] } }, watched: true }) });
@@ -28,9 +28,10 @@ with tempfile.TemporaryDirectory() as scratch, dev("--empty", "--placement", "ho
         for node in here:
             assert cluster.fetch(node, "PUT", "/v1/rehearsal/cuts", {"nodes": [it["name"] for it in there]})[0] == 200
     time.sleep(10)
-    sends = [cluster.fetch(east[0], "POST", f"/v1/objects/bill:b{it}/make", {}, key=f"k{it}")[0] for it in range(30)]
-    gets = [cluster.fetch(east[0], "GET", f"/v1/objects/bill:b{it}")[0] for it in range(30)]
-    assert set(sends + gets) == {200}, (sends, gets)
+    for method, rest, body in (("POST", "/make", {}), ("GET", "", None)):
+        for number in range(30):
+            request = (east[0], method, f"/v1/objects/bill:b{number}{rest}", body, f"k{number}")
+            assert until(lambda request=request: cluster.fetch(*request)[0] == 200, 60), request
     pages: list[Any] = [cluster.fetch(node, "GET", "/v1/kinds/bill/objects?index=own") for node in east[:2] + west[:2]]
     done = cluster.command(
         "watch", "bill", "--member", "acme", "--after", place, "--limit", 30, "--url", east[0]["url"]

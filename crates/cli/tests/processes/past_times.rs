@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use hopwire_local::Shape;
 use hopwire_model::Layout;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::audits::audit;
 use crate::harness::{TestCluster, eventually};
@@ -87,8 +87,12 @@ const pay = purse.message('pay', { posted: true, args: { span: t.i32 }, returns:
   self.paid += 1;
   return BigInt(db.at(then, self.id)?.paid ?? 0) * 1_000_000n + (db.at(then, 'purse:jar')?.coins.value ?? 0n);
 });
-purse.message('plan', {}, (self) => {
-  for (let n = 0; n < 40; n++) sendAt(new Date(Date.now() + 500), pay, self.id, { span: 86_400_000 });
+const compare = purse.message('compare', { posted: true, args: { span: t.i32 } }, (self, { span }) => {
+  for (const back of [span, 0]) db.at(new Date(Date.now() - back), self.id);
+  self.paid += 1;
+});
+purse.message('plan', { args: { twice: t.bool } }, (self, { twice }) => {
+  for (let n = 0; n < 40; n++) sendAt(new Date(Date.now() + 500), twice ? compare : pay, self.id, { span: 86_400_000 });
 });";
 
 async fn homed_cluster() -> TestCluster {
@@ -136,11 +140,20 @@ async fn messages_read_at_and_just_before_their_now_on_objects_that_keep_changin
 
 #[tokio::test]
 async fn timers_that_read_a_day_before_their_now_all_arrive_through_a_distant_lane() {
+    await_timers(json!({"twice": false})).await;
+}
+
+#[tokio::test]
+async fn so_do_timers_that_go_on_to_read_at_their_now() {
+    await_timers(json!({"twice": true})).await;
+}
+
+async fn await_timers(plan: Value) {
     let cluster = homed_cluster().await;
     for controller in 0..3 {
         let purse = &cluster.id_on(controller, "purse:p").await;
         cluster.commit(purse, "open", json!({})).await;
-        cluster.commit(purse, "plan", json!({})).await;
+        cluster.commit(purse, "plan", plan.clone()).await;
         let have_arrived = async || (cluster.field(purse, "paid").await == 40).then_some(());
         eventually("every timer", have_arrived).await;
     }

@@ -210,6 +210,7 @@ fn obey(output: Output, (program, me): (ProgramId, Address), view: &View, out: &
             let journey = Journey {
                 scout_for: Some(program),
                 at_hand,
+                sought_cut: need.at.unwrap_or_default().time,
                 ..Journey::new(transaction, 0, deadline)
             };
             let run =

@@ -47,9 +47,12 @@ impl Lane {
                     |(need, copy): &(Need, Version)| *need == sought && copy.state.is_none();
                 self.member(ticket).scouted_in_vain |= copies.iter().any(is_absent);
                 self.member(ticket).scout_took = now.since(since);
-                // What the lane gave it at a cut may have been a guess.
-                let news = copies.into_iter().enumerate();
-                let news = news.filter(|(place, (need, _))| *place >= given || need.at.is_none());
+                // What the lane gave it at a cut may have been a guess, and so was what it read above this.
+                let requested = self.member(ticket).request.invocation.time;
+                let closed = requested.max(sought.at.unwrap_or_default().time);
+                let news = copies.into_iter().enumerate().filter(|(place, (need, _))| {
+                    need.at.is_none() || *place >= given && need.recent_cut(closed).is_none()
+                });
                 self.take_copies(ticket, news.map(|(_, copy)| copy).collect(), now);
                 self.ready.push_front(ticket);
             }
