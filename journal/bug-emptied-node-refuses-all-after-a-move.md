@@ -14,7 +14,7 @@ A listed machine may now lend from a new address on the same terms, so a node al
 
 | Option | Against |
 |---|---|
-| Rewrite the `catalog` beside `cluster.toml` at each move, as the first fix did | The node may be down, or the folder read-only. It is kept as well: see the wrong guesses |
+| Rewrite the `catalog` beside `cluster.toml` at each move, as the first fix did | The node may be down, or the folder read-only. [Notes](bug-machines-are-forgotten-with-the-disk.md) now do that as well: see the wrong guesses |
 | Have lenders agree on the founders alone | Once those have left, any copy could lend |
 | Keep every former address | The model: a copy logs its own, and lends to a real node |
 | Show former addresses before a move is logged | The model: a copy of a founder that once moved agrees with a node that missed that |
@@ -26,18 +26,20 @@ A listed machine may now lend from a new address on the same terms, so a node al
 The model has such moves on both sides.
 
 ## What is left
-A move of all machines, or one during an outage, leaves no former addresses, since a copy begins in just that way. If the node could not note it, and no founder is left, it refuses every lender after the loss of its disk.
-Copy the movers' `[[joined]]` tables into its `cluster.toml`. `replicas/emptied_node_that_missed_a_move_refuses_all`, in `lab/cases`, is expected to fail.
+Both need a node that was down during the move, or that has lost [its notes](bug-machines-are-forgotten-with-the-disk.md) with its disk.
 
-A node that could not note a move also lists the former address again once it is emptied, and hears an old snapshot that runs there. Two such snapshots and that node serve as a second cluster.
-If it is then lent the real catalog, the real directory stops. `replicas/emptied_node_serves_with_copies_at_former_addresses` is expected to fail, as it does on the build before this fix.
-Untried: give the package a writable place for that file outside the data disk.
+| Goes wrong | Its twin, in which that node has the same files and hears the same |
+|---|---|
+| A and B move. Snapshots from before run at their former addresses, and the real ones are silent. C hears the snapshots, and the three serve. If C is then lent the real catalog, the real directory stops | Nothing moved, and A and B lost power at the instant of the snapshots. C must serve with them |
+| A and B, which joined, both move during one outage. C refuses them until it is given a catalog | A and B are copies, and the real ones are down. C must refuse them |
+
+`replicas/emptied_node_serves_with_copies_at_former_addresses` is the first, and is expected to fail. The model pins the second as `AFounderOutlastsAMove`.
+One machine that moves during an outage [is no longer refused](bug-copy-with-no-founder-lends.md), and `replicas/emptied_node_that_missed_a_move_refuses_all` passes.
 
 ## Wrong guesses
 This fix first stopped rewriting that `catalog` for moves that leave former addresses. A tester of the fix then got that second cluster from nodes that had seen the moves, three times of three.
 Every move is noted again, and the test waits for that.
 The test first failed on the fixed build. It had retired every signer, so nobody could certify the emptied node.
 The model first let a machine join a copy before its sponsor had logged its own address. That machine lists the real sponsor, and lends to it, with or without former addresses.
-A node logs its address within 100 ms of being in touch, which an invitation needs too, so the model now leaves that out.
-It also showed that a copied disk which has missed a founder's move drops its edit on hearing of it, and dials the real founder. That call no longer counts as directed.
-It can still lend to a real node that does not list it, which is one more way for [a copy made during a move](whom-a-node-hears.md#what-is-left).
+It also showed that a copied disk which has missed a founder's move drops its edit on hearing of it, and dials the real founder.
+Both runs were first left out of the model, and [are now mended](bug-copy-with-no-founder-lends.md).

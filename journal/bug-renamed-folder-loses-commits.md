@@ -36,7 +36,7 @@ The test of a directory that goes under a running node made it go by a rename, a
 The fix's tester moved all three running nodes' folders to another disk. That is a copy and a deletion, so each node made its old path again. Started in the new place, the cluster had 20 of 160 confirmed payments.
 The rest were at the old paths.
 
-Each run now has a random name, in `data/run`. A node whose log's folder is deleted notes that name as outlived, in its directory and beside `cluster.toml`, and takes another.
+Each run now has a random name, in `data/run`. A node whose log's folder is deleted notes that name as outlived, in its directory and in [its notes](bug-machines-are-forgotten-with-the-disk.md), and takes another.
 A start in a copy with an outlived name is refused, and says where the later commits are.
 
 | Option | Verdict |
@@ -63,5 +63,6 @@ The tests are `no_node_starts_in_a_directory_that_was_moved_to_another_disk_whil
 
 A copy that starts where it can see no note, as on another machine, is an old disk. So is that of a node that was killed before it noticed the deletion.
 No start can know better. Compare a node that is killed and then copied, with one that is copied at the same instant and runs on: the copies have the same bytes.
+Stopping at the deletion would not help: `mv` copies first, and only reads meanwhile, as a backup does, so the node has acknowledged more by then.
 If every disk of a cluster is such a copy, nothing in it has seen the later commits. To refuse both would refuse every move after a crash.
 `a_copy_that_was_outlived_is_refused_on_another_machine_too` is expected to fail.

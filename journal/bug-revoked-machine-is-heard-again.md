@@ -12,7 +12,7 @@ One peer's word shuts a machine out, until the node's own catalog is current. A 
 
 | Option | Against |
 |---|---|
-| Keep revocations beside `cluster.toml` | A node that was down has missed them, and the package's folder is read-only |
+| Keep revocations beside `cluster.toml` | A node that was down has missed them. [Notes](bug-machines-are-forgotten-with-the-disk.md) now do that as well, for one that was up |
 | Believe most of those that answer | Two stolen machines would outvote one sound peer |
 | Hear nobody until most listed peers have answered | An emptied node whose peers have all left could never return |
 | Lay what is said over the node's own list, as the first version did | A tester of the fix saw an emptied node refuse every heir of a revoked founder. Its own list lacked those, so they seemed to descend from a barred key. Each answer is now kept whole |
@@ -24,6 +24,7 @@ A thief at its listed address can keep a node that has missed its revocation out
 **Tests.** `peer::tests::revoked`, and `admission::an_emptied_node_is_told_of_a_revocation_before_it_starts` on processes.
 
 ## What is left
-If no peer that knows answers within those 2 s, the node still hears the thief. It then sees just what it would if the others had been retired and that machine were its only way back,
-so any rule that refuses the one strands the other. `a_node_turns_a_revoked_machine_away_even_if_all_that_know_are_down` is expected to fail.
+A node that was down during the revocation, or has lost its notes with its disk, still hears the thief if no peer that knows answers within those 2 s.
+Compare two runs of A, B and C. In one, B stops, A is revoked, C stops, and B starts. In the other nobody is revoked, and C has died for good. B has the same files in both, C is silent, and a thief can answer as A did before.
+In the second B must hear A, since one dead machine must not stop the other two. `a_node_turns_a_revoked_machine_away_even_if_all_that_know_are_down` is expected to fail.
 Untried: ask the operator in that case. An emptied disk would then need a command whenever most of the peers that it lists are down.

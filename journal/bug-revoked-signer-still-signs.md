@@ -12,8 +12,13 @@
 | Give signers an intermediate authority that expires | It bounds the harm only by how often an operator renews that, and an operator who forgets shuts every client out |
 | Have two signers sign together | It closes the hole for one theft, but needs threshold ECDSA, for which no dependency here has code |
 | Have clients ask other nodes which keys are listed | It protects only our own libraries, and only once they have reached a sound node |
+| Give each node an intermediate authority that is limited to its own names | Any stolen machine then passes for itself for ever, and for every one of `shared_hosts` |
+| Sign years of weekly certificates in advance, and keep each node's on the *other* nodes, which hand them out when due | No node needs `ca.key`. But the operator must then sign after every `join`, `replace` and change of host |
 
-None was built: the table is reasoning. The third is the one that would be a fix.
+None was built: the table is reasoning. The third and the last would be fixes, and each changes what an operator must do.
+
+No fix keeps both stock clients and a signer that is enough by itself. In one run, a machine joins at some host while S is the only signer, and S certifies its key. In the other, S is stolen and revoked,
+and the thief makes the same certificate from S's files. A client that has only `ca.pem`, and reaches only that host, sees the same handshake in both.
 
 **Way out.** [Change the authority](../docs/machines.md#changing-the-authority), which needs no outage. That was neither described nor tested before.
 

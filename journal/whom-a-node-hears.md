@@ -54,24 +54,27 @@ They are tested on processes, and only former addresses are in the model. There 
 | [A power cut after a PUT](bug-power-cut-after-a-put-stops-the-cluster.md) | A move in its own log | Fixed |
 | [A founder moves](bug-moving-a-founder-stops-payments.md) | The address before the edit | Fixed |
 | [All move back](bug-moving-back-stops-the-cluster.md) | That it had started with an edit | Fixed |
-| [An emptied node, after a move](bug-emptied-node-refuses-all-after-a-move.md) | Every move since it joined | Fixed, but for moves during an outage |
+| [An emptied node, after a move](bug-emptied-node-refuses-all-after-a-move.md) | Every move since it joined | Fixed, but for several moves in one outage |
 | [One new address after an outage](bug-one-new-address-after-an-outage-stops-all.md) | Nothing: it was never told | Fixed: the PUT tells it |
 
 ## What it costs
 - **Availability.** Three nodes, one long dead, and the other two restart together: they used to go on, and now wait for the third or for `--gone`. One of the two may still restart unaided. `the_two_that_remain_survive_a_power_cut_unaided` is expected to fail.
-- An emptied node needs an edit of its file if a founder has moved by edits of the other files alone.
-- The last release had the directory's nodes move first, and the others' files edited only once those were ready. They are now not ready before that edit, though the cluster serves after it (nine nodes, two runs).
-  The directory must hear the others, and to them it is a copy until the operator says otherwise.
+- [The directory's nodes can no longer move before the others are told](bug-moved-directory-is-not-ready.md).
 - The handshake has a new field and a new purpose, a directory replica's report has one more bit, and a welcome has the sponsors. There are two small new files: `addresses` on the disk, and `tls/NAME.sponsors`.
 - A node that joined makes up to one more handshake a second. Nothing on a request's path changed, and no speed was measured.
 
 ## What is left
-- **Three old disks.** Two old disks and the machine that has been dead since are, bit for bit, the cluster as it once was. If all the others are cut off too, nothing can tell them. The same holds if the
-  two disks list that machine as revoked, which counts as a forgetful disk. Loans reach them once the links are back, but a term has then been opened on the old log.
-  `two_outgrown_disks_wait_even_beside_the_machine_that_was_dead_meanwhile` is expected to fail.
-- **A copy with no founder** can lend its catalog to a real node that has forgotten every machine in it. `a_copy_of_unlisted_machines_alone_lends_nothing` is expected to fail.
-  Sponsors could sign the address too, and sign again at each move. That is untried.
-- **A copy that is made during a move,** after the edits and before the nodes have logged their addresses, inherits the directions. So does a copy of disks from before a move with files from after it.
-- **A revoked machine** is still heard, or may lend, if a node's catalog predates the revocation and [no peer that knows of it answers](bug-revoked-machine-is-heard-again.md).
+[Notes off the disk](bug-machines-are-forgotten-with-the-disk.md) and [a record of how machines moved](bug-copy-with-no-founder-lends.md) have closed what a node can know of.
+In each pair below, the nodes that hear each other have the same disks, notes and files in both runs, and all others are silent. So they act alike, and the twin is promised.
+
+| Goes wrong | Its twin | Pinned by |
+|---|---|---|
+| C dies, and A and B are snapshotted whole, notes included. The cluster grows, and commits. A and B are put back and C starts, cut off from the rest | C dies, A and B lose power at the instant of the snapshots, and all three start | `two_outgrown_disks_wait_even_beside_the_machine_that_was_dead_meanwhile` |
+| All stop, and every file is edited for a move. J, which joined, is copied, and the copy starts before J, at an address of its own | The operator gave J that address | The model's `NoCopyIsMadeDuringAMove` |
+
+The wait of two beside a dead third is the same kind of pair, decided the other way. Its twin is the first row with C still dead, where going on makes a second cluster.
+That their notes agree with their disks shows nothing, since a snapshot of a machine has both.
+
+- **A revoked machine** is still heard, or may lend, if a node's disk and notes predate the revocation and [no peer that knows of it answers](bug-revoked-machine-is-heard-again.md).
   A key that the catalog bars gains nothing, even with `ca.key`.
 - Machines that joined before TLS was turned on have no sponsors, and cannot lend.

@@ -37,6 +37,9 @@ pub struct NodeArgs {
     /// The folder with ca.pem, NAME.pem and NAME.key [default: tls, beside the configuration]
     #[arg(long, value_name = "DIR")]
     keys: Option<PathBuf>,
+    /// A folder off this node's disk, where it notes which machines there are [default: cluster.notes, for cluster.toml]
+    #[arg(long, value_name = "DIR")]
+    notes: Option<PathBuf>,
     /// Listen here, such as 0.0.0.0, and not on the host that the configuration names
     #[arg(long, value_name = "HOST")]
     pub listen: Option<String>,
@@ -98,6 +101,8 @@ pub fn serve(args: NodeArgs, config: ClusterConfig, gone: Vec<String>) -> Result
     let index_memory = args.index_memory.map(|size| size.0);
     let scrub_bytes_per_second = NonZeroU64::new(u64::from(args.scrub_mib_per_second) << 20);
     let config_folder = args.config.parent().map(Into::into).unwrap_or_default();
+    // A copy of the cluster may be run from another file in the same folder.
+    let notes_folder = args.notes.clone().unwrap_or_else(|| args.config.with_extension("notes"));
     let (keys, NodeArgs { data_dir, listen, threads, .. }) = (args.keys(), args);
     if let Some(cause) = hopwire_vm::obstacle_to_native_code() {
         tracing::warn!(cause, "programs are interpreted, which is slow; allow executable memory");
@@ -105,6 +110,7 @@ pub fn serve(args: NodeArgs, config: ClusterConfig, gone: Vec<String>) -> Result
     hopwire_server::run(NodeOptions {
         config,
         config_folder,
+        notes_folder,
         node,
         data_dir,
         keys,

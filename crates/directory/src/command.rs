@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use crate::catalog::INVITATIONS_MAX;
 use crate::credentials::CREDENTIALS_MAX;
 use crate::reminders::Need;
-use crate::{Address, Catalog, Credential, MachineChange, Program, QuotaSettings, SPOKEN, Switch};
+use crate::{
+    Address, Catalog, Credential, MachineChange, Move, Program, QuotaSettings, SPOKEN, Switch,
+};
 
 const ADDRESS_BYTES_MAX: usize = 512;
 
@@ -15,9 +17,8 @@ const ADDRESS_BYTES_MAX: usize = 512;
 pub enum Command {
     /// Makes a module the current version of the program that it names.
     Deploy(Program),
-    /// Says where the machine that now runs a node is to be found. `from` is the peer address that it
-    /// leaves, if it moves by itself within a cluster that stays where it is.
-    Relocate { node: NodeId, address: Address, from: Option<String> },
+    /// Says where the machine that now runs a node is to be found.
+    Relocate { node: NodeId, address: Address, how: Move },
     /// Invites, enrols, replaces or revokes a machine.
     Machine(MachineChange),
     /// Issues the credentials that are new, and expires or revokes those that are known.
@@ -57,7 +58,7 @@ pub(crate) enum Change {
     Relocate {
         node: NodeId,
         address: Address,
-        from: Option<String>,
+        how: Move,
     },
     Record(Vec<Credential>),
     Curtail(Credential),
@@ -222,14 +223,14 @@ impl Command {
             Self::RequireProtocol(to) if SPOKEN.contains(to) => Ok(Change::RequireProtocol(to)),
             Self::RequireProtocol(to) => Err(Rejection::UnspokenProtocol(to)),
             Self::UseProtocol(to) => Ok(Change::UseProtocol(to)),
-            Self::Relocate { node, address, from } => {
+            Self::Relocate { node, address, how } => {
                 let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());
                 if !catalog.placement().has_node(node) {
                     Err(Rejection::NoSuchNode)
                 } else if !fits(&address.peer) || !fits(&address.url) {
                     Err(Rejection::InvalidAddress)
                 } else {
-                    Ok(Change::Relocate { node, address, from })
+                    Ok(Change::Relocate { node, address, how })
                 }
             }
         }

@@ -1,6 +1,5 @@
 //! What a node does on a schedule. A chore may wait for a disk or a replica, so no worker does one.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -13,15 +12,15 @@ use hopwire_storage::{Storage, Usage};
 use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 
-use crate::config::ClusterId;
 use crate::data_dir::{DataDir, SetAside};
 use crate::disk_space::DiskSpace;
 use crate::handle::{NodeHandle, Touch};
 use crate::host::Host;
 use crate::metrics::Metrics;
+use crate::notes::Notes;
 use crate::progress::Progress;
 use crate::replica_sizes::ReplicaSizes;
-use crate::{NodeError, clock, joining};
+use crate::{NodeError, clock};
 
 const EVERY: Duration = Duration::from_millis(100);
 const CHECK_STAMPS_EVERY: Duration = Duration::from_secs(1);
@@ -34,13 +33,13 @@ const REPLICAS_PER_STATUS: usize = 50;
 pub fn keep_disk(
     host: &Host,
     directory: &DataDir,
-    (config_folder, cluster): (&Path, ClusterId),
+    mut notes: Notes,
     storage: &Storage,
     mut space: DiskSpace,
     mut build: Build,
 ) -> StoreResult<()> {
     let mut cached = directory.cached_catalog().map(|catalog| catalog.version());
-    let mut logged = Vec::new();
+    let mut could_note = true;
     let mut stamps_checked = Instant::now();
     let mut sizes = ReplicaSizes::default();
     while !host.pool.is_stopping() {
@@ -60,13 +59,13 @@ pub fn keep_disk(
         if is_worth_it && cached.replace(catalog.version()) != Some(catalog.version()) {
             directory.cache_catalog(&catalog);
         }
-        if !joining::logged_peers(&catalog).eq(logged.iter().map(Option::as_ref)) {
-            logged = joining::logged_peers(&catalog).map(|it| it.cloned()).collect();
-            if let Err(error) = joining::follow_moves(config_folder, cluster, &catalog) {
-                warn!(%error, "cannot note a move in the `catalog` beside cluster.toml; with an empty disk this node would hear whatever runs at the old address, so make that folder writable, and restart this node");
-            }
-        }
         let unsaved = host.unsaved_landmark.lock().take();
+        let noted = notes.keep(&catalog, unsaved);
+        if std::mem::replace(&mut could_note, noted.is_ok())
+            && let Err(error) = noted
+        {
+            warn!(%error, "cannot note a change of machines, and would forget it with the disk; check the folder of --notes");
+        }
         if let Some(saved) = unsaved
             && directory.cache_landmark(saved, &storage.options().room)
         {

@@ -324,6 +324,10 @@ impl ClusterConfig {
         Digest::of(&hopwire_model::encoding::encode(&founded))
     }
 
+    pub fn is_founder(&self, node: NodeId) -> bool {
+        usize::from(node.0) < self.nodes.len()
+    }
+
     /// The founding nodes, and then those that joined.
     pub fn listed(&self) -> impl DoubleEndedIterator<Item = &NodeConfig> {
         self.nodes.iter().chain(&self.joined)

@@ -185,14 +185,13 @@ impl DataDir {
         self.mend_stamps().map(|()| opened)
     }
 
-    /// `config_folder` is where `cluster.toml` lies.
-    pub fn check_not_outlived(&self, config_folder: &Path) -> Result<(), NodeError> {
-        outlived::check(&self.path, config_folder)
+    pub fn check_not_outlived(&self, notes_folder: &Path) -> Result<(), NodeError> {
+        outlived::check(&self.path, notes_folder)
     }
 
     /// For a node that has opened its log. A founder's disk is not marked, since it is made to be copied.
-    pub fn mark_as_original(&self, config_folder: &Path) {
-        self.anchor.runs.get_or_init(|| Runs::begin(&self.path, config_folder));
+    pub fn mark_as_original(&self, notes_folder: &Path) {
+        self.anchor.runs.get_or_init(|| Runs::begin(&self.path, notes_folder));
         if let Err(error) = left::mark(&self.path) {
             warn!(%error, "cannot note where this node runs; never restore from a directory that it has left");
         }

@@ -51,6 +51,10 @@ pub enum NodeError {
     AlreadyFounded(PathBuf),
     #[error("the file `catalog` beside cluster.toml is lost or damaged; run `hopwire join` again")]
     NoCatalog,
+    #[error(
+        "cannot write to {path} ({cause}); give --notes a folder that is not on this node's disk"
+    )]
+    Notes { path: PathBuf, cause: io::Error },
     #[error("cannot use {path} ({cause}); check its permissions and the disk's free space")]
     Directory { path: PathBuf, cause: io::Error },
     #[error(

@@ -109,7 +109,7 @@ impl Job for Host {
                 (Wire::Certification(message), Some(renewal)) => {
                     renewal.handle_message(self, from, message);
                 }
-                (Wire::ExpectMove { node, address }, _) => self.peers.expect_move(node, address),
+                (Wire::ExpectMove(announcement), _) => self.peers.expect_move(announcement),
                 (Wire::Certification(_) | Wire::Node(..), _) => {}
             }
         }

@@ -1,7 +1,6 @@
 //! What a new machine and its cluster tell each other, and the catalog that it starts from.
 
 use std::fmt;
-use std::fs;
 use std::io;
 use std::path::Path;
 use std::str::FromStr;
@@ -14,8 +13,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::config::{ClusterConfig, ClusterId, ConfigError, NodeAddress, as_text, write_privately};
-use crate::frame;
+use crate::config::{ClusterConfig, ClusterId, ConfigError, NodeAddress, as_text};
+use crate::notes;
 use crate::tls::Sponsors;
 
 /// Lets a scanner of source code and logs recognise a leaked token.
@@ -78,13 +77,6 @@ pub struct Welcome {
     sponsors: Option<String>,
 }
 
-/// The catalog as a machine was told it when it came, or as of a later move. Unlike the cache, it outlives the disk.
-#[derive(Serialize, Deserialize)]
-struct FirstCatalog {
-    cluster: ClusterId,
-    catalog: Catalog,
-}
-
 impl Welcome {
     pub(crate) fn new(
         node: NodeId,
@@ -125,31 +117,12 @@ pub fn save_first_catalog(folder: &Path, cluster: ClusterId, catalog: Catalog) -
     if first_catalog(folder, cluster).is_some_and(|kept| kept.version() > catalog.version()) {
         return Ok(());
     }
-    let bytes = frame::encode_file(&FirstCatalog { cluster, catalog })?;
-    write_privately(&folder.join(FIRST_CATALOG), &bytes)
+    notes::write(&folder.join(FIRST_CATALOG), cluster, &catalog)
 }
 
-/// Replaces the first catalog if a node that it lists has moved. After the loss of its disk, this node
-/// would otherwise refuse that one, and dispute its address with every lender.
-pub(crate) fn follow_moves(folder: &Path, cluster: ClusterId, latest: &Catalog) -> io::Result<()> {
-    let Some(first) = first_catalog(folder, cluster) else { return Ok(()) };
-    if logged_peers(&first).zip(logged_peers(latest)).all(|(then, now)| then == now) {
-        return Ok(());
-    }
-    // Nodes that share the folder all hear of a move at once.
-    let turn = fs::File::create(folder.join(FIRST_CATALOG).with_added_extension("lock"))?;
-    turn.lock()?;
-    save_first_catalog(folder, cluster, latest.clone())
-}
-
-/// By node.
-pub(crate) fn logged_peers(catalog: &Catalog) -> impl Iterator<Item = Option<&String>> {
-    catalog.placement().node_ids().map(|node| catalog.address(node).map(|it| &it.peer))
-}
-
+/// The catalog as a machine was told it when it came.
 pub(crate) fn first_catalog(folder: &Path, cluster: ClusterId) -> Option<Catalog> {
-    let first: FirstCatalog = frame::decode(&fs::read(folder.join(FIRST_CATALOG)).ok()?).ok()?;
-    (first.cluster == cluster).then_some(first.catalog)
+    notes::read(&folder.join(FIRST_CATALOG), cluster)
 }
 
 impl fmt::Display for JoinToken {

@@ -36,6 +36,7 @@ pub mod joining;
 mod listener;
 mod log_thread;
 mod metrics;
+mod notes;
 mod observe;
 mod peer;
 mod pool;

@@ -48,6 +48,7 @@ pub use self::handshake::PROTOCOL;
 use self::handshake::ProcessId;
 pub use self::inquiry::INQUIRY_TIMEOUT;
 use self::link::{Flushed, Link};
+pub use self::membership::Announcement;
 use self::membership::{Peer, Table};
 pub use self::outbox::Outbox;
 pub use self::rehearsal::Rehearsal;

@@ -32,6 +32,7 @@ use crate::host::Host;
 use crate::http_threads::HttpThreads;
 use crate::listener::Listener;
 use crate::metrics::Metrics;
+use crate::notes::{self, Notes};
 use crate::observe::{Observer, TraceOptions};
 use crate::peer::{Downs, INQUIRY_TIMEOUT, Peers};
 use crate::pool::{Poller, Pool};
@@ -62,6 +63,8 @@ pub struct NodeOptions {
     pub config: ClusterConfig,
     /// Where `cluster.toml` lies, for the paths in it.
     pub config_folder: PathBuf,
+    /// For what must outlive the disk.
+    pub notes_folder: PathBuf,
     pub node: NodeId,
     pub data_dir: PathBuf,
     /// Not read unless the cluster uses TLS.
@@ -162,13 +165,14 @@ impl Running {
         let (directory, peer_listener, http_listener) = claim_directory_and_ports(options)?;
         let waits_for_room = Arc::new(AtomicBool::new(false));
         let room = room(waits_for_room.clone());
-        directory.check_not_outlived(&options.config_folder)?;
+        directory.check_not_outlived(&options.notes_folder)?;
         let (wal, logs) = directory.open_log(room.clone())?;
-        directory.mark_as_original(&options.config_folder);
+        directory.mark_as_original(&options.notes_folder);
         directory.note_settings(&config);
         let cached = directory.cached_catalog();
         let has_lost_catalog = cached.is_none();
-        let catalog = latest_catalog(options, cached)?;
+        let (notes, noted) = open_notes(options)?;
+        let catalog = latest_catalog(options, [noted, cached])?;
         check_not_outdated(catalog.protocol().required)?;
         let found = directory.find_replicas(&logs)?;
 
@@ -194,7 +198,7 @@ impl Running {
         };
         let gone = directory.newly_gone(&options.gone, !logs.is_empty());
         let gone = gone.into_iter().map(other).collect::<Result<_, _>>()?;
-        let remembered = directory.cached_landmark().unwrap_or_default();
+        let remembered = directory.cached_landmark().max(notes.landmark()).unwrap_or_default();
         // So that the file is there before the disk can fill.
         directory.cache_landmark(remembered, &room);
         let settings =
@@ -270,7 +274,7 @@ impl Running {
         let note = wal.end_note().clone();
         running.spawn("log-end", move |host| log_thread::sync_end_note(&note, host))?;
         running.spawn("log", move |host| log_thread::run(wal, host, scrub_rate))?;
-        running.start_background(options, directory)?;
+        running.start_background(options, directory, notes)?;
         running.spawn("replicas", move |_| replicas.run(logs, &ordered))?;
         indexing::start(host.clone(), index_questions, options.index_memory, memory_bytes)?;
 
@@ -326,7 +330,12 @@ impl Running {
         retire(&directory)
     }
 
-    fn start_background(&self, options: &NodeOptions, directory: Arc<DataDir>) -> io::Result<()> {
+    fn start_background(
+        &self,
+        options: &NodeOptions,
+        directory: Arc<DataDir>,
+        notes: Notes,
+    ) -> io::Result<()> {
         use hopwire_storage::Pool::{Archive, Disk};
         // Without an archive, a read of what was once put in one must still be failed.
         let archive_threads = if options.config.archive.is_some() { ARCHIVE_THREADS } else { 1 };
@@ -350,10 +359,9 @@ impl Running {
         }
         let (storage, room) = (self.storage.clone(), self.storage.options().room.clone());
         let space = DiskSpace::new(options.data_dir.clone(), options.disk_reserve, room);
-        let (build, config_folder) = (options.describe_build(), options.config_folder.clone());
-        let cluster = options.config.cluster_id;
+        let build = options.describe_build();
         self.spawn("chores", move |host| {
-            chores::keep_disk(host, &directory, (&config_folder, cluster), &storage, space, build)
+            chores::keep_disk(host, &directory, notes, &storage, space, build)
         })?;
         self.spawn("progress", |host| {
             chores::report_progress(host);
@@ -381,11 +389,28 @@ impl Drop for Running {
     }
 }
 
+/// A founder's `cluster.toml` says where the founders are now. The catalog that a node joined with is never
+/// edited, so that node does not run without notes. A full disk may pass, and stops no start.
+fn open_notes(options: &NodeOptions) -> Result<(Notes, Option<Catalog>), NodeError> {
+    let NodeOptions { config, notes_folder, node, .. } = options;
+    let (notes, noted) = Notes::open(notes_folder, config, *node);
+    if !config.is_founder(*node)
+        && let Err(cause) = notes::make_folder(notes_folder)
+        && !hopwire_storage::is_lack_of_room(&cause)
+    {
+        return Err(NodeError::Notes { path: notes_folder.clone(), cause });
+    }
+    Ok((notes, noted))
+}
+
 /// A node that joined, or took another's place, was given one to start from.
-fn latest_catalog(options: &NodeOptions, cached: Option<Catalog>) -> Result<Catalog, NodeError> {
+fn latest_catalog(
+    options: &NodeOptions,
+    saved: [Option<Catalog>; 2],
+) -> Result<Catalog, NodeError> {
     let NodeOptions { config, config_folder, node, .. } = options;
     let first = joining::first_catalog(config_folder, config.cluster_id);
-    let latest = [first, cached].into_iter().flatten().max_by_key(Catalog::version);
+    let latest = [first].into_iter().chain(saved).flatten().max_by_key(Catalog::version);
     let catalog = latest.unwrap_or_else(|| config.founding_catalog());
     catalog.placement().has_node(*node).then_some(catalog).ok_or(NodeError::NoCatalog)
 }
@@ -474,6 +499,7 @@ mod tests {
         NodeOptions {
             config,
             config_folder: folder.path().into(),
+            notes_folder: folder.path().join("notes"),
             node: NodeId(0),
             data_dir: folder.path().into(),
             keys: KeyFolder(folder.path().into()),

@@ -1,11 +1,12 @@
 //! What travels between nodes: the protocol's messages, the console's, and certificates.
 
+use hopwire_model::Caller;
 use hopwire_model::encoding::decode_prefix;
-use hopwire_model::{Caller, NodeId};
 use hopwire_protocol::Message;
 use serde::{Deserialize, Serialize};
 
 use crate::observe::{Glance, Wanted};
+use crate::peer::Announcement;
 use crate::renewal::Certification;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -14,11 +15,8 @@ pub enum Wire {
     Node(Option<Caller>, Message),
     Console(Console),
     Certification(Certification),
-    /// The operator has given the sender a new peer address for `node`, during an outage of the directory.
-    ExpectMove {
-        node: NodeId,
-        address: String,
-    },
+    /// The operator has given the sender a new peer address for a node, during an outage of the directory.
+    ExpectMove(Announcement),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 """All founders have been replaced. Two of the new machines are copied, and later move. The copies run at the former
-addresses. The third then starts with an empty disk while the two are paused, and with the `catalog` that was beside its
-cluster.toml before the moves, as if that folder were read-only. The copies commit. CONTROL=1 keeps the later one."""
+addresses. The third then starts with an empty disk while the two are paused, and with no notes, as if it had been down
+during the moves. The copies commit. CONTROL=1 keeps its notes."""
 
 import os
 import shutil
@@ -13,8 +13,6 @@ from machines import init, move_joined, replace, scratch
 cluster = init().up().tallyhall(a=1000, b=0)
 ways = [replace(cluster, node) for node in cluster.nodes]
 *movers, third = cluster.nodes
-catalog = ways[2]["config"].with_name("catalog")
-before = catalog.read_bytes()
 time.sleep(10)
 cluster.down()
 copies = [node | {"log": f"{node['name']}-copy"} for node in movers]
@@ -43,7 +41,7 @@ for node, home in zip(copies, homes, strict=True):
 cluster.kill(third)
 shutil.rmtree(ways[2]["data"])
 if not os.environ.get("CONTROL"):
-    catalog.write_bytes(before)
+    shutil.rmtree(ways[2]["config"].with_suffix(".notes"))
 for node in movers:
     node["process"].send_signal(signal.SIGSTOP)
 cluster.start(third, **ways[2])

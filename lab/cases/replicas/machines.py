@@ -132,9 +132,8 @@ def replace(cluster, node):
     return how
 
 
-def move_joined(node: dict[str, str], config: pathlib.Path) -> str:
-    """Gives a stopped node that joined another host, in its own file alone. Returns its table there."""
+def move_joined(node: dict[str, str], config: pathlib.Path) -> None:
+    """Gives a stopped node that joined another host, in its own file alone."""
     founders, heading, own = config.read_text().partition("\n[[joined]]")
     own, node["peer"], node["url"] = (it.replace("127.0.0.1", "127.0.0.9") for it in (own, node["peer"], node["url"]))
     config.write_text(founders + heading + own)
-    return heading + own

@@ -64,6 +64,7 @@ impl Cluster {
             let options = NodeOptions {
                 build: String::new(),
                 config_folder: Default::default(),
+                notes_folder: folder.path().join("notes"),
                 scrub_bytes_per_second: None,
                 config,
                 node,

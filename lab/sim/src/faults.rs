@@ -343,7 +343,10 @@ impl Storm {
         let address = Address { url: format!("http://{peer}"), peer };
         world.request(
             self.any_node(world),
-            Request::Command(Command::Relocate { node, address, from: None }, FOUNDER),
+            Request::Command(
+                Command::Relocate { node, address, how: hopwire_directory::Move::Unvouched },
+                FOUNDER,
+            ),
         );
         world.request(node, Request::Survey);
     }

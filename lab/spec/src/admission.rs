@@ -34,11 +34,15 @@ pub enum Rule {
     NoOtherCallerMayBeElsewhere,
     EditsEndWithTheMove,
     EditsLastUntilTheOwnAddressIsLogged,
+    NoUnlistedMachineHasMovedUnvouched,
+    AnUnloggedMoveIsUnvouched,
+    AFounderVouchesForAMove,
+    OneMoveInAnOutageIsALoneOne,
+    ALoneMoverStillHearsAPeer,
+    ASponsorHasLoggedItsAddress,
     /// No rule, but a limit: the copy would inherit the operator's directions.
     NoCopyIsMadeDuringAMove,
-    /// Another limit: a node that has forgotten a machine cannot tell it from its copy.
-    ACopyHasAFounder,
-    /// A third. Otherwise the operator must name a joined node in the others' files.
+    /// Another. Otherwise the operator must name a joined node in the others' files.
     AFounderOutlastsAMove,
 }
 
@@ -48,6 +52,8 @@ pub struct Admission {
     /// How often one machine is moved by itself, through the directory of either side.
     pub lone_moves: u8,
     pub copies: bool,
+    /// Without it nobody proves a descent, and a thief is not kept out.
+    pub tls: bool,
     pub emptyings: u8,
     /// Who may be barred. It narrows the search, as symmetry allows.
     pub leavers: Set,
@@ -80,6 +86,7 @@ struct Catalog {
     logged: Sites,
     /// The sites from which each node has come by itself.
     former: [Set; NODES],
+    unvouched: Set,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -119,7 +126,11 @@ pub enum Step {
     },
     Empty(Id),
     MoveAll,
-    MoveAlone(Id),
+    MoveAlone {
+        id: Id,
+        /// A peer is told to expect it, and it logs the move itself.
+        is_in_outage: bool,
+    },
     Copy(Set),
     Call {
         from: Id,
@@ -143,6 +154,11 @@ impl Machine {
     fn is_listed_as_logged(&self, node: Node) -> bool {
         let place = usize::from(node);
         self.lists(node) == self.catalog.logged[place].or(self.file[place])
+    }
+
+    fn moves_with_a_founder(&self) -> bool {
+        let mut edited = each(self.edited).filter(|&it| it < FOUNDERS).map(usize::from);
+        edited.any(|it| self.catalog.logged[it].or(self.file[it]) == self.file[it])
     }
 
     fn bars(&self, node: Node) -> bool {
@@ -225,12 +241,43 @@ impl Admission {
                 && (lender.is_listed_as_logged(node)
                     || !self.keeps(Rule::AnUnloggedMoveHidesFormerAddresses))
         };
+        let has_a_founder = self.has_a_founder(lender);
+        let is_vouched = |node| {
+            let is_excused = has_a_founder || !self.keeps(Rule::AnUnloggedMoveIsUnvouched);
+            !has(lender.catalog.unvouched, node) && (lender.is_listed_as_logged(node) || is_excused)
+        };
         let agrees =
             |node| is_excused(node) || hearer.lists(node) == lender.lists(node) || was_there(node);
         self.keeps(Rule::AnUnlistedMachineMayLend)
-            && self.is_sponsored(lender.lineage, hearer)
+            && (self.is_sponsored(lender.lineage, hearer) || !self.tls)
             && ((0..hearer.catalog.nodes).all(agrees)
                 || !self.keeps(Rule::ALenderAgreesOnAddresses))
+            && ((hearer.catalog.nodes..lender.catalog.nodes).all(is_vouched)
+                || !self.keeps(Rule::NoUnlistedMachineHasMovedUnvouched))
+    }
+
+    fn has_a_founder(&self, mover: &Machine) -> bool {
+        mover.moves_with_a_founder() && self.keeps(Rule::AFounderVouchesForAMove)
+    }
+
+    fn log_own_address(&self, node: Node, mover: &mut Machine, (peer, site): (Node, Site)) {
+        let mut next = Catalog { version: mover.catalog.version + 1, ..mover.catalog };
+        let place = usize::from(node);
+        let from = next.logged[place].replace(mover.site).map_or(0, |it| bit(it as u8));
+        let stays = |it| it == node || mover.bars(it) || mover.is_listed_as_logged(it);
+        let is_alone = self.keeps(Rule::OneMoveInAnOutageIsALoneOne)
+            && node >= FOUNDERS
+            && !mover.moves_with_a_founder()
+            && (mover.lists(peer) == Some(site) || !self.keeps(Rule::ALoneMoverStillHearsAPeer))
+            && (0..next.nodes).all(stays);
+        next.former[place] |= from;
+        if !is_alone && self.keeps(Rule::OnlyAMachineThatMovesByItselfKeepsItsFormerAddresses) {
+            next.former[place] = 0;
+        }
+        if !is_alone && !self.has_a_founder(mover) {
+            next.unvouched |= bit(node);
+        }
+        mover.take(next);
     }
 
     fn call(&self, state: &mut State, from: Id, to: Id) -> Option<()> {
@@ -244,16 +291,17 @@ impl Admission {
             true => self.keeps(Rule::ADirectedCallerMayBeElsewhere),
             false => !self.keeps(Rule::NoOtherCallerMayBeElsewhere),
         };
+        // It says where it really is, whatever its catalog has.
+        let mut lender = caller;
+        lender.overrides[place] = Some(caller.site);
         if listed.is_none() {
-            need(self.may_lend(&caller, &hearer))?;
+            need(self.may_lend(&lender, &hearer))?;
         } else if listed != Some(caller.site) && !may_be_elsewhere {
             let places_itself = !self.keeps(Rule::ItsOwnCatalogPlacesNoMachine)
                 && caller.catalog.version > hearer.catalog.version
                 && caller.catalog.logged[place] == Some(caller.site);
-            // It says where it really is, whatever its catalog has.
-            caller.overrides[place] = Some(caller.site);
             let may_lend = self.keeps(Rule::AListedMachineElsewhereMayLend);
-            need(places_itself || (may_lend && self.may_lend(&caller, &hearer)))?;
+            need(places_itself || (may_lend && self.may_lend(&lender, &hearer)))?;
         } else {
             if listed != Some(caller.site) {
                 hearer.overrides[place] = Some(caller.site);
@@ -261,14 +309,7 @@ impl Admission {
             caller.take(hearer.catalog);
             *state.slot(from) = Some(caller);
             if state.if_current(from).is_some() && !is_logged(from, &caller) {
-                let mut next = Catalog { version: caller.catalog.version + 1, ..caller.catalog };
-                next.former[place] =
-                    match self.keeps(Rule::OnlyAMachineThatMovesByItselfKeepsItsFormerAddresses) {
-                        true => 0,
-                        false => next.logged[place].map_or(0, |it| bit(it as u8)),
-                    };
-                next.logged[place] = Some(caller.site);
-                caller.take(next);
+                self.log_own_address(from.node, &mut caller, (to.node, hearer.site));
             }
         }
         hearer.take(caller.catalog);
@@ -323,7 +364,7 @@ impl Admission {
                     .flatten()
                     .for_each(|it| it.move_with(all, Site::Second));
             }
-            Step::MoveAlone(id) => {
+            Step::MoveAlone { id, is_in_outage } => {
                 let (mut it, place) = (state.if_current(id)?, usize::from(id.node));
                 let is_settled =
                     |by: &Machine| (0..by.catalog.nodes).all(|node| by.is_listed_as_logged(node));
@@ -338,15 +379,25 @@ impl Admission {
                 it.site = if id.is_copy { Site::ApartInTheCopy } else { Site::Apart };
                 next.former[place] |= bit(logger.lists(id.node)? as u8);
                 (next.logged[place], it.file[place]) = (Some(it.site), Some(it.site));
-                it.take(next);
+                if is_in_outage {
+                    need(!is_logged(id, &it))?;
+                    self.log_own_address(id.node, &mut it, (by.node, logger.site));
+                } else {
+                    it.take(next);
+                }
                 *state.slot(id) = Some(it);
-                state.slot(by).as_mut()?.take(next);
+                state.slot(by).as_mut()?.take(it.catalog);
                 state.lone_moves += 1;
             }
             Step::Copy(nodes) => {
                 for node in each(nodes) {
                     let mut copy = state.get(Id { is_copy: false, node })?;
                     copy.move_with(nodes, Site::OfTheCopy);
+                    // With no founder, they hear each other only if the operator tells them all.
+                    if each(nodes).all(|it| it >= FOUNDERS) {
+                        each(nodes)
+                            .for_each(|it| copy.overrides[usize::from(it)] = Some(copy.site));
+                    }
                     *state.slot(Id { is_copy: true, node }) = Some(copy);
                 }
             }
@@ -389,8 +440,14 @@ impl Model for Admission {
 
     fn init_states(&self) -> Vec<State> {
         let (site, none) = (Site::First, Sites::default());
-        let catalog =
-            Catalog { version: 0, nodes: FOUNDERS, barred: 0, logged: none, former: [0; NODES] };
+        let catalog = Catalog {
+            version: 0,
+            nodes: FOUNDERS,
+            barred: 0,
+            logged: none,
+            former: [0; NODES],
+            unvouched: 0,
+        };
         let file: Sites = std::array::from_fn(|node| (node < FOUNDERS.into()).then_some(site));
         let founders = std::array::from_fn(|node| {
             let (lineage, first_catalog) = (bit(node as Node), catalog);
@@ -423,18 +480,17 @@ impl Model for Admission {
             let may_sponsor = !is_moving && (!self.copies || first == Some(id));
             // With a move too, machines join only before the copy is made, which narrows the search.
             let is_too_late = self.moves && state.side(true).next().is_some();
-            // Nor does any join a copy before that has logged its own addresses, which it does at once.
-            let is_unlogged = |(node, it): (Id, Machine)| {
-                let logged = state.get(id).and_then(|by| by.catalog.logged[usize::from(node.node)]);
-                logged.is_some_and(|site| site != it.site)
-            };
-            let is_too_soon = self.lone_moves > 0 && state.side(id.is_copy).any(is_unlogged);
+            let is_too_soon = self.keeps(Rule::ASponsorHasLoggedItsAddress)
+                && state.get(id).is_some_and(|it| !is_logged(id, &it));
             steps.extend(
                 (may_sponsor && !is_too_late && !is_too_soon).then_some(Step::Join { sponsor: id }),
             );
             steps.extend(ids.clone().map(|to| Step::Call { from: id, to }));
             let may_move = state.lone_moves < self.lone_moves && !is_moving;
-            steps.extend(may_move.then_some(Step::MoveAlone(id)));
+            steps.extend(may_move.then_some(Step::MoveAlone { id, is_in_outage: false }));
+            // A founder moves in an outage by edits of every file.
+            let may_move = may_move && id.node >= FOUNDERS;
+            steps.extend(may_move.then_some(Step::MoveAlone { id, is_in_outage: true }));
             if !id.is_copy && !is_moving {
                 steps.extend(each(self.leavers & !stays).map(|node| Step::Bar { by: id, node }));
                 steps.extend((0..NODES as Node).map(|thief| Step::Pose { thief, to: id }));
@@ -444,19 +500,7 @@ impl Model for Admission {
         steps.extend((self.moves && !state.has_moved).then_some(Step::MoveAll));
         let may_copy = !is_moving || !self.keeps(Rule::NoCopyIsMadeDuringAMove);
         if self.copies && may_copy && state.side(true).next().is_none() {
-            let is_allowed = |nodes: &Set| {
-                each(*nodes).any(|it| it < FOUNDERS) || !self.keeps(Rule::ACopyHasAFounder)
-            };
-            // A founder's move lasts until every disk that is copied has it.
-            let know_of_moves = |nodes: &Set| {
-                let mut copied = state.side(false).filter(|(id, _)| has(*nodes, id.node));
-                let founders = copied.clone().filter(|(id, _)| id.node < FOUNDERS);
-                copied.all(|(_, it)| {
-                    founders.clone().all(|(id, at)| it.lists(id.node) == Some(at.site))
-                })
-            };
-            let subsets = (1..bit(NODES as Node)).filter(is_allowed).filter(know_of_moves);
-            steps.extend(subsets.map(Step::Copy));
+            steps.extend((1..bit(NODES as Node)).map(Step::Copy));
         }
     }
 
@@ -488,19 +532,23 @@ mod tests {
         moves: false,
         lone_moves: 0,
         copies: false,
+        tls: true,
         emptyings: 3,
         leavers: 0b1111,
         without: None,
     };
     const MOVE: Admission = Admission { moves: true, ..LOSSES };
     const COPY: Admission = Admission { copies: true, emptyings: 1, leavers: 0b0010, ..LOSSES };
+    const PLAIN_COPY: Admission = Admission { tls: false, ..COPY };
     const BOTH: Admission = Admission { moves: true, emptyings: 0, leavers: 0, ..COPY };
     const LONE: Admission = Admission { lone_moves: 2, emptyings: 1, ..LOSSES };
     const LONE_AND_COPY: Admission = Admission { lone_moves: 1, leavers: 0, ..COPY };
 
     #[test]
     fn real_nodes_find_each_other_and_hear_no_copy() {
-        [LOSSES, MOVE, COPY, BOTH, LONE, LONE_AND_COPY].into_iter().for_each(assert_sound);
+        [LOSSES, MOVE, COPY, PLAIN_COPY, BOTH, LONE, LONE_AND_COPY]
+            .into_iter()
+            .for_each(assert_sound);
     }
 
     #[test]
@@ -508,7 +556,7 @@ mod tests {
         for (rule, bounds, promise) in [
             (Rule::AnUnlistedMachineMayLend, LOSSES, HEALS),
             (Rule::ALenderAgreesOnAddresses, COPY, APART),
-            (Rule::ALenderAgreesOnThoseOfBarredMachinesToo, COPY, APART),
+            (Rule::ALenderAgreesOnThoseOfBarredMachinesToo, PLAIN_COPY, APART),
             (Rule::ALenderDescendsFromAWelcomeMachine, LOSSES, SHUT_OUT),
             (Rule::ALenderMayAgreeOnAFormerAddress, LONE, HEALS),
             (Rule::OnlyAMachineThatMovesByItselfKeepsItsFormerAddresses, LONE_AND_COPY, APART),
@@ -519,8 +567,13 @@ mod tests {
             (Rule::NoOtherCallerMayBeElsewhere, COPY, APART),
             (Rule::EditsEndWithTheMove, BOTH, APART),
             (Rule::EditsLastUntilTheOwnAddressIsLogged, MOVE, HEALS),
+            (Rule::NoUnlistedMachineHasMovedUnvouched, COPY, APART),
+            (Rule::AnUnloggedMoveIsUnvouched, COPY, APART),
+            (Rule::AFounderVouchesForAMove, MOVE, HEALS),
+            (Rule::OneMoveInAnOutageIsALoneOne, LONE, HEALS),
+            (Rule::ALoneMoverStillHearsAPeer, LONE_AND_COPY, APART),
+            (Rule::ASponsorHasLoggedItsAddress, COPY, APART),
             (Rule::NoCopyIsMadeDuringAMove, BOTH, APART),
-            (Rule::ACopyHasAFounder, COPY, APART),
             (Rule::AFounderOutlastsAMove, MOVE, HEALS),
         ] {
             assert_breaks(Admission { without: Some(rule), ..bounds }, promise);

@@ -1,14 +1,14 @@
 //! Whom a node hears when its catalog is old or lost, when machines move, and when they are copied.
 
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use hopwire_client::Client;
 use hopwire_local::{ClusterFolder, PortPair, Shape};
 use hopwire_server::config::{ClusterConfig, NodeAddress, NodeConfig};
 
 use crate::harness::{
-    Background, TestCluster, committed, copy_dir, eventually, hopwire, packed, run,
+    Background, TestCluster, apart, committed, copy_dir, eventually, hopwire, packed, run,
 };
 use crate::joining::{NewMachine, invite};
 use crate::ledger::Ledger;
@@ -33,8 +33,7 @@ async fn pay_and_audit(ledger: &Ledger, node: &Client) {
 }
 
 async fn retire(client: &Client, name: &str) {
-    // It is refused while an heir is slow to answer.
-    eventually("a drain to begin", async || client.drain(name, false).await.ok()).await;
+    client.drain(name, false).await.unwrap();
     eventually("a node to be retired", async || {
         client.nodes().await.ok()?.nodes.iter().all(|it| it.name != name).then_some(())
     })
@@ -51,6 +50,25 @@ async fn finish_growing_to_five(cluster: &TestCluster) {
     cluster.wait_ready().await.unwrap();
     // Here all nodes share a folder. Founders on machines of their own have no newcomer's catalog.
     fs::remove_file(cluster.folder().path().join("catalog")).unwrap();
+}
+
+/// As if its whole machine had gone back, or had been down while the others changed. It must be stopped.
+fn lose_notes(folder: &Path, name: &str) {
+    for extension in ["catalog", "landmark"] {
+        drop(fs::remove_file(note_of(folder, name).with_extension(extension)));
+    }
+}
+
+fn note_of(folder: &Path, name: &str) -> PathBuf {
+    folder.join(format!("cluster.notes/{name}.catalog"))
+}
+
+async fn await_note(folder: &Path, name: &str, text: &str) {
+    eventually("a change of machines to be noted", async || {
+        let note = fs::read(note_of(folder, name)).ok()?;
+        String::from_utf8_lossy(&note).contains(text).then_some(())
+    })
+    .await
 }
 
 fn edit_nodes(folder: &Path, edit: impl FnMut(&mut NodeConfig)) {
@@ -74,12 +92,26 @@ async fn outlive_two_founders(cluster: &TestCluster) -> (Vec<NewMachine>, Vec<Ba
     (machines, processes)
 }
 
+async fn outlive_every_founder(cluster: &TestCluster) -> (Vec<NewMachine>, Vec<Background>) {
+    let (mut machines, mut processes) = outlive_two_founders(cluster).await;
+    machines.push(NewMachine::new(cluster, "south-3"));
+    processes.push(Background::start(&mut machines[2].join_in("east", &invite(cluster, "5m"))));
+    let client = machines[2].ready(cluster).await;
+    // The emptied node loses its certificate too, and no founder will be left to sign another.
+    let authority = "tls/ca.key";
+    fs::copy(cluster.folder().path().join(authority), machines[2].folder.join(authority)).unwrap();
+    retire(&client, "east-1").await;
+    cluster.kill_all();
+    (machines, processes)
+}
+
 #[tokio::test]
 async fn an_emptied_founder_returns_although_every_node_that_it_knew_has_left() {
     let (cluster, ledger) = start().await;
     let _joined = outlive_two_founders(&cluster).await;
     cluster.kill_all();
     fs::remove_dir_all(cluster.folder().data_dir("east-1")).unwrap();
+    lose_notes(cluster.folder().path(), "east-1");
     cluster.restart("east-1").unwrap();
     pay_and_audit(&ledger, &cluster.client_of("east-1")).await;
 }
@@ -94,6 +126,7 @@ async fn a_cluster_restarts_with_sound_catalogs_only_on_nodes_that_joined() {
     cluster.kill_all();
     for name in FOUNDERS {
         fs::write(cluster.folder().data_dir(name).join("catalog"), "damaged").unwrap();
+        lose_notes(cluster.folder().path(), name);
     }
     cluster.names().iter().for_each(|name| cluster.restart(name).unwrap());
     pay_and_audit(&ledger, &cluster.client_of("east-1")).await;
@@ -127,6 +160,7 @@ async fn two_disks_from_before_the_cluster_grew_wait_for_the_nodes_that_know_bet
         for (name, (disk, old)) in two.iter().zip(&disks) {
             fs::remove_dir_all(disk).unwrap();
             copy_dir(old, disk);
+            lose_notes(cluster.folder().path(), name);
             cluster.restart(name).unwrap();
         }
         eventually("the two to wait for a third", async || {
@@ -249,6 +283,8 @@ async fn an_old_catalog_does_not_turn_away_a_node_that_has_moved_again() {
     cluster.kill_all();
     // As if the power had failed before either node cached the moves.
     caches.iter().for_each(|(old, path)| fs::write(path, old).unwrap());
+    lose_notes(cluster.folder().path(), "east-1");
+    lose_notes(&machines[0].folder, machines[0].name);
     cluster.restart("east-1").unwrap();
     let _processes = start_all(&machines);
     pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
@@ -284,26 +320,14 @@ async fn an_old_catalog_lets_in_a_machine_that_has_gone_back_to_its_configured_a
 #[tokio::test]
 async fn an_emptied_node_returns_after_the_only_peer_that_it_first_knew_has_moved() {
     let (cluster, ledger) = start().await;
-    let (mut machines, mut processes) = outlive_two_founders(&cluster).await;
-    machines.push(NewMachine::new(&cluster, "south-3"));
-    processes.push(Background::start(&mut machines[2].join_in("east", &invite(&cluster, "5m"))));
+    let (machines, mut processes) = outlive_every_founder(&cluster).await;
     let client = machines[2].ready(&cluster).await;
-    // The emptied node loses its certificate too, and no founder will be left to sign another.
-    let authority = "tls/ca.key";
-    fs::copy(cluster.folder().path().join(authority), machines[2].folder.join(authority)).unwrap();
-    retire(&client, "east-1").await;
-    cluster.kill_all();
-    let kept = machines[1].folder.join("catalog");
-    let first = fs::read(&kept).unwrap();
     drop(processes.remove(0));
     relocate(&machines[0], "127.0.0.9", &client).await;
     let _moved = start_all(&machines[..1]);
     machines[0].ready(&cluster).await;
-    eventually("the move to be kept", async || fs::read(&kept).ok().filter(|it| *it != first))
-        .await;
     drop(processes.remove(0));
-    // As if it had been down since before the move, or could not write to that folder.
-    fs::write(kept, first).unwrap();
+    lose_notes(&machines[1].folder, machines[1].name);
     fs::remove_dir_all(machines[1].folder.join("disk")).unwrap();
     let _emptied = start_all(&machines[1..2]);
     pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
@@ -334,6 +358,7 @@ async fn an_emptied_node_is_told_of_a_revocation_before_it_starts() {
     eventually("a start at which it is told", async || {
         cluster.kill("east-1").unwrap();
         fs::remove_dir_all(cluster.folder().data_dir("east-1")).unwrap();
+        lose_notes(cluster.folder().path(), "east-1");
         fs::write(cluster.folder().log_path("east-1"), "").unwrap();
         cluster.restart("east-1").unwrap();
         let before = async || Some(cluster.log_of("east-1").split_once("listening")?.0.to_owned());
@@ -374,6 +399,177 @@ async fn a_node_returns_although_every_peer_moved_while_it_was_away() {
     cluster.kill_all();
     fs::remove_dir_all(&disk).unwrap();
     copy_dir(old.path(), &disk);
+    lose_notes(cluster.folder().path(), "east-1");
     cluster.restart("east-1").unwrap();
     pay_and_audit(&ledger, &client).await;
+}
+
+fn start_logging(machine: &NewMachine, folder: &Path) -> (Background, PathBuf) {
+    let (mut node, log) = (machine.command("node"), folder.join("log"));
+    let node = node.current_dir(folder).stderr(File::create(&log).unwrap());
+    (Background(node.spawn().unwrap()), log)
+}
+
+/// Fails if the log says `never` first.
+async fn await_in_log(log: &Path, text: &str, never: &str) {
+    eventually(text, async || {
+        let log = fs::read_to_string(log).unwrap();
+        assert!(!log.contains(never), "{log}");
+        log.contains(text).then_some(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_node_that_joined_does_not_run_where_it_could_note_no_move() {
+    let (cluster, _) = start().await;
+    let machine = NewMachine::new(&cluster, "south-1");
+    run(machine.join(&invite(&cluster, "5m")).arg("--no-run")).expect_code(0);
+    // No permission stops root.
+    fs::write(machine.folder.join("cluster.notes"), "").unwrap();
+    let (refused, log) = start_logging(&machine, &machine.folder);
+    await_in_log(&log, "give --notes a folder", "listening").await;
+    drop(refused);
+    let _process = Background::start(machine.command("node").arg("--notes=var/cluster.notes"));
+    await_note(&machine.folder.join("var"), machine.name, machine.name).await;
+}
+
+#[tokio::test]
+async fn an_emptied_node_turns_a_revoked_machine_away_though_no_other_is_up() {
+    let (cluster, _) = start().await;
+    let folder = cluster.folder();
+    cluster.kill("north-1").unwrap();
+    cluster.client_of("east-1").revoke_machine("north-1").await.unwrap();
+    await_note(folder.path(), "east-1", "north-1").await;
+    cluster.kill_all();
+    fs::remove_dir_all(folder.data_dir("east-1")).unwrap();
+    ["east-1", "north-1"].into_iter().for_each(|name| cluster.restart(name).unwrap());
+    eventually("it to be turned away", async || {
+        let log = cluster.log_of("north-1");
+        (log.contains("has been revoked") || log.contains("has been retired")).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn two_old_disks_open_no_term_beside_the_machine_that_has_been_dead_since() {
+    let (cluster, ledger) = start().await;
+    let (folder, old, two) = (cluster.folder(), tempfile::tempdir().unwrap(), &FOUNDERS[..2]);
+    let copy = async {
+        two.iter().for_each(|name| copy_dir(&folder.data_dir(name), &old.path().join(name)));
+    };
+    cluster.kill("north-1").unwrap();
+    cluster.while_paused(&["east-1".into(), "west-1".into()], copy).await;
+    let mut joined = Vec::new();
+    for region in ["north", "east", "west"] {
+        joined.push(cluster.add_node(region).await.unwrap().name);
+    }
+    let client = cluster.client_of("east-1");
+    retire(&client, "north-1").await;
+    finish_growing_to_five(&cluster).await;
+    pay_and_audit(&ledger, &client).await;
+
+    two.iter().for_each(|name| cluster.kill(name).unwrap());
+    let come_back_unheard = async {
+        for name in two {
+            fs::remove_dir_all(folder.data_dir(name)).unwrap();
+            copy_dir(&old.path().join(name), &folder.data_dir(name));
+        }
+        FOUNDERS.into_iter().for_each(|name| cluster.restart(name).unwrap());
+        eventually("the third to be turned away", async || {
+            assert!(!client.is_ready().await, "they serve as a cluster of their own");
+            cluster.log_of("north-1").contains("has been retired").then_some(())
+        })
+        .await
+    };
+    cluster.while_paused(&joined, come_back_unheard).await;
+    pay_and_audit(&ledger, &client).await;
+}
+
+/// They would use the noted catalog's version again, and the nodes would ignore what that then said.
+#[tokio::test]
+async fn a_directory_does_not_go_on_from_before_a_noted_change_of_machines() {
+    let (cluster, _) = start().await;
+    let (folder, old) = (cluster.folder(), tempfile::tempdir().unwrap());
+    let disks = FOUNDERS.map(|name| (folder.data_dir(name), old.path().join(name)));
+    let copy = async { disks.iter().for_each(|(disk, old)| copy_dir(disk, old)) };
+    cluster.while_paused(&cluster.names(), copy).await;
+    let machine = NewMachine::new(&cluster, "south-1");
+    run(machine.join(&invite(&cluster, "5m")).arg("--no-run")).expect_code(0);
+    let landmark = note_of(folder.path(), "east-1").with_extension("landmark");
+    eventually("a landmark to be noted", async || landmark.exists().then_some(())).await;
+    cluster.kill_all();
+    for (disk, old) in &disks {
+        fs::remove_dir_all(disk).unwrap();
+        copy_dir(old, disk);
+    }
+    FOUNDERS.into_iter().for_each(|name| cluster.restart(name).unwrap());
+    let client = cluster.client_of("east-1");
+    eventually("the loss to be told", async || {
+        assert!(!client.is_ready().await, "it goes on without the change");
+        let status = run(hopwire(["status", "--cluster"]).arg(folder.path())).stdout;
+        status.contains("for want of a disk with all its commits: directory").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_copy_with_no_founder_lends_nothing_to_a_node_that_has_forgotten_its_machines() {
+    let (cluster, _) = start().await;
+    let (machines, processes) = outlive_two_founders(&cluster).await;
+    let (folder, copy) = (cluster.folder(), &machines[0]);
+    drop(processes);
+    cluster.kill_all();
+    fs::remove_dir_all(folder.data_dir("east-1")).unwrap();
+    lose_notes(folder.path(), "east-1");
+    fs::write(folder.log_path("east-1"), "").unwrap();
+    cluster.restart("east-1").unwrap();
+    // While the machine is down, its files at another address are all that a copy would be.
+    edit_own_host(copy, "127.0.0.9");
+    let _copy = Background::start(&mut copy.command("node"));
+    await_in_log(&folder.log_path("east-1"), "moved just as a copy does", "was lent").await;
+}
+
+#[tokio::test]
+async fn a_late_change_of_address_is_refused_during_an_outage_too() {
+    let (cluster, _) = start().await;
+    let (machine, client) = (NewMachine::new(&cluster, "south-1"), cluster.client_of("east-1"));
+    run(machine.join(&invite(&cluster, "5m")).arg("--no-run")).expect_code(0);
+    let seen = client.catalog_version().await.unwrap();
+    let first = edit_own_host(&machine, "127.0.0.8");
+    client.as_of(seen).relocate(machine.name, &first.peer, &first.url).await.unwrap();
+    relocate(&machine, "127.0.0.9", &client).await;
+    await_note(cluster.folder().path(), "east-1", "127.0.0.9").await;
+    cluster.kill_all();
+    let log = cluster.folder().log_path("east-1");
+    fs::write(&log, "").unwrap();
+    cluster.restart("east-1").unwrap();
+    await_in_log(&log, "listening", "ready: rejoined").await;
+    let late = cluster.client_of("east-1").as_of(seen);
+    let refusal = late.relocate(machine.name, &first.peer, &first.url).await.unwrap_err();
+    assert!(!cluster.log_of("east-1").contains("expects node"), "it would hear a snapshot there");
+    assert!(refusal.to_string().contains("that node's address"), "{refusal}");
+}
+
+/// Open: see journal/bug-moved-directory-is-not-ready.md.
+#[tokio::test]
+#[should_panic(expected = "it knows this node at another address")]
+async fn the_directorys_nodes_serve_at_new_addresses_before_the_other_files_are_edited() {
+    let cluster = TestCluster::start_shaped(apart(1)).await;
+    let (folder, movers) = (cluster.folder(), cluster.replicas(None));
+    movers.iter().for_each(|name| cluster.kill(name).unwrap());
+    // The others have read the file already.
+    edit_nodes(folder.path(), |node| {
+        if movers.contains(&node.name) {
+            set_host(node, "127.0.0.9");
+        }
+    });
+    movers.iter().for_each(|name| cluster.restart(name).unwrap());
+    let client = cluster.client_of(&movers[0]);
+    eventually("it to be ready", async || {
+        let log = cluster.log_of(&movers[0]);
+        assert_eq!(log.lines().find(|it| it.contains("at another address")), None);
+        client.is_ready().await.then_some(())
+    })
+    .await;
 }

@@ -1,6 +1,6 @@
 //! Which machine runs each node: its key, whether that is revoked, and who may bring another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::str::FromStr;
 
@@ -41,11 +41,23 @@ pub enum MachineChange {
     Revoke { node: NodeId },
 }
 
+/// How a machine comes to a new address. A copy of the cluster begins with a move too, but never with `Alone`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Move {
+    /// From this peer address, within a cluster that stays where it is.
+    Alone(String),
+    /// Every node lists the founders, so it can tell by that one's address whether it has moved with them.
+    WithAFounder,
+    /// Nothing tells it from a copy.
+    Unvouched,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Machines {
     /// A founding machine is not listed until something happens to it.
     by_node: BTreeMap<NodeId, Setting<Machine>>,
     former_peers: BTreeMap<NodeId, Vec<String>>,
+    unvouched: BTreeSet<NodeId>,
     /// What the directory has been ordered to since it was last at rest. Any of them may be its voters.
     unconfirmed: Vec<ReplicaSet>,
     invitations: BTreeMap<Digest, Invitation>,
@@ -112,23 +124,40 @@ impl Catalog {
         self.listing.machines.former_peers.get(&node).map_or(&[], Vec::as_slice)
     }
 
+    /// Whether `node` has ever made a [`Move::Unvouched`].
+    pub fn has_moved_unvouched(&self, node: NodeId) -> bool {
+        self.listing.machines.unvouched.contains(&node)
+    }
+
+    /// Fails if a later command than one that had `seen` this much has put `node` elsewhere.
+    pub fn check_move(
+        &self,
+        node: NodeId,
+        to: Address,
+        seen: CatalogVersion,
+    ) -> Result<(), Rejection> {
+        self.clone().relocate(node, (Move::Unvouched, to), seen)
+    }
+
     pub(super) fn relocate(
         &mut self,
         node: NodeId,
-        (from, to): (Option<String>, Address),
+        (how, to): (Move, Address),
         seen: CatalogVersion,
     ) -> Result<(), Rejection> {
         let stays = self.address(node).is_some_and(|it| it.peer == to.peer);
         let listing = &mut self.listing;
         set(&mut listing.addresses, node, (to, seen), &mut listing.version, "that node's address")?;
-        match from {
+        let Machines { former_peers, unvouched, .. } = &mut listing.machines;
+        match how {
             _ if stays => {}
-            None => _ = listing.machines.former_peers.remove(&node),
-            Some(from) => {
-                let former = listing.machines.former_peers.entry(node).or_default();
+            Move::Alone(from) => {
+                let former = former_peers.entry(node).or_default();
                 former.insert(0, from);
                 former.truncate(FORMER_PEERS_MAX);
             }
+            Move::WithAFounder => _ = former_peers.remove(&node),
+            Move::Unvouched => _ = (former_peers.remove(&node), unvouched.insert(node)),
         }
         Ok(())
     }
@@ -366,16 +395,17 @@ mod tests {
     #[test]
     fn former_addresses_outlast_a_repeat_but_no_move_that_may_be_a_copys() {
         let (mut catalog, node) = (Catalog::example(), NodeId(4));
-        let mut former_after = |from: Option<&str>, to| {
-            catalog
-                .relocate(node, (from.map(Into::into), machine(to).0), catalog.version())
-                .unwrap();
-            catalog.former_peers(node).concat()
+        let mut after = |how, to| {
+            catalog.relocate(node, (how, machine(to).0), catalog.version()).unwrap();
+            (catalog.former_peers(node).concat(), catalog.has_moved_unvouched(node))
         };
-        assert_eq!(former_after(Some("a"), "b"), "a");
-        assert_eq!(former_after(Some("b"), "c"), "ba");
-        assert_eq!(former_after(None, "c"), "ba");
-        assert_eq!(former_after(None, "d"), "");
+        assert_eq!(after(Move::Alone("a".into()), "b"), ("a".into(), false));
+        assert_eq!(after(Move::Alone("b".into()), "c"), ("ba".into(), false));
+        assert_eq!(after(Move::Unvouched, "c"), ("ba".into(), false));
+        assert_eq!(after(Move::WithAFounder, "d"), ("".into(), false));
+        assert_eq!(after(Move::Alone("d".into()), "e"), ("d".into(), false));
+        assert_eq!(after(Move::Unvouched, "f"), ("".into(), true));
+        assert_eq!(after(Move::Alone("f".into()), "g"), ("f".into(), true));
     }
 
     #[test]

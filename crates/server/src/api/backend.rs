@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use hopwire_directory::{Catalog, Vouched};
+use hopwire_directory::{Catalog, Move, Vouched};
 use hopwire_model::{NodeId, StoredBytes, Time};
 use hopwire_node::{Request, Threshold};
 use hopwire_protocol::{Answer, Status};
@@ -14,7 +14,7 @@ use crate::answers::Holdings;
 use crate::handle::{NodeHandle, Touch};
 use crate::indexing::Indexers;
 use crate::observe::{Glance, Parent, Wanted};
-use crate::peer::Rehearsal;
+use crate::peer::{Announcement, Rehearsal};
 
 pub trait Backend: Send + Sync + 'static {
     /// `parent` is the caller's trace, if it has one.
@@ -76,10 +76,10 @@ pub trait Backend: Send + Sync + 'static {
     /// Replaces the faults that the node rehearses.
     fn rehearse(&self, rehearsal: &Rehearsal);
 
-    /// Has this node and its peers hear `node` at a new peer address, until the directory runs.
-    fn announce_move(&self, node: NodeId, address: String);
+    /// Has this node and its peers hear a node at a new peer address, until the directory runs.
+    fn announce_move(&self, announcement: Announcement);
 
-    fn is_every_move_logged(&self) -> bool;
+    fn describe_move(&self, node: NodeId) -> Move;
 }
 
 impl Backend for NodeHandle {
@@ -148,11 +148,11 @@ impl Backend for NodeHandle {
         self.rehearse(rehearsal);
     }
 
-    fn announce_move(&self, node: NodeId, address: String) {
-        self.peers().announce_move(node, address);
+    fn announce_move(&self, announcement: Announcement) {
+        self.peers().announce_move(announcement);
     }
 
-    fn is_every_move_logged(&self) -> bool {
-        self.peers().is_every_move_logged()
+    fn describe_move(&self, node: NodeId) -> Move {
+        self.peers().describe_move(node)
     }
 }

@@ -1,11 +1,12 @@
 //! Taking a node out of the cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::extract::State;
 use hopwire_balancer::{Objection, objection_to_draining};
 use hopwire_directory::{Catalog, Command};
 use hopwire_model::{GroupId, NodeId, Standing};
+use hopwire_protocol::Status;
 use http::HeaderMap;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -14,6 +15,8 @@ use super::cluster::survey;
 use super::input::{InPath, InQuery};
 use super::problem::{Code, Problem};
 use super::{Api, Reply, Shared, catalog, ok};
+
+const SURVEYS_MAX: usize = 4;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -51,7 +54,7 @@ pub async fn drain(
     let before = catalog::refreshed(&api).await?;
     let (map, node) = (before.placement(), latest_named(&before, &name)?);
     if map.standing(node) == Standing::Active {
-        let statuses = survey(&api).await?;
+        let statuses = survey_patiently(&api, &before, node).await?;
         let is_up = |node| statuses.iter().any(|status| status.node == node);
         // The parts of a split controller share files, so one may need no room at all.
         let is_whole = |&it: &_| map.parent(it).is_none() && map.children(it).next().is_none();
@@ -111,6 +114,23 @@ pub async fn keep(State(api): Shared, InPath(name): InPath<String>, headers: Hea
 )]
 pub async fn look(State(api): Shared, InPath(name): InPath<String>) -> Reply {
     progress(&api, latest_named(&*catalog::refreshed(&api).await?, &name)?)
+}
+
+/// A refusal is a lasting answer, so one late status must not make an heir pass for dead.
+async fn survey_patiently(
+    api: &Api,
+    catalog: &Catalog,
+    leaver: NodeId,
+) -> Result<Vec<Status>, Problem> {
+    let mut statuses = BTreeMap::new();
+    for _ in 0..SURVEYS_MAX {
+        statuses.extend(survey(api).await?.into_iter().map(|it| (it.node, it)));
+        let mut others = catalog.placement().nodes().filter(|&it| it != leaver);
+        if others.all(|it| statuses.contains_key(&it) || !catalog.is_admitted(it)) {
+            break;
+        }
+    }
+    Ok(statuses.into_values().collect())
 }
 
 /// Retired or not.

@@ -21,6 +21,7 @@ use super::{Api, Reply, Shared, access, catalog, ok, tokens};
 use crate::clock;
 use crate::config::{ArchiveUrl, ClusterConfig, NodeAddress};
 use crate::joining::{Enrolment, JoinToken, Newcomer, Welcome};
+use crate::peer::Announcement;
 use crate::tls::{KeyError, Sponsors};
 
 const INVITATION_LASTS_MAX: Duration = Duration::from_secs(24 * 3600);
@@ -139,17 +140,23 @@ pub async fn relocate(
     let node = node_named(&api.node.catalog(), &name)?;
     api.config.check_address(&moved).map_err(|error| Code::InvalidAddress.because(error))?;
     if !access::is_in_touch(&api) {
+        let seen = input::seen(&headers)?.ok_or_else(|| {
+            Code::SeenRequired.because(
+                "a late copy of this command could undo a later one; send it with the header \
+                 `Hopwire-Seen`, set to the `catalog_version` in GET /v1/cluster",
+            )
+        })?;
+        api.node.catalog().check_move(node, moved.clone().into(), seen)?;
         info!("expects node {name} at {:?}", moved.peer);
-        api.node.announce_move(node, moved.peer);
+        api.node.announce_move(Announcement { node, address: moved.into(), seen });
         let why = format!(
             "the directory cannot be reached, but this node and its peers will now hear {name} at \
              that address; start it there, and send this again to a node that has not moved"
         );
         return Err(Code::Unreachable.because(why).at(None));
     }
-    let (address, stays) = (moved.clone().into(), api.node.is_every_move_logged());
-    let from = stays.then(|| api.address(&api.node.catalog(), node).peer);
-    catalog::replace(&api, &headers, Command::Relocate { node, address, from }).await?;
+    let (address, how) = (moved.clone().into(), api.node.describe_move(node));
+    catalog::replace(&api, &headers, Command::Relocate { node, address, how }).await?;
     ok(&moved)
 }
 
@@ -167,7 +174,11 @@ pub async fn log_own_address(api: Arc<Api>) {
         if outdated.peer == own.peer || api.address(&catalog, node) != outdated {
             return;
         }
-        let command = Command::Relocate { node, address: own.clone().into(), from: None };
+        let command = Command::Relocate {
+            node,
+            address: own.clone().into(),
+            how: api.node.describe_move(node),
+        };
         let (token, seen) = (Digest::default(), catalog.version());
         api.node.ask(Request::Replace { command, token, seen }).await;
         tokio::time::sleep(LOOK_EVERY).await;
@@ -251,6 +262,10 @@ fn check_newcomer(
 }
 
 fn welcome(api: &Api, catalog: &Catalog, node: NodeId) -> Reply {
+    // If this node is a copy, the newcomer would list the original, and lend it the copy's catalog.
+    if api.address(catalog, api.me).peer != api.config.address(api.me).peer {
+        return Err(Code::NotReady.because("this node has yet to log its new address; try again"));
+    }
     let mut config = ClusterConfig { joined: Vec::new(), ..ClusterConfig::clone(&api.config) };
     // It is beside this node's configuration, not the newcomer's.
     if let Some(ArchiveUrl::Folder(folder)) = config.archive.as_mut().map(|it| &mut it.url) {

@@ -3,7 +3,7 @@
 //! A move to another file system is a copy and a deletion, and the node writes what was deleted again. So
 //! `data/run` has a random name for each run. When its files are deleted, the node notes that name as
 //! outlived, and takes another. The note goes where a start in the copy looks: in the directory that the
-//! node ran in, and beside `cluster.toml`, since either may be gone by then.
+//! node ran in, and among its notes, since either may be gone by then.
 
 use std::fs::File;
 use std::os::unix::ffi::OsStrExt;
@@ -15,14 +15,14 @@ use std::{fs, io};
 use parking_lot::Mutex;
 
 use super::{DATA, left};
-use crate::NodeError;
 use crate::config::write_privately;
+use crate::{NodeError, notes};
 
 const RUN: &str = "run";
 
 pub struct Runs {
     dir: PathBuf,
-    config_folder: PathBuf,
+    notes_folder: PathBuf,
     state: Mutex<State>,
 }
 
@@ -44,12 +44,12 @@ impl State {
 
 impl Runs {
     /// For a node that starts in `dir`.
-    pub fn begin(dir: &Path, config_folder: &Path) -> Self {
+    pub fn begin(dir: &Path, notes_folder: &Path) -> Self {
         let new = rand::random();
         let name = write_name(dir, new).err().and_then(|_| read_name(dir)).unwrap_or(new);
         let runs = Self {
             dir: dir.into(),
-            config_folder: config_folder.into(),
+            notes_folder: notes_folder.into(),
             state: State { names: vec![name], ..State::default() }.into(),
         };
         drop(runs.keep());
@@ -80,10 +80,11 @@ impl Runs {
             false => write_privately(&path, place.as_os_str().as_bytes()),
         };
         for &name in outlived {
-            // The configuration's folder need not be writable.
-            let beside_config = note(note_path(&self.config_folder, name))
+            // A founder's folder for notes need not be writable.
+            let off_disk = notes::make_folder(&self.notes_folder)
+                .and_then(|()| note(note_path(&self.notes_folder, name)))
                 .or_else(|_| note(note_above(&place, name)));
-            beside_config.or(note(note_path(&self.dir, name)))?;
+            off_disk.or(note(note_path(&self.dir, name)))?;
         }
         if read_name(&self.dir) != Some(current) {
             write_name(&self.dir, current)?;
@@ -96,10 +97,10 @@ impl Runs {
 }
 
 /// Fails if `dir` is a copy of a run that went on after its log was deleted.
-pub fn check(dir: &Path, config_folder: &Path) -> Result<(), NodeError> {
+pub fn check(dir: &Path, notes_folder: &Path) -> Result<(), NodeError> {
     let Some(name) = read_name(dir) else { return Ok(()) };
     let place = left::last_place(dir);
-    let notes = [note_path(config_folder, name), note_path(&place, name), note_above(&place, name)];
+    let notes = [note_path(notes_folder, name), note_path(&place, name), note_above(&place, name)];
     match notes.iter().find_map(|note| fs::read(note).ok()) {
         None => Ok(()),
         Some(place) => Err(NodeError::OutlivedCopy {

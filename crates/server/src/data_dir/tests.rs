@@ -431,11 +431,12 @@ fn a_moved_directory_that_is_linked_back_at_once_gets_every_write() {
     assert!(groups_with_logs(&copy, &config).contains(&later));
 }
 
-/// Moves a running node's files and leaves its folders, and then removes `gone`. Its configuration's
-/// folder cannot be written. Returns whether the copy is refused.
+/// Moves a running node's files and leaves its folders, and then removes `gone`. Its folder
+/// for notes cannot be written. Returns whether the copy is refused.
 fn is_refused_after_a_move_of_files(gone: &str) -> bool {
     let (folder, config) = (tempfile::tempdir().unwrap(), example());
-    let [path, copy, beside] = ["machine/disk", "copy", "none"].map(|it| folder.path().join(it));
+    let [path, copy, beside] = ["machine/disk", "copy", "file"].map(|it| folder.path().join(it));
+    fs::write(&beside, "").unwrap();
     let (directory, _) = start(&path, &config, NODE).unwrap();
     directory.mark_as_original(&beside);
     copy_files(&path, &copy);

@@ -6,7 +6,7 @@
 //!
 //! - A machine that joined or moved later than the catalog may *lend* a newer one, and say nothing else.
 //!   It must descend from a listed machine, and agree on where every listed machine is, or was before
-//!   it moved by itself.
+//!   it moved by itself. No unlisted machine may have moved as a copy with no founder does.
 //! - A machine that `cluster.toml` does not name may be at a new address if it is *directed*: the
 //!   operator has moved the called node too, and has given the caller that node's new address. A copy
 //!   knows the real nodes only at the addresses that it was copied with.
@@ -41,8 +41,16 @@ pub struct Lender {
     /// The name in its certificate.
     pub name: String,
     pub sponsors: Sponsors,
-    /// By id: where it lists each node, and then from where that one has come by itself.
-    pub addresses: Vec<Vec<String>>,
+    /// By id.
+    pub machines: Vec<Whereabouts>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Whereabouts {
+    /// Where the lender lists the machine, and then from where that has come by itself.
+    pub addresses: Vec<String>,
+    /// It has made a move that nothing tells from the making of a copy.
+    pub is_unvouched: bool,
 }
 
 /// What one node tells another of the machines that it lists.
@@ -112,13 +120,15 @@ impl Lender {
         // Barred machines count, since a copy may be made of those alone.
         let mut nodes = (0..).map(NodeId).zip(listed);
         let disputed = nodes.find(|(node, it)| !self.agrees(*node, &it.address));
-        disputed.map_or(Ok(()), |(_, it)| Err(Refusal::Disputed(it.address.to_string())))
+        disputed.map_or(Ok(()), |(_, it)| Err(Refusal::Disputed(it.address.to_string())))?;
+        let may_be_a_copy = self.machines.iter().skip(listed.len()).any(|it| it.is_unvouched);
+        if may_be_a_copy { Err(Refusal::Unvouched) } else { Ok(()) }
     }
 
     pub fn agrees(&self, node: NodeId, address: &str) -> bool {
-        self.addresses
+        self.machines
             .get(usize::from(node.0))
-            .is_some_and(|all| all.iter().any(|it| it == address))
+            .is_some_and(|machine| machine.addresses.iter().any(|it| it == address))
     }
 
     fn check_descent(&self, key: &PublicKey, listed: &[Machine], cluster: ClusterId) -> Verdict {
@@ -154,7 +164,8 @@ mod tests {
         let sponsors = line.windows(2).fold(Sponsors::default(), |sponsors, pair| {
             sponsors.extended(pair[0], &pair[1].public(), cluster).unwrap()
         });
-        Lender { name: "lender".into(), sponsors, addresses: vec![vec!["here:1".into()]; 3] }
+        let here = Whereabouts { addresses: vec!["here:1".into()], is_unvouched: false };
+        Lender { name: "lender".into(), sponsors, machines: vec![here; 3] }
     }
 
     fn keys<const N: usize>() -> [PrivateKey; N] {
@@ -192,11 +203,10 @@ mod tests {
 
     /// The node knows no address to hold the copy's against.
     #[test]
-    #[should_panic(expected = "it takes the copy's catalog")]
     fn a_copy_of_unlisted_machines_alone_lends_nothing() {
         let [founder, joined] = keys();
-        let addresses = ["here:1", "copy:1"].map(|it| vec![it.into()]).into();
-        let copy = Lender { addresses, ..lender(&[&founder, &joined], CLUSTER) };
+        let mut copy = lender(&[&founder, &joined], CLUSTER);
+        copy.machines[1] = Whereabouts { addresses: vec!["copy:1".into()], is_unvouched: true };
         let verdict = copy.check(Some(&joined.public()), &[machine(&founder, None)], CLUSTER);
         assert!(verdict.is_err(), "it takes the copy's catalog");
     }

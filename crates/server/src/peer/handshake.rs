@@ -29,6 +29,9 @@ const FRAME_BYTES_MAX: usize = 1024;
 /// Room for the addresses or the key of every node that there can be, and as many sponsors.
 pub const LIST_BYTES_MAX: usize = 4 << 20;
 
+const GIVE_A_CATALOG: &str = "unless one of the two is of a copy of the cluster, copy NAME.catalog \
+    from this node's notes to `catalog` beside its cluster.toml, and restart it";
+
 type Nonce = [u8; 16];
 type Proof = [u8; 32];
 
@@ -110,19 +113,14 @@ pub enum Refusal {
     Requires(u32),
     #[error("it lists this node already, and can ask for a catalog")]
     Listed,
-    #[error(
-        "it lists no machine that brought this node in; copy `catalog` from beside this node's \
-         cluster.toml to beside its own, and restart it"
-    )]
+    #[error("it lists no machine that brought this node in; {GIVE_A_CATALOG}")]
     Unsponsored,
-    #[error(
-        "it lists a node at {0}, and this node lists it elsewhere; unless one of the two is of a \
-         copy of the cluster, correct that address in its cluster.toml, or add the moved node's \
-         [[joined]] table there"
-    )]
+    #[error("it lists a node at {0}, and this node lists it elsewhere; {GIVE_A_CATALOG}")]
     Disputed(String),
     #[error("another node has told it that this machine is revoked or retired")]
     SaidToBeBarred,
+    #[error("a machine that it does not list has moved just as a copy does; {GIVE_A_CATALOG}")]
+    Unvouched,
 }
 
 /// Whether the called node takes the caller for the machine that may speak for its node.

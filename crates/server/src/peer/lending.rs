@@ -13,11 +13,11 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
+use super::Peers;
 use super::admission::{Lender, Roll};
 use super::handshake::{self, LIST_BYTES_MAX, Purpose, Refusal, Verdict};
 use super::inquiry::{self, INQUIRY_TIMEOUT};
 use super::opening::{self, HANDSHAKE_TIMEOUT};
-use super::{Channel, Peers, Route};
 use crate::config::NodeConfig;
 use crate::frame;
 use crate::tls::{self, Stream};
@@ -25,16 +25,13 @@ use crate::tls::{self, Stream};
 const OFFER_EVERY: Duration = Duration::from_secs(1);
 
 pub async fn offer_forever(peers: Arc<Peers>) {
-    let is_unconnected = |&node: &NodeId| {
-        peers.link(Route { node, channel: Channel::Main }).outlet.lock().connections() == 0
-    };
     let mut last = NodeId(rand::random_range(0..=peers.me.0));
     loop {
         sleep(OFFER_EVERY).await;
         if peers.catalog().address(peers.me).is_none() {
             continue;
         }
-        let unconnected = peers.others().filter(is_unconnected);
+        let unconnected = peers.others().filter(|&node| !peers.is_connected(node));
         let Some(node) = unconnected.min_by_key(|&node| (node <= last, node)) else { continue };
         last = node;
         if let Err(cause) = offer(&peers, node).await {
@@ -107,7 +104,7 @@ impl Peers {
         Lender {
             name: self.config.name(self.me).into(),
             sponsors: self.tls.as_ref().map(|tls| (*tls.sponsors).clone()).unwrap_or_default(),
-            addresses: self.addresses_past_and_present(),
+            machines: self.whereabouts(),
         }
     }
 

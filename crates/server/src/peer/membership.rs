@@ -6,17 +6,18 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use hopwire_directory::Catalog;
+use hopwire_directory::{Address, Catalog, CatalogVersion, Move};
 use hopwire_model::{NODES_MAX, NodeId};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tracing::info;
 
-use super::admission::Machine;
+use super::admission::{Machine, Whereabouts};
 use super::handshake::{Hello, ProcessId, Purpose, Refusal, Verdict};
 use super::link::Link;
-use super::{Channel, Peers};
+use super::{Channel, Peers, Route};
 use crate::config::{Edits, FileAddresses};
 use crate::wire::Wire;
 use crate::{clock, tls};
@@ -56,7 +57,15 @@ struct Followed {
     catalog: Arc<Catalog>,
     edits: Edits,
     /// The moves of which this node is to tell its peers, until the directory runs.
-    announced: BTreeMap<NodeId, String>,
+    announced: BTreeMap<NodeId, Announcement>,
+}
+
+/// A move that the operator has asked for while the directory could not log it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Announcement {
+    pub node: NodeId,
+    pub address: Address,
+    pub seen: CatalogVersion,
 }
 
 impl Table {
@@ -116,49 +125,86 @@ impl Peers {
         self.peer(hello.from).machine.lock().check_address(&hello.address, hello.is_directed)
     }
 
-    /// The operator has told this node of a move that the directory cannot log now.
-    pub fn announce_move(&self, node: NodeId, address: String) {
-        self.table.followed.lock().announced.insert(node, address.clone());
-        self.expect_move(node, address);
+    pub fn announce_move(&self, announcement: Announcement) {
+        self.table.followed.lock().announced.insert(announcement.node, announcement.clone());
+        self.expect_move(announcement);
     }
 
-    pub fn expect_move(&self, node: NodeId, address: String) {
+    /// This node may know of a later move than the one that was told.
+    pub fn expect_move(&self, Announcement { node, address, seen }: Announcement) {
         let Followed { catalog, edits, .. } = &mut *self.table.followed.lock();
-        if !self.is_catalog_current() {
-            edits.note_announced_move(node, address, catalog);
+        if !self.is_catalog_current() && catalog.check_move(node, address.clone(), seen).is_ok() {
+            edits.note_announced_move(node, address.peer, catalog);
         }
     }
 
     /// Any peer may have only just started. Says whether there was something to tell.
     pub fn repeat_announcements(&self) -> bool {
         let announced = self.table.followed.lock().announced.clone();
-        for (&node, address) in &announced {
-            let message = Wire::ExpectMove { node, address: address.clone() };
+        for message in announced.values().cloned().map(Wire::ExpectMove) {
             self.others().for_each(|to| self.send(to, Channel::Main, &message, clock::now()));
         }
         !announced.is_empty()
     }
 
-    /// Whether this node runs, and hears every other, where the directory or else the file says.
-    pub fn is_every_move_logged(&self) -> bool {
-        let Followed { catalog, edits, .. } = &*self.table.followed.lock();
-        let logged = |node| self.config.address_in(catalog, node).peer;
-        logged(self.me) == self.config.address(self.me).peer
-            && self.others().all(|it| logged(it) == edits.address(it, &self.config, catalog))
+    /// For a move of `node` that this node is about to log.
+    pub fn describe_move(&self, node: NodeId) -> Move {
+        let followed = &*self.table.followed.lock();
+        let catalog = &followed.catalog;
+        // A copy lists the real machines again if a catalog has overridden its edits, but hears none of them.
+        let hears_another = self.others().any(|it| self.is_connected(it));
+        // The copy of a founder is heard by the copies whose files were edited, with no other word.
+        let must_stay = |&it: &NodeId| it != node || self.config.is_founder(it);
+        let mut stayers = self.others().chain([self.me]).filter(must_stay);
+        if self.moves_with_a_founder(followed) {
+            Move::WithAFounder
+        } else if hears_another
+            && catalog.placement().has_node(node)
+            && stayers.all(|it| self.is_where_logged(it, followed))
+        {
+            Move::Alone(self.config.address_in(catalog, node).peer)
+        } else {
+            Move::Unvouched
+        }
+    }
+
+    /// One that the catalog has elsewhere does not count, since machines that join would list it there.
+    fn moves_with_a_founder(&self, Followed { catalog, edits, .. }: &Followed) -> bool {
+        self.config.nodes.iter().any(|it| {
+            edits.is_edited(it.id, &self.config)
+                && self.config.address_in(catalog, it.id).peer == it.address.peer
+        })
+    }
+
+    fn present_address(&self, node: NodeId, Followed { catalog, edits, .. }: &Followed) -> String {
+        match node == self.me {
+            true => self.config.address(node).peer.clone(),
+            false => edits.address(node, &self.config, catalog),
+        }
+    }
+
+    /// Whether it is where the directory, or else the file, says.
+    fn is_where_logged(&self, node: NodeId, followed: &Followed) -> bool {
+        self.present_address(node, followed) == self.config.address_in(&followed.catalog, node).peer
     }
 
     /// By node. One that is not where the directory says has not come there by itself.
-    pub(super) fn addresses_past_and_present(&self) -> Vec<Vec<String>> {
-        let Followed { catalog, edits, .. } = &*self.table.followed.lock();
+    pub(super) fn whereabouts(&self) -> Vec<Whereabouts> {
+        let followed = &*self.table.followed.lock();
+        let (catalog, has_a_founder) = (&followed.catalog, self.moves_with_a_founder(followed));
         let of = |node| {
-            let present = match node == self.me {
-                true => self.config.address(node).peer.clone(),
-                false => edits.address(node, &self.config, catalog),
-            };
-            let is_logged = catalog.address(node).is_some_and(|it| it.peer == present);
-            [&[present][..], if is_logged { catalog.former_peers(node) } else { &[] }].concat()
+            let is_logged = self.is_where_logged(node, followed);
+            let former = if is_logged { catalog.former_peers(node) } else { &[] };
+            Whereabouts {
+                addresses: [&[self.present_address(node, followed)], former].concat(),
+                is_unvouched: catalog.has_moved_unvouched(node) || !(is_logged || has_a_founder),
+            }
         };
         catalog.placement().node_ids().map(of).collect()
+    }
+
+    pub(super) fn is_connected(&self, node: NodeId) -> bool {
+        self.link(Route { node, channel: Channel::Main }).outlet.lock().connections() > 0
     }
 
     /// A later catalog may have overridden the edit, and have given a copy the real machine's address.

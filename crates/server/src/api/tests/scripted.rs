@@ -94,9 +94,9 @@ impl Backend for ScriptedNode {
 
     fn rehearse(&self, _: &Rehearsal) {}
 
-    fn announce_move(&self, _: NodeId, _: String) {}
+    fn announce_move(&self, _: crate::peer::Announcement) {}
 
-    fn is_every_move_logged(&self) -> bool {
-        true
+    fn describe_move(&self, _: NodeId) -> hopwire_directory::Move {
+        hopwire_directory::Move::Unvouched
     }
 }

@@ -45,7 +45,7 @@ fn ask_as(
 
 fn relocate(node: NodeId, host: u64) -> Option<Command> {
     let address = Address { peer: host.to_string(), url: format!("http://{host}") };
-    Some(Command::Relocate { node, address, from: None })
+    Some(Command::Relocate { node, address, how: hopwire_directory::Move::Unvouched })
 }
 
 fn host_seen_by(cluster: &Cluster, node: NodeId) -> u64 {
