@@ -38,6 +38,7 @@ Six tests demanded an acknowledgement while every outsider was stopped, paused o
 On processes, `returning::after_a_freeze…` now counts its 10 s from when the revocation is in force.
 The other four now demand that the change is *in force* within the same time: `the_directory_obeys_commands_while_no_controller_runs`, `so_do_five_that_obeyed_while_no_controller_ran`,
 `the_directory_does_not_forget_a_command_of_its_last_moment` and `a_directory_whose_logs_have_lost_its_last_command…`.
+A second reader found that these no longer show an answer. They cannot, under this rule. `a_change_that_no_outsider_heard_is_acknowledged_as_soon_as_most_are_back` demands one at the first moment that is safe, within 900 ms.
 
 ## An outsider with a full disk
 A tester of that fix filled the disk of the only outsider of six nodes. It could not save the landmark, was excused after 1 s as a dead one is, and the revocation was then lost unnoticed.

@@ -46,5 +46,12 @@ The same holds if all of a transaction's controllers lie on the same three nodes
 2. Every node loses power at T, and B's machines stay down.
 
 Two of B's machines are enough if the third had fallen behind. A node that cannot open its replicas counts as down after 10 s.
-So A serves, and goes on asking. The first answer stops it, and the way out is then a restore. Until that answer, reads miss the lost half. The loss stays unnoticed if B logs a position of the new history before it is asked,
-or if all of A's replicas restart in turn meanwhile. `so_is_a_group_whose_only_witness_is_down` is the first run, and is expected to fail. The release's test in the table above is the second.
+So A serves, and goes on asking. The first answer stops it, and the way out is then a restore. Until that answer, reads miss the lost half.
+`so_is_a_group_whose_only_witness_is_down` is the first run, and is expected to fail. The release's test in the table above is the second.
+
+At first that loss could also stay unnoticed after B's return, in two ways. Each has a test, `so_it_does_if…`, that failed without its mend.
+
+| Way | Mend | What still defeats it |
+|---|---|---|
+| A's replicas restarted in turn, and forgot whom they had yet to hear | They tell each other, four times a second for as long as a node is unheard | They all restart together while the group is short |
+| B logged a position of the new history before it was asked | It also answers with the last position of the term before, which it keeps in memory | It sees two new terms, or takes a checkpoint and restarts, and is still unasked |

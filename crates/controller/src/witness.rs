@@ -47,9 +47,9 @@ impl Witness {
 }
 
 impl<S: Store> Replica<S> {
-    /// The latest commit of `other` that this replica knows of.
-    pub fn witnessed(&self, other: ControllerId) -> LogPosition {
-        self.witness.logged.of(other).max(self.state.witnessed().of(other))
+    /// The latest commits of `other` that this replica knows of, in its last two terms.
+    pub fn witnessed(&self, other: ControllerId) -> impl Iterator<Item = LogPosition> {
+        self.witness.logged.all_of(other).chain(self.state.witnessed().all_of(other))
     }
 
     /// For an outcome that it has from no coordinator.
@@ -57,7 +57,7 @@ impl<S: Store> Replica<S> {
         let pending = self.state.pending().get(&attempt);
         let participants = pending.map_or(&[][..], |it| &it.vote.participants);
         let known = |(of, at): (_, LogPosition)| {
-            (of, at.max(self.witnessed(of)).max(self.witness.due.of(of)))
+            (of, self.witnessed(of).fold(at.max(self.witness.due.of(of)), LogPosition::max))
         };
         view.peers
             .reported

@@ -218,8 +218,12 @@ impl<S: Store> Hosted<S> {
                 replica.handle_archive_check(from, *check, view, out);
                 Ok(())
             }
-            (ToReplica::Witnessed(position), Duty::Controller(replica)) => {
-                self.roll_call.hear(from, position, replica.store_and_group().1, view.now);
+            (ToReplica::Witnessed(positions), Duty::Controller(replica)) => {
+                self.roll_call.hear(from, &positions, replica.store_and_group().1, view.now);
+                Ok(())
+            }
+            (ToReplica::UnheardWitnesses(nodes), Duty::Controller(_)) => {
+                self.roll_call.take_over(&nodes, view);
                 Ok(())
             }
             (ToReplica::AskLeases, Duty::Controller(replica)) => {

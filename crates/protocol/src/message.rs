@@ -105,8 +105,10 @@ pub enum ToReplica {
     ArchiveCheck(Box<ArchiveCheck>),
     /// The sender has heard of a renewal, and lacks the leases that it extends.
     AskLeases,
-    /// The latest commit of this controller that the sender's node knows of.
-    Witnessed(hopwire_model::LogPosition),
+    /// The latest commits of this controller that the sender's node knows of, one for each term.
+    Witnessed(Vec<hopwire_model::LogPosition>),
+    /// These nodes have yet to say that. The sender may restart before they do.
+    UnheardWitnesses(Vec<hopwire_model::NodeId>),
 }
 
 /// Between the replicas of one group.

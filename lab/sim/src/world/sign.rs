@@ -30,6 +30,8 @@ pub enum Sign {
     Recall,
     /// A node says that its disk is nearly full.
     FullDisk,
+    /// A controller that has restarted asks how far it had come.
+    RollCall,
     /// Log entries handed to the disk, and not yet synced.
     Write,
     /// A client is told that its transaction is settled.
@@ -74,6 +76,7 @@ impl Sign {
                 sorts.into_iter().find(|(_, is)| *is)?.0
             }
             Message::Node(ToNode::DiskNearlyFull) => Self::FullDisk,
+            Message::Node(ToNode::AskWitnessed(_)) => Self::RollCall,
             _ if report_in(message).is_some() => Self::Report,
             _ => match request_in(message)?.1 {
                 LeaderRequest::Prepare(prepare) if prepare.lane().is_some() => Self::Batch,

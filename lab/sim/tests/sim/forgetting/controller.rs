@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_model::{Layout, NodeId};
-use hopwire_sim::world::{Backup, Death, Notice, World};
+use hopwire_sim::world::{Backup, Death, Notice, Sign, World};
 use hopwire_sim::{Cluster, Plan, await_service};
 
 use super::{GROUP, assert_stops_and_says_so, stop_all};
@@ -368,6 +368,33 @@ fn a_participant_that_returns_late_stops_the_group_that_has_gone_on_without_its_
         world.crash(node, Death::Killed, ms(100));
         world.run_for(ms(2_000));
     }
+    assert_stops_and_says_so(&mut world, GROUP);
+}
+
+#[test]
+fn so_it_does_if_that_groups_replicas_have_since_restarted_in_turn() {
+    let mut world = forget_one_half_while_the_other_is_down();
+    for node in NODES {
+        world.crash(node, Death::Killed, ms(100));
+        world.run_for(ms(6_000));
+    }
+    world.heal();
+    assert_stops_and_says_so(&mut world, GROUP);
+}
+
+#[test]
+fn so_it_does_if_it_has_logged_a_position_of_the_new_history_before_it_is_asked() {
+    let mut world = forget_one_half_while_the_other_is_down();
+    world.heal();
+    world.lose_all(Sign::RollCall);
+    world.run_for(ms(15_000));
+    let [own, other] = [0, 1].map(|it| cells(&world, it).nth(1).unwrap());
+    for cell in [&own, &other] {
+        settled(world.ask(GATEWAY, send(cell, hopwire_check::probe::OPEN, &[], "open")));
+    }
+    assert!(is_committed(&world.ask(GATEWAY, append(&[&other, &own], "new"))));
+    world.run_for(ms(1_000));
+    world.heal();
     assert_stops_and_says_so(&mut world, GROUP);
 }
 

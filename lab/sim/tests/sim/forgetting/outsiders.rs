@@ -105,3 +105,14 @@ fn a_machine_can_be_declared_gone_on_an_outsider() {
     world.run_for(ms(10_000));
     assert!(world.catalog(outsiders[0]).unwrap().is_revoked(dead[0]), "it still waits");
 }
+
+#[test]
+fn a_change_that_no_outsider_heard_is_acknowledged_as_soon_as_most_are_back() {
+    let (mut world, outsiders) = stage_of(8);
+    stop(&mut world, outsiders.clone());
+    world.record_token(GATEWAY, 0, false);
+    world.start_now(outsiders[0]);
+    assert!(!is_acknowledged_within(&mut world, 2_000));
+    world.start_now(outsiders[1]);
+    assert!(is_acknowledged_within(&mut world, 900));
+}
