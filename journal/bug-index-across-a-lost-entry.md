@@ -1,9 +1,14 @@
 # An index is not made again across a lost entry
 
-**Status.** Partly fixed. Unless a successor vouches for the lost entry, it still needs one peer whose index is sound where it points into that block.
+**Status.** Partly fixed. It still needs one peer whose index is sound where it points into the lost block.
 
-**In the joined node.** A run is fetched from a peer. One that all have lost is [not made again](join-files.md#what-is-left) across a block that all have lost,
-successor or not, so both of the tests of that are expected to fail. The unit of loss is now a compressed block, and nothing says which rows it held.
+**In the joined node.** A run is fetched from a peer, or made again from its segments. At first one block that all had lost, anywhere in those segments, kept any page of the run from being made again.
+Now a run is made of the blocks that are left, and supplies just the lost pages (`storage/src/keeper/splice.rs`). The result is taken only if it has the digest in the manifest, so no row can be missed.
+That costs one more pass over the run, and a try that fails is repeated only once the damage has changed.
+`a_page_that_all_have_lost_is_made_again_beside_a_lost_block_that_had_none_of_its_keys` failed without it, and the test after that one pins the limit.
+
+A page that had a key of the lost block is still not made again, and nor is a run that is lost whole, so two tests in `storage/tests/store/holes.rs` are expected to fail. The unit of loss is now a compressed block,
+and nothing says which rows it held. Such a page's fences do bound its keys, so a controller could fail just those objects and go on. That is untried: votes, merges, closings and transfers all take a run to be whole.
 A follower that had not yet made the run [takes its leader's checkpoint](bug-follower-stranded-by-lost-history.md).
 
 **Found by.** A reader of the storage code who had written none of it.

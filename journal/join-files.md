@@ -64,6 +64,6 @@ Moving it aside would have been cheaper, but a copy with damage in every block c
 A backup that was moved over a file whose repair was stuck went unnoticed until a restart. The repair now begins again on the new file.
 
 ## What is left
-- A run that all three have lost is [not made again](bug-index-across-a-lost-entry.md) across a block that all three have lost. A follower that alone lacks the run
+- A page that all three have lost is [not made again](bug-index-across-a-lost-entry.md) if it points into a block that all three have lost. A follower that alone lacks the run
   [is sent a checkpoint](bug-follower-stranded-by-lost-history.md), unless it has yet to seal that block's segment.
 - A hole in a segment that has no runs yet is not sent, since the receiver could not learn its heads.

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use hopwire_model::{Extent, FileId, GroupId, StoreResult};
 
 use super::leftovers::Leftovers;
+use super::manifest::STAGED;
 use crate::Owner;
 use crate::fault::{At, unwritable};
 use crate::fs::{File, FileSystem};
@@ -214,6 +215,16 @@ impl Folder {
     /// A disk that cannot be written stops the replica.
     pub fn or_fail<T>(&self, result: io::Result<T>) -> StoreResult<T> {
         result.map_err(|error| unwritable(&self.path, &error))
+    }
+
+    /// The files of peers' checkpoints that are on their way, or were.
+    pub fn staged(&self) -> StoreResult<Vec<PathBuf>> {
+        let names = self.list()?.into_iter().filter(|name| name.starts_with(STAGED));
+        Ok(names.map(|name| self.path.join(name)).collect())
+    }
+
+    pub fn delete_staged_except(&self, kept: &[PathBuf]) -> StoreResult<()> {
+        self.staged()?.iter().filter(|it| !kept.contains(it)).try_for_each(|it| self.delete(it))
     }
 }
 

@@ -10,7 +10,7 @@ use hopwire_model::{FileId, Part, StoreError, StoreResult};
 use super::shared::Shared;
 use super::{Keeper, Task};
 use crate::files::catalog::Catalog;
-use crate::files::manifest::{Manifest, STAGED};
+use crate::files::manifest::Manifest;
 use crate::files::stored::{Local, Reach};
 use crate::format::row::Address;
 
@@ -50,12 +50,6 @@ impl Keeper {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             renamed => renamed,
         })
-    }
-
-    pub(super) fn delete_staged_except(&self, kept: &[PathBuf]) -> StoreResult<()> {
-        let names = self.folder.list()?.into_iter().filter(|name| name.starts_with(STAGED));
-        let paths = names.map(|name| self.folder.path.join(name));
-        paths.filter(|path| !kept.contains(path)).try_for_each(|path| self.folder.delete(&path))
     }
 
     /// `tail` is this store's rows that fill no block yet.
@@ -99,7 +93,7 @@ impl Keeper {
         with_holes.into_iter().try_for_each(|id| self.fill_holes(id, former.get(id), shared))?;
         self.keep_start_of_lost_block(tail, former.frontier())?;
         self.commit(snapshot.checkpoint, snapshot.tail, shared)?;
-        self.delete_staged_except(&[])?;
+        self.folder.delete_staged_except(&[])?;
         // A file that was kept may be one of those.
         damaged.into_iter().for_each(|id| shared.post(Task::Mend(Part::File(id))));
         found.into_iter().for_each(|damage| shared.report(damage));

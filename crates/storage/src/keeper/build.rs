@@ -6,6 +6,7 @@ use hopwire_model::{FileId, FileKind, StoreError, StoreResult};
 
 use super::merge::Merge;
 use super::shared::Shared;
+use super::splice::splice;
 use super::{Task, runs};
 use crate::files::catalog::Catalog;
 use crate::files::folder::Folder;
@@ -24,6 +25,8 @@ pub enum Goal {
     Merge(FileId),
     /// A damaged run, from its segments.
     Rebuild(FileId),
+    /// The same, if no replica has some part of those.
+    Splice(FileId),
 }
 
 impl Goal {
@@ -59,7 +62,7 @@ impl Build {
         let (mut to_make, mut _room) = (Vec::new(), None);
         match goal {
             Goal::Runs(_) => {}
-            Goal::Rebuild(id) => list_parts(id, &mut to_make),
+            Goal::Rebuild(id) | Goal::Splice(id) => list_parts(id, &mut to_make),
             Goal::Merge(id) => {
                 let (before, runs) = inputs(id, &catalog);
                 let bytes = before.into_iter().chain(runs).map(|input| input.size()).sum();
@@ -72,7 +75,8 @@ impl Build {
 
     pub fn add_job(mut self, shared: Arc<Shared>) {
         let node = shared.folder.node.clone();
-        let may_fetch = matches!(self.goal, Goal::Rebuild(_)) && node.options.bucket.is_some();
+        let may_fetch = matches!(self.goal, Goal::Rebuild(_) | Goal::Splice(_))
+            && node.options.bucket.is_some();
         node.jobs.add(if may_fetch { Pool::Archive } else { Pool::Disk }, move || {
             if shared.is_stopped() {
                 return;
@@ -111,16 +115,25 @@ impl Build {
                     self.uncache_before(segment);
                 }
                 Goal::Merge(id) => self.merge = Some(self.begin_merge(id)?),
-                Goal::Rebuild(_) => self.make_next_part()?,
+                Goal::Rebuild(_) | Goal::Splice(_) => self.make_next_part()?,
             }
         }
         let is_done = self.merge.is_none() && self.to_make.is_empty();
+        if let Goal::Splice(id) = self.goal
+            && let Some(partial) = self.made.pop_if(|_| is_done)
+        {
+            let damaged = self.catalog.get(id);
+            self.made.extend(damaged.map(|it| splice(it, partial)).transpose()?);
+        }
         Ok(is_done.then(|| std::mem::take(&mut self.made)))
     }
 
     fn index(&mut self, segment: u32, kinds: &[FileKind]) -> StoreResult<()> {
         let segment = self.catalog.segment(segment, Reach::Archive)?;
-        self.made.extend(runs::of_segment(&segment, kinds)?);
+        self.made.extend(match self.goal {
+            Goal::Splice(_) => runs::of_what_is_left(&segment, kinds)?,
+            _ => runs::of_segment(&segment, kinds)?,
+        });
         Ok(())
     }
 

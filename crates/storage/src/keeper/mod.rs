@@ -15,6 +15,7 @@ mod runs;
 mod scrub;
 mod segments;
 pub mod shared;
+mod splice;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -156,14 +157,14 @@ impl Keeper {
                 }
                 self.prepare(Some(checkpoint), tail, shared)?;
                 if !is_importing {
-                    self.delete_staged_except(&[])?;
+                    self.folder.delete_staged_except(&[])?;
                 }
             }
             Task::Built(built) => self.take_built(built, shared)?,
             Task::CopyChecked(copy, verdict) => self.finish_drop_check(&copy, verdict, shared),
             Task::Mend(part) => self.begin_mending(part, shared)?,
             Task::Copies(source, copies) => self.take_copies(source, copies)?,
-            Task::BeginStaging(kept) => self.delete_staged_except(&kept)?,
+            Task::BeginStaging(kept) => self.folder.delete_staged_except(&kept)?,
             Task::Stage { path, offset, bytes, finishes } => {
                 self.stage(&path, offset, &bytes, finishes.as_deref())?
             }

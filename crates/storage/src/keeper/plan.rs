@@ -3,12 +3,14 @@
 //! Four runs of one length are merged only if they begin at a multiple of their joint length. So
 //! replicas make the same runs at whatever pace each goes, and can repair and fill each other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hopwire_model::{FileId, FileKind, Part, StoreError, StoreResult};
 use tracing::warn;
 
 use super::build::{self, Build, Built, FAN_IN, Goal};
+use super::mending::Mending;
 use super::shared::Shared;
 use super::{Keeper, lacks_runs};
 use crate::files::stored::Stored;
@@ -30,6 +32,8 @@ pub struct Builds {
     pub is_resting: bool,
     /// Some build did not fit on the disk. It is tried again at the next tick.
     pub lacks_room: bool,
+    /// The runs that could not be spliced, each with how many pieces were bad at that try.
+    spliced_in_vain: BTreeMap<FileId, usize>,
 }
 
 impl Builds {
@@ -74,7 +78,15 @@ impl Keeper {
             .iter()
             .filter(|(_, it)| !self.builds.is_resting && it.calls_for_a_rebuild());
         let has_sound_segments = |id: &FileId| id.segments().map(FileId::segment).all(is_sound);
-        let rebuild = lost.map(|(&id, _)| id).find(has_sound_segments).map(Goal::Rebuild);
+        let mut lost = lost.map(|(&id, _)| id);
+        let bad_pieces = self.mendings.values().map(Mending::bad_pieces).sum();
+        let is_settled = |id| is_sound(id) || shared.is_stuck(Part::File(id));
+        let may_be_spliced = |id: &FileId| {
+            id.segments().map(FileId::segment).all(is_settled)
+                && self.builds.spliced_in_vain.get(id) != Some(&bad_pieces)
+        };
+        let rebuild = (lost.clone().find(has_sound_segments).map(Goal::Rebuild))
+            .or_else(|| lost.find(may_be_spliced).map(Goal::Splice));
 
         for goal in [runs, merge, rebuild].into_iter().flatten() {
             if self.builds.has_like(goal) {
@@ -82,6 +94,9 @@ impl Keeper {
             }
             match Build::new(goal, self.builds.generation, self.catalog.clone(), &self.folder) {
                 Some(build) => {
+                    if let Goal::Splice(id) = goal {
+                        self.builds.spliced_in_vain.insert(id, bad_pieces);
+                    }
                     self.builds.running.push(goal);
                     build.add_job(shared.clone());
                 }
@@ -140,6 +155,11 @@ impl Keeper {
                 Err(_) => {}
             }
         }
+        if let Goal::Splice(id) = goal
+            && !matches!(files, Err(StoreError::Damaged(_)))
+        {
+            self.builds.spliced_in_vain.remove(&id);
+        }
         let files = match shared.reporting(files) {
             Ok(files) => files,
             Err(StoreError::Damaged(_)) => return Ok(()),
@@ -159,7 +179,7 @@ impl Keeper {
             match goal {
                 Goal::Merge(id) if id.kind == FileKind::Index => self.finish_closing(file, shared),
                 Goal::Runs(_) | Goal::Merge(_) => self.catalog.put(file),
-                Goal::Rebuild(id) => {
+                Goal::Rebuild(id) | Goal::Splice(id) => {
                     // A peer may have mended it meanwhile, and then a merge may have taken it.
                     if self.catalog.get(id).is_some() && self.mendings.remove(&id).is_some() {
                         self.catalog.put(file);

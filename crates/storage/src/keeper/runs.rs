@@ -10,6 +10,7 @@ use hopwire_model::encoding::encode_into;
 use hopwire_model::{Change, FileId, FileKind, ReceiptKey, StoreResult};
 use hopwire_slots::{PREFETCHED_BYTES_MAX, prefetch};
 
+use super::splice::unless_damaged;
 use crate::files::stored::{Reach, Stored};
 use crate::files::table::Writer;
 use crate::format::contents::Description;
@@ -25,7 +26,20 @@ pub fn of_segment(segment: &Stored, kinds: &[FileKind]) -> StoreResult<Vec<Store
     let contents = segment.contents(Reach::Archive)?;
     let read = |number| segment.block_once(&contents, number);
     let blocks = (0..contents.blocks.len()).map(read).collect::<StoreResult<Vec<_>>>()?;
-    let sorted = Sorted::of(segment.id().first, &blocks)?;
+    of_blocks(segment, &blocks, kinds)
+}
+
+/// The same, of the blocks that are sound. Such runs may lack rows, and must never be read as they are.
+pub fn of_what_is_left(segment: &Stored, kinds: &[FileKind]) -> StoreResult<Vec<Stored>> {
+    let contents = unless_damaged(segment.contents(Reach::Archive))?.unwrap_or_default();
+    let read =
+        |number| Ok(unless_damaged(segment.block_once(&contents, number))?.unwrap_or_default());
+    let blocks = (0..contents.blocks.len()).map(read).collect::<StoreResult<Vec<_>>>()?;
+    of_blocks(segment, &blocks, kinds)
+}
+
+fn of_blocks(segment: &Stored, blocks: &[Bytes], kinds: &[FileKind]) -> StoreResult<Vec<Stored>> {
+    let sorted = Sorted::of(segment.id().first, blocks)?;
     let write = |&kind| {
         let description =
             Description::new(FileId { kind, ..segment.id() }, segment.description.span);

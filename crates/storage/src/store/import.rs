@@ -43,9 +43,11 @@ impl Import {
     ) -> StoreResult<u64> {
         let (label, payload) = Label::unwrap(number, chunk)?;
         // The adoption writes two manifests, and a draft.
-        if shared.would_wait_for_room(
+        let lacks_room = shared.would_wait_for_room(
             label.manifest_bytes.saturating_mul(3).saturating_add(label.chunk_bytes),
-        ) {
+        );
+        // What earlier transfers left may be what fills the disk, and only the manifest says what can go.
+        if lacks_room && (number >= label.manifest_chunks() || shared.folder.staged()?.is_empty()) {
             return Ok(number);
         }
         if number == 0 {
@@ -54,6 +56,13 @@ impl Import {
         let import =
             import.as_mut().filter(|import| (import.label, import.next) == (label, number));
         let import = import.ok_or_else(|| refused(number, "came out of turn"))?;
+        if lacks_room && number + 1 == label.manifest_chunks() {
+            let manifest = read_manifest(&[&import.encoded[..], &payload.bytes].concat())?;
+            let paths =
+                (0..manifest.files.len()).map(|it| staged_path(label, &manifest, it, shared));
+            shared.folder.delete_staged_except(&Vec::from_iter(paths.flat_map(|it| names(&it))))?;
+            return Ok(number);
+        }
         match &mut import.plan {
             Some(plan) => plan.stage(label, number, payload, shared),
             None => import.encoded.extend_from_slice(&payload.bytes),
@@ -99,13 +108,7 @@ impl Import {
 
 impl Plan {
     fn new(label: Label, encoded: &[u8], own: &Catalog, shared: &Arc<Shared>) -> StoreResult<Self> {
-        if decode::<u32>(encoded).ok() != Some(FORMAT) {
-            return Err(StoreError::OtherVersion(
-                "a peer's checkpoint is in another format".into(),
-            ));
-        }
-        let (_, manifest): (u32, Manifest) = decode_stored(encoded, "a peer's manifest")?;
-        manifest.check_consistency()?;
+        let manifest = read_manifest(encoded)?;
         // An earlier task may yet delete the staged files that this is about to count on.
         shared.finish_tasks();
         let kept = |(description, _): &(Description, _)| {
@@ -136,7 +139,7 @@ impl Plan {
                 lacking_from
                     .push(chunks.end.min(chunks.start + begun).saturating_sub(1).max(chunks.start));
             }
-            paths.extend([unfinished(&path), hole_marker(&path), path.clone()]);
+            paths.extend(names(&path));
             sources[*file] = Source::Staged { path, has_hole: false };
         }
         shared.post(Task::BeginStaging(paths));
@@ -185,6 +188,15 @@ impl Plan {
     }
 }
 
+fn read_manifest(encoded: &[u8]) -> StoreResult<Manifest> {
+    if decode::<u32>(encoded).ok() != Some(FORMAT) {
+        return Err(StoreError::OtherVersion("a peer's checkpoint is in another format".into()));
+    }
+    let (_, manifest): (u32, Manifest) = decode_stored(encoded, "a peer's manifest")?;
+    manifest.check_consistency()?;
+    Ok(manifest)
+}
+
 /// It is named for its exact bytes, so a transfer from any peer that has the same ones resumes it.
 fn staged_path(label: Label, manifest: &Manifest, file: usize, shared: &Shared) -> PathBuf {
     let (description, on_disk) = &manifest.files[file];
@@ -192,6 +204,11 @@ fn staged_path(label: Label, manifest: &Manifest, file: usize, shared: &Shared) 
     let open = manifest.open.as_ref().filter(|_| contents.is_none());
     let hash = xxh3_64(&encode(&(description.digest, contents, open, label.chunk_bytes)));
     shared.folder.path.join(format!("{STAGED}{}.{hash:016x}", description.id))
+}
+
+/// All that a staged file may have on the disk.
+fn names(staged: &Path) -> [PathBuf; 3] {
+    [unfinished(staged), hole_marker(staged), staged.into()]
 }
 
 /// Its name until all of it is durable. So a transfer that resumes skips whole files unasked.

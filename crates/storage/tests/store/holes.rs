@@ -265,3 +265,38 @@ fn an_index_that_all_have_lost_is_made_again_across_a_lost_entry_that_has_a_succ
 fn an_index_is_made_again_across_an_entry_that_all_have_lost_with_their_index() {
     assert!(makes_runs_again(false), "no index is made");
 }
+
+/// All three lose the first block, which has only entries of the first object, and a place in the run of heads.
+fn with_a_hole_and_a_lost_page(spoil: fn(&mut Vec<u8>)) -> [Replica; 3] {
+    let mut group = [0, 1, 2].map(|luck| {
+        let mut replica = Replica::new(0, luck);
+        (1..=60).for_each(|tick| put(&mut replica.store, &object(1), "x", tick));
+        for number in 200..400 {
+            put(&mut replica.store, &object(number), "x", number.into());
+            if number % 50 == 49 {
+                seal(&mut replica.store).unwrap();
+            }
+        }
+        replica.fill(0);
+        spoiled(with_holes(replica, &[0]), &["heads-0"], spoil)
+    });
+    exchange_copies(&mut group);
+    group
+}
+
+#[test]
+fn a_page_that_all_have_lost_is_made_again_beside_a_lost_block_that_had_none_of_its_keys() {
+    for mut replica in with_a_hole_and_a_lost_page(|it| it[3000..3020].fill(1)) {
+        assert!(has_its_runs(&replica), "no index is made");
+        assert!((200..400).all(|it| replica.store.version(&object(it)).unwrap().state.is_some()));
+        assert_eq!(replica.wait(|store| store.head(&object(1))).unwrap().unwrap().seq, Seq(60));
+    }
+}
+
+#[test]
+fn one_that_had_a_key_of_that_block_is_not_made_without_it() {
+    for mut replica in with_a_hole_and_a_lost_page(|it| it[5..25].fill(1)) {
+        assert!(!has_its_runs(&replica));
+        assert!(is_damage(replica.wait(|store| store.entries(&object(1), Seq(0), 100))));
+    }
+}

@@ -117,6 +117,26 @@ fn a_transfer_pauses_at_whichever_chunk_finds_the_disk_full_and_its_replica_does
 }
 
 #[test]
+fn a_disk_that_is_full_of_an_abandoned_transfer_makes_room_for_the_next() {
+    let (mut first, mut replica) = (Replica::filled(2, 0, 1500), replica_that_must_not_wait());
+    let all = Replica::new(2, 1).catch_up(&mut first).unwrap();
+    replica.receive(&mut first, all - 1).unwrap();
+    replica.settle().unwrap();
+    replica.disk.set_capacity(Some(replica.disk.used_bytes()));
+
+    let mut sender = Replica::filled(1, 0, 100);
+    sender.store.begin_export(PEER).unwrap();
+    let mut next = 0;
+    while let Some(chunk) = sender.chunk(next) {
+        let mut tries = (0..2).map(|_| replica.store.import(next, &chunk).unwrap());
+        next = tries.find(|&it| it != next).expect("it never has room");
+    }
+    replica.store.finish_import().unwrap();
+    replica.reference = sender.reference.clone();
+    replica.check();
+}
+
+#[test]
 fn a_replica_with_a_backlog_for_a_full_disk_is_told_to_stop_applying_and_does_not_wait() {
     let (mut replica, state) = (replica_that_must_not_wait(), "x".repeat(1 << 20));
     replica.disk.set_capacity(Some(replica.disk.used_bytes()));
@@ -131,4 +151,20 @@ fn a_replica_with_a_backlog_for_a_full_disk_is_told_to_stop_applying_and_does_no
     replica.settle().unwrap();
     assert!(replica.wakes() > wakes && !replica.store.is_congested());
     assert!(numbers.map(object).all(|it| replica.store.version(&it).unwrap().state.is_some()));
+}
+
+/// Open: see journal/bug-reads-stop-on-full-disks.md. Without checkpoints no log is trimmed, and reads then stop.
+#[test]
+#[should_panic(expected = "the cushion is gone")]
+fn checkpoints_go_on_for_ever_on_a_disk_that_something_else_keeps_full() {
+    let room = Room::default();
+    let mut replica = Replica::with(Options { room: room.clone(), ..tiny() }, 1, 1);
+    replica.fill(10);
+    room.keep_cushion(&*replica.disk.file_system(), DIR.as_ref(), 1 << 20);
+    for index in 2..2000 {
+        replica.disk.set_capacity(Some(replica.disk.used_bytes()));
+        let saved = replica.save(index);
+        assert!(saved.is_ok() || index > 10, "the cushion was of no use");
+        saved.expect("the cushion is gone");
+    }
 }
