@@ -126,6 +126,13 @@ impl Group {
             if self.needs_snapshot(peer) && self.progress(peer).is_snapshot_caught_up() {
                 self.progress_mut(peer).become_probe();
             }
+            // No later checkpoint will come. A start goes back to this one's files, and so can mend them.
+            if self.checkpoints.is_held && store.is_export_spoiled(peer) {
+                return Err(StoreError::damaged(
+                    Part::Other,
+                    "a file of its checkpoint cannot be sent",
+                ));
+            }
             self.end_export_if_over(peer, store);
             if self.stranded_at(peer) >= Some(self.checkpoints.durable().index) {
                 self.checkpoints.hasten(self.now);

@@ -25,7 +25,7 @@ pub(super) struct CheckpointSchedule {
     /// The checkpoint being saved, and when to look whether it is done.
     saving: Option<(LogPosition, Moment)>,
     due_at: Moment,
-    is_held: bool,
+    pub is_held: bool,
     applied_bytes: u64,
     /// No replica needs the entries up to here, as the leader last said.
     unneeded: u64,

@@ -67,6 +67,26 @@ fn a_checkpoint_that_cannot_be_sent_is_replaced_without_waiting_for_any_timer() 
     assert_eq!(world.status(0).counters.snapshots_abandoned, 1);
 }
 
+/// A split holds them until the newcomers have been filled.
+#[test]
+fn while_checkpoints_are_held_its_replica_stops_to_repair_it() {
+    let mut world = World::controller(1);
+    world.commit(1);
+    world.run(30_000);
+    let process = world.machine(0).process.as_mut().unwrap();
+    process.group.hold_checkpoints(true);
+    process.store.is_reading = true;
+    world.commit(1);
+    world.restart_with(2, Disk::default());
+    world.run_until(5000, |world| world.process(0).unwrap().store.is_exporting()).unwrap();
+
+    let later = world.now() + world.tuning.heartbeat;
+    let process = world.machine(0).process.as_mut().unwrap();
+    process.store.spoiled = Some(process.store.durable.position);
+    let result = process.group.advance(later, &mut process.store);
+    assert!(matches!(result, Err(hopwire_model::StoreError::Damaged(_))), "it waits for ever");
+}
+
 #[test]
 fn a_follower_that_has_lost_part_of_a_transfer_is_sent_another() {
     let mut world = World::controller(1);

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopwire_model::{ControllerId, GroupId, Moment, NodeId};
+use hopwire_model::{ControllerId, GroupId, Moment, NodeId, Placement};
 use hopwire_protocol::{Message, ToNode};
 use hopwire_task::timing::MEASURE_LAG_EVERY;
 use hopwire_task::{Outputs, View};
@@ -91,14 +91,17 @@ impl Lag {
 
     /// The controllers that a threshold should be for, if any node lags.
     pub fn scope(view: &View) -> Option<Scope> {
-        let (map, lags) = (view.placement(), |node| view.peers.lags(node, view.now));
+        Self::scope_in(view.placement(), view.me, |node| view.peers.lags(node, view.now))
+    }
+
+    fn scope_in(map: &Placement, me: NodeId, lags: impl Fn(NodeId) -> bool) -> Option<Scope> {
         let laggards = |group: GroupId| map.replicas(group).nodes().filter(|&it| lags(it)).count();
         // Every request is dated by the quicker two of the directory's nodes.
-        if lags(view.me) || laggards(GroupId::Directory) > 1 {
+        if lags(me) || laggards(GroupId::Directory) > 1 {
             return Some(Scope::All);
         }
-        let hit = Vec::from_iter(map.controller_ids().filter(|&it| laggards(it.into()) > 0));
-        let all = map.controller_ids().count();
+        let hit = Vec::from_iter(map.controllers().filter(|&it| laggards(it.into()) > 0));
+        let all = map.controllers().count();
         let are_few = hit.len() < all && hit.len() <= (all / FEW_CONTROLLERS).max(1);
         (!hit.is_empty()).then_some(if are_few { Scope::Only(hit) } else { Scope::All })
     }
@@ -113,5 +116,23 @@ impl Lag {
 
     pub fn own(&self) -> Duration {
         self.own.into_iter().min().unwrap_or_default()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Layout, Step};
+
+    use super::*;
+
+    #[test]
+    fn the_child_of_a_split_that_was_forgone_does_not_widen_a_threshold() {
+        let (mut map, parent) =
+            (Placement::even(15, 3, 3, Layout::Spread).unwrap(), ControllerId(0));
+        map.take(map.split_step(parent, None)).unwrap();
+        map.take(Step::ForgoSplit { child: ControllerId(3) }).unwrap();
+        let laggard = map.replicas(parent).preferred_leader;
+        let scope = Lag::scope_in(&map, NodeId(0), |node| node == laggard);
+        assert_eq!(scope, Some(Scope::Only(vec![parent])));
     }
 }
