@@ -24,6 +24,7 @@ The case that found it now has all of its 3,000 reads answered, and its resend. 
 
 **Tests.** `the_log_goes_round_on_a_disk_that_something_else_keeps_full`. `disks_that_something_else_has_filled_end_no_node_and_lose_nothing` waited for a write to wait, which
 none now does, so it waits for the cushion to be used. `nor_do_they_without_a_cushion_when_writes_must_wait` is the test as it was, on nodes that have no cushion.
+A second reader missed writes that wait after a cushion has run out, so `nor_do_they_once_the_cushion_has_run_out` has one of a single page. The reader also missed restarts that overlap, but the old test awaited each one too.
 
 ## A silent node
 
@@ -39,8 +40,8 @@ it stops applying, and hands over the lead, until there is room.
 `a_replica_with_a_backlog_for_a_full_disk_is_told_to_stop_applying_and_does_not_wait`.
 
 ## What is left
-These are from the code, and have no test.
 - A writer that takes every byte as it is freed gets each replaced manifest's room, and so wears the cushion away. Large checkpoints can use it up too. Reads then stop as before.
+  `checkpoints_go_on_for_ever_on_a_disk_that_something_else_keeps_full` is expected to fail. Writing each manifest over the file of the one before last would free nothing, and is untried.
 - A node that starts on a full disk keeps only half of what the last one's end has freed. At first it kept none, and the fix's tester saw reads stop after about 300, where they had lasted for 875.
   `a_node_that_restarts_on_a_full_disk_keeps_some_of_the_room_that_it_left` is the test of that.
-- A worker still waits if the disk fills, and the cushion runs out, between its look and the end of its writes.
+- A worker still waits if the disk fills, and the cushion runs out, between its look and the end of its writes. That is from the code alone.

@@ -4,8 +4,6 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 
 | Commit | Test | What it no longer shows |
 |---|---|---|
-| `25041702` | Five simulated tests, [named here](bug-old-directory-goes-unnoticed.md) | That a change is acknowledged while no node outside the directory hears. That is the price of the fix |
-| `f535114c` | `full_disk.rs` | Writes that wait once a cushion has run out, and restarts that overlap |
 | `e2ce2194` | `leap` and `leap_over_waiting_sends`, in the check from outside | Service during a long gap. `leap` now demands the closure, which is the price of the fix |
 
 ## Arguments that no fix is possible

@@ -11,9 +11,7 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | In a lane, a speculating offer that fits joins its book's queue, and a refusal does not. Those behind it may see which, and so learn [the room in a rival's escrow](bug-escrow-room.md) | A tester of the fix for the escrow's room |
 | When all three replicas of a controller take 240 ms or more to sync, many sends get `overloaded`. That was seen in the simulator, and its cause was not sought | The fix for a dated send that was held back |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |
-| A split holds checkpoints, so an export that is spoiled by a file since merged away may deadlock a repair. And `Lag::scope` counts children that were forgone | A tester of the core |
 | In one upgrade under reshaping, on a busy machine, a lone operator's send got 429 at its deadline of 2 s | A tester of the operator's tools |
 | An endless loop of `memory.init` took over 3 s to run out of fuel in a debug build, and 0.1 s in a release build of `89f71486` | A tester of the fix for [old modules](bug-old-modules-stop-running.md) |
 | An unforced drain of a node that was given up for dead may still leave its region. `drain A B` may hang if B is A's only heir | A tester of [the fix for drains](bug-drain-gives-up-a-region.md) |
-| A full disk refuses a transfer's first piece before it deletes what earlier transfers left, which may then stay for good | A tester of [the fix for full disks](bug-reads-stop-on-full-disks.md) |
 | One pause of every machine for 70 s, at a load of 800, ended with a refused connection. No log was kept | A tester of [the fix for time that is behind](bug-open-with-its-time-behind.md) |

@@ -113,6 +113,12 @@ async fn nor_do_they_without_a_cushion_when_writes_must_wait() {
     serve_on_filled_disks(&["--disk-reserve", "0"], "waiting for room").await;
 }
 
+/// The cushion is a quarter of the reserve, and so one page.
+#[tokio::test]
+async fn nor_do_they_once_the_cushion_has_run_out() {
+    serve_on_filled_disks(&["--disk-reserve", "16KiB"], "waiting for room").await;
+}
+
 async fn serve_on_filled_disks(flags: &[&str], warning: &str) {
     let cluster = TestCluster::start_shaped_with_probe(apart(3)).await;
     let (nodes, mut disks) = (cluster.replicas(0), Vec::new());
