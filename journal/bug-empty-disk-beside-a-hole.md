@@ -1,28 +1,28 @@
 # An emptied disk beside a damaged log stopped a group that had lost nothing
 
-**Status.** Fixed.
+**Status.** Fixed for a short controller. For the rest, [the fix lost commits, and was undone](#what-is-left).
 
 **Found by.** The work on [granted terms](join-groups.md), which left it open.
 
-**How it showed.** A leader logged entries that reached nobody, and damage took one of them. All three replicas restarted, another of them on an empty disk. The group stopped for good, though two disks had every commit.
+**How it showed.** A leader logged entries that reached nobody, and damage took one of them. All three replicas restarted, another of them on an empty disk. The group stopped for good, though it had every commit.
 
 **Cause.** A replica with a hole does not vote until it has filled the hole or dropped what follows. It dropped that only if *every* peer was sure that it never had it, and an emptied disk cannot be sure.
-An election asks less. If the same damage had reached the end of that log, or the whole disk, the group would have gone on.
 
-**Fix.** Holes are judged as elections are (`have_every_commit`, in `consensus/src/group/scheme.rs`). Every peer must still answer that it has nothing, and no known commit may reach beyond the hole. Then one of these is enough:
+**Fix.** Nothing commits beyond a short landmark. So there it is enough that no peer has anything to offer (`consensus/src/group/filling.rs`). That costs nothing.
 
-| Group | No commit follows the hole, if |
-|---|---|
-| A full controller | One member's log is intact, and reaches the landmark |
-| A short controller | Always, since nothing commits beyond its landmark |
-| The directory | The voters that know of a loss are no quorum |
+**Test.** `a_short_controller_restarts_with_an_empty_disk_beside_a_hole_beyond_its_landmark`, which failed without the fix.
 
-The last two had the same stop. A directory of three still waits, and must: the two may have committed alone.
+## What is left
+A full controller commits beyond its landmark, and the directory has none. Two runs of a full controller:
 
-**Why it had been left.** [The third disk may be old](join-seeds.md#a-loss-that-was-none). That is noticed if it is from before the landmark. If it is later, then all three disks have lost an entry of their last moment, and
-[the other nodes' word](bug-three-disks-forget-a-half.md) is what stops the group.
+1. A logs three entries that reach nobody. All stop. Damage takes the first of them, and B's disk is emptied.
+2. The three entries reach B and C, and are acknowledged. All stop before the next landmark. The same two faults follow, and C's disk goes back to before those entries.
 
-**Cost.** A hole no longer shows that loss by itself, and the entries after it are dropped. They could not be applied without a disk that has them too. A refusal to fill a hole has one more field.
+The disks and the directory's record are the same in both. The second must stop, so the first waits for B's real disk, or a restore.
 
-**Test.** In `consensus/tests/group/damage.rs`: `a_controller_restarts_with_an_empty_disk_beside_a_hole_in_entries_that_never_committed`, which was expected to fail, and the two after it, which failed too.
-`a_hole_before_commits_is_kept_beside_an_empty_disk_and_an_old_one` pins the limit.
+`9d4b4f93` judged a hole as an election judges a log that is cut short: one intact member at the landmark was enough, or in the directory, that those with losses were no quorum. The reasoning was that run 2 is three disks
+that forget their last moment, which can go unnoticed anyway. A tester played run 2 on processes. Three acknowledged payments vanished, two of them intact behind the hole, and the status was `ok`, where the group
+had stopped before. That is worse than the stop, so it was undone. So was the directory's part, which rested on the same reasoning.
+
+`a_controller_restarts_with_an_empty_disk_beside_a_hole_in_entries_that_never_committed` is run 1, and is expected to fail, as is the directory's test after it.
+`a_hole_before_commits_is_kept_beside_an_empty_disk_and_an_old_one` is run 2.

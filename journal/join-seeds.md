@@ -40,7 +40,7 @@ The seed needs `--trial forgetful-disks --trial broken-links` at that commit. On
 The directory was silent from 13.9 s, and waited for the empty node to make its replica again. The laggard's logs were below their landmarks, and the judge gave its verdict at 19.9 s.
 No log had a hole. `one_empty_disk_beside_a_restarted_laggard…` plays that scene, and it heals.
 
-The first guess was [a hole beside an empty disk](bug-empty-disk-beside-a-hole.md). That stop was left at the time, since to excuse the empty one would
+The first guess was [a hole beside an empty disk](bug-empty-disk-beside-a-hole.md). That stop stays, since to excuse the empty one would
 discard the last copy of a commit if the third disk were old.
 
 ## A transfer that began again

@@ -210,7 +210,7 @@ impl Group {
         self.review_commit();
     }
 
-    /// The peers that must all lack what follows a gap, before that may be
+    /// The peers that must all be sure that they never had what follows a gap, before that may be
     /// dropped, and a position that is known to be committed. `None` until it knows who they are.
     pub(super) fn witnesses(&self) -> Option<(Peers, LogPosition)> {
         match &self.rules {
@@ -219,18 +219,6 @@ impl Group {
                 quorum.rejoin.has_heard_enough().then_some((voters, LogPosition::default()))
             }
             Rules::Granted(granted) => granted.witnesses(self.settings.me),
-        }
-    }
-
-    /// Whether every commit beyond the position of [`Self::witnesses`] is in the log of some peer that is intact.
-    /// An election asks the same, so a gap stops no group that would go on if the log had ended there.
-    pub(super) fn have_every_commit(
-        &self,
-        intact_to: impl Fn(ReplicaId) -> Option<LogPosition>,
-    ) -> bool {
-        match &self.rules {
-            Rules::Quorum(quorum) => !quorum.rejoin.may_be_a_quorum(|it| intact_to(it).is_none()),
-            Rules::Granted(granted) => granted.have_every_commit(intact_to),
         }
     }
 

@@ -25,7 +25,7 @@ use super::scheme::Rules;
 use super::{Group, Peers};
 use crate::change::Change;
 use crate::summary::Summary;
-use crate::{Aim, GroupReply, GroupRequest, Landmark};
+use crate::{Aim, GroupReply, GroupRequest};
 
 /// How many members must have synced an entry under a short members entry.
 const COPIES_WHEN_SHORT: usize = 2;
@@ -114,15 +114,6 @@ impl Granted {
         let members = record.landmark.members.replicas.without(&hosts.revoked).without(&[me]);
         Some((members.into_iter().collect(), record.landmark.position))
     }
-
-    /// Beyond a short landmark nothing commits, and beyond a full one only what every member has.
-    pub fn have_every_commit(&self, intact_to: impl Fn(ReplicaId) -> Option<LogPosition>) -> bool {
-        self.reply.as_ref().is_some_and(|reply| {
-            let Landmark { position, members } = &reply.record.landmark;
-            !members.is_full()
-                || members.replicas.iter().any(|&it| intact_to(it) >= Some(*position))
-        })
-    }
 }
 
 impl Group {
@@ -173,6 +164,11 @@ impl Group {
     /// Whether a controller commits without waiting for the directory, as far as this replica knows.
     pub fn is_full(&self) -> bool {
         matches!(&self.rules, Rules::Granted(it) if it.listings.committed().members.is_full())
+    }
+
+    pub(super) fn has_short_landmark(&self) -> bool {
+        let Rules::Granted(granted) = &self.rules else { return false };
+        granted.reply.as_ref().is_some_and(|it| !it.record.landmark.members.is_full())
     }
 
     pub(super) fn inquire(&mut self) {

@@ -284,7 +284,7 @@ impl Rejoin {
     }
 
     /// A pending configuration counts, since those that knew of its commit may have forgotten it.
-    pub fn may_be_a_quorum(&self, is_in: impl Fn(ReplicaId) -> bool) -> bool {
+    fn may_be_a_quorum(&self, is_in: impl Fn(ReplicaId) -> bool) -> bool {
         let pending = self.reports.values().chain(&self.own).flat_map(|it| &it.pending);
         let later = pending.filter(|it| it.position > self.committed.position);
         later.chain([&self.committed]).any(|it| it.configuration.may_have_committed(&is_in))
