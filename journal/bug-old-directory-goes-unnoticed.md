@@ -46,6 +46,8 @@ A tester of that fix filled the disk of the only outsider of six nodes. It could
 Each save made a new file. Now a node makes the file when it starts, with two copies a page apart, and overwrites them in turn (`server/src/data_dir/landmark.rs`). Where even that needs room,
 it draws on [the cushion](bug-reads-stop-on-full-disks.md). Damage to one copy no longer erases the landmark either. A save takes two syncs, as before, and a start takes two more.
 
+At first only whole pages were read, so a start erased the landmark that an earlier build had saved. A tester found that, and a short file is now read too.
+
 `replicas/full_outsider_misses_a_revocation` was expected to fail, and passes. Excusing only an outsider that seems dead was passed over, since one hung disk would then stop every new token and deployment.
 
 ## What is left
@@ -68,3 +70,6 @@ A region that has half of the outsiders or more can play the part of that one ma
 
 The lower rows of the first table can still be lost with all the directory's disks, if no outsider that is heard had saved them. So can the time, and a controller's landmark or term, of the last 500 ms under load.
 The model does not have the outsiders change between the copy and the start. If most were dead from the copy on, were given up, and are back for the start, they know nothing of what is lost.
+
+A second reader agreed with the first and the last pair, but not with the two between. Their twins are a dead machine and a power cut, after which the promises let a cluster wait for `--gone`.
+So a start that excused no outsider would close both, at that cost. Nor has the paragraph above this one a pair.

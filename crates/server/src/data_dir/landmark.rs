@@ -45,8 +45,8 @@ fn overwrite(path: &Path, page: &[u8], room: &Room) -> io::Result<()> {
 
 fn read_copy(file: &File, offset: u64) -> Option<Landmark> {
     let mut page = [0; PAGE_BYTES];
-    file.read_exact_at(&mut page, offset).ok()?;
-    Some(frame::decode_first(&page).ok()??.0)
+    let length = file.read_at(&mut page, offset).ok()?;
+    Some(frame::decode_first(&page[..length]).ok()??.0)
 }
 
 #[cfg(test)]
@@ -59,6 +59,15 @@ mod tests {
 
     fn landmark(index: u64) -> Landmark {
         decode(&encode(&(1_u64, index, 7_u64, None::<u8>))).unwrap()
+    }
+
+    #[test]
+    fn a_file_that_ends_with_its_first_frame_is_read_and_completed() {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(NAME), frame::encode_file(&landmark(5)).unwrap()).unwrap();
+        assert_eq!(read(folder.path()), Some(landmark(5)));
+        save(folder.path(), landmark(6), &Room::default()).unwrap();
+        assert_eq!(read(folder.path()), Some(landmark(6)));
     }
 
     #[test]
