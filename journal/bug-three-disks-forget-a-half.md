@@ -38,6 +38,7 @@ In each pair of runs, the nodes that are up have the same disks and hear only ea
 2. Every node loses power at T.
 
 Only a wait for a fourth disk before each answer would tell them apart, and four forgetful disks would then do the same. Nothing is left half done.
+A second reader agreed for three nodes. On more, that wait is a cost and no impossibility. Waiting for any live node outside the group, and not for the directory, is untried.
 The same holds if all of a transaction's controllers lie on the same three nodes. `three_disks_that_all_forget_their_last_moment_are_noticed` is the first run, and is expected to fail.
 
 **Every node that knows is silent** when the group starts:
@@ -49,7 +50,7 @@ Two of B's machines are enough if the third had fallen behind. A node that canno
 So A serves, and goes on asking. The first answer stops it, and the way out is then a restore. Until that answer, reads miss the lost half.
 `so_is_a_group_whose_only_witness_is_down` is the first run, and is expected to fail. The release's test in the table above is the second.
 
-At first that loss could also stay unnoticed after B's return, in two ways. Each has a test, `so_it_does_if…`, that failed without its mend.
+At first that loss could also stay unnoticed after B's return, in two ways. A second reader showed the first on processes. Each has a test, `so_it_does_if…`, that failed without its mend.
 
 | Way | Mend | What still defeats it |
 |---|---|---|

@@ -17,6 +17,11 @@ Committing on all three while all are up was passed over. Every grant of time wo
 
 **Test.** `two_old_disks_of_three_nodes_lose_no_command_that_a_slow_third_could_save`. `sim/forgetting/last_moment.rs` runs on three replicas again, as well as on five.
 
+## Four nodes with two down
+A second reader showed on processes that a revocation was acknowledged on two disks, and then lost, while a replica and the outsider were dead in different regions. Those are two faults, so no answer is owed.
+A directory of three now does without outsiders only if the same machine or region explains its own missing replica (`directory/src/reminders.rs`). Otherwise a change of tokens or programs takes effect, and is answered `undecided`.
+`two_of_four_nodes_acknowledge_a_change_only_if_the_others_share_a_region` is the test.
+
 ## What is left
 Three nodes, and two runs:
 
@@ -24,4 +29,4 @@ Three nodes, and two runs:
 2. All three lose power at T.
 
 All three disks are then the same in both, and the second must heal by itself. So the first can be stopped only by refusing the revocation, and likewise every payment, while one machine of three is down.
-The same holds for four nodes with two down, and for a third disk that syncs nothing from T on. `two_old_disks_of_three_nodes_lose_no_command_in_silence` is the first run, and is expected to fail.
+A second reader agreed. The same holds for four nodes that lose a region with two, and for a third disk that syncs nothing from T on. `two_old_disks_of_three_nodes_lose_no_command_in_silence` is the first run, and is expected to fail.

@@ -77,9 +77,12 @@ impl Reminders {
             return true;
         }
         let is_awaited = |node| lacks_it(node) && !self.suspects.contains(&node);
+        // A directory of three commits on two disks, so the same fault must explain its third.
+        let small = own.nodes().filter(|_| own.len() <= DISKS);
+        let all_missing = Missing::among(outsiders(catalog).chain(small), lacks_it);
         let may_do_without = basis.need != Need::Outsiders
             || missing.nodes.is_empty()
-            || missing.absence(catalog.placement()).is_some();
+            || all_missing.absence(catalog.placement()).is_some();
         may_do_without && (has_waited || !admitted(catalog).any(is_awaited))
     }
 

@@ -116,3 +116,16 @@ fn a_change_that_no_outsider_heard_is_acknowledged_as_soon_as_most_are_back() {
     world.start_now(outsiders[1]);
     assert!(is_acknowledged_within(&mut world, 900));
 }
+
+#[test]
+fn two_of_four_nodes_acknowledge_a_change_only_if_the_others_share_a_region() {
+    for replica in DIRECTORY {
+        let (mut world, outsiders) = stage_of(4);
+        let dead = [replica, outsiders[0]];
+        stop(&mut world, dead);
+        world.run_for(ms(3_000));
+        world.record_token(world.others(&dead)[0], 0, false);
+        let is_one_fault = world.placement().share_a_region(dead[0], dead[1]);
+        assert_eq!(is_acknowledged_within(&mut world, 5_000), is_one_fault, "without {dead:?}");
+    }
+}
