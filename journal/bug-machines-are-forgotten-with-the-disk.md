@@ -21,4 +21,5 @@ A node that joined does not start where it may not write. Each node has files of
 **Cost.** A catalog, with its modules, and two small files for each change of machines. A cluster whose disks are all put back to before such a change no longer runs. No speed was measured.
 
 **Tests.** In `admission`: `a_node_that_joined_does_not_run_where_it_could_note_no_move`, `an_emptied_node_turns_a_revoked_machine_away_though_no_other_is_up` and
-`two_old_disks_open_no_term_beside_the_machine_that_has_been_dead_since`. The older tests there now delete the notes with the disk, or they would need no loan.
+`two_old_disks_open_no_term_beside_the_machine_that_has_been_dead_since`. `a_directory_does_not_go_on_from_before_a_noted_change_of_machines` is for the landmark.
+The first fails on the build before, and the others if a start ignores its notes. The older tests there now delete the notes with the disk, or they would need no loan.
