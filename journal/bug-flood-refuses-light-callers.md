@@ -22,9 +22,20 @@ against its payer's memory, and is dropped when its coordinator would have withd
 
 Left: only fuel that a program burns counts as heavy for this. Followers enter votes in the order of the log. Requests that `fuel_quota` turns away end so
 soon that their caller keeps a low rank, and still cost a hop each. Neither has been tried. What a lane has run once it may run again, for
-about a second, after its request has timed out: others have built on it. And a run is never interrupted: in a debug build the longest takes about 200 ms of a core, so with
+about a second, after its request has timed out: others have built on it. And before the join a run had its replica's thread. In a debug build the longest takes about 200 ms of a core, so with
 four times as much work as cores its replica is silent for longer than an election takes. Floods of such runs, and of 7 MB programs, unseated
 leaders then, and not with three times as much.
+
+**Tried since the join.** The joined tree has no pause outside lanes, and [interrupts long runs](bug-long-runs-take-every-thread.md) instead. The case passed on one core of a busy machine, and failed once
+other work took most of that core. Two pauses were tried, beside one or two busy loops. Each figure is of one run, at loads of 200 to 300 on 32 cores.
+
+| Rule | The light firm's payments that settled | Why it was not kept |
+|---|---|---|
+| None | 4 to 39%, in ten runs | |
+| No heavy member runs while any node lags by 80 ms | 90%, 92% | One slow disk anywhere would stop every heavy firm for as long as it lasted |
+| A heavy member with over four jobs waiting pauses for up to 200 ms after each, while its own node lags | 50%, 38% | Too little. Most of the failures were `unreachable` |
+
+Ranking a caller at admission by its requests' cost, and not by their number, has not been tried.
 
 **Test.** `a_flood_of_heavy_runs_through_many_gateways_does_not_get_light_callers_barred`, a model in which 6,737 light requests were barred
 and none is now, and `a_flood_that_fills_the_ramp_keeps_no_light_caller_waiting`.

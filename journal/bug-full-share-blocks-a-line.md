@@ -26,7 +26,8 @@ shared by all posters (crates/model/src/letter.rs), and only the first letter ma
 
 **Why no rule can mend it.** Order and delivery mean that the second firm's letter commits only after every handler before it. The first firm chooses what those store, and no
 finite room is enough for all its choices. So the letter waits, or goes out of order, or an earlier one is not delivered, or the room has no bound. Only waiting gives no wrong answer and spares other lines.
-A program avoids it by sending each firm's letters from that firm's own object, or by handlers that send at most one.
+A second reader checked this argument.
+A program avoids the wait by sending each firm's letters from that firm's own object, or by handlers that send at most one.
 
 **Test.** `a_firms_full_share_of_letters_does_not_block_anothers_on_its_line`, in lab/sim/tests/sim/shares.rs.
 `nor_does_a_handler_that_would_take_all_the_room_that_is_left` is expected to fail.

@@ -32,6 +32,7 @@ So a member now stays stopped if members have written a third of what the disk h
 | Any one | A disk just above its reserve [stopped every member for good](bug-one-full-follower.md), though one below it stopped none |
 | Any two | One member filled the smallest |
 | Any one, of which the member has a large part | Not built. It would not guard a disk that mostly holds other files |
+| Any one, if members' writes took its room, whatever else it holds | Only worked out, for 1 GiB free beside 10 GiB of other files. It would take eight members, and not four or five, since small ones must still go on. And a node would have to remember who took the room, across restarts |
 | **Any one, unless other files have as good as filled it, or any two** | Chosen |
 
 **Test.** `a_member_that_has_stored_more_than_is_left_is_stopped_alone_and_after_a_restart_too`,

@@ -35,6 +35,6 @@ now refused before its amount is looked at, unless the kind shares that tally. T
 One member could have another's object leased by reading it often, and each write then waited up to two seconds. No member's reads now count for over a quarter.
 
 ## What is left
-- No flood has been run against real processes since the join, so a node's memory under one is not known.
+- Floods on real processes have taken a node [to 384 MB](bug-waiting-programs.md). None has come from dozens of members or peers.
 - Callers take turns at a replica one read at a time, and not by cost. So each of a light caller's reads may wait for one heavy read of every other caller.
 - A request that a lagging controller has turned away is not remembered, so its resend runs as far as that controller again. No storm draws a lag, or a disk that one member fills.
