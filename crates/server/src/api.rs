@@ -33,6 +33,7 @@ mod read;
 mod read_budget;
 mod reading;
 mod renderers;
+mod revoking;
 mod routes;
 mod scan;
 mod scans;

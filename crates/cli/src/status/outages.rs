@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopwire_client::{Cluster, Outage};
+use hopwire_client::{Cluster, Node, Outage};
 
 use super::group_name;
 
 const GROUPS_NAMED_MAX: usize = 8;
 
-pub fn show(Cluster { outages, .. }: &Cluster) {
+pub fn show(Cluster { outages, nodes, .. }: &Cluster) {
     let (mending, stuck): (Vec<_>, Vec<_>) =
         outages.iter().cloned().partition(|it| it.mends_itself);
     if !mending.is_empty() {
@@ -22,7 +22,7 @@ pub fn show(Cluster { outages, .. }: &Cluster) {
     }
     if !stuck.is_empty() {
         list("These groups are stopped, and cannot mend themselves:", &stuck);
-        advise(&stuck);
+        advise(&stuck, nodes);
     }
 }
 
@@ -42,10 +42,15 @@ fn list(heading: &str, outages: &[Outage]) {
     }
 }
 
-fn advise(outages: &[Outage]) {
+fn advise(outages: &[Outage], nodes: &[Node]) {
     let needed = BTreeSet::from_iter(outages.iter().flat_map(|it| &it.needs));
-    if !needed.is_empty() {
-        say!("Start those nodes again.");
+    let may_return = |name: &&str| nodes.iter().any(|it| it.name == *name && !it.revoked);
+    let (down, revoked): (Vec<_>, Vec<_>) =
+        needed.iter().map(|it| it.as_str()).partition(may_return);
+    revoked.iter().for_each(|node| say!("{node} is revoked, and cannot come back."));
+    if !down.is_empty() {
+        let which = if revoked.is_empty() { "those nodes".into() } else { down.join(" and ") };
+        say!("Start {which} again.");
         say!("If one now runs at another address, give that to `PUT /v1/members/NAME`.");
     }
     if outages.iter().any(|it| it.at_risk) {

@@ -204,3 +204,19 @@ async fn a_node_that_cannot_save_the_map_opens_no_replica_of_the_directory() {
     catalogs.iter().for_each(|catalog| fs::remove_dir(catalog).unwrap());
     eventually("its replica to open", async || (replicas().await == 2).then_some(())).await;
 }
+
+#[tokio::test]
+async fn one_of_two_running_voters_is_revoked_only_once_the_third_is_back() {
+    let cluster = TestCluster::start_shaped(packed(3)).await;
+    let ledger = Ledger::open(&cluster, 3).await;
+    cluster.kill("east-1").unwrap();
+    await_demotions(&cluster, "north-1").await;
+    let survivor = cluster.client_of("north-1");
+    let refusal = survivor.revoke_machine("west-1").await.unwrap_err().to_string();
+    assert!(refusal.contains("would lose its majority without west-1"), "{refusal}");
+
+    cluster.restart("east-1").unwrap();
+    cluster.wait_ready().await.unwrap();
+    eventually("the revocation", async || survivor.revoke_machine("west-1").await.ok()).await;
+    committed(ledger.pay(&survivor, &ledger.accounts[0], &ledger.accounts[1], 10).await);
+}

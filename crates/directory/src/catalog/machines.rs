@@ -39,6 +39,8 @@ pub enum MachineChange {
     Replace { node: NodeId, address: Address, key: PublicKey },
     /// Shuts out the machine that runs a node, for good.
     Revoke { node: NodeId },
+    /// The same, if there have been just so many. The cluster may bear each of two, but not both.
+    RevokeAfter { node: NodeId, revocations: u32 },
 }
 
 /// How a machine comes to a new address. A copy of the cluster begins with a move too, but never with `Alone`.
@@ -98,6 +100,11 @@ impl Catalog {
 
     pub fn is_revoked(&self, node: NodeId) -> bool {
         self.machine(node).is_some_and(|machine| machine.is_revoked)
+    }
+
+    /// Retired or not.
+    pub fn revoked(&self) -> impl Iterator<Item = NodeId> {
+        self.listing.machines.by_node.keys().copied().filter(|&node| self.is_revoked(node))
     }
 
     /// Whether any machine may speak as `node`.
@@ -207,8 +214,17 @@ impl Catalog {
                 );
                 Ok(())
             }
-            MachineChange::Revoke { node } if self.is_revoked(node) => Ok(()),
-            MachineChange::Revoke { node } => {
+            MachineChange::Revoke { node } | MachineChange::RevokeAfter { node, .. }
+                if self.is_revoked(node) =>
+            {
+                Ok(())
+            }
+            MachineChange::RevokeAfter { revocations, .. }
+                if revocations as usize != self.revoked().count() =>
+            {
+                Err(Rejection::Overtaken("the list of revoked machines".into()))
+            }
+            MachineChange::Revoke { node } | MachineChange::RevokeAfter { node, .. } => {
                 self.check_unchanged(node, seen)?;
                 self.check_directory_survives(node)?;
                 self.revoke(node);
@@ -423,6 +439,17 @@ mod tests {
         assert_eq!(revoke(&mut catalog, free[1]), Err(Rejection::StrandsDirectory));
         catalog.take_step(Step::Confirm { group, epoch: 3 }).unwrap();
         revoke(&mut catalog, free[1]).unwrap();
+    }
+
+    #[test]
+    fn of_two_revocations_that_were_judged_at_once_the_second_is_overtaken() {
+        let mut catalog = Catalog::example();
+        let mut revoke = |node, revocations| {
+            apply(&mut catalog, MachineChange::RevokeAfter { node: NodeId(node), revocations }, 0)
+        };
+        assert_eq!([revoke(0, 0), revoke(0, 0)], [Ok(()), Ok(())]);
+        assert!(matches!(revoke(1, 0), Err(Rejection::Overtaken(_))));
+        assert_eq!(revoke(1, 1), Ok(()));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 mod balance;
 pub mod moves;
-mod outages;
+pub mod outages;
 mod view;
 
 use axum::body::Body;
@@ -60,6 +60,9 @@ pub async fn cluster(State(api): Shared) -> Reply {
 pub async fn survey(api: &Api) -> Result<Vec<Status>, Problem> {
     surveyed(api.node.ask(Request::Survey).await)
 }
+
+/// How many surveys a node must miss before a command is refused for want of it.
+pub const SURVEYS_MAX: usize = 4;
 
 pub fn surveyed(answer: Answer) -> Result<Vec<Status>, Problem> {
     match answer {

@@ -11,12 +11,10 @@ use http::HeaderMap;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::cluster::survey;
+use super::cluster::{SURVEYS_MAX, survey};
 use super::input::{InPath, InQuery};
 use super::problem::{Code, Problem};
 use super::{Api, Reply, Shared, catalog, ok};
-
-const SURVEYS_MAX: usize = 4;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

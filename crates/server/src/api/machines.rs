@@ -17,7 +17,7 @@ use utoipa::ToSchema;
 
 use super::input::{self, InPath};
 use super::problem::{Code, Problem};
-use super::{Api, Reply, Shared, access, catalog, ok, tokens};
+use super::{Api, Reply, Shared, access, catalog, ok, revoking, tokens};
 use crate::clock;
 use crate::config::{ArchiveUrl, ClusterConfig, NodeAddress};
 use crate::joining::{Enrolment, JoinToken, Newcomer, Welcome};
@@ -203,6 +203,7 @@ pub async fn replace(
     if catalog.holder_of(&key).is_none() {
         let node = catalog.placement().last_named(&name).ok_or(Rejection::NoSuchNode)?;
         check_newcomer(&api, &catalog, Some(node), &machine)?;
+        revoking::check(&api, &catalog, node).await?;
         let change =
             MachineChange::Replace { node, address: machine.address.into(), key: machine.key };
         catalog::replace(&api, &headers, Command::Machine(change)).await?;
@@ -216,7 +217,10 @@ pub async fn replace(
 #[utoipa::path(
     delete, path = "/v1/members/{name}/machine", tag = "cluster",
     params(("name" = String, Path, example = "east-1")),
-    responses((status = 200, body = Revoked, description = "The directory has saved it")),
+    responses(
+        (status = 200, body = Revoked, description = "The directory has saved it"),
+        (status = 409, body = Problem, description = "The cluster cannot yet do without it"),
+    ),
 )]
 pub async fn revoke_machine(
     State(api): Shared,
@@ -224,8 +228,16 @@ pub async fn revoke_machine(
     headers: HeaderMap,
 ) -> Reply {
     let node = node_named(&api.node.catalog(), &name)?;
-    change(&api, &headers, MachineChange::Revoke { node }).await?;
-    ok(&Revoked { revoked: name })
+    loop {
+        let catalog = catalog::refreshed(&api).await?;
+        revoking::check(&api, &catalog, node).await?;
+        let revoke =
+            MachineChange::RevokeAfter { node, revocations: catalog.revoked().count() as u32 };
+        match change(&api, &headers, revoke).await {
+            Err(problem) if problem.is_overtaken() => {}
+            result => return result.and_then(|()| ok(&Revoked { revoked: name })),
+        }
+    }
 }
 
 pub fn node_named(catalog: &Catalog, name: &str) -> Result<NodeId, Problem> {

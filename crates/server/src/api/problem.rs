@@ -203,6 +203,10 @@ impl Problem {
         self.code == Code::Unauthorized
     }
 
+    pub fn is_overtaken(&self) -> bool {
+        self.code == Code::Overtaken
+    }
+
     pub fn is_undecided(&self) -> bool {
         self.code == Code::Undecided
     }

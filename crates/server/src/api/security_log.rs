@@ -153,7 +153,9 @@ fn machine_change(change: &MachineChange, before: &Catalog) -> String {
                 address.peer
             )
         }
-        MachineChange::Revoke { node } => format!("revoked the machine of node {}", name(node)),
+        MachineChange::Revoke { node } | MachineChange::RevokeAfter { node, .. } => {
+            format!("revoked the machine of node {}", name(node))
+        }
     }
 }
 

@@ -28,15 +28,21 @@ pub struct OutageView<'a> {
 }
 
 impl<'a> OutageView<'a> {
-    pub fn all(map: &'a Placement, statuses: &[Status]) -> Vec<Self> {
-        let mut all = Vec::from_iter(map.groups().filter_map(|it| Self::of(it, map, statuses)));
+    pub fn all(map: &'a Placement, revoked: &[NodeId], statuses: &[Status]) -> Vec<Self> {
+        let mut all =
+            Vec::from_iter(map.groups().filter_map(|it| Self::of(it, map, revoked, statuses)));
         if all.iter().any(|it| it.controller.is_none()) {
             all.iter_mut().for_each(|it| it.mends_itself = false);
         }
         all
     }
 
-    fn of(group: GroupId, map: &'a Placement, statuses: &[Status]) -> Option<Self> {
+    fn of(
+        group: GroupId,
+        map: &'a Placement,
+        revoked: &[NodeId],
+        statuses: &[Status],
+    ) -> Option<Self> {
         let of_node = |node: NodeId| statuses.iter().find(|status| status.node == node);
         let replica = |id: ReplicaId| of_node(id.node)?.replica(group);
         let status = |id| Some(&replica(id)?.consensus);
@@ -67,22 +73,24 @@ impl<'a> OutageView<'a> {
         let latest =
             replicas.hosted.into_iter().filter_map(replica).max_by_key(|it| it.consensus.applied);
         let seats = latest.map_or(&[][..], |it| &it.seats_need);
-        let mut stop_time = Vec::from_iter(seats.iter().copied().filter(|&it| is_node_down(it)));
-        if 2 * stop_time.len() < seats.len() {
-            stop_time.clear();
-        }
+        let stop_time = time_waits_for(seats, is_node_down);
         // One replica of a controller that need not wait is enough to claim a term.
         let goes_on = match group {
             GroupId::Directory => {
                 stop_time.is_empty()
-                    && configuration.is_quorum(|id| !is_down(id) && !is_waiting(id))
+                    && configuration
+                        .is_quorum_without(revoked, |id| !is_down(id) && !is_waiting(id))
             }
             GroupId::Controller(_) => {
                 configuration.is_quorum(|id| !is_down(id)) && !running().all(is_unable)
             }
         };
         let voters = || replicas.hosted.into_iter().filter(|&id| configuration.is_voter(id));
-        let needed = voters().map(|id| id.node).chain(voters().flat_map(awaited));
+        // A demoted member may stand in for one of two voters.
+        let wants_a_stand_in = configuration.voters.len() == 2
+            && configuration.voters.nodes().any(|node| revoked.contains(&node));
+        let stand_ins = configuration.members.nodes().filter(|_| wants_a_stand_in);
+        let needed = voters().map(|id| id.node).chain(voters().flat_map(awaited)).chain(stand_ins);
         let down = Vec::from_iter(needed.filter(|&node| is_node_down(node)).chain(stop_time));
         if !lacks_commits && (goes_on || down.is_empty()) {
             return None;
@@ -109,6 +117,12 @@ impl<'a> OutageView<'a> {
             mends_itself: has_survivor && will_get_a_second(group, map, statuses),
         })
     }
+}
+
+/// The absent nodes among those that time's seats need, unless most seats can speak without them.
+pub fn time_waits_for(seats_need: &[NodeId], is_absent: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    let absent = Vec::from_iter(seats_need.iter().copied().filter(|&node| is_absent(node)));
+    if 2 * absent.len() < seats_need.len() { Vec::new() } else { absent }
 }
 
 /// Whether a controller that has one member left is wanted on another node that is up, or soon will be.

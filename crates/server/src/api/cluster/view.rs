@@ -213,7 +213,7 @@ impl<'a> ClusterView<'a> {
             nodes: placement.nodes().map(view).collect(),
             short_of_storage: ShortOfStorage::all(catalog, &api.node.stored()),
             balancer: BalancerView::new(catalog, statuses),
-            outages: OutageView::all(placement, statuses),
+            outages: OutageView::all(placement, &Vec::from_iter(catalog.revoked()), statuses),
         }
     }
 }

@@ -1,10 +1,11 @@
 //! What the API makes of the nodes' accounts of themselves. In the example cluster, controller 0 is
 //! on nodes 3 to 5, which are east-2, west-2 and north-2.
 
-use hopwire_model::{Damage, GroupId, Layout, Part, Placement, Repair};
+use hopwire_model::{Damage, GroupId, Layout, Part, Placement, Repair, ReplicaId};
 use hopwire_protocol::ReplicaStatus;
 
 use super::*;
+use crate::api::cluster::outages::OutageView;
 
 fn replica(group: impl Into<GroupId>, leader: Option<u16>, term: u64) -> ReplicaStatus {
     ReplicaStatus {
@@ -57,7 +58,7 @@ async fn placement_names_the_leader_of_the_latest_term_and_none_where_nobody_lea
 #[tokio::test]
 async fn the_cluster_lists_replicas_that_do_not_run_and_names_detours_and_awaited_peers() {
     let mut rejoining = replica(ControllerId(0), None, 1);
-    rejoining.consensus.waiting_for = vec![hopwire_model::ReplicaId::founding(NodeId(5))];
+    rejoining.consensus.waiting_for = vec![ReplicaId::founding(NodeId(5))];
     let detoured = Status { detours: vec![(NodeId(4), NodeId(0))], ..holding(3, [rejoining]) };
     let cluster = get("/v1/cluster", vec![detoured, holding(4, [])]).await;
     let [east, west, north] = [3, 4, 5].map(|node| &cluster["nodes"][node]);
@@ -166,4 +167,72 @@ async fn a_directory_that_has_a_leader_is_stopped_while_three_seats_need_nodes_t
             "no node is named for --gone"
         );
     }
+}
+
+/// The directory's replicas on the nodes that are `up`, of the members 0 to 4.
+fn directory_on(up: &[u16], voters: &[u16], seats_need: [u16; 5]) -> Vec<Status> {
+    let set = |nodes: &[u16]| nodes.iter().map(|&it| ReplicaId::founding(NodeId(it))).collect();
+    let mut directory = replica(GroupId::Directory, Some(0), 1);
+    directory.consensus.configuration.members = set(&[0, 1, 2, 3, 4]);
+    directory.consensus.configuration.voters = set(voters);
+    (directory.consensus.last.index, directory.seats_need) = (9, seats_need.map(NodeId).into());
+    up.iter().map(|&node| holding(node, [directory.clone()])).collect()
+}
+
+/// Why it is refused, or nothing.
+async fn objection_to_revoking(node: u16, statuses: Vec<Status>) -> String {
+    let api = TestNode::new(Answer::Survey(statuses)).start();
+    let checked = crate::api::revoking::check(&api, &api.node.catalog(), NodeId(node)).await;
+    checked.err().map(|problem| json!(problem).to_string()).unwrap_or_default()
+}
+
+#[tokio::test]
+async fn a_machine_is_not_revoked_while_the_directorys_quorum_or_time_needs_it() {
+    let all = &[0, 1, 2, 3, 4][..];
+    for (up, voters, seats, expected) in [
+        (all, all, [0, 1, 2, 3, 4], ""),
+        (&[0, 2, 3], all, [0, 2, 2, 3, 3], "lose its majority"),
+        (&[0, 2, 3], &[0, 2, 3], [0, 1, 2, 3, 4], "time would stop"),
+        (&[0, 2, 3], &[0, 2, 3], [0, 0, 2, 3, 3], ""),
+        (&[2, 3], &[0, 2, 3], [0, 1, 2, 3, 4], ""),
+    ] {
+        let why = objection_to_revoking(0, directory_on(up, voters, seats)).await;
+        assert!(why.contains(expected) && why.is_empty() == expected.is_empty(), "{up:?}: {why}");
+    }
+}
+
+#[tokio::test]
+async fn nor_while_it_runs_a_controllers_only_current_replica() {
+    for (reached, is_refused) in [
+        (&[(5, 9)][..], true),
+        (&[(5, 9), (4, 8)], true),
+        (&[(5, 9), (4, 9)], false),
+        (&[(5, 999), (4, 9), (3, 8)], false),
+        (&[], false),
+    ] {
+        let statuses = reached.iter().map(|&(node, index)| {
+            let mut replica = replica(ControllerId(0), Some(5), 1);
+            (replica.consensus.last.index, replica.consensus.committed) = (index, index);
+            holding(node, [replica])
+        });
+        let why = objection_to_revoking(5, statuses.collect()).await;
+        assert_eq!(why.contains("only current replica"), is_refused, "{reached:?}: {why}");
+    }
+}
+
+#[test]
+fn a_revoked_voter_is_no_outage_by_itself_and_gone_is_not_advised_in_place_of_its_stand_in() {
+    let map = example().placement();
+    let outage = |statuses: &[Status]| {
+        let all = json!(OutageView::all(&map, &[NodeId(0)], statuses));
+        all.as_array().unwrap().iter().find(|it| it["controller"].is_null()).cloned()
+    };
+    assert_eq!(outage(&directory_on(&[2, 3], &[0, 2, 3], [0, 2, 2, 3, 3])), None);
+
+    let mut alone = directory_on(&[2], &[0, 2], [0, 0, 1, 2, 2]);
+    alone[0].replicas[0].consensus.configuration.members =
+        (0..3).map(NodeId).map(ReplicaId::founding).collect();
+    alone[0].replicas[0].seats_need.clear();
+    let outage = outage(&alone).unwrap();
+    assert_eq!(json!([outage["needs"], outage["waiting"]]), json!([["east-1", "west-1"], []]));
 }

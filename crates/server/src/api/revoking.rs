@@ -1,0 +1,100 @@
+//! Whether the cluster can do without a machine. A revocation cannot be undone, so it asks first.
+
+use std::collections::BTreeMap;
+
+use hopwire_directory::Catalog;
+use hopwire_model::{GroupId, NodeId};
+use hopwire_protocol::{ReplicaStatus, Status};
+
+use super::Api;
+use super::cluster::outages::time_waits_for;
+use super::cluster::{SURVEYS_MAX, survey};
+use super::problem::{Code, Problem};
+
+/// What would go with the machine.
+#[derive(Clone, Copy)]
+enum Loss {
+    Quorum,
+    Seats,
+    Commits(GroupId),
+}
+
+/// What the admitted nodes have said in some surveys.
+struct Inquiry<'a> {
+    catalog: &'a Catalog,
+    leaver: NodeId,
+    first: BTreeMap<NodeId, Status>,
+    latest: BTreeMap<NodeId, Status>,
+}
+
+pub async fn check(api: &Api, catalog: &Catalog, leaver: NodeId) -> Result<(), Problem> {
+    if !catalog.is_admitted(leaver) {
+        return Ok(());
+    }
+    let mut inquiry = Inquiry { catalog, leaver, first: BTreeMap::new(), latest: BTreeMap::new() };
+    for _ in 0..SURVEYS_MAX {
+        for status in survey(api).await?.into_iter().filter(|it| catalog.is_admitted(it.node)) {
+            inquiry.first.entry(status.node).or_insert_with(|| status.clone());
+            inquiry.latest.insert(status.node, status);
+        }
+        if inquiry.loss().is_none() {
+            break;
+        }
+    }
+    let name = catalog.placement().name(leaver);
+    let why = match inquiry.loss() {
+        None => return Ok(()),
+        Some(Loss::Quorum) => format!("the directory would lose its majority without {name}"),
+        // What a silent machine has is missed already, and only the operator knows if it will be back.
+        Some(_) if !inquiry.latest.contains_key(&leaver) => return Ok(()),
+        Some(Loss::Seats) => format!("the cluster's time would stop without {name}"),
+        Some(Loss::Commits(group)) => format!("{name} has the only current replica of {group}"),
+    };
+    Err(Code::Unsafe.because(format_args!(
+        "{why}; start the nodes that are down, or wait until others have taken over from those \
+         that are down or revoked, and then try again"
+    )))
+}
+
+impl Inquiry<'_> {
+    fn loss(&self) -> Option<Loss> {
+        self.catalog.placement().groups_on(self.leaver).find_map(|group| match group {
+            GroupId::Directory => self.loss_to_the_directory(),
+            GroupId::Controller(_) => self.takes_commits(group).then_some(Loss::Commits(group)),
+        })
+    }
+
+    /// A stolen machine may lie, so the others' word is taken wherever it is enough.
+    fn others(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &ReplicaStatus)> {
+        let nodes = self.catalog.placement().replicas(group).hosted.nodes();
+        (nodes.filter(|&node| node != self.leaver))
+            .filter_map(move |node| Some((node, self.latest.get(&node)?.replica(group)?)))
+    }
+
+    fn loss_to_the_directory(&self) -> Option<Loss> {
+        let others = BTreeMap::from_iter(self.others(GroupId::Directory));
+        let Some(newest) = others.values().max_by_key(|it| it.consensus.applied) else {
+            return Some(Loss::Quorum);
+        };
+        let gone = Vec::from_iter(self.catalog.revoked().chain([self.leaver]));
+        let configuration = newest.consensus.configuration;
+        if !configuration.is_quorum_without(&gone, |it| others.contains_key(&it.node)) {
+            return Some(Loss::Quorum);
+        }
+        let awaited = time_waits_for(&newest.seats_need, |node| !others.contains_key(&node));
+        (!awaited.is_empty()).then_some(Loss::Seats)
+    }
+
+    fn takes_commits(&self, group: GroupId) -> bool {
+        let hosted = self.catalog.placement().replicas(group).hosted;
+        // Every commit is on two disks, so if all the others answer, one of them has it.
+        let have_all_answered = self.others(group).count() + 1 == hosted.len();
+        let heeded = hosted.nodes().filter(|&node| node != self.leaver || !have_all_answered);
+        // By the first answers, since a busy log grows between one node's answer and the next's.
+        let earlier = heeded.filter_map(|node| self.first.get(&node)?.replica(group));
+        let committed = earlier.map(|it| it.consensus.committed).max().unwrap_or_default();
+        !self.others(group).any(|(_, ReplicaStatus { consensus, .. })| {
+            consensus.ready && !consensus.lacks_commits() && consensus.last.index >= committed
+        })
+    }
+}
