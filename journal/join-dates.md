@@ -44,5 +44,6 @@ Each rule was taken out in turn.
   The wait cannot be mended by moving seats on the directory's quorum alone: three paused keepers look like three dead ones, and on waking [give a stale date](trying-to-break-the-mends.md#the-stale-date).
   So `time_goes_on_by_itself_when_three_keepers_are_dead` is expected to fail: it makes the same run as the test of that pause, and asks for the opposite.
   `hopwire status` used to say nothing of it while the directory's log ran. Each replica now reports the node that each seat needs, and three that are down are shown as an outage of the directory, with `--gone`.
-  `a_directory_that_has_a_leader_is_stopped_while_three_seats_need_nodes_that_are_down` tests that on scripted statuses. It has not been tried on real processes.
+  `a_directory_that_has_a_leader_is_stopped_while_three_seats_need_nodes_that_are_down` tests that on scripted statuses. On six real processes, a region was killed 0.25 s after another began to get its votes back from a cut of 32 s.
+  The directory had a leader and no node was ready. The status named both dead nodes and the command, and the cluster served 8 s after that was given. That is one run: three others missed the moment.
 - A run of a replaced version may still read a leased object that has not changed since, as [the promises](../docs/promises.md) say.

@@ -64,15 +64,20 @@ impl Stage {
     }
 }
 
-/// With the revoked node, and the date that the three will give when they wake.
-fn with_three_paused() -> (Stage, NodeId, Time) {
+fn with_five_speaking() -> Stage {
     let state = State::new(Catalog::example());
-    let map = state.catalog.placement().clone();
-    let members = map.replicas(GroupId::Directory).serving;
+    let members = state.catalog.placement().replicas(GroupId::Directory).serving;
     let census = Census { members, voters: SEATS, nodes: SEATS };
     let mut stage = Stage { state, running: Vec::new(), census, now: Moment(1 << 40) };
     members.into_iter().for_each(|replica| stage.start(replica));
     stage.run(5);
+    stage
+}
+
+/// With the revoked node, and the date that the three will give when they wake.
+fn with_three_paused() -> (Stage, NodeId, Time) {
+    let mut stage = with_five_speaking();
+    let (map, members) = (stage.state.catalog.placement().clone(), stage.census.members);
     let stale = stage.register().date(0).expect("all five speak").time;
 
     stage.running.drain(..3);
@@ -117,4 +122,12 @@ fn a_seat_that_has_moved_still_needs_the_keeper_whose_word_it_waits_for() {
 fn time_goes_on_by_itself_when_three_keepers_are_dead() {
     let (mut stage, _, last_date) = with_three_paused();
     assert!(stage.register().progress().said > last_date, "time has stopped");
+}
+
+/// Open: see journal/bug-demoted-node-wakes-ready.md.
+#[test]
+#[should_panic(expected = "it may have been demoted")]
+fn a_keeper_that_wakes_after_five_seconds_does_not_count_until_it_has_heard_the_log() {
+    let Stage { running, now, .. } = with_five_speaking();
+    assert!(!running[0].1.is_dependable(now + Duration::from_secs(5)), "it may have been demoted");
 }
