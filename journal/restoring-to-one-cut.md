@@ -68,8 +68,8 @@ controller checks every hash and fills one replica. Since rows are dealt by key,
   log from that entry, and never the checkpoint, and so would be empty in silence. A restored log has no such entry.
 - **The founding token becomes an ordinary one,** but only the one that the old configuration named. One that was replaced there is still
   listed, and must not come back. With no configuration, it is revived only if it is the only one.
-- **Time** starts above the ceiling, 15 s above every logged time, and no earlier than the restoring machine's clock. Without the last,
-  a backup older than three days would start by waiting for `hopwire leap`.
+- **Time** starts above the ceiling, and 15 s above every logged time. At first it also started no earlier than the restoring machine's clock,
+  to spare an old backup a leap, but [that clock may be wrong](bug-open-believes-a-clock-that-is-behind.md).
 - **A module that a record names and no catalog has** is an error, and `--module` supplies it. It is then put in force, since objects
   may have its fields.
 - **A killed restore** leaves `nodes/` and no `cluster.toml`, which `dev` refuses. A draft folder under another name was rejected: `dev`

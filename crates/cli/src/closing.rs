@@ -135,8 +135,7 @@ async fn make_up_for_an_outage(client: &Client) -> Result<()> {
         } else if by_nodes.is_none() && !is_own_ahead {
             bail!(
                 "its time seems to be ahead, which would fire timers early, so it stays closed; mend \
-                 the clocks, or restore it again if the clock of that restore was wrong, or give \
-                 --keep-time"
+                 the clocks, or give --keep-time"
             );
         } else if !agree {
             bail!(

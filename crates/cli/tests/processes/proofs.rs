@@ -5,6 +5,7 @@ use std::fs;
 use hopwire_backup::Row;
 use serde_json::{Value, json};
 
+use crate::archive::await_checkpoints;
 use crate::damage::erase;
 use crate::harness::{BINARY, TestCluster, copy_dir, eventually, hopwire, packed, run};
 use crate::restoring::{
@@ -183,30 +184,28 @@ async fn nor_does_one_controllers_last_transaction_vouch_for_anothers_older_snap
     let archive = Some(quick_archive(false));
     let cluster = TestCluster::start_with(BINARY.as_ref(), named_apart(2), archive).await;
     let (folder, scratch) = (cluster.folder(), tempfile::tempdir().unwrap());
-    let [snapshot, backup, first] =
-        ["snapshot", "backup", "nodes"].map(|it| scratch.path().join(it));
+    let [aside, backup, other] = ["aside", "backup", "nodes"].map(|it| scratch.path().join(it));
     digest(&cluster, &[]);
     cluster.kill_all();
-    copy_dir(&folder.disks_path(), &snapshot);
+    copy_dir(&folder.disks_path(), &other);
     start_again(&cluster).await;
+    let go_to_the_other_past = async |drops_local_copies| {
+        let left_at = cluster.client.now().await.unwrap();
+        cluster.kill_all();
+        for (from, to) in
+            [(&folder.disks_path(), &aside), (&other, &folder.disks_path()), (&aside, &other)]
+        {
+            fs::rename(from, to).unwrap();
+        }
+        let mut config = folder.config().unwrap().unwrap();
+        config.archive = Some(quick_archive(drops_local_copies));
+        config.save(&folder.config_path()).unwrap();
+        start_again(&cluster).await;
+        let is_later = async || cluster.client.now().await.ok().filter(|now| *now > left_at);
+        eventually("this past to outlast the other", is_later).await;
+    };
     let forgotten = cluster.open_account(1, "forgotten", 1).await;
-    cluster.open_account(0, "shared", 1).await;
-    run(cluster.hopwire(["backup", "--patience=90s", "--to"]).arg(&backup)).expect_code(0);
-    let copied_by = cluster.client.now().await.unwrap();
-    cluster.kill_all();
-
-    fs::rename(folder.disks_path(), first).unwrap();
-    copy_dir(&snapshot, &folder.disks_path());
-    let mut config = folder.config().unwrap().unwrap();
-    config.archive = Some(quick_archive(true));
-    config.save(&folder.config_path()).unwrap();
-    for own in Vec::from_iter(fs::read_dir(folder.path().join("archive")).unwrap().flatten()) {
-        erase(&own.path());
-        fs::create_dir_all(own.path()).unwrap();
-    }
-    start_again(&cluster).await;
-    let is_later = async || cluster.client.now().await.ok().filter(|now| *now > copied_by);
-    eventually("the second past to outlast the first", is_later).await;
+    go_to_the_other_past(true).await;
     let keep_busy = async {
         for number in 0.. {
             cluster.open_account(1, &format!("later{number}-"), 1).await;
@@ -216,6 +215,13 @@ async fn nor_does_one_controllers_last_transaction_vouch_for_anothers_older_snap
         () = await_first_segment_gone(&cluster) => {}
         () = keep_busy => {}
     }
+    // Until then its log has all of it too.
+    await_checkpoints(&cluster).await;
+    go_to_the_other_past(false).await;
+    cluster.open_account(0, "shared", 1).await;
+    run(cluster.hopwire(["backup", "--patience=90s", "--to"]).arg(&backup)).expect_code(0);
+    go_to_the_other_past(false).await;
+    cluster.open_account(1, "last", 1).await;
     cluster.kill_all();
 
     erase(&folder.path().join("archive"));
