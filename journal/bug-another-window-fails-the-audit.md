@@ -37,3 +37,6 @@ Those are in the state machine, and go with every page of a scan, so an audit an
 `--retention` still overrides them. An export does not keep them, since no digest would cover them, and its auditor gives the retention as in the releases. The released formats kept only their last.
 
 The cost is a few bytes in each checkpoint and page. The tests are the case `audit/a_fair_reuse_fails_under_a_longer_retention`, which was expected to fail, and `a_keys_fair_reuse_passes_the_audit_after_a_restore_with_a_longer_retention`.
+
+A tester of that fix found that a restore ignored the retentions in a backup of `89f71486`, and that a `--work` folder kept verdicts which a later `--retention` overrides. Both are changed, with no tests yet.
+A restore from that release's disks, killed seconds after the reuse, also failed its audit in one run of two. The cause is not known.

@@ -18,4 +18,8 @@ The manifest lists those first, each with the export's start as its first run. A
 
 **Cost.** Such a day's export begins again, and reads the earlier record unless the export before it has the list. A forger can add the true list to a day that did not need it, which then shows what a whole export would.
 
-**Test.** The case `audit/a_days_export_lacks_a_later_field`, which was expected to fail. It now also audits both days, and a forged list.
+**Test.** The case `audit/a_days_export_lacks_a_later_field`, which was expected to fail. It now also audits both days. Its check of a forged list never runs, since its first version runs no transaction, so that finding has no test.
+
+## What is left
+
+A tester of the fix found that such a day cannot be exported again from its own export alone, since the exporter reads the past for the list that the manifest already has. Nothing has been tried.

@@ -2,9 +2,9 @@
 
 **Fixed. Where a lost archive hides a range's seam with the backup, its disk must have the backup's last entry of that range.**
 
-**Found by.** A tester of the fixes for restores, by reading. The test below does not yet fail without the fix.
+**Found by.** A tester of the fixes for restores, by reading. The test below shows it on real processes. Its first form did not: the two pasts must have run by turns.
 
-**How it would show.** One controller's disks had gone on from an older snapshot than another's, and the archive was lost. A restore joined them to a backup of the first past, with no error.
+**How it showed.** One controller's disks had gone on from an older snapshot than another's, and the archive was lost. A restore joined them to a backup of the first past, with no error.
 
 **Cause.** The restore compared such a range only from the latest transaction that any other range shared with the backup. That assumes that all the disks parted from the backup at one time.
 

@@ -21,3 +21,8 @@ The node refuses the first opening while its time is over a minute behind, unles
 **Test.** `clocks::after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_same_time_opens_it`, on real processes, and for those two faults the test after it. For the restore, `a_restore_takes_no_time_from_its_own_machine_and_its_cluster_leaps_before_it_opens`.
 
 **Cost.** A halted cluster whose time is over a minute ahead of every clock opens only with `--keep-time`. Opening a restored cluster waits for a leap, of up to half a minute. Otherwise `PUT /v1/closed` looks at no clock, as before.
+
+## What is left
+
+A tester found two faults in the restore that reads no clock. An operator's token that had expired since the sources end worked until the leap. So until the first opening a node also judges expiry by its wall clock, which has no test yet.
+And a token that is issued before the leap is cut short by it. Nothing has been tried for that.

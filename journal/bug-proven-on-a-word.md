@@ -1,6 +1,6 @@
 # A restore says *proven whole* on the operator's word, or of folders that the nodes have left
 
-**Status.** Fixed: a restore calls nothing proven. `whole` stays, with [a proviso that it prints and cannot always check](#what-is-left).
+**Status.** Open, since a proviso is only a warning. A restore now calls nothing proven. `whole` stays, with [a proviso that it prints and cannot always check](#what-is-left).
 
 **Found by.** The author of [the restore from disks of different ages](bug-restore-from-disks-of-different-ages.md), who listed both as limits.
 
@@ -25,7 +25,7 @@ A stopped cluster whose copy is started on the same machine, as for a test, coun
 
 - Folders that were left for copies on other machines, or that were not at their paths when the copies started, are still called whole, with the proviso, until their machine restarts.
   No restore from those folders alone can know better: a run in which the copies were started and a run in which they were not leave the same bytes, times and inodes there. A backup that is ahead of them does show it.
-  `nor_are_they_called_proven_if_no_node_could_reach_them` demands the proviso. It replaces a test that demanded `whole` to be false there, and was expected to fail.
+  `nor_are_they_called_proven_if_no_node_could_reach_them` demands the proviso. `nor_are_they_called_whole_if_no_node_could_reach_them` is expected to fail. A second reader agreed that nothing can detect this, and noted that `whole` could be withheld without `--stopped`, but for the release's scripts.
 - In a migration the word still raises the cut, since the released formats promise that every identifier stays. It is not called proven.
   Take a controller whose last entry is at time 10, beside one that goes on to 20. In one run it was idle, and a member holds a cursor at 15. In another its disks were copied at 10, and it committed at 12.
   The copies can be the same, if the directory's last note of that controller is from before 12. The first run demands that the cursor resolves, and the second that it does not. Only the operator knows which it was, and those formats can gain no new evidence.

@@ -50,7 +50,7 @@ We did not measure that on a narrow link.
 ## What is left
 
 A server that takes over about 2.2 s for an upload still puts a follower over 5 s behind, and so does a start, which waits for five round trips.
-`a_backup_stays_within_five_seconds_if_each_request_takes_three` is expected to fail. Commits that overlap could move the limit towards 5 s. They were not built, since each swap of the manifest needs the ETag that the last one returned.
+`a_backup_stays_within_five_seconds_if_each_request_takes_three` is expected to fail. Commits that overlap could move the limit towards 5 s. They were not built, since each swap of the manifest needs the ETag that the last one returned. A second reader noted that numbered manifests would not, so below 5 s this is unbuilt and not impossible.
 
 No design keeps within 5 s of every server. A transaction is in the bucket only once an upload that began after its commit has ended, so the lag is at least one upload.
 To remove that limit, the cluster would have to hold back its answers until the backup had caught up, and S3's outages would then be its own.

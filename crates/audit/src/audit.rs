@@ -86,6 +86,7 @@ impl Audit {
         };
         check_what_is_ahead(workspace.past.furthest(), &progress.digest, source, watcher)?;
         progress.receipt_retention = self.receipt_retention;
+        progress.believes_shorter_retentions = self.believes_shorter_retentions;
         progress.eras = eras.clone();
         let mut pass = Pass::new(end, watcher);
         // The digest may be what is wrong, so this is not saved with the record's own faults.
@@ -161,7 +162,10 @@ impl Audit {
         let names = |totals: &[Total]| totals.iter().map(|t| t.sum.clone()).collect::<Vec<_>>();
         let reason = if saved.from != self.from || names(&saved.totals) != names(&self.zeros()) {
             "it was begun with another start or other sums"
-        } else if saved.reuses.count > 0 && saved.receipt_retention != self.receipt_retention {
+        } else if saved.reuses.count > 0
+            && (saved.receipt_retention, saved.believes_shorter_retentions)
+                != (self.receipt_retention, self.believes_shorter_retentions)
+        {
             "it has judged reused keys by another retention"
         } else if saved.digest.at > source.end() {
             BEYOND_THE_CUT

@@ -42,6 +42,7 @@ pub(crate) struct Progress {
     pub reuses: Reuses,
     /// By which those were judged.
     pub receipt_retention: Duration,
+    pub believes_shorter_retentions: bool,
     /// The name of each kept digest that the record has matched, and how many transactions there
     /// were by its cut.
     pub held_against: Vec<(Digest, u64)>,

@@ -191,6 +191,8 @@ impl<'a> Cut<'a> {
         all.extend(copied.map(|(&span, &before)| (Duration::from_millis(span), Time(before))));
         if sources.format12_through() == Id::MAX {
             all.extend(disks.map(|it| (it.expiry.expired_under, Time(it.expiry.expired_before))));
+            let copied = sources.copied(KeyRange::ALL).map(|range| range.expiry_at(Id::MAX));
+            all.extend(copied.map(|it| (it.expired_under, Time(it.expired_before))));
             all.extend(sources.settings().receipt_retention.map(|it| (it, Time(self.at.time()))));
         }
         all
