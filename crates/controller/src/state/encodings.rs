@@ -168,6 +168,7 @@ fn checkpoint() -> Vec<u8> {
         vec![(Duration::from_secs(37), Time(38))],
         Time(39),
         Duration::from_secs(40),
+        vec![(Duration::from_secs(64), Time(65))],
     );
     let split = Split { parent: ControllerId(53), child: ControllerId(54), at: Key(55) };
     let lineage = (Some(KeyRange::ALL), Some(split.child), Some(split), true);
@@ -196,7 +197,7 @@ fn commands_and_checkpoints_are_encoded_as_their_format_says() {
     let digest = Digest::of(&encode(&(every_command(), saved))).to_string();
     assert_eq!(
         (FORMAT, digest.as_str()),
-        (17, "334cb3428cd98a8279b8e8c84accaed9cf144b3d2ae5ae23a9a47975b36e9075"),
+        (17, "1a3569af9fba538d44a1eb146a28097d0ee380bd288ef6e747e79eab2d880366"),
         "{advice}"
     );
 }
