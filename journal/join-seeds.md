@@ -189,6 +189,7 @@ To aim at a rare failure is far cheaper than to wait for it. With a tiny pool, l
 Seed 1634592997078, the only failure of about 11,000 on `66c7aeff`, had a calm cluster answer `unreachable`. The program read an old cut, for which one job of the disk was drawn
 to take 478 ms, and that seed's gateways give up after 161 ms. So the node did as its timing told it, and the test's premise, that nothing is in the call's way, was false.
 While new work is demanded, a slow job now takes at most a third of the drawn patience. That is the proportion of the usual 1.5 s, whose seeds are unchanged. No judge was changed.
+A second reader found the premise sound, but noted that jobs of between a third and the whole of a short patience, which should succeed, are no longer tried there.
 
 ## What the seeds draw
 | Of seeds 0 to 999 | |

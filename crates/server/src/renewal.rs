@@ -74,10 +74,9 @@ impl Renewal {
             let (chain, expires) = (self.identity.chain(), self.identity.expires());
             if chain != saved {
                 info!(until = %clock::as_date(expires), "renewed this node's certificate");
-                // A copy of the operator's file would outlive its replacement.
-                if chain != in_file {
-                    directory.cache_certificate(&chain);
-                }
+                // Whatever was kept beside the operator's file might outlast it, and win at a start.
+                let granted = if chain == in_file { Chain::new() } else { chain.clone() };
+                directory.cache_certificate(&granted);
                 saved = chain;
             }
             host.node.note_certificate(CertificateStatus {

@@ -88,10 +88,18 @@ async fn a_shared_host_that_is_added_is_certified_after_a_restart() {
 #[tokio::test]
 async fn the_operators_certificate_is_taken_up_though_it_ends_sooner() {
     let cluster = secure_cluster().await;
+    let kept = cluster.folder().path().join("nodes").join(SIGNER).join("certificate");
+    fs::remove_file(cluster.folder().keys().certificate(SIGNER)).unwrap();
+    cluster.restart(SIGNER).unwrap();
+    let granted = eventually("it to keep a grant", async || fs::read(&kept).ok()).await;
     let mut config = cluster.folder().config().unwrap().unwrap();
     config.shared_hosts.push("localhost".into());
     config.certificate_lifetime = config.certificate_lifetime * 9 / 10;
     hopwire_server::tls::certify_all(&cluster.folder().keys(), &mut config).unwrap();
+    await_certified_as_localhost(&cluster).await;
+    eventually("it to drop the grant", async || fs::read(&kept).ok().filter(|it| *it != granted))
+        .await;
+    cluster.restart(SIGNER).unwrap();
     await_certified_as_localhost(&cluster).await;
 }
 

@@ -103,7 +103,7 @@ impl Identity {
     }
 
     fn adopt_if(&self, chain: Chain, wins: impl Fn(&Shown, &Shown) -> bool) -> Result<(), Error> {
-        let has_shared_hosts = self.shared_hosts.iter().all(|it| names(&chain, it));
+        let has_shared_hosts = self.shared_hosts.iter().all(|it| check_name(&chain, it).is_ok());
         let (begins, ends) = validity(&chain)?;
         self.check(&chain, &self.name, clock::wall().max(begins).min(ends))?;
         let expires = if check_name(&chain, &self.host).is_ok() { ends } else { Time(0) };
@@ -157,11 +157,6 @@ fn parse<'a>(chain: &'a [CertificateDer<'_>]) -> Result<ParsedCertificate<'a>, E
 fn check_name(chain: &[CertificateDer<'_>], name: &str) -> Result<(), Error> {
     let name = ServerName::try_from(name).map_err(|_| CertificateError::NotValidForName)?;
     verify_server_name(&parse(chain)?, &name)
-}
-
-/// A host may be a wildcard, which is no name that could be checked.
-fn names(chain: &[CertificateDer<'_>], host: &str) -> bool {
-    check_name(chain, &host.trim_matches(['[', ']']).replace('*', "any")).is_ok()
 }
 
 fn validity(chain: &[CertificateDer<'_>]) -> Result<(Time, Time), Error> {
