@@ -62,7 +62,10 @@ None of this is stored: a new leader closes the timestamp up to the `now()` of e
 
 Two runs of 80 s with kills, pauses and splits gave 3,306 and 8,660 transactions, and both passed the audit.
 
-**Cost.** A prepare has one more field. An object with tallies that is read so in a lane is reserved whole, as if its `value` had been read. A wrong guess costs a vote, and so does a replaced version that has left memory.
+**A bug that the fix caused.** At first a lane reserved the whole of such an object if it had tallies. Its tester found that this halved a quiet object's other readers: 93 and 86 commits in 5 s, against 185 alone. They now get 183 and 186.
+
+**Cost.** A prepare has one more field. The tallies of an object that is read so in a lane are reserved as if their `value` had been read, so adds to them go through the lane. A wrong guess costs a vote, and so does a replaced version that has left memory.
+A handler that reads six busy objects at several recent times is slow. On links of 30 ms it committed 7 times in 8 s, and their adders 307 to 343 times, against about 500 without it.
 After a change of leader, the first identifiers can be up to 300 ms ahead, and wait that long.
 
 **Tests.** `a_message_reads_at_its_own_now`, which was expected to fail, and the test after it, in `past_times.rs`. The vote's rules are in `lab/sim/tests/sim/recent_reads.rs`.

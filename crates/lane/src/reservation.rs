@@ -48,20 +48,28 @@ impl Reservation {
     pub fn all_for(run: &Finished, requested: Time) -> impl Iterator<Item = (Subject, Self)> {
         let mut recent = BTreeMap::new();
         for (need, read) in run.reads.iter().filter(|(it, _)| it.recent_cut(requested).is_some()) {
-            let has_tallies = read.state.as_ref().is_some_and(|state| !state.tallies.is_empty());
-            *recent.entry(&need.object).or_default() |= has_tallies;
+            recent.entry(&need.object).or_insert(Self::READ).merge(&Self::keeping(read));
         }
         let mut claims = run.claims.iter();
         std::iter::from_fn(move || {
-            let ((object, is_whole), claimed) = match claims.next() {
-                Some(it) => ((&it.object, recent.remove(&it.object) == Some(true)), Self::of(it)),
-                None => (recent.pop_first()?, Self::READ),
+            let (object, need) = match claims.next() {
+                Some(claim) => {
+                    let mut need = Self::of(claim);
+                    recent.remove(&claim.object).inspect(|past| need.merge(past));
+                    (&claim.object, need)
+                }
+                None => recent.pop_first()?,
             };
-            Some((
-                Subject::Object(object.clone()),
-                if is_whole { Self::Exclusive } else { claimed },
-            ))
+            Some((Subject::Object(object.clone()), need))
         })
+    }
+
+    /// Nobody adds to the tallies that `version` has, as if their values had been read.
+    fn keeping(version: &Version) -> Self {
+        let values = version.state.iter().flat_map(|state| &state.tallies);
+        let keep =
+            |(index, &value)| Allowance { index, min: value, max: value, debit: 0, credit: 0 };
+        Self::Shared((0..=u8::MAX).zip(values).map(keep).collect())
     }
 
     /// Whether it is for more than reading.
@@ -214,6 +222,15 @@ mod tests {
                 prop_assert!(highest + i128::from(allowance.credit) <= allowance.max.into());
             }
         }
+    }
+
+    #[test]
+    fn a_read_of_the_recent_past_leaves_the_object_to_other_readers() {
+        let state =
+            hopwire_model::State { tallies: [7].into_iter().collect(), ..Default::default() };
+        let need = Reservation::keeping(&Version { state: Some(state), ..Version::default() });
+        assert!(!need.with_room(|_| (7, 7)).may_append());
+        assert_eq!(need.with_room(|_| (7, 8)), Reservation::Exclusive);
     }
 
     #[test]

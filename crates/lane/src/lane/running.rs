@@ -129,7 +129,11 @@ impl Lane {
             return (need, run);
         }
         if need.recent_cut(requested).is_some() {
-            self.cache.keep_timeline(&need.object, time);
+            // Their grants may have ended the timelines of those that it has yet to read, too.
+            member
+                .objects()
+                .chain([&need.object])
+                .for_each(|it| self.cache.keep_timeline(it, time));
         }
         member.has_run = true;
         let Appointment { date, missed } =
