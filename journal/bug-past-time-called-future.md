@@ -69,3 +69,10 @@ A handler that reads six busy objects at several recent times is slow. On links 
 After a change of leader, the first identifiers can be up to 300 ms ahead, and wait that long.
 
 **Tests.** `a_message_reads_at_its_own_now`, which was expected to fail, and the test after it, in `past_times.rs`. The vote's rules are in `lab/sim/tests/sim/recent_reads.rs`.
+The fix's tester compared 9,137 such values with reads at the same cuts, and audited runs with kills, pauses and splits. All held.
+
+## What is left
+
+- The vote compares every tally, even one that the handler never looked at. So a read of a rival's plain field at `now()` took a second attempt in 63 of 74 sends while its private tally moved, against 0 of 45 with `db.get`.
+  A tester of the guards found that. No fix has been tried, and it has no test. A `RecentRead` could name only the tallies that were read.
+- The audit fails a record in which an earlier, unreleased build refused a time as future. No release could read at a time.
