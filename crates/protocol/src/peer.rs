@@ -10,7 +10,7 @@ use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{Caller, ControllerId, NodeId, Split, StoredBytes};
 use serde::{Deserialize, Serialize};
 
-use crate::{Message, Overdraft, Portion, Status};
+use crate::{Message, Overdraft, Pool, Portion, Status};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToNode {
@@ -103,6 +103,12 @@ impl Forwarded {
         let (is_bulk, contents) = (message.is_bulk(), encode(message).into());
         let (payer, portion) = (message.payer().cloned(), message.portion());
         Self { from, to, may_detour, hops: 0, is_bulk, payer, contents, portion }
+    }
+
+    /// For a copy that is only kept, which must not take the room that its own program needs next.
+    pub fn count_instead_in(self, pool: &Pool) -> Option<Self> {
+        let Some(payer) = &self.payer else { return Some(self) };
+        Some(Self { portion: pool.take_if_large(payer, self.contents.len()).ok()?, ..self })
     }
 
     /// Nothing is ever wrapped twice.

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hopwire_model::{NODES_MAX, NodeId};
-use hopwire_protocol::{Forwarded, Message};
+use hopwire_protocol::{Forwarded, Message, Pool};
 use parking_lot::Mutex;
 
 const KEPT_MAX: u8 = 8;
@@ -23,11 +23,11 @@ impl Unproven {
         Self { places: (0..NODES_MAX).map(|_| KEPT_MAX.into()).collect(), kept: Mutex::default() }
     }
 
-    pub fn note_sent(&self, from: NodeId, to: NodeId, message: &Message) {
+    pub fn note_sent(&self, from: NodeId, to: NodeId, message: &Message, transit: &Pool) {
         let take_one = |left: u8| left.checked_sub(1).filter(|_| !message.is_bulk());
         if self.places(to).fetch_update(Relaxed, Relaxed, take_one).is_ok() {
-            let copy = Forwarded::wrap(from, to, message, false);
-            self.kept.lock().entry(to).or_default().push(copy);
+            let copy = Forwarded::wrap(from, to, message, false).count_instead_in(transit);
+            self.kept.lock().entry(to).or_default().extend(copy);
         }
     }
 

@@ -195,6 +195,20 @@ fn a_lone_program_may_grow_large_while_its_own_fetch_waits() {
 }
 
 #[test]
+fn a_lone_program_is_not_crowded_out_by_the_copies_that_are_kept_of_its_hops() {
+    let mut plan = Plan { cluster: Cluster::apart(3, Layout::Spread), ..Plan::ordinary(1, 3) };
+    plan.limits.waiting_bytes = 2 * LARGE_BYTES;
+    let mut world = stage_planned(plan);
+    world.deploy(INTERPRETER);
+    world.run_for(ms(10_000));
+    let page = |number: usize| owned(&world, number as u16 % 2, "gen_page").nth(number).unwrap();
+    let (home, others) = (page(0), Vec::from_iter((1..8).map(|it| format!("make {}", page(it)))));
+    let script = [format!("do store {home} text {}; {}", LARGE_BYTES / 2, others.join("; "))];
+    let answer = world.ask(GATEWAY, send(&home, probe::OPEN, &script, "open"));
+    assert!(is_committed(&answer), "{answer:?}");
+}
+
+#[test]
 fn a_lone_large_program_is_not_crowded_out_by_its_own_second_launch() {
     let mut plan = Plan::ordinary(1, 3);
     (plan.limits.waiting_bytes, plan.timing.relaunch_after) = (2 * LARGE_BYTES, ms(310));
