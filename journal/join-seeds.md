@@ -191,6 +191,12 @@ to take 478 ms, and that seed's gateways give up after 161 ms. So the node did a
 While new work is demanded, a slow job now takes at most a third of the drawn patience. That is the proportion of the usual 1.5 s, whose seeds are unchanged. No judge was changed.
 A second reader found the premise sound, but noted that jobs of between a third and the whole of a short patience, which should succeed, are no longer tried there.
 
+## A program that its own copies crowded out
+Seeds 697421251048 and 3775119749044, two of about 5,800 on `0f90d080`, had a healed cluster with a tiny pool tell a lone program `overloaded`. A node keeps a copy of the first messages on an idle link,
+until the link has answered. Each copy of a hop kept that hop's portion of the pool, so a program that came back a few times found its own copies in the way.
+They now count as messages in transit, and one that finds no room there is not kept. Both seeds pass with that alone.
+`a_lone_program_is_not_crowded_out_by_the_copies_that_are_kept_of_its_hops` was seen to fail. The first guess, that a portion was taken twice on the way out, was wrong.
+
 ## What the seeds draw
 | Of seeds 0 to 999 | |
 |---|---|

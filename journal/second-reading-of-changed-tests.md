@@ -5,6 +5,9 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 | Commit | Test | What it no longer shows |
 |---|---|---|
 | `e2ce2194` | `leap` and `leap_over_waiting_sends`, in the check from outside | Service during a long gap. `leap` now demands the closure, which is the price of the fix |
+| `0be80531` | The case of waiting programs, now simulated | The memory of a real process |
+| `68411b82` | The TypeScript client's clusters with TLS | An authority that is a root. They now have an intermediate one |
+| `b70758f5` | The case of a day's export | Its check of a forged list, which never runs |
 
 ## Arguments that no fix is possible
 
@@ -12,3 +15,7 @@ A reader checked two, and neither holds in full.
 
 - **[Proven on a word](bug-proven-on-a-word.md).** Folders that were left cannot be told from others. But no release has `proven`, so that can be withheld while `whole` stays. It now is.
 - **[A slow bucket](bug-slow-bucket-leaves-a-backup-behind.md).** It holds only for uploads of about 2.5 to 5 s or more. Its own table has a design that meets the failing test, and no release has backups to S3. That design is now built.
+
+A reader who had not written them checked the pairs of runs in these entries, and found that each holds: [whom a node hears](whom-a-node-hears.md#what-is-left),
+[an emptied node](bug-emptied-node-refuses-all-after-a-move.md#what-is-left), [a revoked machine](bug-revoked-machine-is-heard-again.md#what-is-left),
+[moved folders](bug-renamed-folder-loses-commits.md#what-is-left) and [a moved directory](bug-moved-directory-is-not-ready.md). [A stolen signer](bug-revoked-signer-still-signs.md) has two fixes that are not built.

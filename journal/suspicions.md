@@ -13,3 +13,6 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | An endless loop of `memory.init` took over 3 s to run out of fuel in a debug build, and 0.1 s in a release build of `89f71486` | A tester of the fix for [old modules](bug-old-modules-stop-running.md) |
 | An unforced drain of a node that was given up for dead may still leave its region. `drain A B` may hang if B is A's only heir | A tester of [the fix for drains](bug-drain-gives-up-a-region.md) |
 | One pause of every machine for 70 s, at a load of 800, ended with a refused connection. No log was kept | A tester of [the fix for time that is behind](bug-open-with-its-time-behind.md) |
+| With one of four nodes dead, the status often calls links down that nothing has cut. The machine was busy | A tester of [a node's notes](bug-machines-are-forgotten-with-the-disk.md) |
+| After two deaths during a drain, one controller was unreachable for about 70 s, on starved cores | A tester of the core |
+| The feed and streams have not been tried across a halt, nor interrupted runs under a lease or a kill | Testers of the clients and of long runs |
