@@ -22,7 +22,7 @@ its fields' defaults, so a forged module could make that a megabyte for every ro
 its records list no more entries than that, no value has over 1 MiB, and writing stops at 256 MiB of cells.
 
 A developer who measured what was left found that a record's leased reads were in no bound, and that an item was decoded before it was weighed. Two bytes of such a list take 32.
-Now an item has 4 MiB at most, and a part no more leased reads than would fill it.
+Now an item has 16 MiB at most, and a part no more leased reads than would fill it.
 
 | One forged part, read in a test | Peak, GB |
 |---|---|

@@ -27,7 +27,7 @@ const PART_FILE_BYTES_MAX: usize = 512 << 20;
 /// Twice the largest of arguments, a result or an object. Rendered, a byte can take dozens.
 const VALUES_BYTES_MAX: usize = 2 * ARGUMENT_BYTES_MAX;
 /// A true record has under 3 MiB. Decoded, a byte of its lists can take 24.
-const ITEM_BYTES_MAX: usize = 4 << 20;
+const ITEM_BYTES_MAX: usize = 16 << 20;
 /// A true one takes five bytes of its part, or more.
 const LEASED_READS_MAX: usize = PART_BYTES / 4;
 
@@ -418,7 +418,7 @@ mod tests {
             ("a value", 1, controls(2 << 20), [0, 0]),
             ("lists", 60, Vec::new(), [10_000, 0]),
             ("leased reads", 1_700, Vec::new(), [0, 10_000]),
-            ("an item", 1, Vec::new(), [0, 1_000_000]),
+            ("an item", 1, Vec::new(), [0, 4_000_000]),
             ("rows", ROWS_MAX + 1, Vec::new(), [0, 0]),
         ] {
             let error = read_repeated(times, result, lists).err().expect(what).to_string();
