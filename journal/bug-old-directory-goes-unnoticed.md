@@ -52,7 +52,7 @@ At first only whole pages were read, so a start erased the landmark that an earl
 
 ## What is left
 In each pair of runs, the nodes that are up at the last start have the same disks, bit for bit, and hear only each other. So whatever they do in one they do in the other. The second is a power cut beside
-at most one dead machine, and is promised to heal. That leaves only the moment of the revocation, when at most one machine is down, and an answer is promised too.
+at most one dead machine, and heals today. That leaves only the moment of the revocation, when at most one machine is down, and an answer is promised too.
 
 | Loses a revocation | Its harmless twin |
 |---|---|
@@ -73,3 +73,7 @@ The model does not have the outsiders change between the copy and the start. If 
 
 A second reader agreed with the first and the last pair, but not with the two between. Their twins are a dead machine and a power cut, after which the promises let a cluster wait for `--gone`.
 So a start that excused no outsider would close both, at that cost. Nor has the paragraph above this one a pair.
+
+That was tried, by dropping `was_absent` from the nodes that `Told::count_nodes` awaits. The second pair's loss was then stopped. But two fault tests of `sim/forgetting/` failed:
+`a_dead_outsider_holds_up_no_command_and_no_later_start` and `nor_does_a_lost_region_that_has_half_of_the_outsiders`. Nine nodes that had lost a region could restart only by writing that region off for good.
+So it is not in force, and no test on processes was run with it. `an_outsider_that_was_away_at_the_copy_is_awaited_too` is expected to fail.
