@@ -21,6 +21,7 @@ Committing on all three while all are up was passed over. Every grant of time wo
 A second reader showed on processes that a revocation was acknowledged on two disks, and then lost, while a replica and the outsider were dead in different regions. Those are two faults, so no answer is owed.
 A directory of three now does without outsiders only if the same machine or region explains its own missing replica (`directory/src/reminders.rs`). Otherwise a change of tokens or programs takes effect, and is answered `undecided`.
 `two_of_four_nodes_acknowledge_a_change_only_if_the_others_share_a_region` is the test.
+At first a cluster of only two regions was refused after losing one, which a tester showed. That mend has no test yet.
 Its tester found a cost. With four nodes in only two regions, losing the one with the outsider now counts as two faults, so tokens and deployments are `undecided` until a node is back.
 
 ## What is left
