@@ -132,7 +132,7 @@ impl Told {
             let is_unheard = |node| !self.polled_at.contains_key(&node);
             let unheard = Missing::among(outsiders(), is_unheard);
             if !unheard.are_a_minority() {
-                awaited.extend(unheard.nodes.into_iter().filter(|&node| !was_absent(node)));
+                awaited.extend(unheard.nodes);
             }
             // A peer's node may have saved the landmark of an entry that never reached its log.
             awaited

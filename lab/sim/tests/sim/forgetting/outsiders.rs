@@ -129,3 +129,20 @@ fn two_of_four_nodes_acknowledge_a_change_only_if_the_others_share_a_region() {
         assert_eq!(is_acknowledged_within(&mut world, 5_000), is_one_fault, "without {dead:?}");
     }
 }
+
+#[test]
+fn an_outsider_that_was_away_at_the_copy_is_awaited_too() {
+    let (mut world, outsiders) = stage_of(6);
+    stop(&mut world, outsiders.clone());
+    world.run_for(ms(8_000));
+    let old = Vec::from_iter(world.others(&outsiders).into_iter().map(|it| (it, world.backup(it))));
+    world.heal();
+    world.run_for(ms(2_000));
+    world.record_token(GATEWAY, 0, true);
+    assert!(is_acknowledged_within(&mut world, 900));
+    stop_all(&mut world);
+    old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
+    cut_power_and_start_all_but(&mut world, &outsiders);
+    world.run_for(ms(20_000));
+    assert_eq!(world.leader(GroupId::Directory), None, "it went on");
+}
