@@ -61,6 +61,9 @@ A lane gives up a place in line if a grant is very late, or a batch before it fa
 would leave, which differs with the answer. A delivery that its target refuses holds only what it read. And what a program changes
 after it has asked, or has not saved, is held only by its commit. The Rust SDK has no way to save early.
 
+Speculation shows nothing of a private tally. The host refuses before it claims the tally, so a lane is given the same run whatever the room.
+`nothing_in_a_lane_depends_on_the_room_in_a_private_escrow` gets the same answers at the same times from two clusters that differ only in a cap, though its offers are batched without speculating.
+
 **What was tried.** The lane reserved the whole escrow, whether or not the amount fitted. The member then saw the same either
 way. But every other deposit lost its vote to that reservation, and renewed it in the lane. At 200 deposits a second, one lost
 race sent all of them through the lane for as long as they kept coming. That breaks the promise that adds with room meet

@@ -1,6 +1,6 @@
 # An export can attack its auditor
 
-**Status.** Fixed.
+**Status.** Partly fixed. Every part is bounded, but a forged one can take 2.4 GB, where the documents allow one.
 
 **Found by.** [The second hostile review](a-second-hostile-review.md) suspected one way.
 A reader of the audit who had written none of it showed that and the others.
@@ -20,6 +20,17 @@ schema is passed over, since it could nest deep enough to overflow the stack.
 A part that was within those bounds could still grow as it was decoded, and again as its rows were written for comparison. Each row shows
 its fields' defaults, so a forged module could make that a megabyte for every row. So a part now has at most 524,288 rows in a table,
 its records list no more entries than that, no value has over 1 MiB, and writing stops at 256 MiB of cells.
+
+A developer who measured what was left found that a record's leased reads were in no bound, and that an item was decoded before it was weighed. Two bytes of such a list take 32.
+Now an item has 4 MiB at most, and a part no more leased reads than would fill it.
+
+| One forged part, read in a test | Peak, GB |
+|---|---|
+| 12,000 records of 10,000 leased reads | 7.5 before. Now it is refused at 0.7 |
+| 520,000 of the smallest records | 1.5 |
+| The same, with 31 leased reads each | 2.4 |
+
+Writing a part again one column at a time should lower the last two, and has not been tried. `a_forged_part_within_every_bound_takes_a_gigabyte_at_most` is expected to fail.
 
 **Test.** `only_plain_files_of_bounded_size_are_read`, `a_part_cannot_grow_without_bound_as_it_is_decoded_and_written_again`, and the tests in `crates/audit/src/export/table.rs`.
 

@@ -9,9 +9,10 @@ the same tally. The commit that brought the lanes, 2234d72, allowed them two. Pu
 
 **Cause.** An add meets the reservation that the lane holds for the sweeps. It loses that attempt, and goes through the lane too.
 
-**Fix.** None has been tried. An add would have to learn of the reservation before its vote, or be let in between two batches.
+**Fix.** Sending every add that has read a hot object straight to the lane was tried. The same add, the 24th send, still took two attempts, presumably since it had read before any mark existed.
+Its vote would have to wait at the leader for the reservation to end, which has not been tried.
 
-**Test.** `starvation::frequent_sweeps_of_a_busy_cell_cost_no_add_a_vote`, in `crates/sim/tests/sim`, is expected to fail. The test
+**Test.** `starvation::frequent_sweeps_of_a_busy_cell_cost_no_add_a_vote`, in `lab/sim/tests/sim`, is expected to fail. The test
 before it demands that all settle within two attempts and two seconds.
 
 **Cost.** None.

@@ -6,9 +6,7 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 |---|---|
 | A flood of programs of several MB, from many nodes to one, makes its turns so late that it loses the lead. This was seen only on an overloaded machine | [Waiting programs](bug-waiting-programs.md) |
 | Strangers' first kilobytes are not rationed. [A ration of their own was tried](bug-strangers-delay-connections.md), and made newcomers wait | [The second](a-second-hostile-review.md) |
-| A forged export that is within its bounds can still take several hundred MB to audit | [An export can attack its auditor](bug-export-attacks-its-auditor.md) |
 | With links of 100 ms on a busy machine, light callers once got `overloaded` with no flood, and `contended` beside a one-way fault | [Checked from outside](../docs/checked-from-outside.md) |
-| In a lane, a speculating offer that fits joins its book's queue, and a refusal does not. Those behind it may see which, and so learn [the room in a rival's escrow](bug-escrow-room.md) | A tester of the fix for the escrow's room |
 | When all three replicas of a controller take 240 ms or more to sync, many sends get `overloaded`. That was seen in the simulator, and its cause was not sought | The fix for a dated send that was held back |
 | Two collapses under load were never explained | [Access](access.md), [checked from outside](checked-from-outside.md) |
 | A split holds checkpoints, so an export that is spoiled by a file since merged away may deadlock a repair. And `Lag::scope` counts children that were forgone | A tester of the core |

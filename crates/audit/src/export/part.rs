@@ -14,7 +14,7 @@ use super::table::{Cell, Row};
 use crate::Programs;
 
 /// Of cells, before compression.
-const PART_BYTES: usize = 64 << 20;
+pub const PART_BYTES: usize = 64 << 20;
 
 /// What several threads may take between them.
 pub struct Budget {

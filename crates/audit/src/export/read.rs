@@ -13,7 +13,7 @@ use rustix::fs::{Mode, OFlags};
 
 use super::manifest::{FirstRuns, Manifest};
 use super::pages::{BYTES_MAX, ROWS_MAX, too_large};
-use super::part::{Budget, Rows};
+use super::part::{Budget, PART_BYTES, Rows};
 use super::table::{Cell, Row, Table};
 use super::{FOLDERS, MANIFEST, TABLES, module_path, part_path};
 use crate::error::At;
@@ -26,6 +26,10 @@ const MANIFEST_BYTES_MAX: usize = 64 << 20;
 const PART_FILE_BYTES_MAX: usize = 512 << 20;
 /// Twice the largest of arguments, a result or an object. Rendered, a byte can take dozens.
 const VALUES_BYTES_MAX: usize = 2 * ARGUMENT_BYTES_MAX;
+/// A true record has under 3 MiB. Decoded, a byte of its lists can take 24.
+const ITEM_BYTES_MAX: usize = 4 << 20;
+/// A true one takes five bytes of its part, or more.
+const LEASED_READS_MAX: usize = PART_BYTES / 4;
 
 thread_local! {
     static DECODING: RefCell<Option<PathBuf>> = const { RefCell::new(None) };
@@ -121,11 +125,14 @@ impl Export {
         let (after, through) =
             (self.manifest.start_of(number), self.manifest.parts[number].through);
         // A part has a row for each entry that its records list.
-        let listed = Budget::new(ROWS_MAX);
+        let (listed, leased) = (Budget::new(ROWS_MAX), Budget::new(LEASED_READS_MAX));
         let read = |(index, cell): (usize, Cell)| {
+            if cell.bytes().is_some_and(|bytes| bytes.len() > ITEM_BYTES_MAX) {
+                return None;
+            }
             let failed = |what| altered(&path, &format!("has in row {} {what}", index + 1));
             Some(match item_in(&cell, self.programs.migration) {
-                Some(item) if !is_within_limits(&item, &listed) => return None,
+                Some(item) if !is_within_limits(&item, &listed, &leased) => return None,
                 None => (None, Some(failed("something that cannot be decoded"))),
                 Some(item) if item.history_id() <= after || item.history_id() > through => {
                     (None, Some(failed("what belongs in another part").at_item(&item)))
@@ -276,12 +283,13 @@ fn item_in(cell: &Cell, migration: Migration) -> Option<Item> {
     decode_item_by(cell.bytes()?, |bytes| migration.decode_exported(bytes))
 }
 
-fn is_within_limits(item: &Item, listed: &Budget) -> bool {
+fn is_within_limits(item: &Item, listed: &Budget, leased: &Budget) -> bool {
     match item {
         Item::Record(_, record) => {
             record.call.arguments.len() <= VALUES_BYTES_MAX
                 && !matches!(&record.verdict, Verdict::Returned(it) if it.len() > VALUES_BYTES_MAX)
                 && listed.spend(record.appended.len())
+                && leased.spend(record.leased.len())
         }
         Item::Entry(_, entry) => entry.version.state.as_ref().is_none_or(|state| {
             state.plain.len() <= VALUES_BYTES_MAX && state.tallies.len() <= TALLIES_MAX
@@ -335,7 +343,7 @@ fn find_stray(dir: &Path, manifest: &Manifest) -> Result<Option<Finding>> {
 mod tests {
     use hopwire_model::encoding::encode;
     use hopwire_model::value::Token;
-    use hopwire_model::{AttemptId, Call, Caller, ObjectId, Record, Role, Time};
+    use hopwire_model::{AttemptId, Call, Caller, LeasedRead, ObjectId, Record, Role, Time};
 
     use super::super::manifest::Part;
     use super::*;
@@ -356,12 +364,17 @@ mod tests {
     }
 
     /// Reads a part that has this record over and over, in a file of a few kilobytes.
-    fn read_repeated(times: usize, result: Vec<u8>, appended: usize) -> Result<Window> {
+    fn read_repeated(
+        times: usize,
+        result: Vec<u8>,
+        [appended, leased]: [usize; 2],
+    ) -> Result<Window> {
         let (through, object) =
             (HistoryId { serial: 1, ..HistoryId::default() }, "a:b".parse().unwrap());
         let caller = Caller { role: Role::Member, name: "firm".into() };
         let record = Record {
             appended: vec![ObjectId::clone(&object); appended].into_iter().collect(),
+            leased: vec![LeasedRead { object: object.clone(), seq: Default::default() }; leased],
             call: Call {
                 object,
                 message: "m".into(),
@@ -372,7 +385,6 @@ mod tests {
             program: Digest::default(),
             time: Time(1),
             verdict: Verdict::Returned(result.into()),
-            leased: Vec::new(),
             attempt: AttemptId { time: Time(1), serial: 1 },
             attempts: 1,
             hops: 0,
@@ -400,16 +412,30 @@ mod tests {
             Token::String(&"\u{1}".repeat(count)).write(&mut result);
             result
         };
-        assert!(read_repeated(1, controls(250_000), 10_000).is_ok());
-        for (what, times, result, appended) in [
-            ("text", 200, controls(250_000), 0),
-            ("a value", 1, controls(2 << 20), 0),
-            ("lists", 60, Vec::new(), 10_000),
-            ("rows", ROWS_MAX + 1, Vec::new(), 0),
+        assert!(read_repeated(1, controls(250_000), [10_000, 200]).is_ok());
+        for (what, times, result, lists) in [
+            ("text", 200, controls(250_000), [0, 0]),
+            ("a value", 1, controls(2 << 20), [0, 0]),
+            ("lists", 60, Vec::new(), [10_000, 0]),
+            ("leased reads", 1_700, Vec::new(), [0, 10_000]),
+            ("an item", 1, Vec::new(), [0, 1_000_000]),
+            ("rows", ROWS_MAX + 1, Vec::new(), [0, 0]),
         ] {
-            let error = read_repeated(times, result, appended).err().expect(what).to_string();
+            let error = read_repeated(times, result, lists).err().expect(what).to_string();
             assert!(error.contains("more than any part"), "{what}: {error}");
         }
+    }
+
+    /// Open: see journal/bug-export-attacks-its-auditor.md.
+    #[test]
+    #[cfg(target_os = "linux")]
+    #[should_panic(expected = "it took")]
+    fn a_forged_part_within_every_bound_takes_a_gigabyte_at_most() {
+        drop(read_repeated(520_000, Vec::new(), [1, 31]));
+        let status = fs::read_to_string("/proc/self/status").unwrap();
+        let mut words = status.split_whitespace().skip_while(|&word| word != "VmHWM:");
+        let kibibytes: usize = words.nth(1).unwrap().parse().unwrap();
+        assert!(kibibytes < 1 << 20, "it took {kibibytes} KiB");
     }
 
     #[test]

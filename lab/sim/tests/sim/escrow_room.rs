@@ -335,6 +335,47 @@ impl Offers {
     }
 }
 
+/// Two clusters differ only in an escrow's cap, which a levy of 5 fits or does not. Offers that name it and
+/// plain ones take turns at one book, so they meet in its lane.
+#[test]
+fn nothing_in_a_lane_depends_on_the_room_in_a_private_escrow() {
+    let seen = |cap: i64, is_shared: bool| {
+        let mut offers = Offers::new();
+        let Market { world, member, escrow } = &mut offers.market;
+        let rival = escrow.rsplit('@').next().unwrap();
+        let users = Vec::from_iter(is_shared.then_some(member));
+        let terms = json!({"cap": cap, "firm": rival, "users": users});
+        *escrow = format!("escrow:other@{rival}");
+        settled(world.ask(GATEWAY, call(escrow, "open", terms, "open")));
+        await_drained(world);
+        let mut seen = Vec::new();
+        for now in 0..4_000 {
+            if now < 400 && now % 10 == 0 {
+                offers.send(1 + now / 10 % 8, (now % 20 == 0).then_some(5), 5_000);
+            }
+            for notice in offers.market.world.run_for(ms(1)) {
+                let Notice::Answered(ticket, Answer::Settled { receipt, .. }) = notice else {
+                    panic!("{notice:?}");
+                };
+                seen.push((
+                    now,
+                    ticket,
+                    receipt.history_id,
+                    receipt.record.attempts,
+                    receipt.record.verdict,
+                ));
+            }
+        }
+        assert!(
+            offers.market.world.coverage().times(Counter::BatchCommitted) > 0,
+            "the scene was missed"
+        );
+        seen
+    };
+    assert_eq!(seen(4, false), seen(9, false));
+    assert_ne!(seen(4, true), seen(9, true));
+}
+
 /// Its claims would write the book and the account, take the levy and create the order.
 #[test]
 fn a_refusal_applies_none_of_what_it_holds_whenever_a_leader_dies() {
