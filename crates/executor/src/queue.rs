@@ -21,6 +21,10 @@ use hopwire_task::fuel;
 const ACTIVE_FOR: Duration = Duration::from_secs(2);
 /// Fewer jobs than this are done before another thread would have woken.
 const JOBS_PER_THREAD: usize = 8;
+/// A heavy member with more jobs waiting is flooding. While the node is behind, it pauses after each.
+const FLOOD_JOBS: usize = 4;
+const PAUSE_NANOS_PER_FUEL: u64 = 200;
+const PAUSE_MAX: Duration = Duration::from_millis(200);
 
 pub struct Queue<T = Job> {
     threads: usize,
@@ -38,6 +42,8 @@ pub struct Queue<T = Job> {
     running: usize,
     running_heavy: usize,
     running_long: usize,
+    /// When the node last measured its lag, if it was behind then.
+    behind_at: Option<Moment>,
 }
 
 /// Which of the threads a caller's next job may have.
@@ -64,6 +70,7 @@ struct Account<T> {
     /// last one may overfill it.
     spent: u64,
     ran_at: Moment,
+    pauses_until: Moment,
 }
 
 /// A job whose time has come.
@@ -96,6 +103,7 @@ impl<T> Queue<T> {
             running: 0,
             running_heavy: 0,
             running_long: 0,
+            behind_at: None,
         }
     }
 
@@ -151,11 +159,19 @@ impl<T> Queue<T> {
         // A job that was dropped, or must wait, was no run.
         if cost > 0 {
             account.weight = cost.max(account.weight / 2);
+            let pause = Duration::from_nanos(cost.saturating_mul(PAUSE_NANOS_PER_FUEL));
+            account.pauses_until = account.ran_at + pause.min(PAUSE_MAX);
         }
         if self.order.remove(&(account.tag, place)) {
             self.order.insert((account.tag + cost, place));
         }
         account.tag += cost;
+    }
+
+    /// Admission counts requests, and cannot tell that a few heavy ones are the cause of a lag: their votes
+    /// and entries cost more than their runs. While `is_behind`, call this often, since pauses end only here.
+    pub fn note_lag(&mut self, is_behind: bool, now: Moment) {
+        self.behind_at = is_behind.then_some(now);
     }
 
     /// For fuel that was burnt on another thread than these.
@@ -222,6 +238,7 @@ impl<T> Queue<T> {
                 || account.running < self.threads.div_ceil(2)
                     && match account.class() {
                         Class::Light => true,
+                        _ if self.behind_at.is_some_and(|now| account.must_pause(now)) => false,
                         Class::Heavy => self.running_heavy < self.threads.div_ceil(4),
                         Class::Long => self.running_long < self.threads.div_ceil(4),
                     }
@@ -244,6 +261,7 @@ impl<T> Queue<T> {
             weight,
             spent,
             ran_at: now,
+            pauses_until: now,
         };
         let place = self.vacant.pop().unwrap_or(self.accounts.len());
         match self.accounts.get_mut(place) {
@@ -269,6 +287,10 @@ impl<T> Account<T> {
             fuel::HEAVY.. => Class::Heavy,
             _ => Class::Light,
         }
+    }
+
+    fn must_pause(&self, now: Moment) -> bool {
+        self.waiting.len() > FLOOD_JOBS && now < self.pauses_until
     }
 
     fn quota(&self, catalog: &Catalog) -> Option<u64> {

@@ -519,6 +519,8 @@ impl Housekeeping {
             self.balancing.note_lag();
         }
         self.lag.note_laggards(node.settings.tolerance.lag / 2, view);
+        let is_behind = self.lag.own() >= node.settings.tolerance.lag;
+        node.change_jobs(|jobs| jobs.note_lag(is_behind, view.now));
         let (threshold, is_busy) = node.admission.steer(&self.lag, view);
         if std::mem::replace(&mut self.threshold, threshold) != threshold {
             io.obey(Output::Threshold(threshold));

@@ -116,6 +116,19 @@ fn a_run_is_interrupted_only_once_however_light_its_callers_others_are() {
 }
 
 #[test]
+fn while_a_node_is_behind_only_a_heavy_member_that_floods_it_pauses() {
+    let mut queue = Queue::new(64, 1_000);
+    for (member, fuel, count) in [("f", fuel::HEAVY, 6), ("h", fuel::HEAVY, 2), ("l", 100, 6)] {
+        push(&mut queue, member, fuel, count);
+    }
+    assert_eq!(run(&mut queue, 3), "fhl");
+    queue.note_lag(true, NOW);
+    assert_eq!(start_all(&mut queue), "lllllh");
+    queue.note_lag(true, NOW + PAUSE_MAX);
+    assert_eq!(start_all(&mut queue), "fffff");
+}
+
+#[test]
 fn a_member_over_its_quota_is_remembered_until_it_has_paid() {
     let (mut queue, catalog) = (Costed::new(1, 1), catalog());
     let after = |seconds| NOW + Duration::from_secs(seconds);
