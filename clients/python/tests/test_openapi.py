@@ -296,8 +296,12 @@ def fail(api: Api) -> None:
     api.cluster.signal("north-2", signal.SIGKILL)
     api.expect(200, "GET /v1/cluster")
     api.expect(409, "PUT /v1/nodes/{name}/drain", name="north-1")
-    for name in ("east-1", "west-1", "north-1"):
+    for name in ("west-1", "north-1"):
         api.cluster.signal(name, signal.SIGKILL)
+    while (status := api.call("DELETE /v1/members/{name}/machine", name="east-1")[0]) == 503:
+        time.sleep(0.1)
+    assert status == 409
+    api.cluster.signal("east-1", signal.SIGKILL)
     while api.call("GET /readyz")[0] == 200 or api.call("GET /v1/now")[0] == 200:
         time.sleep(0.1)
     for line in api.operations:
