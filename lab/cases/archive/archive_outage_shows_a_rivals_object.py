@@ -4,7 +4,7 @@ changed, to the nanosecond. CONTROL=1 leaves the archive up."""
 import os
 import time
 
-from bucket import archiving, token
+from archiving import archiving, token
 from cluster import verdict
 
 with archiving("--controllers", "1") as (cluster, bucket):
@@ -30,7 +30,7 @@ with archiving("--controllers", "1") as (cluster, bucket):
         )
         time.sleep(0.1)
     if not os.environ.get("CONTROL"):
-        bucket.fault = lambda handler, *_: handler.reply(403) or True
+        bucket.fault = lambda: 403
         assert (
             cluster.fetch(cluster.nodes[0], "GET", "/v1/objects/account:secret@acme/history", token=acme)[0] == 503
         ), "nothing was dropped"

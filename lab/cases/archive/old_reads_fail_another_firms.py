@@ -10,7 +10,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from bucket import archiving, token
+from archiving import archiving, token
 from cluster import verdict
 
 SECONDS = 15

@@ -4,7 +4,7 @@ get 404. CONTROL=1 leaves the archive quick."""
 import os
 import time
 
-from bucket import archiving, token
+from archiving import archiving, token
 from cluster import verdict
 
 DELAY = 0.5

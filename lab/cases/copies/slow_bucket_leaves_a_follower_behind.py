@@ -8,16 +8,11 @@ import subprocess
 import threading
 import time
 
-from bucket import serve
+from bucket import Bucket
 from cluster import HOPWIRE, verdict
 from nodes import CONTROL, ROOT, TALLYHALL, init, run
 
 CUTS = 12
-
-
-def delay() -> bool:
-    time.sleep(0 if CONTROL else 2)
-    return False
 
 
 def load() -> None:
@@ -28,7 +23,7 @@ def load() -> None:
         time.sleep(0.01)
 
 
-serve(delay)
+Bucket().delay = 0 if CONTROL else 2
 cluster = init("c", "--nodes", 3, "--controllers", 6).up()
 cluster.do("deploy", TALLYHALL)
 words = [HOPWIRE, "backup", "--follow", "--json", "--to", "s3://b/p", "--cluster", str(cluster.dir)]

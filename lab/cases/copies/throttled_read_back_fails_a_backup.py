@@ -6,7 +6,7 @@ import subprocess
 import threading
 import time
 
-from bucket import objects, serve
+from bucket import Bucket
 from cluster import HOPWIRE, verdict
 from nodes import CONTROL, ROOT, TALLYHALL, init, run
 
@@ -14,15 +14,16 @@ served: list[float] = []
 lock, throttles = threading.Lock(), False
 
 
-def is_throttled() -> bool:
+def throttle() -> int | None:
     with lock:
         if throttles and len(served) >= 100 and served[-100] > time.time() - 4:
-            return True
+            return 503
         served.append(time.time())
-        return False
+        return None
 
 
-serve(is_throttled)
+bucket = Bucket()
+bucket.fault, objects = throttle, bucket.objects
 cluster = init("c", "--nodes", 3, "--controllers", 6).up()
 cluster.do("deploy", TALLYHALL)
 follower = subprocess.Popen(
