@@ -18,8 +18,14 @@ The manifest lists those first, each with the export's start as its first run. A
 
 **Cost.** Such a day's export begins again, and reads the earlier record unless the export before it has the list. A forger can add the true list to a day that did not need it, which then shows what a whole export would.
 
-**Test.** The case `audit/a_days_export_lacks_a_later_field`, which was expected to fail. It now also audits both days. Its check of a forged list never runs, since its first version runs no transaction, so that finding has no test.
+**Test.** The case `audit/a_days_export_lacks_a_later_field`, which was expected to fail. It now also audits both days, and a forged list.
+That last check at first never ran, since the case's first version ran no transaction.
 
-## What is left
+## Exporting such a day again
 
-A tester of the fix found that such a day cannot be exported again from its own export alone, since the exporter reads the past for the list that the manifest already has. Nothing has been tried.
+A tester of the fix found that the day could not be exported again from its own export, since the exporter read the past for a list that the manifest already had.
+It now asks its source first. An export that has the list gives it, and a series carries it on through the later days.
+The case exports a day whole, its head, its tail and two days as one, and demands the manifests that the cluster gives. It failed before.
+
+An export that needed no list does not say what ran before it. A part of it that does need one still takes the earlier exports, and its error asks for them.
+Nothing else can tell: two records that differ only in a version that ran earlier give the same day, and different lists.

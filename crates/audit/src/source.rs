@@ -8,6 +8,7 @@ use std::time::Duration;
 use hopwire_model::{Digest, HistoryId, Item, ObjectId, Retentions, Time, Transaction, encoding};
 use rayon::prelude::*;
 
+use crate::export::FirstRuns;
 use crate::{Error, Finding, Programs, Result};
 
 /// Far above anything that the VM's limits allow.
@@ -45,6 +46,11 @@ pub trait Source: Send {
 
     /// The cut up to which its files claim to have everything, even beyond its end.
     fn cut_shown(&self) -> Option<HistoryId> {
+        None
+    }
+
+    /// Every version that had run by `cut`, if it can tell without being read from the beginning.
+    fn versions_run_by(&self, _cut: HistoryId) -> Option<FirstRuns> {
         None
     }
 

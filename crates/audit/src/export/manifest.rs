@@ -196,10 +196,17 @@ impl FirstRuns {
 
     /// `transaction` follows all that were noted before.
     pub fn note(&mut self, transaction: &Transaction) {
-        for record in &transaction.records {
-            if !self.0.iter().rev().any(|(_, known)| *known == record.program) {
-                self.0.push((transaction.id, record.program));
-            }
+        transaction.records.iter().for_each(|record| self.add(transaction.id, record.program));
+    }
+
+    pub fn followed_by(mut self, later: &Self) -> Self {
+        later.0.iter().for_each(|&(id, program)| self.add(id, program));
+        self
+    }
+
+    fn add(&mut self, id: HistoryId, program: Digest) {
+        if !self.0.iter().rev().any(|(_, known)| *known == program) {
+            self.0.push((id, program));
         }
     }
 

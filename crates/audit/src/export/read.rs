@@ -86,11 +86,11 @@ impl Export {
         self.manifest.modules().filter_map(|hash| Some((hash, self.programs.module(hash)?)))
     }
 
-    /// Every version that had run by its cut, if it lists those from before its start.
-    pub(super) fn all_versions(&self) -> Option<&FirstRuns> {
+    /// Every version that had run by its cut, if it lists those from before its start or is given them.
+    pub(super) fn all_versions(&self, earlier: Option<FirstRuns>) -> Option<FirstRuns> {
         let Manifest { after, ref versions, .. } = self.manifest;
-        (after == HistoryId::default() || versions.up_to(after).next().is_some())
-            .then_some(versions)
+        let is_all = after == HistoryId::default() || versions.up_to(after).next().is_some();
+        Some(earlier.or_else(|| is_all.then(FirstRuns::default))?.followed_by(versions))
     }
 
     fn read_part(&self, number: usize) -> Result<Window> {
@@ -229,6 +229,11 @@ impl Source for Export {
             findings.extend(self.read_part(number)?.findings.into_iter().take(1));
         }
         Ok(findings)
+    }
+
+    fn versions_run_by(&self, cut: HistoryId) -> Option<FirstRuns> {
+        let is_within = (self.start()..=self.manifest.cut()).contains(&cut);
+        Some(self.all_versions(None).filter(|_| is_within)?.as_of(cut))
     }
 
     fn cut_shown(&self) -> Option<HistoryId> {

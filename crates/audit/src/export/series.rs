@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use hopwire_model::{GivenCut, HistoryId};
 
-use super::Export;
+use super::{Export, FirstRuns};
 use crate::error::At;
 use crate::{Finding, Programs, Result, Source, Window};
 
@@ -86,6 +86,11 @@ impl Source for Series {
             findings.extend(found_in(dir, export.check_the_rest()?));
         }
         Ok(findings)
+    }
+
+    fn versions_run_by(&self, cut: HistoryId) -> Option<FirstRuns> {
+        let begun = self.exports.iter().take_while(|(_, export)| export.start() <= cut);
+        Some(begun.fold(None, |earlier, (_, export)| export.all_versions(earlier))?.as_of(cut))
     }
 
     fn cut_shown(&self) -> Option<HistoryId> {

@@ -55,9 +55,10 @@ impl Exporter {
             exported => return exported,
         }
         FOLDERS.iter().try_for_each(|folder| fs::remove_dir_all(dir.join(folder))).at(dir)?;
-        let earlier = match previous.and_then(Export::all_versions) {
-            Some(listed) => listed.clone(),
-            None => versions_run_by(after, source, watcher)?,
+        let listed = previous.and_then(|previous| previous.versions_run_by(after));
+        let earlier = match listed.or_else(|| source.versions_run_by(after)) {
+            Some(listed) => listed,
+            None => read_versions_run_by(after, source, watcher)?,
         };
         Self::copy_with(source, after, Some(earlier.inherited_at(after)), dir, watcher)
     }
@@ -163,7 +164,11 @@ impl Exporter {
     }
 }
 
-fn versions_run_by(cut: HistoryId, source: &mut dyn Source, watcher: Watcher) -> Result<FirstRuns> {
+fn read_versions_run_by(
+    cut: HistoryId,
+    source: &mut dyn Source,
+    watcher: Watcher,
+) -> Result<FirstRuns> {
     let mut versions = FirstRuns::default();
     Pass::new(cut, watcher).read_well_formed(source, (HistoryId::default(), cut), |window| {
         window.transactions.iter().for_each(|it| versions.note(it));
