@@ -38,5 +38,17 @@ Those are in the state machine, and go with every page of a scan, so an audit an
 
 The cost is a few bytes in each checkpoint and page. The tests are the case `audit/a_fair_reuse_fails_under_a_longer_retention`, which was expected to fail, and `a_keys_fair_reuse_passes_the_audit_after_a_restore_with_a_longer_retention`.
 
-A tester of that fix found that a restore ignored the retentions in a backup of `89f71486`, and that a `--work` folder kept verdicts which a later `--retention` overrides. Both are changed, with no tests yet.
-A restore from that release's disks, killed seconds after the reuse, also failed its audit in one run of two. The cause is not known.
+A tester of that fix found that a restore ignored the retentions in a backup of `89f71486`, and that a `--work` folder kept verdicts which a later `--retention` overrides. Both are mended.
+
+## An expiry that only the log held
+
+That tester's restore from the release's disks, killed seconds after the reuse, also failed its audit in one run of two.
+The reader of the released formats took the last expiry from the checkpoint alone. So it knew of the shorter retention only if a checkpoint had been written since the receipt expired.
+
+It now follows the log's aging too. It notes a time at every such command, where the controller noted fewer and none later, so it excuses every receipt that did expire, and hardly more.
+Which receipts the new cluster keeps is still taken from the checkpoint.
+
+The frozen folder `reused-key` is from a run that was killed at once, and its audit failed before this. `a_keys_fair_reuse_passes_the_audit_after_a_migration_with_a_longer_retention` restores it and its backup, and tries the `--work` folder.
+
+A release forgot a retention once a checkpoint held an expiry under the next. Its own audit then needed `--retention`, and that record still does.
+Nothing in it tells a fair reuse under the forgotten retention from a payment that was made twice under the last.

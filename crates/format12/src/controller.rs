@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopwire_backup::{Expiry, Id};
 
@@ -111,5 +112,13 @@ impl Controller {
 
     pub fn expiry(&self) -> Expiry {
         self.committed.expiry
+    }
+
+    /// Each retention that its checkpoint or log shows, and the time in nanoseconds before which receipts
+    /// may have expired under it.
+    pub fn retentions(&self) -> impl Iterator<Item = (Duration, u64)> {
+        let StateMachine { expiry, later_expiries, .. } = &self.logged;
+        let later = later_expiries.iter().map(|(&retention, before)| (retention, before.0));
+        later.chain([(expiry.expired_under, expiry.expired_before)])
     }
 }

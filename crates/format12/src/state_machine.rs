@@ -1,7 +1,7 @@
 //! A controller's state machine, as far as a restore needs it: its votes, and what it has committed
 //! that the history file lacks.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -31,7 +31,13 @@ pub struct StateMachine {
     pub decided: BTreeMap<Attempt, Decided>,
     /// The last deployment that it has heard of, as a version of the catalog.
     pub deployment: u64,
+    /// As of the checkpoint.
     pub expiry: Expiry,
+    /// Each retention that was logged since, and a time from which no receipt has expired under it.
+    pub later_expiries: BTreeMap<Duration, Time>,
+    uptime: Duration,
+    /// Times below which receipts begin to age, each with the uptime then. Oldest first.
+    aging: VecDeque<(Duration, Time)>,
     /// The setting of its last leader, if that was logged.
     pub retention: Option<Duration>,
     /// Attempts from before this may have been left half done by a loss that an operator accepted.
@@ -139,7 +145,7 @@ enum Command {
     Close(Time),
     Mistimed { attempt: Attempt, _asker: Asker, _reached: Time },
     RequireDeployment(u64),
-    Age { _elapsed: Duration, _keep_for: Duration, retention: Duration },
+    Age { elapsed: Duration, keep_for: Duration, retention: Duration },
     Hot { _objects: Vec<ObjectId> },
     Doubt { attempt: Attempt, _asker: Asker },
     HeedFrom(Time),
@@ -158,7 +164,8 @@ struct Checkpoint {
     decided: BTreeMap<Attempt, Decided>,
     backlogs: Vec<(ObjectId, Backlog)>,
     _letters: Vec<(ObjectId, WaitingLetter)>,
-    _uptime: (Duration, Vec<(Duration, Time)>),
+    uptime: Duration,
+    aging: VecDeque<(Duration, Time)>,
     expired_before: Time,
     expired_under: Duration,
     _stored: Vec<(Poster, u64)>,
@@ -183,6 +190,9 @@ impl StateMachine {
                 expired_before: saved.expired_before.0,
                 expired_under: saved.expired_under,
             },
+            later_expiries: BTreeMap::new(),
+            uptime: saved.uptime,
+            aging: saved.aging,
             retention: Some(saved.expired_under).filter(|it| !it.is_zero()),
             loss_ended: ends().filter(|&end| end < Time::MAX).fold(saved.heeds_from, Time::max),
             has_open_loss: ends().any(|end| end == Time::MAX),
@@ -227,11 +237,22 @@ impl StateMachine {
             }
             Command::Close(time) => self.forgets_before = self.forgets_before.max(time),
             Command::RequireDeployment(deployment) => self.deployment = deployment,
-            Command::Age { retention, .. } => self.retention = Some(retention),
+            Command::Age { elapsed, keep_for, retention } => self.age(elapsed, keep_for, retention),
             Command::HeedFrom(time) => self.loss_ended = self.loss_ended.max(time),
             Command::Hot { .. } => {}
         }
         Some(())
+    }
+
+    /// The controller noted fewer times than this does, and none later, so it expired no more.
+    fn age(&mut self, elapsed: Duration, keep_for: Duration, retention: Duration) {
+        (self.retention, self.uptime) = (Some(retention), self.uptime.saturating_add(elapsed));
+        let is_old =
+            |(since, _): &mut (Duration, Time)| self.uptime.saturating_sub(*since) >= keep_for;
+        while let Some((_, time)) = self.aging.pop_front_if(is_old) {
+            self.later_expiries.insert(retention, time);
+        }
+        self.aging.push_back((self.uptime, self.forgets_before));
     }
 
     /// Nothing at or below this can be added, whatever becomes of the `open` votes.

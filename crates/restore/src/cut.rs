@@ -182,15 +182,14 @@ impl<'a> Cut<'a> {
         expiries.min_by_key(|expiry| expiry.expired_before).unwrap_or_default()
     }
 
-    /// All under which any receipt has expired. The earlier formats kept only the last.
+    /// All under which any receipt has expired. The earlier formats kept only the last, and their logs.
     pub(crate) fn retentions(&self) -> Retentions {
         let (sources, mut all) = (self.sources, Retentions::default());
         let disks = sources.shares.iter().filter_map(|share| share.disk.as_ref());
-        all.extend(disks.clone().flat_map(|disk| disk.retentions.iter()));
+        all.extend(disks.flat_map(|disk| disk.retentions.iter()));
         let copied = sources.backup().into_iter().flat_map(|backup| backup.retentions());
         all.extend(copied.map(|(&span, &before)| (Duration::from_millis(span), Time(before))));
         if sources.format12_through() == Id::MAX {
-            all.extend(disks.map(|it| (it.expiry.expired_under, Time(it.expiry.expired_before))));
             let copied = sources.copied(KeyRange::ALL).map(|range| range.expiry_at(Id::MAX));
             all.extend(copied.map(|it| (it.expired_under, Time(it.expired_before))));
             all.extend(sources.settings().receipt_retention.map(|it| (it, Time(self.at.time()))));

@@ -119,6 +119,22 @@ async fn the_backup_of_a_cluster_that_format_16_restored_opens_whole() {
     assert_is_the_crashed_cluster(restored, told_in_format(16, "restored")).await;
 }
 
+/// See journal/bug-another-window-fails-the-audit.md. Only the logs show the shorter retention.
+#[tokio::test]
+async fn a_keys_fair_reuse_passes_the_audit_after_a_migration_with_a_longer_retention() {
+    for (flag, name) in [("--from", "reused-key-backup"), ("--disks", "reused-key")] {
+        let frozen = Frozen::of_format(16, name);
+        let restored = restore(&[], &[flag, frozen.path.to_str().unwrap(), "--nodes=3"]);
+        let (cluster, work) =
+            (TestCluster::start_restored(restored.dir).await, frozen.path.join("w"));
+        let work = format!("--work={}", work.display());
+        assert_eq!(audit(&cluster, &[&work])["reused_keys"]["count"], 1);
+        let mut strict = cluster.hopwire(["audit", "--patience=90s", "--retention=1h"]);
+        run(&mut strict).expect_code(6);
+        run(strict.arg(&work)).expect_code(1).expect_text("another retention");
+    }
+}
+
 async fn eras_of(cluster: &TestCluster) -> Vec<Value> {
     let eras = cluster.client.eras().await.unwrap();
     eras.iter().map(|it| json!({"after": it.after, "tag": it.tag})).collect()

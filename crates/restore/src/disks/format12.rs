@@ -7,7 +7,7 @@ use hopwire_backup::{Id, KeyRange};
 use hopwire_format12::item::{self, Stamp};
 use hopwire_format12::{Cluster, Controller, Doubt, Range};
 use hopwire_model::encoding::encode;
-use hopwire_model::{Item, Layout, Record};
+use hopwire_model::{Item, Layout, Record, Retentions, Time};
 
 use super::{Disks, History, Holding, Pages, Settled, Share, Votes};
 use crate::Result;
@@ -23,7 +23,7 @@ pub fn open(given: &[PathBuf], salvage: bool) -> Result<Disks> {
         surely_complete_through: it.surely_complete_through(),
         at_most_complete_through: it.at_most_complete_through(),
         expiry: it.expiry(),
-        retentions: Default::default(),
+        retentions: retentions(it),
     };
     let shares = (0..).zip(&cluster.controllers).map(|(number, controller)| Share {
         controller: number,
@@ -87,6 +87,12 @@ impl History for Rows {
     fn bytes(&self, after: Id) -> u64 {
         self.0.bytes(after)
     }
+}
+
+fn retentions(controller: &Controller) -> Retentions {
+    let mut all = Retentions::default();
+    all.extend(controller.retentions().map(|(retention, before)| (retention, Time(before))));
+    all
 }
 
 fn numbers(shares: &BTreeSet<usize>) -> BTreeSet<u16> {
