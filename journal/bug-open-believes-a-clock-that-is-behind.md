@@ -22,7 +22,24 @@ The node refuses the first opening while its time is over a minute behind, unles
 
 **Cost.** A halted cluster whose time is over a minute ahead of every clock opens only with `--keep-time`. Opening a restored cluster waits for a leap, of up to half a minute. Otherwise `PUT /v1/closed` looks at no clock, as before.
 
-## What is left
+## Tokens before the leap
 
-A tester found two faults in the restore that reads no clock. An operator's token that had expired since the sources end worked until the leap. So until the first opening a node also judges expiry by its wall clock, which has no test yet.
-And a token that is issued before the leap is cut short by it. Nothing has been tried for that.
+A tester found two faults in the restore that reads no clock. An operator's token that had expired since the sources end worked until the leap.
+And a token that was issued for 65 s before the leap was refused after 21 s, since its life counted from the time that was behind.
+A join token and the grace of `token expire --in` counted from there too, and so did all three in a cluster that a long outage had closed.
+
+| Option for a new lifetime | Verdict |
+|---|---|
+| Count it from the node's wall clock | No. If that is the wrong one, and the cluster opens with no leap, the token outlives its term by the whole gap |
+| Move its end along with the leap | No. No command may prolong a token, since commands are repeated and reordered |
+| **Refuse it as `closed`, while the cluster is closed and over a minute behind** | Built, as timers are kept out by the closing |
+
+The lag is the larger of what the node's own clock and any witness show. Tokens with no expiry, revocations and an expiry at once are not held up.
+Receipts age by uptime, certificates by wall clocks, and no timer can be set while the cluster is closed.
+
+Until the first opening, a token whose end has passed by the node's wall clock is refused too. The first fix called it expired, and it then worked again if the cluster opened with no leap.
+It now gets `closed`, so a token that was called expired never returns.
+
+**Test.** `before_its_leap_a_restored_cluster_begins_no_lifetime_and_heeds_no_expired_token`, which failed before.
+
+**Cost.** Such a cluster needs `hopwire leap`, which leaves it closed, before it issues a token that expires or invites a machine. A leap of under a minute shortens lifetimes, as in any running cluster.

@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::time::{Duration, SystemTime};
 
-use hopwire_client::{Client, Outcome};
+use hopwire_client::{Client, Issued, Method, Outcome};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 use tokio::time::sleep;
@@ -133,6 +133,47 @@ async fn a_restore_takes_no_time_from_its_own_machine_and_its_cluster_leaps_befo
     assert!(refusal.contains("its time is behind"), "{refusal}");
     run(&mut open_from_a_machine_ahead_by(&new, 100)).expect_code(0);
     assert_eq!(hours_ahead(&new.client).await, 100);
+}
+
+/// See journal/bug-open-believes-a-clock-that-is-behind.md.
+#[tokio::test]
+async fn before_its_leap_a_restored_cluster_begins_no_lifetime_and_heeds_no_expired_token() {
+    let (cluster, dir) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());
+    let old = cluster.client.issue_tokens("operator", &["old"], Some(HOUR)).await.unwrap();
+    cluster.kill_all();
+    let mut restore = hopwire(["restore", "--nodes", "3", "--stopped", "--disks"]);
+    run(restore.arg(cluster.folder().path()).arg("--dir").arg(dir.path())).expect_code(0);
+    let new = cluster.start_another(dir).await;
+    cold_start(&new, |_| 100).await;
+    let with = |issued: &Issued| new.client.clone().with_token(&issued.token).unwrap();
+    let kept = new.client.issue_tokens("operator", &["kept", "ended"], None).await.unwrap();
+    let an_hour = json!({"expires_in_seconds": 3_600});
+    let application = json!({"role": "member", "names": ["acme"], "expires_in_seconds": 3_600});
+    let expiry = format!("/v1/tokens/{}/expiry", kept[0].about.id);
+    for (client, method, path, body) in [
+        (&new.client, Method::POST, "/v1/tokens", &application),
+        (&new.client, Method::PUT, expiry.as_str(), &an_hour),
+        (&new.client, Method::POST, "/v1/invitations", &an_hour),
+        (&with(&old[0]), Method::POST, "/v1/tokens", &json!({"role": "member", "names": ["a"]})),
+    ] {
+        let answered = async || {
+            let reply = client.request(method.clone(), path, None, body.to_string()).await.ok()?;
+            let answer: serde_json::Value = reply.json().unwrap();
+            (reply.status < 429 || answer["code"] == "closed").then_some(answer)
+        };
+        let answer = eventually("an answer", answered).await.to_string();
+        assert!(answer.contains("hopwire leap"), "{path}: {answer}");
+    }
+    new.client.expire_token(&kept[1].about.id, Duration::ZERO).await.unwrap();
+
+    run(&mut open_from_a_machine_ahead_by(&new, 100)).expect_code(0);
+    new.client.halt().await.unwrap();
+    let later = new.client.issue_tokens("operator", &["later"], Some(HOUR)).await.unwrap();
+    for (issued, works) in
+        [(&old[0], false), (&kept[0], true), (&kept[1], false), (&later[0], true)]
+    {
+        assert_eq!(with(issued).tokens().await.is_ok(), works, "{issued:?}");
+    }
 }
 
 #[tokio::test]

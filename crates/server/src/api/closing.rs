@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::State;
 use hopwire_directory::Command;
+use hopwire_model::Time;
 use hopwire_protocol::Status;
 use http::request::Parts;
 use serde::{Deserialize, Serialize};
@@ -118,6 +119,26 @@ async fn check_is_safe_to_open(api: &Api, wanted: &Closed) -> Result<(), Problem
         return Ok(());
     }
     Err(Code::Unsafe.because(format_args!("the cluster stays closed: {}", risks.join("; and "))))
+}
+
+/// The time from which a token's `lifetime` counts. None begins while the cluster awaits a leap: by its
+/// own time the leap would cut that short, and by a wall clock that is wrong it would last too long.
+pub async fn start_of(api: &Api, lifetime: Option<Duration>) -> Result<Time, Problem> {
+    let now = tokens::cluster_time(api)?;
+    if lifetime.is_none_or(|it| it.is_zero()) || !api.node.catalog().is_closed() {
+        return Ok(now);
+    }
+    let statuses = cluster::survey(api).await?;
+    let offsets = statuses.iter().filter_map(|status| status.wall_offset?.ahead_ms.try_into().ok());
+    let (catalog, now) = (catalog::refreshed(api).await?, tokens::cluster_time(api)?);
+    let lag = offsets.map(Duration::from_millis).fold(clock::wall().since(now), Duration::max);
+    if lag > TIME_BEHIND_MAX && catalog.is_closed() {
+        return Err(Code::Closed.because(
+            "the cluster's time is behind, and its leap would cut this lifetime short; run \
+             `hopwire leap` or `hopwire open` first",
+        ));
+    }
+    Ok(now)
 }
 
 /// A cluster is halted when a controller is lost, so this cannot wait for all. Returns those that are left.

@@ -62,7 +62,8 @@ pub async fn invite(State(api): Shared, headers: HeaderMap, body: Body) -> Reply
     if lasts > INVITATION_LASTS_MAX {
         return Err(Code::InvalidArguments.because("a join token may last a day at most"));
     }
-    let (issued, catalog) = (tokens::cluster_time(&api)?, api.node.catalog());
+    let (issued, catalog) =
+        (super::closing::start_of(&api, Some(lasts)).await?, api.node.catalog());
     let directory = catalog.placement().replicas(GroupId::Directory);
     let others = directory.other_than(api.me).filter(|&node| catalog.is_admitted(node));
     let nodes = [api.me].into_iter().chain(others).take(URLS_IN_A_TOKEN);

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 use super::input::{self, InPath};
 use super::problem::{Code, Problem};
-use super::{Api, Reply, Shared, access, catalog, ok};
+use super::{Api, Reply, Shared, access, catalog, closing, ok};
 use crate::clock;
 
 const NAMES_MAX: usize = 10_000;
@@ -94,8 +94,9 @@ pub async fn issue(State(api): Shared, headers: HeaderMap, body: Body) -> Reply 
     let Application { role, names, expires_in_seconds } =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     check_names(&names)?;
-    let issued = cluster_time(&api)?;
-    let expires = issued + Duration::from_secs(expires_in_seconds.unwrap_or(u64::MAX));
+    let lifetime = expires_in_seconds.map(Duration::from_secs);
+    let issued = closing::start_of(&api, lifetime).await?;
+    let expires = lifetime.map_or(Time::MAX, |lifetime| issued + lifetime);
     let make = |name: String| {
         let token = format!("{TOKEN_PREFIX}{}", hex::encode(rand::random::<[u8; 24]>()));
         let (hash, caller) = (Digest::of(token.as_bytes()), Caller { role, name: name.into() });
@@ -133,7 +134,8 @@ pub async fn expire(
 ) -> Reply {
     let Expiry { expires_in_seconds } =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
-    let expires = cluster_time(&api)? + Duration::from_secs(expires_in_seconds);
+    let grace = Duration::from_secs(expires_in_seconds);
+    let expires = closing::start_of(&api, Some(grace)).await? + grace;
     curtail(&api, &id, &headers, |known| Credential { expires, ..known }).await
 }
 
