@@ -188,8 +188,13 @@ To aim at a rare failure is far cheaper than to wait for it. With a tiny pool, l
 ## A read that outlasted a drawn patience
 Seed 1634592997078, the only failure of about 11,000 on `66c7aeff`, had a calm cluster answer `unreachable`. The program read an old cut, for which one job of the disk was drawn
 to take 478 ms, and that seed's gateways give up after 161 ms. So the node did as its timing told it, and the test's premise, that nothing is in the call's way, was false.
-While new work is demanded, a slow job now takes at most a third of the drawn patience. That is the proportion of the usual 1.5 s, whose seeds are unchanged. No judge was changed.
-A second reader found the premise sound, but noted that jobs of between a third and the whole of a short patience, which should succeed, are no longer tried there.
+
+| Option | Against | |
+|---|---|---|
+| Cap slow jobs at a third of the drawn patience while new work is demanded | A second reader noted that longer jobs, which should succeed, were no longer tried | `0f90d080`, undone |
+| **Draw jobs as before. A call does not count if it is told `unreachable`, and a job that began during it outlasts the patience, with one round trip** | | Built |
+
+Another call is then made, so as many must succeed. With the usual patience no job is that long, and nothing is excused.
 
 ## A program that its own copies crowded out
 Seeds 697421251048 and 3775119749044, two of about 5,800 on `0f90d080`, had a healed cluster with a tiny pool tell a lone program `overloaded`. A node keeps a copy of the first messages on an idle link,

@@ -301,8 +301,6 @@ impl Simulation {
     /// which excuses a call that sends a letter, if the room is seen to turn it away.
     fn demand_new_work(&mut self, who: &str) {
         self.clients.keys.least_timeout = ms(2_000);
-        // A read that outlasts a drawn patience is in the way. The usual patience cuts none short.
-        self.world.slow_job_max = self.plan.timing.give_up_after / 3;
         let may_be_full = self.plan.limits.letters < Limits::default().letters;
         let turned_away = |world: &World| world.coverage().times(Counter::LettersTurnedAway);
         let mut calls_taken = 0;
@@ -311,6 +309,7 @@ impl Simulation {
                 self.await_calm();
             }
             let turned_away_before = turned_away(&self.world);
+            self.world.longest_slow_job = Duration::ZERO;
             self.call();
             while self.clients.open_calls() == 0 {
                 // Its key had lapsed, so another request went in its place.
@@ -330,13 +329,17 @@ impl Simulation {
             if is_overtaken_send(exchange) && self.world.cluster_time() > unleapt {
                 continue;
             }
+            // A disk can be in the way, if one job and the trip to it outlast a drawn patience.
+            let slowest_read = self.world.longest_slow_job + 2 * self.plan.link_delay;
+            if is_unreachable(exchange) && slowest_read >= self.plan.timing.give_up_after {
+                continue;
+            }
             let lacks_room = may_be_full && turned_away(&self.world) > turned_away_before;
             calls_taken += 1;
             let is_conclusive = matches!(exchange.reply, Reply::Http { status: ..429, .. });
             let is_excused = lacks_room && is_post_told("contended", exchange);
             assert!(is_conclusive || is_excused, "{who} turned work away: {exchange}");
         }
-        self.world.slow_job_max = Duration::MAX;
     }
 
     fn judge(&mut self) -> Counts {
@@ -403,6 +406,10 @@ fn is_overtaken_send(exchange: &Exchange) -> bool {
         return false;
     };
     body["code"] == "too_old" || body["outcome"] == "unknown"
+}
+
+fn is_unreachable(exchange: &Exchange) -> bool {
+    matches!(&exchange.reply, Reply::Http { body, .. } if body["code"] == "unreachable")
 }
 
 fn is_post_told(code: &str, exchange: &Exchange) -> bool {

@@ -89,8 +89,8 @@ pub struct World {
     pub ambush: Option<(Sign, u32)>,
     /// The share of requests for reservations that get a false answer.
     pub false_hints: f64,
-    /// The longest that a job which is drawn to be slow may take.
-    pub slow_job_max: Duration,
+    /// Of the jobs that were drawn to be slow since this was last cleared.
+    pub longest_slow_job: Duration,
     notices: VecDeque<Notice>,
     tickets_issued: u64,
     chronicles: BTreeMap<GroupId, Rc<RefCell<Chronicle>>>,
@@ -150,7 +150,7 @@ impl World {
             last_arrival: Duration::ZERO,
             ambush: None,
             false_hints: 0.0,
-            slow_job_max: Duration::MAX,
+            longest_slow_job: Duration::ZERO,
             notices: VecDeque::new(),
             tickets_issued: 0,
             chronicles: BTreeMap::new(),

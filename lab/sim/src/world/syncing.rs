@@ -37,11 +37,10 @@ impl World {
             {
                 let is_slow = random.random_bool(self.plan.storage.slow_jobs);
                 // Most jobs sync nothing.
-                let span = if is_slow {
-                    random.span(&[50, 500]).min(self.slow_job_max)
-                } else {
-                    random.up_to(delay / 4)
-                };
+                let span = if is_slow { random.span(&[50, 500]) } else { random.up_to(delay / 4) };
+                if is_slow {
+                    self.longest_slow_job = self.longest_slow_job.max(span);
+                }
                 let is_stuck = pool == Pool::Archive && self.archive.is_slow();
                 let span = if is_stuck { random.span(&[300, 2_000]) } else { span };
                 process.jobs.push((now + span, pool, job));
