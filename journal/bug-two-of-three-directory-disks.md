@@ -21,7 +21,15 @@ Committing on all three while all are up was passed over. Every grant of time wo
 A second reader showed on processes that a revocation was acknowledged on two disks, and then lost, while a replica and the outsider were dead in different regions. Those are two faults, so no answer is owed.
 A directory of three now does without outsiders only if the same machine or region explains its own missing replica (`directory/src/reminders.rs`). Otherwise a change of tokens or programs takes effect, and is answered `undecided`.
 `two_of_four_nodes_acknowledge_a_change_only_if_the_others_share_a_region` is the test.
-Its tester found a cost. With four nodes in only two regions, losing the one with the outsider now counts as two faults, so tokens and deployments are `undecided` until a node is back.
+
+At first that also refused four nodes in only two regions that had lost one, as a tester of the peers found. The missing replica had been counted with the outsiders, whose region is excused only among three or more.
+Now the outsiders are judged as before, and the replica must share their region. That test, on one to three regions, and `up_to_seven_nodes_in_two_regions_bear_the_loss_of_one` failed without the mend.
+Such a change is on two disks, as it is when four nodes in three regions lose the one that has two. The rule for a start is unchanged.
+
+## Two regions with many outsiders
+From eight nodes on, one of two regions can have several outsiders, and half of them or more. After its loss, tokens and deployments take effect but are `undecided`, until a node is back or is replaced.
+Setting `REGIONS_MIN` to 2 would end that, but a start would then do without that region too, so old disks of the directory could lose an acknowledged revocation where today they cannot.
+Two regions never survive the loss of the other one, so the wait was kept. `so_do_eight` is expected to fail.
 
 ## What is left
 Three nodes, and two runs:

@@ -78,11 +78,14 @@ impl Reminders {
         }
         let is_awaited = |node| lacks_it(node) && !self.suspects.contains(&node);
         // A directory of three commits on two disks, so the same fault must explain its third.
-        let small = own.nodes().filter(|_| own.len() <= DISKS);
-        let all_missing = Missing::among(outsiders(catalog).chain(small), lacks_it);
-        let may_do_without = basis.need != Need::Outsiders
-            || missing.nodes.is_empty()
-            || all_missing.absence(catalog.placement()).is_some();
+        let map = catalog.placement();
+        let is_explained = |node| {
+            map.regions().len() > 1 && missing.nodes.iter().all(|&it| map.share_a_region(it, node))
+        };
+        let is_one_fault = missing.absence(map).is_some()
+            && (own.len() > DISKS || own.nodes().filter(|&it| lacks_it(it)).all(is_explained));
+        let may_do_without =
+            basis.need != Need::Outsiders || missing.nodes.is_empty() || is_one_fault;
         may_do_without && (has_waited || !admitted(catalog).any(is_awaited))
     }
 

@@ -9,7 +9,11 @@ use crate::stage::*;
 
 /// Returns the outsiders too.
 fn stage_of(nodes: u16) -> (World, Vec<NodeId>) {
-    let cluster = Cluster { nodes, ..Cluster::packed(1, Layout::Spread) };
+    stage_in_regions(nodes, 3)
+}
+
+fn stage_in_regions(nodes: u16, regions: u8) -> (World, Vec<NodeId>) {
+    let cluster = Cluster { nodes, regions, controllers: 1, layout: Layout::Spread };
     let world = stage_planned(Plan { cluster, has_small_directory: false, ..Plan::ordinary(1, 1) });
     let outsiders = world.others(&world.members(GroupId::Directory));
     (world, outsiders)
@@ -119,15 +123,38 @@ fn a_change_that_no_outsider_heard_is_acknowledged_as_soon_as_most_are_back() {
 
 #[test]
 fn two_of_four_nodes_acknowledge_a_change_only_if_the_others_share_a_region() {
-    for replica in DIRECTORY {
-        let (mut world, outsiders) = stage_of(4);
+    for (regions, replica) in (1..=3).flat_map(|it| DIRECTORY.map(|replica| (it, replica))) {
+        let (mut world, outsiders) = stage_in_regions(4, regions);
         let dead = [replica, outsiders[0]];
         stop(&mut world, dead);
         world.run_for(ms(3_000));
         world.record_token(world.others(&dead)[0], 0, false);
-        let is_one_fault = world.placement().share_a_region(dead[0], dead[1]);
-        assert_eq!(is_acknowledged_within(&mut world, 5_000), is_one_fault, "without {dead:?}");
+        let is_one_fault = regions > 1 && world.placement().share_a_region(dead[0], dead[1]);
+        let is_acknowledged = is_acknowledged_within(&mut world, 5_000);
+        assert_eq!(is_acknowledged, is_one_fault, "in {regions} regions, without {dead:?}");
     }
+}
+
+/// It has the smaller part of the directory.
+fn assert_second_of_two_regions_is_borne(nodes: u16) {
+    let (mut world, _) = stage_in_regions(nodes, 2);
+    let map = world.placement();
+    let dead = Vec::from_iter(map.nodes_in(map.regions().nth(1).unwrap()));
+    stop(&mut world, dead.clone());
+    world.record_token(world.others(&dead)[0], 0, false);
+    assert!(is_acknowledged_within(&mut world, 4_000), "a token is undecided on {nodes} nodes");
+}
+
+#[test]
+fn up_to_seven_nodes_in_two_regions_bear_the_loss_of_one() {
+    (4..=7).for_each(assert_second_of_two_regions_is_borne);
+}
+
+/// Open: see journal/bug-two-of-three-directory-disks.md.
+#[test]
+#[should_panic(expected = "a token is undecided")]
+fn so_do_eight() {
+    assert_second_of_two_regions_is_borne(8);
 }
 
 /// Open: see journal/bug-old-directory-goes-unnoticed.md.
