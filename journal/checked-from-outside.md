@@ -537,7 +537,7 @@ These shared three cores of a machine with a load of about 100. The cells had `-
 | 941302 | `--backup s3 --reshape --link-delay 30ms --seconds 70` | 5 | 1,692 | none |
 
 So the changed `leap` has been dealt, and the data was judged after `replace_dir_down`. F6b again broke only amid splits. One cause may be that a vote which a split bars is given the failure `overloaded`
-(`Decision::Misrouted`, in the gateway's `voting.rs`). That was not shown.
+(`Decision::Misrouted`, in the gateway's `voting.rs`). That was a bug, but [not the cause of these](bug-split-is-called-overload.md).
 
 ## Under a crowd
 

@@ -11,7 +11,7 @@ export class HopwireError extends Error {
   object?: string;
   /** The controller at fault, where one is known. Null stands for the directory. */
   controller?: number | null;
-  /** With `overloaded`: `disk_space`, or a quota such as `fuel_quota` or `storage_quota`. */
+  /** With `overloaded`: `disk_space`, `split`, or a quota such as `fuel_quota`. */
   limit?: string;
 
   constructor(code: string, message: string) {

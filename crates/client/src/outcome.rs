@@ -96,7 +96,7 @@ pub struct Problem {
     /// The controller at fault, where one is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub controller: Option<u16>,
-    /// With `overloaded`: `disk_space`, or a quota such as `fuel_quota` or `storage_quota`.
+    /// With `overloaded`: `disk_space`, `split`, or a quota such as `fuel_quota`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit: Option<String>,
 }

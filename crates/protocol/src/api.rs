@@ -104,6 +104,8 @@ pub enum Failure {
          late copy; look in the object's history, or choose a new key for a new request"
     )]
     KeyExpired,
+    #[error("controller {0} is being split, and takes this work again in a moment; send again")]
+    Splitting(ControllerId),
 }
 
 /// Why the program in force cannot take a call.

@@ -136,6 +136,7 @@ fn failed(failure: &Failure) -> (u16, Value) {
     match failure {
         Failure::Contended(_) => problem(429, "aborted", "contended"),
         Failure::Overloaded(_)
+        | Failure::Splitting(_)
         | Failure::OverFuelQuota { .. }
         | Failure::OverStorageQuota { .. }
         | Failure::OverMemoryShare(_)

@@ -12,7 +12,7 @@ class HopwireError(Exception):
     object: str | None = None
     #: The controller at fault, where one is known.
     controller: int | None = None
-    #: With `overloaded`: `disk_space`, or a quota such as `fuel_quota` or `storage_quota`.
+    #: With `overloaded`: `disk_space`, `split`, or a quota such as `fuel_quota`.
     limit: str | None = None
 
     def __init__(self, code: str, message: str) -> None:

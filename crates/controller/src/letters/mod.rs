@@ -192,6 +192,7 @@ impl Dispatcher {
         let again_at = now + view.timing.resend_after;
         let (lacked, resume_at) = match result {
             Err(Failure::Overloaded(lacked) | Failure::DiskFull(lacked)) => (lacked, again_at),
+            Err(Failure::Splitting(lacked)) => (Some(lacked), again_at),
             // That is its poster's trouble alone.
             Err(Failure::OverMemoryShare(_) | Failure::OverDiskShare(_)) => {
                 self.pacing.hold(poster, view.now + view.timing.resend_after);

@@ -62,7 +62,7 @@ impl Failing {
                 turn.memory.blame.of(controller, view)
             }
             // It was busy or splitting at an earlier try, and has been lost since.
-            Failure::Overloaded(Some(controller))
+            Failure::Overloaded(Some(controller)) | Failure::Splitting(controller)
                 if self.failure == request.patience.obstacle
                     && view.placement().has_controller(controller)
                     && seems_lost(controller, view) =>

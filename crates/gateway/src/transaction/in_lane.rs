@@ -125,9 +125,7 @@ impl InLane {
             Return::TooOld => request.give_up_for_age(view),
             Return::DiskFull(controller) => request.fail(Failure::DiskFull(Some(controller))),
             Return::OverMemoryShare => request.fail(Failure::OverMemoryShare(None)),
-            Return::Splitting(controller) => {
-                request.rest(Failure::Overloaded(Some(controller)), turn)
-            }
+            Return::Splitting(controller) => request.rest(Failure::Splitting(controller), turn),
             Return::Blocked(object) => request.rest(Failure::Contended(object), turn),
             Return::Leased(object, end) => {
                 request.await_leases(vec![Barrier::recalled((object, end))], turn)

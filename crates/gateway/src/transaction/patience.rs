@@ -81,6 +81,8 @@ impl Patience {
                 self.is_too_late_to_try(view.now)
                     || view.now >= self.give_up_at + view.stretched(usual).saturating_sub(usual)
             }
+            // The block ends by itself.
+            Failure::Splitting(_) => self.is_too_late_to_try(view.now),
             _ => view.now >= self.give_up_at,
         }
     }

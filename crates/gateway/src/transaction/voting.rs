@@ -92,7 +92,7 @@ impl Voting {
             }
             Decision::Mistimed(at, reached) => request.date_again(at, reached, turn),
             // That controller is healthy, and takes the work again once it has split.
-            Decision::Misrouted(at, _) => request.rest(Failure::Overloaded(Some(at)), turn),
+            Decision::Misrouted(at, _) => request.rest(Failure::Splitting(at), turn),
             Decision::Forgotten => {
                 turn.out.count(Counter::HeardForgotten);
                 request.look_for_receipt(turn)

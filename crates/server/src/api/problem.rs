@@ -78,6 +78,7 @@ pub enum Limit {
     ConnectionQuota,
     StorageQuota,
     DiskSpace,
+    Split,
 }
 
 /// The body of every answer but a success or a program's refusal.
@@ -181,6 +182,7 @@ impl Limit {
             Self::ConnectionQuota => "connection_quota",
             Self::StorageQuota => "storage_quota",
             Self::DiskSpace => "disk_space",
+            Self::Split => "split",
         }
     }
 }
@@ -284,6 +286,7 @@ impl From<Failure> for Problem {
             Failure::DiskFull(group) | Failure::OverDiskShare(group) => {
                 Limit::DiskSpace.met(&failure).at(*group)
             }
+            Failure::Splitting(controller) => Limit::Split.met(&failure).at(Some(*controller)),
             Failure::Closed => Code::Closed.because(failure),
             Failure::Unknown => Code::Undecided.because(failure),
             Failure::KeyReused => Code::KeyReused.because(failure),

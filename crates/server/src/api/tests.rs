@@ -253,6 +253,11 @@ async fn each_failure_has_its_status_and_names_what_is_at_fault() {
             json!({"outcome": "aborted", "code": "overloaded", "controller": 2}),
         ),
         (
+            Failure::Splitting(ControllerId(2)),
+            429,
+            json!({"outcome": "aborted", "code": "overloaded", "controller": 2, "limit": "split"}),
+        ),
+        (
             Failure::Unreachable(ControllerId(1)),
             503,
             json!({"outcome": "aborted", "code": "unreachable", "controller": 1}),

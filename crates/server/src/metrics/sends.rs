@@ -71,6 +71,7 @@ impl Ending {
             Answer::Failed(Failure::Contended(_)) => Self::Contended,
             Answer::Failed(
                 Failure::Overloaded(_)
+                | Failure::Splitting(_)
                 | Failure::OverFuelQuota { .. }
                 | Failure::OverStorageQuota { .. }
                 | Failure::OverMemoryShare(_)

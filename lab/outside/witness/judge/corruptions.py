@@ -504,6 +504,12 @@ def a_disk_with_room_is_called_full(record):
 
 
 @breaks(service.limits_are_true)
+def a_split_that_nobody_ordered_is_blamed(record):
+    record.run.update(own_cluster=True)
+    weighed(record).sends[0].update(began=0, ended=0, status=429, body={"outcome": "aborted", "limit": "split"})
+
+
+@breaks(service.limits_are_true)
 def a_quota_holds_back_a_resend(record):
     request = last(record.transactions, lambda each: each.caller == record.stage["glutton"] and each.acknowledgments)
     add_send(record, request, 429, outcome="aborted", code="overloaded", limit="fuel_quota")

@@ -186,7 +186,7 @@ PROMISES = [
     ),
     Promise(
         "A limit stops only whom it should", "F7 F8",
-        "Only a small quota gives `fuel_quota`, and only a full disk `disk_space`. Neither stops a resend",
+        "Only a small quota gives `fuel_quota`, a full disk `disk_space`, and a split `split`. None stops a resend",
         service.limits_are_true,
     ),
     Promise(

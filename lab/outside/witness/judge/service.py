@@ -1,13 +1,15 @@
 """The promises about the form of answers, about audits, and about coming back from faults."""
 
 from collections import defaultdict
+from typing import Any
 
 from .deployments import is_misfit
+from .evidence import Evidence
 
 OUTCOMES = {200: "committed", 422: "refused", 429: "aborted", 503: "aborted", 504: "unknown"}
 OUTCOMES |= dict.fromkeys([400, 401, 403, 404, 409, 413], "rejected")
 ABORT_CODES = ("contended", "unreachable", "overloaded", "not_ready", "too_old")
-LIMITS = ("fuel_quota", "memory_quota", "connection_quota", "disk_space")
+LIMITS = ("fuel_quota", "memory_quota", "connection_quota", "disk_space", "split")
 
 
 def clear_answers(evidence):
@@ -55,6 +57,16 @@ def overload_is_true(evidence):
                     yield send["body"].get("code") != "overloaded", "a deadline that passed is called overload", send
 
 
+def is_amid_a_split(evidence: Evidence, send: dict[str, Any]) -> bool:
+    """An order whose command gave no answer may still stand."""
+    order = ["split", str(send["body"].get("controller"))]
+    return any(
+        change["began"] < send["ended"] and (change["exit"] != 0 or send["began"] < change["ended"] + 2)
+        for change in evidence.all("change")
+        if change["arguments"][:2] == order
+    )
+
+
 def limits_are_true(evidence):
     """A disk is short of space only in one fault, and only one firm has a quota within reach."""
     full = [(fault["began"], fault["ended"] + 10) for fault in evidence.all("fault") if fault["fault"] == "fill_disk"]
@@ -64,6 +76,8 @@ def limits_are_true(evidence):
                 continue
             if limit == "disk_space":
                 true = not evidence.run["own_cluster"] or any(a < send["ended"] and send["began"] < b for a, b in full)
+            elif limit == "split":
+                true = not evidence.run["own_cluster"] or is_amid_a_split(evidence, send)
             else:
                 true = (send["caller"], limit) == (evidence.stage["glutton"], "fuel_quota")
             yield true, "it names a limit that was not reached", send

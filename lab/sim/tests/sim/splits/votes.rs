@@ -296,7 +296,7 @@ fn a_leader_whose_map_lacks_the_child_recovers_an_attempt_that_names_it() {
 }
 
 #[test]
-fn a_healthy_controller_that_is_splitting_is_not_called_unreachable() {
+fn a_healthy_controller_that_is_splitting_is_called_neither_unreachable_nor_overloaded() {
     use hopwire_protocol::{Answer, Failure};
     let (mut world, Cells { upper, other, .. }) = stage_with_halves();
     let cells = Vec::from_iter(upper_cells(&world).skip(1).take(30));
@@ -313,5 +313,20 @@ fn a_healthy_controller_that_is_splitting_is_not_called_unreachable() {
     // Those whose time ran out during a vote name nobody.
     failures.retain(|failure| *failure != Failure::Unknown);
     failures.dedup();
-    assert_eq!(failures, [Failure::Overloaded(Some(PARENT))]);
+    assert_eq!(failures, [Failure::Splitting(PARENT)]);
+}
+
+#[test]
+fn a_patient_send_waits_out_the_longest_block_of_a_split() {
+    use hopwire_protocol::Answer;
+    let (mut world, Cells { upper, other, .. }) = stage_with_halves();
+    let cells = Vec::from_iter(upper_cells(&world).skip(1).take(150));
+    leave_in_doubt(&mut world, append(&[&other, &upper], "stuck"));
+    keep_in_doubt(&mut world);
+    order_split(&mut world);
+    for cell in &cells {
+        let open = crate::stage::within(ms(5_000), send(cell, probe::OPEN, &[], "barred"));
+        let answer = world.ask(OTHER_GATEWAY, open);
+        assert!(matches!(answer, Answer::Settled { .. }), "{answer:?}");
+    }
 }
