@@ -6,7 +6,7 @@
 //! catalog            a cache of the directory's catalog
 //! addresses          those in `cluster.toml`, by which an edit is noticed
 //! landmark           how far the directory had come
-//! certificate        the latest that it was given; losing it is harmless
+//! certificate        the latest that it was given, and the file that this replaced; losing it is harmless
 //! origin             by which a restore tells this directory from a copy
 //! place              the path at which it last ran
 //! settings           what a restore needs of the configuration that it last ran with
@@ -61,7 +61,7 @@ pub(crate) use self::protocol::check_not_outdated;
 pub use self::set_aside::SetAside;
 use self::stamps::Stamps;
 use crate::config::{ClusterConfig, FileAddresses, write_privately};
-use crate::tls::Chain;
+use crate::tls::{Chain, Kept};
 use crate::{NodeError, frame};
 
 const CATALOG: &str = "catalog";
@@ -297,14 +297,16 @@ impl DataDir {
         }
     }
 
-    pub fn cached_certificate(&self) -> Option<Chain> {
-        let chain: Vec<Vec<u8>> =
+    pub fn cached_certificate(&self) -> Option<Kept> {
+        let chains: Option<[Vec<Vec<u8>>; 2]> =
             frame::decode(&fs::read(self.path.join(CERTIFICATE)).ok()?).ok()?;
-        Some(chain.into_iter().map(Into::into).collect())
+        let [grant, file] = chains?.map(|chain| chain.into_iter().map(Into::into).collect());
+        Some(Kept { grant, file })
     }
 
-    pub fn cache_certificate(&self, chain: &Chain) {
-        self.cache(CERTIFICATE, &Vec::from_iter(chain.iter().map(|der| der.to_vec())));
+    pub fn cache_certificate(&self, kept: Option<&Kept>) {
+        let plain = |chain: &Chain| Vec::from_iter(chain.iter().map(|der| der.to_vec()));
+        self.cache(CERTIFICATE, &kept.map(|kept| [&kept.grant, &kept.file].map(plain)));
     }
 
     /// Returns whether it is safe on the disk. A power cut leaves the old one or the new.

@@ -19,7 +19,7 @@ use crate::config::{ClusterConfig, NodeAddress};
 use crate::data_dir::DataDir;
 use crate::host::Host;
 use crate::peer::Channel;
-use crate::tls::{Authority, Chain, Identity, KeyError, KeyFolder};
+use crate::tls::{Authority, Identity, KeyError, KeyFolder};
 use crate::wire::Wire;
 
 const EVERY: Duration = Duration::from_millis(250);
@@ -53,18 +53,15 @@ impl Renewal {
         directory: &DataDir,
     ) -> Self {
         // One that is damaged, or was for another key, is only renewed sooner.
-        directory
-            .cached_certificate()
-            .into_iter()
-            .for_each(|chain| drop(identity.adopt(chain, &[])));
+        directory.cached_certificate().into_iter().for_each(|kept| drop(identity.resume(kept)));
         Self { me, config, keys, identity, authority: Mutex::default() }
     }
 
     pub fn run(&self, host: &Host, directory: &DataDir) {
-        let (mut saved, mut rounds, mut rounds_due) = (self.identity.chain(), 0, 0);
-        let mut in_file = self.keys.chain(self.config.name(self.me)).unwrap_or_default();
+        let (mut shown, mut saved) = (self.identity.chain(), directory.cached_certificate());
+        let (mut rounds, mut rounds_due) = (0, 0);
         while !host.pool.is_stopping() {
-            if let Err(error) = self.read_folder(host, &mut in_file)
+            if let Err(error) = self.read_folder(host)
                 && rounds % ROUNDS_PER_WARNING == 0
             {
                 warn!(%error, "cannot use a key or a certificate");
@@ -72,12 +69,14 @@ impl Renewal {
             rounds = rounds.wrapping_add(1);
             rounds_due = if self.is_due(host) { self.request(host, rounds_due + 1) } else { 0 };
             let (chain, expires) = (self.identity.chain(), self.identity.expires());
-            if chain != saved {
+            if chain != shown {
                 info!(until = %clock::as_date(expires), "renewed this node's certificate");
-                // Whatever was kept beside the operator's file might outlast it, and win at a start.
-                let granted = if chain == in_file { Chain::new() } else { chain.clone() };
-                directory.cache_certificate(&granted);
-                saved = chain;
+                shown = chain;
+            }
+            let kept = self.identity.kept();
+            if kept != saved {
+                directory.cache_certificate(kept.as_ref());
+                saved = kept;
             }
             host.node.note_certificate(CertificateStatus {
                 expires,
@@ -109,7 +108,7 @@ impl Renewal {
     }
 
     /// The operator may bring or take away the authority's key, or bring a certificate, at any time.
-    fn read_folder(&self, host: &Host, in_file: &mut Chain) -> Result<(), KeyError> {
+    fn read_folder(&self, host: &Host) -> Result<(), KeyError> {
         let authority = self.keys.authority_key().exists().then(|| Authority::load(&self.keys));
         match authority.transpose() {
             Ok(authority) => *self.authority.lock() = authority,
@@ -121,11 +120,7 @@ impl Renewal {
         let name = self.config.name(self.me);
         let path = self.keys.certificate(name);
         if path.exists() {
-            let chain = self.keys.chain(name)?;
-            let adopted = match std::mem::replace(in_file, chain.clone()) == chain {
-                true => self.identity.adopt(chain, &clocks(host)),
-                false => self.identity.adopt_if_valid(chain),
-            };
+            let adopted = self.identity.adopt_file(self.keys.chain(name)?, &clocks(host));
             adopted.map_err(|cause| KeyError::Unfit { path, cause })?;
         }
         Ok(())

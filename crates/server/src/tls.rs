@@ -27,7 +27,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 pub(crate) use self::authority::Authority;
 pub use self::authority::certify_all;
-pub(crate) use self::identity::{Identity, key_in};
+pub(crate) use self::identity::{Identity, Kept, key_in};
 pub use self::keys::{KeyError, KeyFolder, PrivateKey, is_exposed};
 use self::pinning::AnyKeyHolder;
 pub use self::sponsors::Sponsors;

@@ -85,17 +85,39 @@ async fn a_shared_host_that_is_added_is_certified_after_a_restart() {
     await_certified_as_localhost(&cluster).await;
 }
 
-#[tokio::test]
-async fn the_operators_certificate_is_taken_up_though_it_ends_sooner() {
-    let cluster = secure_cluster().await;
+/// Returns the file in which it keeps the grant, and what that holds.
+async fn have_renewed(cluster: &TestCluster) -> (std::path::PathBuf, Vec<u8>) {
     let kept = cluster.folder().path().join("nodes").join(SIGNER).join("certificate");
     fs::remove_file(cluster.folder().keys().certificate(SIGNER)).unwrap();
     cluster.restart(SIGNER).unwrap();
     let granted = eventually("it to keep a grant", async || fs::read(&kept).ok()).await;
+    (kept, granted)
+}
+
+fn certify_as_localhost_for_less_long(cluster: &TestCluster) {
     let mut config = cluster.folder().config().unwrap().unwrap();
     config.shared_hosts.push("localhost".into());
     config.certificate_lifetime = config.certificate_lifetime * 9 / 10;
     hopwire_server::tls::certify_all(&cluster.folder().keys(), &mut config).unwrap();
+}
+
+#[tokio::test]
+async fn the_operators_certificate_is_taken_up_though_the_node_was_stopped() {
+    let cluster = secure_cluster().await;
+    have_renewed(&cluster).await;
+    cluster.kill(SIGNER).unwrap();
+    certify_as_localhost_for_less_long(&cluster);
+    for _ in 0..2 {
+        cluster.restart(SIGNER).unwrap();
+        await_certified_as_localhost(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn the_operators_certificate_is_taken_up_though_it_ends_sooner() {
+    let cluster = secure_cluster().await;
+    let (kept, granted) = have_renewed(&cluster).await;
+    certify_as_localhost_for_less_long(&cluster);
     await_certified_as_localhost(&cluster).await;
     eventually("it to drop the grant", async || fs::read(&kept).ok().filter(|it| *it != granted))
         .await;

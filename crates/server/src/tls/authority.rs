@@ -10,10 +10,10 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
     KeyIdMethod, KeyPair, KeyUsagePurpose, SigningKey, SubjectPublicKeyInfo,
 };
-use rustls::pki_types::ServerName;
 use x509_parser::extensions::ParsedExtension;
 
 use super::dns_name;
+use super::identity::check_host;
 use super::keys::{self, KeyError, KeyFolder, PrivateKey};
 use crate::clock;
 use crate::config::{ClusterConfig, ClusterId, NodeAddress};
@@ -61,9 +61,7 @@ impl Authority {
     ) -> Result<Pem, KeyError> {
         let (host, _) = address.http_socket().map_err(|_| KeyError::Host(address.url.clone()))?;
         let names = [&[dns_name(node, config.cluster_id), host], &*config.shared_hosts].concat();
-        if let Some(name) = names.iter().find(|name| ServerName::try_from(name.as_str()).is_err()) {
-            return Err(KeyError::Host(name.clone()));
-        }
+        names.iter().try_for_each(|name| check_host(name))?;
         let date = |time: Time| (UNIX_EPOCH + time.since(Time(0))).into();
         let mut terms = CertificateParams::new(names)?;
         terms.not_before = date(*now.start() - BACKDATED_BY);

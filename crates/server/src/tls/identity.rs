@@ -1,4 +1,7 @@
 //! A node's key, and the certificate that it shows for it, which changes while it runs.
+//!
+//! The operator's file is taken up once, as soon as it is valid, whatever it replaces. Otherwise
+//! the better certificate is shown. What is [`Kept`] makes a restart change nothing in this.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +32,14 @@ pub struct Identity {
     shown: RwLock<Shown>,
 }
 
+/// A certificate that is shown in place of the operator's file.
+#[derive(Debug, PartialEq)]
+pub struct Kept {
+    pub grant: Chain,
+    /// The last file that was taken up. It is empty if none was.
+    pub file: Chain,
+}
+
 #[derive(Debug)]
 struct Shown {
     certified: Arc<CertifiedKey>,
@@ -36,6 +47,14 @@ struct Shown {
     /// Zero for one that is of no use to clients.
     expires: Time,
     has_shared_hosts: bool,
+    /// The last file that was taken up.
+    file: Chain,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Source {
+    File,
+    Grant,
 }
 
 impl Shown {
@@ -60,17 +79,18 @@ impl Identity {
         let unfit = |cause| KeyError::Unfit { path: folder.certificate(name), cause };
         let certified = CertifiedKey::from_der(vec![key.self_signed()?], key.der(), &provider());
         let certified = certified.map_err(unfit)?.into();
+        config.shared_hosts.iter().try_for_each(|host| check_host(host))?;
+        let (begins, expires, file) = (Time(0), Time(0), Chain::new());
         let identity = Self {
             cluster: config.cluster_id,
             name: name.clone(),
             host: address.http_socket().map_err(|_| KeyError::Host(address.url.clone()))?.0,
             shared_hosts: config.shared_hosts.clone(),
             roots: folder.roots()?,
-            shown: Shown { certified, begins: Time(0), expires: Time(0), has_shared_hosts: false }
-                .into(),
+            shown: Shown { certified, begins, expires, has_shared_hosts: false, file }.into(),
         };
         if folder.certificate(name).exists() {
-            identity.adopt(folder.chain(name)?, &[]).map_err(unfit)?;
+            identity.adopt_if(folder.chain(name)?, Source::File, |_, _| true).map_err(unfit)?;
         }
         Ok(identity)
     }
@@ -94,23 +114,54 @@ impl Identity {
     /// Shows it on new connections, unless the present one is valid by more of the `clocks`, or by
     /// as many and has more names or lasts longer. It may have expired.
     pub fn adopt(&self, chain: Chain, clocks: &[Time]) -> Result<(), Error> {
-        self.adopt_if(chain, |offered, shown| offered.merit(clocks) >= shown.merit(clocks))
+        self.adopt_if(chain, Source::Grant, |new, shown| new.merit(clocks) >= shown.merit(clocks))
     }
 
-    /// For the operator's choice, which need not outlast the present one.
-    pub fn adopt_if_valid(&self, chain: Chain) -> Result<(), Error> {
-        self.adopt_if(chain, |offered, _| offered.is_valid(clock::wall()))
+    /// For what the operator's file holds, whether or not that has changed.
+    pub fn adopt_file(&self, chain: Chain, clocks: &[Time]) -> Result<(), Error> {
+        self.adopt_if(chain, Source::File, |new, shown| {
+            let is_chosen = new.file != shown.file && new.is_valid(clock::wall());
+            // With no clock to go by, a later end is no reason to give up what is shown.
+            is_chosen || (!clocks.is_empty() && new.merit(clocks) >= shown.merit(clocks))
+        })
     }
 
-    fn adopt_if(&self, chain: Chain, wins: impl Fn(&Shown, &Shown) -> bool) -> Result<(), Error> {
+    /// Nothing while the file is shown, so that no copy outlives its replacement.
+    pub fn kept(&self) -> Option<Kept> {
+        let shown = self.shown.read();
+        let (grant, file) = (shown.certified.cert.clone(), shown.file.clone());
+        let is_self_signed = shown.begins == Time(0);
+        (grant != file && !is_self_signed).then_some(Kept { grant, file })
+    }
+
+    /// Goes on from an earlier run, unless the file has been written since.
+    pub fn resume(&self, kept: Kept) -> Result<(), Error> {
+        let file = self.shown.read().file.clone();
+        self.adopt_if(kept.grant, Source::Grant, |grant, shown| {
+            grant.is_valid(clock::wall()) || grant.expires >= shown.expires
+        })?;
+        if self.chain() != file {
+            self.shown.write().file = kept.file;
+        }
+        if file.is_empty() { Ok(()) } else { self.adopt_file(file, &[]) }
+    }
+
+    fn adopt_if(
+        &self,
+        chain: Chain,
+        source: Source,
+        wins: impl Fn(&Shown, &Shown) -> bool,
+    ) -> Result<(), Error> {
         let has_shared_hosts = self.shared_hosts.iter().all(|it| check_name(&chain, it).is_ok());
         let (begins, ends) = validity(&chain)?;
         self.check(&chain, &self.name, clock::wall().max(begins).min(ends))?;
         let expires = if check_name(&chain, &self.host).is_ok() { ends } else { Time(0) };
         let mut shown = self.shown.write();
+        let file = if source == Source::File { &chain } else { &shown.file }.clone();
         let certified = CertifiedKey::new(chain, shown.certified.key.clone());
         certified.keys_match()?;
-        let offered = Shown { certified: certified.into(), begins, expires, has_shared_hosts };
+        let offered =
+            Shown { certified: certified.into(), begins, expires, has_shared_hosts, file };
         if wins(&offered, &shown) {
             *shown = offered;
         }
@@ -152,6 +203,12 @@ pub fn key_in(chain: &[CertificateDer<'_>]) -> Option<PublicKey> {
 
 fn parse<'a>(chain: &'a [CertificateDer<'_>]) -> Result<ParsedCertificate<'a>, Error> {
     chain.first().ok_or(Error::NoCertificatesPresented)?.try_into()
+}
+
+/// A certificate could hold a wildcard or a final dot, but would never be found to have that name.
+pub(super) fn check_host(host: &str) -> Result<(), KeyError> {
+    let is_name = ServerName::try_from(host).is_ok() && !host.ends_with('.');
+    if is_name { Ok(()) } else { Err(KeyError::Host(host.into())) }
 }
 
 fn check_name(chain: &[CertificateDer<'_>], name: &str) -> Result<(), Error> {

@@ -48,7 +48,9 @@ pub enum KeyError {
     Unlisted(PathBuf),
     #[error("{path} is not for this node ({cause}); delete it, and the node will ask for another")]
     Unfit { path: PathBuf, cause: rustls::Error },
-    #[error("{0:?} cannot be named in a certificate; give a DNS name or an IP address")]
+    #[error(
+        "{0:?} cannot be named in a certificate; in cluster.toml, give an IP address or a DNS name, with no wildcard or final dot"
+    )]
     Host(String),
     #[error("{0} is not the key of ca.pem, or of any certificate in it; copy both again")]
     NoAuthorityFor(PathBuf),

@@ -2,6 +2,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
+use hopwire_model::Time;
 use tempfile::TempDir;
 
 use super::*;
@@ -9,6 +10,7 @@ use crate::clock;
 use crate::config::tests::example;
 
 const NODE: NodeId = NodeId(3);
+const DAY: Duration = Duration::from_secs(86_400);
 
 /// A cluster with TLS, and all its keys.
 pub struct TestAuthority {
@@ -47,12 +49,21 @@ impl TestAuthority {
 
     /// The node's own key, with a certificate that expired a day ago.
     pub fn lapsed(&self, node: NodeId) -> Tls {
+        let then = clock::wall() - self.config.certificate_lifetime - DAY;
+        self.write(node, &self.signed(&self.config, node, then));
+        self.tls(node)
+    }
+
+    fn signed(&self, terms: &ClusterConfig, node: NodeId, at: Time) -> Chain {
         let listed = self.config.node(node);
         let subject = (&*listed.name, &listed.address, listed.key.as_ref().unwrap());
-        let then = clock::wall() - self.config.certificate_lifetime - Duration::from_secs(86_400);
-        let signed = Authority::load(&self.keys).unwrap().sign(&self.config, subject, then..=then);
-        fs::write(self.keys.certificate(&listed.name), signed.unwrap().to_string()).unwrap();
-        self.tls(node)
+        let signed = Authority::load(&self.keys).unwrap().sign(terms, subject, at..=at);
+        vec![signed.unwrap().into_contents().into()]
+    }
+
+    fn write(&self, node: NodeId, chain: &Chain) {
+        let text = pem::Pem::new("CERTIFICATE", &*chain[0]).to_string();
+        fs::write(self.keys.certificate(self.config.name(node)), text).unwrap();
     }
 
     fn load(&self, config: &ClusterConfig, node: NodeId) -> Result<Tls, KeyError> {
@@ -86,6 +97,72 @@ fn a_node_takes_only_a_later_certificate_for_its_own_key() {
     assert!(lapsed.expires() < clock::wall() && clock::wall() < fresh.expires());
     lapsed.adopt(fresh.chain(), &[]).unwrap();
     assert_eq!(lapsed.chain(), fresh.chain());
+}
+
+/// Tries every order of four events. A restart must not change which certificate is shown.
+#[test]
+fn a_valid_file_is_taken_up_once_whether_or_not_the_node_was_running() {
+    #[derive(Clone, Copy, Debug)]
+    enum Event {
+        Grant,
+        File { days: u32 },
+        FutureFile,
+    }
+    let events =
+        [Event::Grant, Event::File { days: 1 }, Event::File { days: 90 }, Event::FutureFile];
+    let mut authority = TestAuthority::new(example());
+    // Only grants have the shared host.
+    let mut terms = authority.config.clone();
+    authority.config.shared_hosts.push("example.test".into());
+    let now = clock::wall();
+    for number in 0..events.len().pow(4) {
+        let history = [1, 4, 16, 64].map(|place| events[number / place % 4]);
+        let mut file = authority.signed(&terms, NODE, now);
+        authority.write(NODE, &file);
+        let (running, mut expected) = (authority.tls(NODE).identity, file.clone());
+        let mut kept = None;
+        for event in [Event::Grant].into_iter().chain(history) {
+            let mut grant = None;
+            match event {
+                Event::Grant => {
+                    expected = authority.signed(&authority.config, NODE, now);
+                    grant = Some(expected.clone());
+                }
+                Event::File { days } => {
+                    terms.certificate_lifetime = DAY * days;
+                    file = authority.signed(&terms, NODE, now);
+                    expected = file.clone();
+                }
+                // An earlier file is gone at a restart, so there would be nothing else to show.
+                Event::FutureFile if kept.is_none() => continue,
+                Event::FutureFile => file = authority.signed(&terms, NODE, now + DAY * 30),
+            }
+            authority.write(NODE, &file);
+            let restarted = authority.tls(NODE).identity;
+            kept.into_iter().for_each(|kept| restarted.resume(kept).unwrap());
+            for identity in [&running, &restarted] {
+                grant.iter().for_each(|grant| identity.adopt(grant.clone(), &[now]).unwrap());
+                for clocks in [&[][..], &[now], &[]] {
+                    identity.adopt_file(file.clone(), clocks).unwrap();
+                    assert!(identity.chain() == expected, "at {event:?} of {history:?}");
+                }
+            }
+            kept = restarted.kept();
+        }
+    }
+}
+
+#[test]
+fn a_node_does_not_start_with_a_shared_host_that_no_certificate_would_match() {
+    let authority = TestAuthority::new(example());
+    let load = |host: &str| {
+        let shared_hosts = vec![host.into()];
+        authority.load(&ClusterConfig { shared_hosts, ..authority.config.clone() }, NODE)
+    };
+    for host in ["*.example.test", "example.test.", "example.test:443", "[::1]", ""] {
+        assert!(matches!(load(host), Err(KeyError::Host(_))), "{host}");
+    }
+    assert!(["a.example.test", "10.0.0.1", "::1"].into_iter().all(|host| load(host).is_ok()));
 }
 
 #[test]
