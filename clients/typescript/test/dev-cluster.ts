@@ -18,10 +18,18 @@ export interface DevCluster {
 }
 
 /** It stops when the test ends. */
-export async function devCluster(test: TestContext, ...flags: string[]): Promise<DevCluster> {
+export function devCluster(test: TestContext, ...flags: string[]): Promise<DevCluster> {
+  return runIn(mkdtempSync(join(tmpdir(), "hopwire-")), test, flags);
+}
+
+/** One with TLS whose authority is an intermediate one. */
+export function devClusterUnderARoot(test: TestContext): Promise<DevCluster> {
   const folder = mkdtempSync(join(tmpdir(), "hopwire-"));
-  // An authority that is no root is the harder case.
-  if (flags.includes("--tls")) execFileSync(process.env["HOPWIRE_INTERMEDIATE"]!, [folder]);
+  execFileSync(process.env["HOPWIRE_INTERMEDIATE"]!, [folder]);
+  return runIn(folder, test, ["--tls", "--nodes", "3"]);
+}
+
+async function runIn(folder: string, test: TestContext, flags: string[]): Promise<DevCluster> {
   const dev = spawn(BINARY, ["dev", "--dir", folder, ...flags], { stdio: "ignore" });
   const exited = once(dev, "exit");
   test.after(async () => {

@@ -5,7 +5,7 @@ import { test } from "node:test";
 
 import { Client, type Committed } from "@hopwire/client";
 
-import { devCluster } from "./dev-cluster.js";
+import { devCluster, devClusterUnderARoot } from "./dev-cluster.js";
 
 /** Odd and above 2^53, so no float can hold them. */
 const AMOUNT = 2n ** 53n + 1n;
@@ -155,4 +155,14 @@ test("a client that follows the nodes outlives the only one that it was given", 
   await client.send("account:payee", "open", { balance: 0 });
   process.kill(given.pid, "SIGKILL");
   await client.send("account:payer", "pay", { to: "account:payee", amount: 5 });
+});
+
+test("the cluster's authority need not be a root", async (t) => {
+  const { nodes, token, ca } = await devClusterUnderARoot(t);
+  const urls = nodes.map((node) => node.url);
+  const client = new Client({ urls, token, ca });
+  await client.send("account:a", "open", { balance: 1 });
+  assert.deepEqual(await balances(client), { "account:a": 1n });
+  const stranger = new Client({ urls, token, patienceMs: 0 });
+  await assert.rejects(stranger.now(), /certificate/);
 });
