@@ -1,12 +1,12 @@
 // One HTTP/2 connection, which carries every request to a node until either end gives up.
 
-import { constants as bufferConstants } from "node:buffer";
 import { type ClientHttp2Session, connect, constants } from "node:http2";
 import { createConnection, type Socket } from "node:net";
 import { urlToHttpOptions } from "node:url";
 
 import { Aborted, Unknown } from "./errors.js";
 import type { Request, Response } from "./http.js";
+import { append, demandRoomFor } from "./pieces.js";
 
 /** With HTTP/2's own 64 KiB, a page of the feed would take many round trips. */
 const WINDOW_BYTES = 16 << 20;
@@ -98,9 +98,10 @@ export class Connection {
     return new Promise((resolve, reject) => {
       const target = { ":method": method, ":authority": this.#authority, ":path": path };
       const stream = this.#session.request({ ...target, ...headers });
-      const response: Response = { status: 0, retryAfterMs: 0, body: "" };
-      const fail = (reason: string) => {
+      const response: Response = { status: 0, retryAfterMs: 0, body: [] };
+      const fail = (reason: string | Unknown) => {
         clearTimeout(timer);
+        if (reason instanceof Unknown) return reject(reason);
         reject(new Unknown("no_answer", `no answer from ${this.#url}: ${reason}`));
       };
       // A read's answer may be of any size, and may queue behind others. So only silence ends it.
@@ -126,25 +127,24 @@ export class Connection {
         response.time = /^\d{1,18}$/.exec(String(answer["hopwire-time"]))?.[0];
       });
       stream.setEncoding("utf8").on("data", (text: string) => {
-        if (response.body.length + text.length > bufferConstants.MAX_STRING_LENGTH) {
-          fail("its answer is longer than a string can be");
-          return stream.close(constants.NGHTTP2_CANCEL);
-        }
-        response.body += text;
         if (isRead) {
           atProgress = atCheck = this.#downloaded += text.length;
           timer.refresh();
         }
-        if (!onLine || response.status !== 200 || !text.includes("\n")) return;
-        const lines = response.body.split("\n");
-        response.body = lines.pop()!;
+        const ends = onLine && response.status === 200 ? text.split("\n") : [text];
+        const rest = ends.pop()!;
         try {
-          for (const line of lines) onLine(line, response.time);
-        } catch {
-          fail("its answers are not a Hopwire node's");
+          for (const end of ends) {
+            append(response.body, end);
+            onLine!(response.body.splice(0), response.time);
+          }
+          append(response.body, rest);
+          demandRoomFor(response.body);
+        } catch (error) {
+          fail(error instanceof Unknown ? error : "its answers are not a Hopwire node's");
           stream.close(constants.NGHTTP2_CANCEL);
         }
-        if (!request.stream) return;
+        if (ends.length === 0 || !request.stream) return;
         clearTimeout(timer);
         stream.pause();
         void request.stream.drained().then(() => {

@@ -128,7 +128,8 @@ export class Gatherer {
       headers: { ...headers, [DATE]: String(date), accept: "application/x-ndjson" },
       body: `{"sends":[${passengers.map(({ text }) => text).join(",")}]}`,
       onLine: (body, toldAtFirst) => {
-        const { index, status, retry_after: seconds = 0, time = toldAtFirst } = JSON.parse(body);
+        const answer = JSON.parse(body.join(""));
+        const { index, status, retry_after: seconds = 0, time = toldAtFirst } = answer;
         const passenger = unanswered.get(index);
         if (!passenger || !Number.isInteger(status)) throw new TypeError("no send's answer");
         unanswered.delete(index);
@@ -152,5 +153,6 @@ export class Gatherer {
 }
 
 function addressed(response: Response, send: Request): Response {
-  return { ...response, body: JSON.stringify({ ...JSON.parse(response.body), ...send.names }) };
+  const refusal = JSON.parse(response.body.join(""));
+  return { ...response, body: [JSON.stringify({ ...refusal, ...send.names })] };
 }

@@ -17,7 +17,7 @@ export interface Request {
   /** Only a send has one. */
   message?: string;
   /** Takes each line of a 200 as it comes, with the response's time. They are not in its body. */
-  onLine?: (line: string, time: string | undefined) => void;
+  onLine?: (line: string[], time: string | undefined) => void;
   /** Only for an answer that has no end. */
   stream?: Stream;
 }
@@ -43,7 +43,8 @@ export interface Response {
   retryAfterMs: number;
   /** A time that the cluster's had reached, as the node wrote it. */
   time?: string | undefined;
-  body: string;
+  /** In pieces, since it may be longer than a string can be. */
+  body: string[];
 }
 
 interface Problem {
@@ -114,11 +115,12 @@ function hasNames(body: Names, { id, key }: Names): boolean {
   return body.id === id && body.key === key?.replace(/^[ \t]+|[ \t]+$/g, "");
 }
 
-function decodeObject(body: string): object | null {
+function decodeObject(body: string[]): object | null {
   try {
     const found = decode(body);
     return typeof found === "object" ? found : null;
-  } catch {
+  } catch (error) {
+    if (error instanceof Unknown) throw error;
     return null;
   }
 }

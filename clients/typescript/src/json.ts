@@ -14,8 +14,8 @@ export function encode(value: unknown): string {
 }
 
 /** A program's values keep their names and have `bigint`s. What surrounds them is JavaScript's. */
-export function decode(text: string): unknown {
-  return envelope(parse(text));
+export function decode(pieces: string[]): unknown {
+  return envelope(parse(pieces));
 }
 
 /** A `Map` would otherwise be sent as an empty object, and a huge integer be taken for a float. */

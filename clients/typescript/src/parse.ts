@@ -1,12 +1,16 @@
 // A JSON parser whose integers are `bigint`s. `JSON.parse` rounds them, and the parser of
-// `lossless-json` takes 32 bytes for each character of a string.
+// `lossless-json` takes 32 bytes for each character of a string. Both need the text in one string.
+
+import { demandRoomFor } from "./pieces.js";
 
 const BLANKS = /[ \t\n\r]*/y;
 const NUMBER = /-?(?:0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?/y;
 const WORDS = [true, false, null];
+/** No number or word is longer, so none is cut in two where a piece ends. */
+const LOOKAHEAD = 1 << 10;
 
-export function parse(text: string): unknown {
-  const parser = new Parser(text);
+export function parse(pieces: string[]): unknown {
+  const parser = new Parser(pieces);
   const value = parser.value();
   if (parser.peek() !== undefined) parser.fail();
   return value;
@@ -14,15 +18,18 @@ export function parse(text: string): unknown {
 
 class Parser {
   #at = 0;
-  readonly #text: string;
+  #text = "";
+  #taken = 0;
+  readonly #pieces: string[];
 
-  constructor(text: string) {
-    this.#text = text;
+  constructor(pieces: string[]) {
+    this.#pieces = pieces;
   }
 
   /** The next character that is no blank. */
   peek(): string | undefined {
-    if (this.#text.charAt(this.#at) <= " ") this.#match(BLANKS);
+    do if (this.#text.charAt(this.#at) <= " ") this.#match(BLANKS);
+    while (this.#text.length - this.#at < LOOKAHEAD && this.#takePiece());
     return this.#text[this.#at];
   }
 
@@ -54,11 +61,25 @@ class Parser {
   }
 
   #string(): string {
-    const start = this.#at++;
-    while (this.#at < this.#text.length && this.#text[this.#at] !== '"') {
-      this.#at += this.#text[this.#at] === "\\" ? 2 : 1;
+    let end = this.#at + 1;
+    for (;;) {
+      while (end < this.#text.length && this.#text[end] !== '"') {
+        end += this.#text[end] === "\\" ? 2 : 1;
+      }
+      if (end < this.#text.length) break;
+      end -= this.#at;
+      if (!this.#takePiece()) this.fail();
     }
-    return JSON.parse(this.#text.slice(start, ++this.#at)) as string;
+    return JSON.parse(this.#text.slice(this.#at, (this.#at = end + 1))) as string;
+  }
+
+  /** Joins it to what has not been read, which then begins at 0. */
+  #takePiece(): boolean {
+    if (this.#taken === this.#pieces.length) return false;
+    demandRoomFor(this.#pieces);
+    this.#text = [this.#text.slice(this.#at), this.#pieces[this.#taken++]].join("");
+    this.#at = 0;
+    return true;
   }
 
   #take(token: string): boolean {

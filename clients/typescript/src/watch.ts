@@ -43,11 +43,12 @@ async function* untilItBreaks(
   let [hasAdvanced, hasEnded, isError] = [false, false, false];
   let wakeReader: (() => void) | undefined;
   let wakeConnection: (() => void) | undefined;
-  const onLine = (line: string): void => {
-    if (!line.startsWith("data:")) isError = line === "event: error";
-    else if (isError) stream.failure = failureOf(decode(line.slice("data:".length)) as object);
+  const onLine = ([start = "", ...rest]: string[]): void => {
+    const data = (): unknown => decode([start.slice("data:".length), ...rest]);
+    if (!start.startsWith("data:")) isError = start === "event: error";
+    else if (isError) stream.failure = failureOf(data() as object);
     else {
-      const event = decode(line.slice("data:".length)) as Event;
+      const event = data() as Event;
       if (!event.historyId || !event.entries) throw new TypeError("not an event");
       if (event.historyId !== after) hasAdvanced = events.push(event) > 0;
       after = event.historyId;
