@@ -64,15 +64,34 @@ Two runs of 80 s with kills, pauses and splits gave 3,306 and 8,660 transactions
 
 **A bug that the fix caused.** At first a lane reserved the whole of such an object if it had tallies. Its tester found that this halved a quiet object's other readers: 93 and 86 commits in 5 s, against 185 alone. They now get 183 and 186.
 
-**Cost.** A prepare has one more field. The tallies of an object that is read so in a lane are reserved as if their `value` had been read, so adds to them go through the lane. A wrong guess costs a vote, and so does a replaced version that has left memory.
+**Cost.** A prepare has one more field. If a lane reads any tally of an object so, all are reserved as if their `value` had been read, so adds to them go through the lane. A wrong guess costs a vote, and so does a replaced version that has left memory.
 A handler that reads six busy objects at several recent times is slow. On links of 30 ms it committed 7 times in 8 s, and their adders 307 to 343 times, against about 500 without it.
 After a change of leader, the first identifiers can be up to 300 ms ahead, and wait that long.
 
 **Tests.** `a_message_reads_at_its_own_now`, which was expected to fail, and the test after it, in `past_times.rs`. The vote's rules are in `lab/sim/tests/sim/recent_reads.rs`.
 The fix's tester compared 9,137 such values with reads at the same cuts, and audited runs with kills, pauses and splits. All held.
 
+## Attempts showed a private tally move
+
+A tester of the guards found that the vote compared every tally, even if the handler had looked at none. So a read of a rival's plain field at `now()` took a second attempt in 63 of 74 sends while its private tally moved, against 0 of 45 with `db.get`.
+
+**Fix.** A run says, for each read at a cut, whether the program looked at any tally. If it did not, adds are nothing to that read, in any of the four places where they were:
+
+| Place | For a read of plain fields |
+|---|---|
+| The comparison | Only the revision counts |
+| Undecided appends | Only a write gets it a No. Where the history lacks some commits, it is enough that the revision at the cut is still the latest |
+| After its Yes | It bars writes below its cut, and no adds |
+| A lane | It reserves the object as a plain read does, and is no bar to another lane's adds |
+
+With the tester's script, 0 of 42 such sends now took a second attempt, against 12 of 17 before, on a loaded machine.
+
+**Tests.** `a_read_of_plain_fields_gets_a_yes_whatever_is_added` and the one after it, in `lab/sim/tests/sim/recent_reads.rs`.
+
+**Cost.** A byte for each read at a cut, in a run's result and in a prepare.
+
 ## What is left
 
-- The vote compares every tally, even one that the handler never looked at. So a read of a rival's plain field at `now()` took a second attempt in 63 of 74 sends while its private tally moved, against 0 of 45 with `db.get`.
-  A tester of the guards found that. No fix has been tried, and it has no test. A `RecentRead` could name only the tallies that were read.
+- A read that looks at one tally is still voted on as if it had looked at all. So its attempts show when another tally of that object moves. `a_read_of_one_tally_gets_a_yes_whatever_is_added_to_another` is expected to fail.
+  Comparing only the tallies that were read is not enough, and was not built. The leader would also have to know which tallies each undecided, unapplied or backlogged add moves, and a tally has no revision to vouch for a history that is behind.
 - The audit fails a record in which an earlier, unreleased build refused a time as future. No release could read at a time.

@@ -362,7 +362,7 @@ fn finish(mut run: Run, mut finished: Finished, view: &View, out: &mut Outputs) 
         finished.reads.retain(|(need, _)| need.at.is_some());
     }
     let ahead = if run.is_query {
-        (finished.claims, finished.reads) = Default::default();
+        (finished.claims, finished.reads, finished.saw_tallies) = Default::default();
         None
     } else {
         prepare_ahead(&run, &finished, view, out)

@@ -44,11 +44,13 @@ impl Reservation {
     }
 
     /// One for each object that a run of a request of time `requested` relied on. A lane knows an object's
-    /// recent past only if nobody else appends to it.
+    /// recent past only if nobody else changes what was read of it.
     pub fn all_for(run: &Finished, requested: Time) -> impl Iterator<Item = (Subject, Self)> {
         let mut recent = BTreeMap::new();
-        for (need, read) in run.reads.iter().filter(|(it, _)| it.recent_cut(requested).is_some()) {
-            recent.entry(&need.object).or_insert(Self::READ).merge(&Self::keeping(read));
+        let reads = run.pinned_reads().filter(|(need, ..)| need.recent_cut(requested).is_some());
+        for (need, read, saw_tallies) in reads {
+            let kept = if saw_tallies { Self::keeping(read) } else { Self::READ };
+            recent.entry(&need.object).or_insert(Self::READ).merge(&kept);
         }
         let mut claims = run.claims.iter();
         std::iter::from_fn(move || {
@@ -72,9 +74,13 @@ impl Reservation {
         Self::Shared((0..=u8::MAX).zip(values).map(keep).collect())
     }
 
+    pub fn may_write(&self) -> bool {
+        *self == Self::Exclusive
+    }
+
     /// Whether it is for more than reading.
     pub fn may_append(&self) -> bool {
-        *self == Self::Exclusive || self.allowances().iter().any(|it| it.debit > 0 || it.credit > 0)
+        self.may_write() || self.allowances().iter().any(|it| it.debit > 0 || it.credit > 0)
     }
 
     pub fn allowances(&self) -> &[Allowance] {

@@ -98,6 +98,7 @@ impl Runner for Adder {
             claims: vec![claim],
             unmade: Vec::new(),
             reads: vec![(need, version)],
+            saw_tallies: Vec::new(),
             called_now: !arguments.is_empty(),
             ignored_arguments: false,
         })

@@ -44,19 +44,22 @@ pub struct RecentRead {
     pub object: ObjectId,
     /// The cut has every transaction of this time.
     pub at: Time,
-    /// The revision and the tallies, unless the object was absent.
+    /// Whether the program looked at any tally. If not, adds are nothing to it, and must not show in its attempts.
+    pub saw_tallies: bool,
+    /// The revision and any tallies that count, unless the object was absent.
     found: Option<(Revision, Vec<i64>)>,
 }
 
 impl RecentRead {
-    pub fn new(object: ObjectId, at: Time, version: &Version) -> Self {
-        let found = Self::outline(version).map(|(revision, tallies)| (revision, tallies.into()));
-        Self { object, at, found }
+    pub fn new(object: ObjectId, at: Time, version: &Version, saw_tallies: bool) -> Self {
+        let found = Self::outline(version, saw_tallies)
+            .map(|(revision, tallies)| (revision, tallies.into()));
+        Self { object, at, saw_tallies, found }
     }
 
     pub fn is_true_of(&self, version: &Version) -> bool {
         let found = self.found.as_ref().map(|(revision, tallies)| (*revision, &tallies[..]));
-        found == Self::outline(version)
+        found == Self::outline(version, self.saw_tallies)
     }
 
     /// About what it adds to a message.
@@ -65,8 +68,9 @@ impl RecentRead {
         size_of::<Self>() + self.object.as_str().len() + tallies
     }
 
-    fn outline(version: &Version) -> Option<(Revision, &[i64])> {
-        let tallies = &version.state.as_ref()?.tallies;
+    fn outline(version: &Version, saw_tallies: bool) -> Option<(Revision, &[i64])> {
+        let state = version.state.as_ref()?;
+        let tallies = if saw_tallies { &state.tallies[..] } else { &[] };
         let end = tallies.iter().rposition(|&value| value != 0).map_or(0, |last| last + 1);
         Some((version.revision, &tallies[..end]))
     }

@@ -276,6 +276,8 @@ impl Footprint {
         };
         let unmade =
             self.objects.iter().filter(is_unmade).map(|touched| touched.id().clone()).collect();
+        let pinned = self.objects.iter().filter(|touched| touched.need.at.is_some());
+        let saw_tallies = pinned.map(|touched| !touched.tallies.is_empty()).collect();
         // Collecting would use the same allocation again, and shrinking that costs more than a new one.
         let mut reads = Vec::with_capacity(self.len());
         reads.extend(self.objects.into_iter().map(|touched| (touched.need, touched.version)));
@@ -284,6 +286,7 @@ impl Footprint {
             verdict,
             claims,
             reads,
+            saw_tallies,
             called_now: self.called_now,
             not_after: self.not_after,
             refused_cut: None,

@@ -140,6 +140,8 @@ pub struct Finished {
     pub unmade: Vec<ObjectId>,
     /// All that the world gave, in order: enough to run the program again.
     pub reads: Vec<(Need, Version)>,
+    /// For each of those that is at a cut: whether the program looked at any of its tallies.
+    pub saw_tallies: Vec<bool>,
     /// If so, all this holds only in the millisecond that it was told.
     pub called_now: bool,
     /// It tried to create dated ids. After this time, a replica may have forgotten that one was used.
@@ -172,9 +174,17 @@ impl Finished {
 
     /// Invariant: each of these is put to its owner's vote, unless the whole run was at a cut.
     pub fn recent_reads(&self, requested: Time) -> impl Iterator<Item = RecentRead> {
-        self.reads.iter().filter_map(move |(need, version)| {
-            need.recent_cut(requested).map(|at| RecentRead::new(need.object.clone(), at, version))
+        self.pinned_reads().filter_map(move |(need, version, saw_tallies)| {
+            let at = need.recent_cut(requested)?;
+            Some(RecentRead::new(need.object.clone(), at, version, saw_tallies))
         })
+    }
+
+    /// Each read at a cut, and whether the program looked at any of its tallies.
+    pub fn pinned_reads(&self) -> impl Iterator<Item = (&Need, &Version, bool)> {
+        let pinned = self.reads.iter().filter(|(need, _)| need.at.is_some());
+        let saw_tallies = self.saw_tallies.iter().copied().chain(std::iter::repeat(true));
+        pinned.zip(saw_tallies).map(|((need, version), saw)| (need, version, saw))
     }
 
     /// The objects that it creates, or would have if it had not been refused.

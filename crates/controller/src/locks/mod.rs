@@ -275,8 +275,8 @@ impl LockManager {
         let reserved = self.reservations.barring(object, prepare.lane());
         let has_room = !used.appends()
             || committed.state.appends().has_room(object, promised, view.limits.backlog_bytes);
-        let is_too_early =
-            row.recent_readers.bar_append_at(self.proposal(prepare)) && used.appends();
+        let is_too_early = used.appends()
+            && row.recent_readers.bar_append_at(self.proposal(prepare), used.writes());
         let is_open = has_room && row.superseded == 0 && !is_too_early;
         let (holds, latest) = self.table.load(used.row(), committed)?;
         Ok(is_open && used.is_valid(latest) && holds.admit(&used.mode(), reserved.as_ref(), latest))

@@ -4,6 +4,9 @@
 //! the closed timestamp it therefore bars appends that could fall at or below the cut. Its own commit
 //! closes the cut, since its identifier is later. To close it at the vote would make every other
 //! transaction on the controller miss its `now()`.
+//!
+//! A read that looked at no tally meets only writes. Adds neither fail it nor are barred by it, since its
+//! attempts would show a rival when a private tally moves.
 
 use std::collections::BTreeSet;
 
@@ -20,11 +23,13 @@ pub struct RecentReaders {
     pub count: u32,
     /// No cut of theirs is later.
     through: Time,
+    /// The same, of those that looked at tallies.
+    tallies_through: Time,
 }
 
 impl RecentReaders {
-    pub fn bar_append_at(&self, proposal: Time) -> bool {
-        self.count > 0 && proposal <= self.through
+    pub fn bar_append_at(&self, proposal: Time, is_write: bool) -> bool {
+        proposal <= if is_write { self.through } else { self.tallies_through }
     }
 }
 
@@ -36,38 +41,48 @@ impl LockManager {
         committed: &mut Committed<impl Archive>,
     ) -> StoreResult<bool> {
         let is_dated_above = prepare.now_ms.is_some_and(|now| read.at.millisecond() < now);
+        let wanted = self.reservations.wanted_by_another(&read.object, prepare.lane());
         let would_bar_a_lane = read.at > self.closed_timestamp
-            && self.reservations.is_for_appends_of_another(&read.object, prepare.lane());
+            && wanted.is_some_and(|it| it.may_write() || read.saw_tallies && it.may_append());
         Ok(is_dated_above
             && !would_bar_a_lane
             && self.version_at_cut_of(read, committed)?.is_some_and(|it| read.is_true_of(&it)))
     }
 
-    /// As the whole log has it. `None` if that cannot be told without waiting.
+    /// As the whole log has it, but for tallies that `read` did not see. `None` if that cannot be told
+    /// without waiting.
     fn version_at_cut_of(
         &self,
-        RecentRead { object, at, .. }: &RecentRead,
+        &RecentRead { ref object, at, saw_tallies, .. }: &RecentRead,
         committed: &mut Committed<impl Archive>,
     ) -> StoreResult<Option<Version>> {
+        let mut is_history_behind = committed.state.appends().has_backlog(object);
         if let Some(row) = self.table.find(object).map(|id| &self.table[id]) {
-            if row.has_undecided_append() {
+            if row.holds.has_writer() || saw_tallies && row.has_undecided_append() {
                 return Ok(None);
-            } else if row.commits.unapplied > 0 && row.commits.unapplied_from <= *at {
+            } else if row.commits.unapplied > 0 && row.commits.unapplied_from <= at {
                 // Whatever committed before one of these had its Yes is earlier than that one.
-                let is_latest = row.commits.through.max(self.inherited_through) <= *at;
-                return is_latest.then(|| self.table.latest(object, committed)).transpose();
+                if row.commits.through.max(self.inherited_through) <= at {
+                    return self.table.latest(object, committed).map(Some);
+                }
+                is_history_behind = true;
             }
         }
-        if committed.state.appends().has_backlog(object) {
+        if is_history_behind && saw_tallies {
             return Ok(None);
         }
-        match committed.archive.living_at(object, HistoryId::cut_at(*at)) {
-            Ok(entry) => Ok(Some(entry.map(|entry| entry.version).unwrap_or_default())),
+        let stored = match committed.archive.living_at(object, HistoryId::cut_at(at)) {
+            Ok(entry) => entry.map(|entry| entry.version).unwrap_or_default(),
             Err(StoreError::Pending | StoreError::Unavailable(_) | StoreError::Damaged(_)) => {
-                Ok(None)
+                return Ok(None);
             }
-            Err(error) => Err(error),
-        }
+            Err(error) => return Err(error),
+        };
+        // No revision comes twice. So if this is still the latest, all that the history lacks is adds.
+        let is_true = !is_history_behind
+            || stored.state.is_some()
+                && stored.revision == self.table.latest(object, committed)?.revision;
+        Ok(is_true.then_some(stored))
     }
 
     /// For a Yes. Returns the rows that it has pinned, in order.
@@ -77,8 +92,10 @@ impl LockManager {
         for read in reads.filter(|read| read.at > self.closed_timestamp) {
             let id = self.table.pin(&read.object);
             let readers = &mut self.table[id].recent_readers;
-            readers.through =
-                if readers.count == 0 { read.at } else { read.at.max(readers.through) };
+            readers.through = read.at.max(readers.through);
+            if read.saw_tallies {
+                readers.tallies_through = read.at.max(readers.tallies_through);
+            }
             if rows.insert(id) { readers.count += 1 } else { self.table.unpin(id) }
         }
         rows.into_iter().collect()
@@ -86,7 +103,11 @@ impl LockManager {
 
     pub(super) fn release_recent_reads(&mut self, rows: &[RowId]) {
         for &id in rows {
-            self.table[id].recent_readers.count -= 1;
+            let readers = &mut self.table[id].recent_readers;
+            readers.count -= 1;
+            if readers.count == 0 {
+                *readers = RecentReaders::default();
+            }
             self.reservations.stir_object(self.table.object(id));
             self.table.unpin(id);
         }

@@ -75,12 +75,16 @@ impl Reservations {
 
     /// Whether a lane means to write or add to `object`.
     pub fn is_for_appends(&self, object: &ObjectId) -> bool {
-        self.is_for_appends_of_another(object, None)
+        self.wanted_by_another(object, None).is_some_and(Reservation::may_append)
     }
 
-    /// The same, of any lane but `own`.
-    pub fn is_for_appends_of_another(&self, object: &ObjectId, own: Option<LaneId>) -> bool {
-        self.objects.get(object).is_some_and(|it| Some(it.lane) != own && it.wanted.may_append())
+    /// What any lane but `own` wants of `object`.
+    pub fn wanted_by_another(
+        &self,
+        object: &ObjectId,
+        own: Option<LaneId>,
+    ) -> Option<&Reservation> {
+        self.objects.get(object).filter(|it| Some(it.lane) != own).map(|it| &it.wanted)
     }
 
     pub fn bars_key(&self, key: ReceiptKey, own: Option<LaneId>) -> bool {
@@ -322,8 +326,10 @@ impl LockManager {
             entry.wanted.with_room(|index| holds.spread_without(own_mode, index, expected));
         let own_reads =
             own.zip(row).is_some_and(|(own, row)| own.recent_rows.binary_search(&row).is_ok());
-        let is_read =
-            row.is_some_and(|row| self.table[row].recent_readers.count > own_reads.into());
+        let is_read = row.map(|row| &self.table[row].recent_readers).is_some_and(|readers| {
+            readers.count > own_reads.into()
+                && readers.bar_append_at(self.closed_timestamp.next(), entry.wanted.may_write())
+        });
         let is_free = !(is_read && entry.wanted.may_append())
             && holds.admit_without(own_mode, &as_hold(&entry.set_aside), expected);
         let reservation = entry.set_aside.clone();

@@ -56,6 +56,10 @@ impl<'a> Use<'a> {
         self.claims().any(Claim::appends)
     }
 
+    pub fn writes(self) -> bool {
+        self.claims().any(|claim| claim.write.is_some())
+    }
+
     /// Whether each claim is true of what those before it make of `version`. No transaction claims
     /// an object twice: it would append two entries under one identifier.
     pub fn is_valid(self, version: &Version) -> bool {
@@ -74,7 +78,7 @@ impl<'a> Use<'a> {
 
     /// For a valid use.
     pub fn mode(self) -> Mode {
-        if self.claims().any(|claim| claim.write.is_some()) {
+        if self.writes() {
             return Mode::Exclusive;
         }
         let mut escrows = SmallVec::<[Escrow; 1]>::new();

@@ -199,6 +199,9 @@ fn a_pinned_read_makes_no_claim_and_cannot_change_or_foresee() {
     let read = read_at(&cut.to_string(), 0, 7);
     assert_eq!((outcome(&read), read.reads[1].0.at), (Ok(json!(100)), Some(cut)));
     assert!(read.claims.len() == 1 && read.claims[0].tallies.is_empty());
+    // Only the first gets as far as the balance.
+    assert_eq!(read.saw_tallies, [true]);
+    assert_eq!(read_at(&cut.to_string(), 1, 7).saw_tallies, [false]);
     assert_eq!(outcome(&read_at(&cut.to_string(), 1, 7)), Err("read_only"));
     assert_eq!(outcome(&read_at(&cut.to_string(), 0, 8)), Err("read_only"));
     assert_eq!(outcome(&read_at("yesterday", 0, 7)), Err("invalid_identifier"));

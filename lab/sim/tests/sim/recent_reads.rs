@@ -2,7 +2,7 @@
 //! together by hand, since only a script can read so, and a lane seldom guesses wrongly.
 
 use hopwire_check::probe;
-use hopwire_model::{Claim, RecentRead, TallyClaim, Time, Version};
+use hopwire_model::{Claim, RecentRead, Revision, TallyClaim, Time, Version, Write};
 use hopwire_protocol::{Answer, Counter, Found, LeaderRequest, Prepare};
 use hopwire_sim::world::{Death, Sign, World};
 use hopwire_sim::{Plan, await_drained};
@@ -17,6 +17,7 @@ struct Bench {
     payee: String,
     as_opened: Version,
     honest: Box<Prepare>,
+    saw_tallies: bool,
 }
 
 impl Bench {
@@ -33,7 +34,11 @@ impl Bench {
         let (_, mut honest) = prepare_in_flight(&world, Sign::Prepare);
         (honest.parts[0].claims, honest.parts[0].receipt) = Default::default();
         world.run_for(ms(100));
-        Self { world, cell, payee, as_opened: entry.version, honest }
+        Self { world, cell, payee, as_opened: entry.version, honest, saw_tallies: true }
+    }
+
+    fn for_plain_fields() -> Self {
+        Self { saw_tallies: false, ..Self::new() }
     }
 
     /// Whether it got a Yes, which stays pending for most of a second.
@@ -53,11 +58,18 @@ impl Bench {
     fn vote_on_read(&mut self, cut: Option<Time>) -> (bool, Time) {
         let now = Time::from_millisecond((self.world.cluster_time() + ms(250)).millisecond());
         let cut = cut.unwrap_or(Time(now.0 - 1));
-        let read = RecentRead::new(self.cell.parse().unwrap(), cut, &self.as_opened);
+        let read =
+            RecentRead::new(self.cell.parse().unwrap(), cut, &self.as_opened, self.saw_tallies);
         let is_yes = self.vote(now, |prepare| {
             (prepare.now_ms, prepare.parts[0].recent_reads) = (Some(now.millisecond()), vec![read]);
         });
         (is_yes, cut)
+    }
+
+    /// Puts a claim on the cell to the vote, dated now.
+    fn vote_on(&mut self, change: impl FnOnce(Claim) -> Claim) -> bool {
+        let claim = change(read(&mut self.world, &self.cell));
+        self.vote(self.world.cluster_time(), |prepare| prepare.parts[0].claims = vec![claim])
     }
 
     fn take(&mut self, amount: i64) -> Time {
@@ -80,10 +92,43 @@ fn a_version_gets_a_yes_only_at_a_cut_where_the_object_had_it() {
 #[test]
 fn a_read_gets_no_while_an_add_may_yet_commit_below_its_cut() {
     let mut bench = Bench::new();
-    let tallies = [TallyClaim { index: 0, min: 0, max: 9, delta: 1 }].into();
-    let add = Claim { tallies, ..read(&mut bench.world, &bench.cell) };
-    assert!(bench.vote(bench.world.cluster_time(), |prepare| prepare.parts[0].claims = vec![add]));
+    assert!(bench.vote_on(add));
     assert!(!bench.vote_on_read(None).0);
+}
+
+fn add(read: Claim) -> Claim {
+    Claim { tallies: [TallyClaim { index: 0, min: 0, max: 9, delta: 1 }].into(), ..read }
+}
+
+fn destroy(read: Claim) -> Claim {
+    Claim { write: Some(Write::Destroy(Revision::new(Time(1), 1))), ..read }
+}
+
+#[test]
+fn a_read_of_plain_fields_gets_a_yes_whatever_is_added() {
+    let mut bench = Bench::for_plain_fields();
+    assert!(bench.vote_on(add) && bench.vote_on_read(None).0, "beside an undecided add");
+    assert!(bench.vote_on(add), "an add below its cut");
+    bench.take(-1);
+    assert!(bench.vote_on_read(None).0, "beside an add that waits behind those");
+}
+
+#[test]
+fn but_it_and_a_write_below_its_cut_exclude_each_other() {
+    let mut bench = Bench::for_plain_fields();
+    assert!(bench.vote_on(destroy) && !bench.vote_on_read(None).0);
+    let mut bench = Bench::for_plain_fields();
+    assert!(bench.vote_on_read(None).0 && !bench.vote_on(destroy));
+}
+
+/// An open bug: journal/bug-past-time-called-future.md#what-is-left.
+#[test]
+#[should_panic(expected = "the other tally shows")]
+fn a_read_of_one_tally_gets_a_yes_whatever_is_added_to_another() {
+    let mut bench = Bench::new();
+    let tallies = [TallyClaim { index: 1, min: 0, max: 9, delta: 1 }].into();
+    assert!(bench.vote_on(|read| Claim { tallies, ..read }));
+    assert!(bench.vote_on_read(None).0, "the other tally shows");
 }
 
 #[test]
