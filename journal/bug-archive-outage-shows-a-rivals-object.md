@@ -26,7 +26,13 @@ The cases `archive/archive_outage_shows_a_rivals_object` and `copies/query_shows
 ## What is left
 
 If the archive lacks only some files, a read that needs one still fails where others do not. And a read from the archive takes longer: with 0.5 s for each request, 404 took 1.0 s for an unused id, and 2.0 s for a rival's.
-The case `archive/slow_archive_shows_a_rivals_object` is expected to fail. These were weighed, and none was built.
+The case `archive/slow_archive_shows_a_rivals_object` is expected to fail.
+
+That case once passed in CI, with the bug still there. It compared two times, and the unused id went first, so it often paid one more request to bring the index into the cache.
+Nor did it wait for the object's file to leave the disks. It now does, warms the cache, and also takes the oldest files out of the bucket, which shows in the answer and needs no clock.
+It showed in three runs of three, side by side on a loaded machine: `not_found` against `archive_unavailable`, and 0.5 s against 1.0 s. Its control passed.
+
+These were weighed, and none was built.
 
 | Option | Why not |
 |---|---|
