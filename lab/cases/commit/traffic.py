@@ -1,5 +1,5 @@
 """What the cases in this folder share: finding who owns what, and a steady stream of single sends."""
-import collections, itertools, os, re, threading, time
+import collections, contextlib, itertools, os, random, re, subprocess, sys, threading, time
 
 Sent = collections.namedtuple("Sent", "at took end body node")
 SETTLED = ("committed", "refused")
@@ -78,6 +78,21 @@ def describe(sends):
     waits = sorted(sent.took for sent in sends if sent.end in SETTLED)
     timing = f", settled in {waits[len(waits) // 2]:.2f} s (median), {waits[-1]:.2f} s (worst)" if waits else ""
     return f"{dict(collections.Counter(sent.end for sent in sends))}{timing}"
+
+
+def starve(cluster):
+    """Gives the whole cluster less processor time at each step, and yields how much. Cases that run at once seldom pick the same cores."""
+    cores, loops = list(os.sched_getaffinity(0)), 0
+    random.shuffle(cores)
+    for count, wanted in (4, 0), (2, 0), (1, 0), (1, 1), (1, 3), (1, 7), (1, 15):
+        for node in cluster.nodes:
+            for thread in os.listdir(f"/proc/{node['pid']}/task"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread), cores[:count])
+        for loops in range(loops + 1, wanted + 1):
+            cluster.children.append(subprocess.Popen([sys.executable, "-c", "while True: pass"]))
+            os.sched_setaffinity(cluster.children[-1].pid, cores[:1])
+        yield f"{len(cores[:count])} cores and {loops} busy loops"
 
 
 def script(target, *instructions):

@@ -1,16 +1,20 @@
 //! With no quota set, one member or stranger still cannot stop the others.
 
+use std::collections::BTreeMap;
 use std::convert::identity;
 use std::fs;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use hopwire_client::{Client, Method, Outcome, fresh_key};
+use hopwire_local::Shape;
 use serde_json::{Value, json};
 use tokio::task::JoinSet;
 
-use crate::harness::{TestCluster, committed, compile, eventually, run};
+use crate::harness::{TestCluster, apart, committed, compile, eventually, run};
 use crate::raw::{self, Raw};
 
 const NODE: &str = "east-1";
@@ -50,7 +54,11 @@ pub async fn start_with_mills() -> TestCluster {
 }
 
 fn peak_megabytes(cluster: &TestCluster) -> u64 {
-    let pid = cluster.manifest().node(NODE).unwrap().pid;
+    peak_megabytes_of(cluster, NODE)
+}
+
+fn peak_megabytes_of(cluster: &TestCluster, node: &str) -> u64 {
+    let pid = cluster.manifest().node(node).unwrap().pid;
     let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
     let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
     line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
@@ -130,6 +138,106 @@ async fn answers_that_are_never_read_take_little_memory() {
     let growth = peak_megabytes(&cluster) - before;
     assert!(growth < 300, "it grew by {growth} MB");
     committed(cluster.client_of(NODE).send("account:a", "open", &json!({"balance": 1})).await);
+}
+
+const DEEDS: &str = r#"
+@object class Deed {
+  text: string = "";
+
+  @create open(): void {}
+  @message amendBoth(other: Ref<Deed>): void {
+    this.text += "x";
+    other.get().text += "x";
+  }
+  @message("members") compare(other: Ref<Deed>, bytes: i32): i32 {
+    const table = new StaticArray<u8>(bytes);
+    memory.fill(changetype<usize>(table), 1, bytes);
+    return table[other.get().text.length];
+  }
+}
+"#;
+
+async fn open_deed(cluster: &TestCluster, controller: u16, name: &str) -> String {
+    let deed = cluster.id_on(controller, &format!("deed:{name}")).await;
+    cluster.commit(&deed, "open", json!({})).await;
+    deed
+}
+
+/// Returns a deed on controller 0 that an attempt in doubt holds, since all of controller 1 is paused.
+async fn hold_a_deed(cluster: &TestCluster) -> String {
+    let (held, other) = (open_deed(cluster, 0, "held").await, open_deed(cluster, 1, "other").await);
+    cluster.drop_referrals_of(&[0]).await;
+    let (voters, coordinators) = (cluster.replicas(0), cluster.replicas(1));
+    let status = async || cluster.replica_status(&voters[0], 0).await;
+    let (gateway, arguments) = (cluster.client_of(&coordinators[0]), json!({"other": held}));
+    loop {
+        let amend = async {
+            loop {
+                let _ = gateway.send_once(&other, "amendBoth", &arguments, &fresh_key()).await;
+            }
+        };
+        let vote = async || (status().await["pending"].as_u64() > Some(0)).then_some(());
+        tokio::select! {
+            () = amend => {}
+            () = eventually("a vote", vote) => {}
+        }
+        coordinators.iter().for_each(|name| cluster.pause(name).unwrap());
+        let is_in_doubt = eventually("a doubt, or no vote", async || {
+            let all = join_all(voters.iter().map(|name| cluster.replica_status(name, 0))).await;
+            let doubts = |it: &Value| it["in_doubt"].as_array().is_some_and(|it| !it.is_empty());
+            let is_in_doubt = all.iter().any(doubts);
+            (is_in_doubt || all.iter().all(|it| it["pending"] == 0)).then_some(is_in_doubt)
+        });
+        if is_in_doubt.await {
+            return held;
+        }
+        coordinators.iter().for_each(|name| cluster.resume(name).unwrap());
+    }
+}
+
+/// Each request is a few bytes, and its program carries 7 MB to a held object. They come from four other
+/// controllers, and then from the object's own, where no link slows them down.
+#[tokio::test(flavor = "multi_thread")]
+async fn programs_that_wait_for_a_held_object_take_no_node_beyond_a_gigabyte() {
+    const MEGABYTES_MAX: u64 = 1024;
+    let module = compile(DEEDS);
+    // The delay makes a vote stay pending for most of each send.
+    let shape = Shape { link_delay: Duration::from_millis(10), ..apart(6) };
+    let cluster = TestCluster::start_shaped(shape).await;
+    cluster.client.deploy(module).await.unwrap();
+    let (gateway, mut members) = (cluster.client_of(&cluster.replicas(None)[0]), Vec::new());
+    for number in 0..8 {
+        let firm = format!("firm{number}");
+        let client = gateway.clone().with_token(&cluster.token_for(&firm).await).unwrap();
+        let far = open_deed(&cluster, 2 + number % 4, &format!("far-{firm}")).await;
+        members.push((client.sending_singly(), [far, open_deed(&cluster, 0, &firm).await]));
+    }
+    let arguments = json!({"other": hold_a_deed(&cluster).await, "bytes": 7_000_000});
+
+    let names = cluster.names();
+    let peak = || names.iter().map(|name| peak_megabytes_of(&cluster, name)).max().unwrap();
+    for (round, seconds) in [(0, 40), (1, 20)] {
+        let (answers, mut flood) = (Arc::new(Mutex::new(BTreeMap::new())), JoinSet::new());
+        for (client, deeds) in members.iter().flat_map(|it| std::iter::repeat_n(it, 200)) {
+            let (client, own) = (client.clone(), deeds[round].clone());
+            let (arguments, answers) = (arguments.clone(), answers.clone());
+            flood.spawn(async move {
+                loop {
+                    let outcome = client.send_once(&own, "compare", &arguments, &fresh_key()).await;
+                    let code = outcome.code().map(String::from);
+                    *answers.lock().unwrap().entry(code).or_insert(0) += 1;
+                    tokio::time::sleep(Duration::from_millis(400)).await;
+                }
+            });
+        }
+        let end = Instant::now() + Duration::from_secs(seconds);
+        while Instant::now() < end && peak() <= MEGABYTES_MAX {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+        flood.shutdown().await;
+        println!("{} MB, with these answers: {:?}", peak(), answers.lock().unwrap());
+        assert!(peak() <= MEGABYTES_MAX, "a node took {} MB", peak());
+    }
 }
 
 #[tokio::test]
@@ -239,7 +347,7 @@ async fn check_heavy_sends(
                 loop {
                     match client.send_once("mill:theirs", message, &arguments, &fresh_key()).await {
                         Outcome::Committed(_) => drop(settled.fetch_add(1, Relaxed)),
-                        _ => tokio::time::sleep(std::time::Duration::from_millis(500)).await,
+                        _ => tokio::time::sleep(Duration::from_millis(500)).await,
                     }
                 }
             });
