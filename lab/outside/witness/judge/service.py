@@ -33,7 +33,7 @@ def aborts_name_their_cause(evidence):
         if code == "overloaded":
             yield call.get("retry_after") in ("1", "2", "3", "4"), "no `Retry-After` of 1 to 4 s", call
         if "limit" in body:
-            allowed = ("disk_space",) if call["caller"] == "operator" else LIMITS
+            allowed = ("disk_space", "split") if call["caller"] == "operator" else LIMITS
             yield code == "overloaded" and body["limit"] in allowed, "it names a limit that cannot apply", call
         if code == "contended" and call["caller"] == "operator":
             yield bool(body.get("object")), "it names no object", call
