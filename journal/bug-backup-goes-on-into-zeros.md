@@ -54,7 +54,14 @@ The scrub of a suspect bucket started over at each refusal. It now tries each pa
 
 ## What is left
 
-A follower reports cuts until its scrub reaches a damaged file, or its listing a lost object. No design can close that window. A file may rot just after it was read, and nothing tells the writer.
-Even to narrow it to one commit, the writer would have to read all of history for each cut, four times a second.
-`a_writer_does_not_build_on_a_damaged_file_that_no_scrub_has_reached` demands a refusal at every opening, as the first test of this did, and is expected to fail.
-It would pass if every start read all of history, and saved nothing meanwhile. That trades a late report of damage for hours of transactions with no backup.
+A follower reports cuts until its scrub reaches a damaged file, or its listing a lost object. No design can close that window.
+Take two runs that are the same until the writer last reads some file before it reports a cut. In one the file then rots or is deleted, and in the other it does not. Neither a disk nor S3 tells a writer of that unasked.
+So the writer sees the same in both, and a writer that reports the cut in the sound run reports it in the other too. Reading more often only moves that last read.
+
+| Option to narrow it | Why not |
+|---|---|
+| Read all of history before each cut | A cut would be as old as that reading is long, which is hours for a large backup. It would break the 5 s for every backup, to report sooner on a damaged one |
+| Read all of it at each start | A restarted follower saves nothing for those hours, and what rots afterwards is still found late |
+| Save at once, and report a cut only after a whole pass | The same is saved and the same can be restored. The lag would then show hours, and could no longer show a follower that has died |
+
+`a_writer_does_not_build_on_a_damaged_file_that_no_scrub_has_reached` demands the second, as the first test of this did, and is expected to fail.

@@ -1,6 +1,6 @@
 # A slow bucket left a backup far behind, with no warning
 
-**A commit to S3 is now one round of uploads, so a follower stays within 5 s of a server that takes up to 2 s for every request. Behind a slower one it warns.**
+**A commit to S3 is now one round of uploads, and commits overlap on a slow server. So a follower stays within 5 s of one that takes up to about 3.5 s for every request. Behind a slower one it warns.**
 
 ## How it showed
 
@@ -47,10 +47,42 @@ That is the case `copies/slow_bucket_leaves_a_follower_behind`, in debug builds.
 **Cost.** An inline object is uploaded twice. So a commit of over 128 KB takes two rounds as before, if the last commit's objects took over twice as long as a small upload: the link is then the limit, and not the server.
 We did not measure that on a narrow link.
 
+## Commits that overlap
+
+Behind a server of over 2.2 s, two commits in a row were still too long. Each swap of the manifest needs the ETag that the last one returned, so one object cannot take overlapping commits.
+
+| Option | Verdict |
+|---|---|
+| A numbered manifest for each commit, as a second reader proposed | Not built. A backup deletes nothing, so it would keep every inline copy for good, and a reader would have to search for the last |
+| Spare manifests beside the one that counts, with no fence | Not built. After a takeover they belong to another chain of objects, so either a reported cut or a later catalog is lost |
+| **Sixteen slots, each swapped by its own ETag. The highest sequence counts, and a claim fences all** | Built |
+
+Each manifest holds inline all that is still on its way, so it does not need an earlier one to arrive. Commits are reported in order, and any failure leads to a new claim.
+A claim puts the latest manifest that it found into every slot, and the writer goes on only once all have taken it. So all manifests that ever count lie on one chain.
+The first slot decides between rivals. Its winner tries again for the others, where the loser may have gone on for a round.
+
+A backup gets the other slots only once a commit has taken over 2 s, and until then no request differs. A first version read them before it made them, and that one cut reached 7.1 s behind a server of 2 s. It now makes them blind.
+
+| Every request takes | Age that the cuts reached before | Now, all but the oldest | The oldest |
+|---|---|---|---|
+| 2 s | 4.5 to 4.6 s | 3.9 to 4.3 s | 4.8 s |
+| 3 s | 6.5 to 6.6 s | 3.8 to 4.4 s | 6.9 s |
+| 3.5 s | Not run | 4.1 to 4.6 s | 7.9 s |
+| 4 s | Not run | 4.6 to 5.2 s | 8.9 s |
+| 5 s | Not run | 5.7 to 6.2 s | 10.9 s |
+
+The oldest is as old as two commits in a row, which is how a follower starts.
+
+Each is one run of `lab/cases/copies/slowness.py`, in debug builds on a busy machine. In `backup/tests/folder/overlapping.rs`, `if_each_upload_takes_three_seconds_a_followers_commit_waits_for_no_earlier_one` fails without the overlap.
+`whichever_overlapping_uploads_of_rival_writers_are_lost_or_late_every_reported_cut_is_whole` failed for each of three faults that we put in: a claim that fences one slot, one that ignores the others' manifests, and an older catalog that is kept inline.
+
+**Cost.** While commits overlap, each byte is uploaded up to 17 times. So they do not while the link is full, or over 8 MiB is on its way, and a busier cluster than that keeps the limit of 2.2 s. We did not measure a narrow link.
+A backup that has the slots keeps them, and opening it takes one more round trip.
+
 ## What is left
 
-A server that takes over about 2.2 s for an upload still puts a follower over 5 s behind, and so does a start, which waits for five round trips.
-`a_backup_stays_within_five_seconds_if_each_request_takes_three` is expected to fail. Commits that overlap could move the limit towards 5 s. They were not built, since each swap of the manifest needs the ETag that the last one returned. A second reader noted that numbered manifests would not, so below 5 s this is unbuilt and not impossible.
+A server that takes about 4 s or more for an upload still puts a follower over 5 s behind. So does a start, which waits for five or six round trips and then for two commits in a row.
+The case `copies/slowest_bucket_leaves_a_follower_behind`, with 5 s, is expected to fail. Between 4 and 5 s, the rest of the age is the half second between fresh cuts and the ticks of a quarter.
 
 No design keeps within 5 s of every server. A transaction is in the bucket only once an upload that began after its commit has ended, so the lag is at least one upload.
 To remove that limit, the cluster would have to hold back its answers until the backup had caught up, and S3's outages would then be its own.

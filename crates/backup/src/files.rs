@@ -16,6 +16,13 @@ pub const HISTORY: &str = "history";
 /// The extension of a file that is not yet in its place.
 pub const DRAFT: &str = "new";
 
+/// How many manifests a bucket has once its commits overlap.
+pub const SLOTS: usize = 16;
+
+pub fn manifest_in(slot: usize) -> String {
+    if slot == 0 { MANIFEST.into() } else { format!("{MANIFEST}.{slot}") }
+}
+
 pub fn module(folder: &Path, hash: Hash) -> PathBuf {
     folder.join(MODULES).join(format!("{hash}.wasm"))
 }

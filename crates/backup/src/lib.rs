@@ -13,7 +13,8 @@
 //! manifest, and a reader needs no lock. Every byte that a reader uses is under a checksum.
 //!
 //! A bucket has the same names, but no `lock`. Its manifest has a `claim` instead, and ends with
-//! inline copies of the latest objects, which count in place of those in the bucket.
+//! inline copies of the latest objects, which count in place of those in the bucket. Once a server has
+//! been slow it also has `manifest.1` to `manifest.15`, and the one with the highest `sequence` counts.
 //!
 //! The format knows ranges of keys, and not the controllers that held them. Entries and records
 //! stay in the encoding that [`Identity::item_encoding`] names, which this crate never looks into.

@@ -1,6 +1,7 @@
 //! What a backup holds. Its size follows the number of ranges, and not the length of history.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::path::Path;
 use std::time::Duration;
 
@@ -26,6 +27,9 @@ pub(crate) struct Manifest {
     /// Only a backup that was written to a bucket has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub claim: Option<Claim>,
+    /// Zero in the first slot means that no other counts. Otherwise the slot with the highest does.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub sequence: u64,
     /// See [`crate::Writer::mark_as_suspect`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_suspect: bool,
@@ -110,7 +114,17 @@ impl Manifest {
     pub fn empty(identity: Identity) -> Self {
         let (catalog_version, ranges, retentions, claim, is_suspect, scrubbed, inline) =
             Default::default();
-        Self { identity, catalog_version, ranges, retentions, claim, is_suspect, scrubbed, inline }
+        Self {
+            identity,
+            catalog_version,
+            ranges,
+            retentions,
+            claim,
+            sequence: 0,
+            is_suspect,
+            scrubbed,
+            inline,
+        }
     }
 
     pub fn encode(&self) -> Bytes {
@@ -129,7 +143,8 @@ impl Manifest {
         let folder = place.path();
         let path = folder.join(files::MANIFEST);
         if let Some(bytes) = if_found(place.read(&path)).at(&path)? {
-            return Self::decode(&path, bytes).map(Some);
+            let others = (1..files::SLOTS).map(|slot| folder.join(files::manifest_in(slot)));
+            return Self::decode(&path, bytes)?.or_later(folder, place.read_all(others)).map(Some);
         }
         // A writer saves a manifest before anything else.
         match place.is_folder()
@@ -139,6 +154,35 @@ impl Manifest {
             true => Err(Error::damaged(&path, "it is missing")),
             false => Ok(None),
         }
+    }
+
+    /// The one that counts, given that this is the first slot's and that the `others` are read after it.
+    pub fn or_later(
+        self,
+        root: &Path,
+        others: impl Iterator<Item = io::Result<Bytes>>,
+    ) -> Result<Self> {
+        let (first, mut latest) = (self.sequence, self);
+        if first == 0 {
+            return Ok(latest);
+        }
+        for (slot, found) in (1..).zip(others) {
+            let path = root.join(files::manifest_in(slot));
+            // The sequence passes 1 only once every slot is there.
+            let bytes = if first == 1 {
+                if_found(found).at(&path)?
+            } else {
+                Some(found.promised_at(&path)?)
+            };
+            match bytes.map(|bytes| Self::decode(&path, bytes)).transpose()? {
+                Some(other) if other.identity != latest.identity => {
+                    return Err(Error::damaged(&path, "it is of another cluster"));
+                }
+                Some(other) if other.sequence > latest.sequence => latest = other,
+                _ => {}
+            }
+        }
+        Ok(latest)
     }
 
     /// The latest cut that is complete for every key.
@@ -159,4 +203,8 @@ impl Manifest {
         let reaches = edges.chain([keys.first]).filter(|&key| keys.contains(key)).map(reach_of);
         reaches.fold((Id::MAX, Id::default()), |(least, most), it| (least.min(it), most.max(it)))
     }
+}
+
+fn is_zero(number: &u64) -> bool {
+    *number == 0
 }

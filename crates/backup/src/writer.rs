@@ -31,7 +31,7 @@ pub struct Writer {
 
 enum Output {
     Folder(Folder),
-    Bucket(Uploader),
+    Bucket(Box<Uploader>),
 }
 
 impl Writer {
@@ -43,7 +43,7 @@ impl Writer {
     /// As [`Self::open`]. In a bucket it takes over from any other writer, which then fails.
     pub fn open_at(place: &Place, identity: Identity) -> Result<Self> {
         let output = match &place.bucket {
-            Some(bucket) => Output::Bucket(Uploader::new(place, bucket.clone())),
+            Some(bucket) => Output::Bucket(Box::new(Uploader::new(place, bucket.clone()))),
             None => Output::Folder(Folder::lock(place, identity)?),
         };
         let mut writer = Self {
@@ -95,9 +95,13 @@ impl Writer {
 
     /// For when a check has found damage. The next writer then reads all of history before it goes on.
     pub fn mark_as_suspect(&mut self) -> Result<()> {
+        self.settle(true)?;
         let manifest = Manifest { is_suspect: true, ..self.committed.clone() };
         match &mut self.output {
-            Output::Bucket(uploader) => uploader.commit(&manifest),
+            Output::Bucket(uploader) => {
+                uploader.forget_uncommitted();
+                uploader.commit(&manifest)
+            }
             Output::Folder(folder) => folder.commit(&manifest, None),
         }
     }
@@ -272,9 +276,7 @@ impl Writer {
 
     /// Makes all that was given so far durable, and visible to readers.
     pub fn commit(&mut self) -> Result<()> {
-        if let Some(cut) = self.draft.cut() {
-            self.draft.ranges.iter_mut().for_each(|it| it.forget_expiries_superseded_at(cut));
-        }
+        self.settle(true)?;
         if self.draft != self.committed {
             match &mut self.output {
                 Output::Bucket(uploader) => uploader.commit(&self.draft)?,
@@ -283,6 +285,42 @@ impl Writer {
             self.committed = self.draft.clone();
         }
         Ok(())
+    }
+
+    /// As [`Self::commit`], for a follower that calls it several times a second. It does not wait for a
+    /// slow bucket, so only [`Self::cut`] shows what is durable.
+    pub fn keep_up(&mut self) -> Result<()> {
+        let Output::Bucket(uploader) = &self.output else { return self.commit() };
+        match uploader.spacing() {
+            Some(spacing) => self.overlap(spacing),
+            None => self.commit(),
+        }
+    }
+
+    /// Begins a commit beside those on their way, unless the last began within `spacing`.
+    #[doc(hidden)]
+    pub fn overlap(&mut self, spacing: Duration) -> Result<()> {
+        self.settle(false)?;
+        let Output::Bucket(uploader) = &mut self.output else { return self.commit() };
+        let is_due = match uploader.last_begun() {
+            Some((manifest, began)) => self.draft != *manifest && began.elapsed() >= spacing,
+            None => self.draft != self.committed,
+        };
+        if is_due && uploader.begin(&self.draft)? {
+            self.committed = self.draft.clone();
+        }
+        Ok(())
+    }
+
+    /// Before any commit. It takes in those that have ended, or waits for `all`.
+    fn settle(&mut self, all: bool) -> Result<()> {
+        if let Some(cut) = self.draft.cut() {
+            self.draft.ranges.iter_mut().for_each(|it| it.forget_expiries_superseded_at(cut));
+        }
+        match &mut self.output {
+            Output::Bucket(uploader) => uploader.settle(&mut self.committed, all),
+            Output::Folder(_) => Ok(()),
+        }
     }
 }
 

@@ -1,5 +1,8 @@
 //! A backup in a bucket whose writes fail, and arrive later.
 
+#[path = "overlapping.rs"]
+mod overlapping;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -99,10 +102,14 @@ fn advance(writer: &mut Writer, through: u64) -> Result<()> {
 }
 
 fn commit_rows(writer: &mut Writer, through: u64) -> Result<()> {
+    add_rows(writer, through).and_then(|()| writer.commit())
+}
+
+fn add_rows(writer: &mut Writer, through: u64) -> Result<()> {
     for (keys, first) in [(LOW, 1), (HIGH, 2)] {
         copy(writer, keys, &Vec::from_iter((first..=through).step_by(2)), through)?;
     }
-    writer.commit()
+    Ok(())
 }
 
 #[track_caller]
@@ -226,22 +233,11 @@ fn what_a_killed_writer_left_in_many_ranges_is_replaced_in_a_few_round_trips() {
 }
 
 /// A cut is fetched before its commit, and stands until the next commit has ended.
-fn assert_stays_within_five_seconds(request_seconds: usize) {
-    let (bucket, _, mut writer) = begin();
-    let age = 2 * request_seconds * commit_busy_ranges(&bucket, &mut writer).unwrap();
-    assert!(age <= 5, "the cut gets {age} s old");
-}
-
 #[test]
 fn a_backup_stays_within_five_seconds_if_each_request_takes_two() {
-    assert_stays_within_five_seconds(2);
-}
-
-/// See journal/bug-slow-bucket-leaves-a-backup-behind.md.
-#[test]
-#[should_panic(expected = "the cut gets 6 s old")]
-fn a_backup_stays_within_five_seconds_if_each_request_takes_three() {
-    assert_stays_within_five_seconds(3);
+    let (bucket, _, mut writer) = begin();
+    let age = 2 * 2 * commit_busy_ranges(&bucket, &mut writer).unwrap();
+    assert!(age <= 5, "the cut gets {age} s old");
 }
 
 #[test]
@@ -290,11 +286,7 @@ fn whichever_uploads_are_lost_or_late_the_bucket_is_a_whole_backup_with_every_re
     }
 }
 
-#[test]
-fn a_copy_in_a_folder_has_what_only_the_manifest_held() {
-    let (bucket, _, mut writer) = begin();
-    bucket.0.lock().unwrap().puts_left = Some(1);
-    advance(&mut writer, 8).unwrap_err();
+fn copied(bucket: &Memory) -> tempfile::TempDir {
     let folder = tempfile::tempdir().unwrap();
     for (name, (contents, _)) in &bucket.0.lock().unwrap().objects {
         let path = folder.path().join(name);
@@ -302,6 +294,15 @@ fn a_copy_in_a_folder_has_what_only_the_manifest_held() {
             .and_then(|()| fs::write(path, contents))
             .unwrap();
     }
+    folder
+}
+
+#[test]
+fn a_copy_in_a_folder_has_what_only_the_manifest_held() {
+    let (bucket, _, mut writer) = begin();
+    bucket.0.lock().unwrap().puts_left = Some(1);
+    advance(&mut writer, 8).unwrap_err();
+    let folder = copied(&bucket);
     assert_whole_through(&Place::folder(folder.path()), 8);
     Backup::open(folder.path()).unwrap().check_inventory().unwrap();
     let manifest = folder.path().join("manifest");

@@ -159,7 +159,7 @@ impl Copier {
             }
             let latest = offer_of(nodes).await?;
             self.copy_catalog(&latest, nodes, false).await?;
-            self.writer.commit()?;
+            if self.follows { self.writer.keep_up() } else { self.writer.commit() }?;
             self.progress.recovered(Subject::All);
             while let Some(news) = self.news.as_ref().and_then(|it| it.try_recv().ok()) {
                 match news {
