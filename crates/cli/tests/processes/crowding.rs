@@ -1,11 +1,10 @@
 //! With no quota set, one member or stranger still cannot stop the others.
 
-use std::collections::BTreeMap;
 use std::convert::identity;
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -216,28 +215,38 @@ async fn programs_that_wait_for_a_held_object_take_no_node_beyond_a_gigabyte() {
 
     let names = cluster.names();
     let peak = || names.iter().map(|name| peak_megabytes_of(&cluster, name)).max().unwrap();
-    for (round, seconds) in [(0, 40), (1, 20)] {
-        let (answers, mut flood) = (Arc::new(Mutex::new(BTreeMap::new())), JoinSet::new());
-        for (client, deeds) in members.iter().flat_map(|it| std::iter::repeat_n(it, 200)) {
-            let (client, own) = (client.clone(), deeds[round].clone());
-            let (arguments, answers) = (arguments.clone(), answers.clone());
+    let turned_away = Arc::new(AtomicUsize::new(0));
+    let start_flood = |firms: usize, place: usize| {
+        let mut flood = JoinSet::new();
+        for (client, deeds) in members[..firms].iter().flat_map(|it| std::iter::repeat_n(it, 200)) {
+            let (client, own) = (client.clone(), deeds[place].clone());
+            let (arguments, turned_away) = (arguments.clone(), turned_away.clone());
             flood.spawn(async move {
                 loop {
                     let outcome = client.send_once(&own, "compare", &arguments, &fresh_key()).await;
-                    let code = outcome.code().map(String::from);
-                    *answers.lock().unwrap().entry(code).or_insert(0) += 1;
+                    let lacked_room = outcome.to_string().contains("your work is waiting");
+                    turned_away.fetch_add(lacked_room.into(), Relaxed);
                     tokio::time::sleep(Duration::from_millis(400)).await;
                 }
             });
         }
-        let end = Instant::now() + Duration::from_secs(seconds);
-        while Instant::now() < end && peak() <= MEGABYTES_MAX {
+        flood
+    };
+    let check_memory = || assert!(peak() <= MEGABYTES_MAX, "a node took {} MB", peak());
+    for (place, seconds) in [(0, 40), (1, 20)] {
+        let (_flood, end) = (start_flood(8, place), Instant::now() + Duration::from_secs(seconds));
+        while Instant::now() < end {
             tokio::time::sleep(Duration::from_millis(200)).await;
+            check_memory();
         }
-        flood.shutdown().await;
-        println!("{} MB, with these answers: {:?}", peak(), answers.lock().unwrap());
-        assert!(peak() <= MEGABYTES_MAX, "a node took {} MB", peak());
+        println!("{} MB, and {turned_away:?} programs were turned away", peak());
     }
+    // A program waits for a second at most, so on a slow machine a node might stay small with no bound
+    // at all. One firm alone meets its share with half as many programs.
+    let _flood = start_flood(1, 1);
+    eventually("a flood to meet the bound", async || (turned_away.load(Relaxed) > 0).then_some(()))
+        .await;
+    check_memory();
 }
 
 #[tokio::test]
