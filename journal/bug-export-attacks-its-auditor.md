@@ -30,7 +30,8 @@ Now an item has 16 MiB at most, and a part no more leased reads than would fill 
 | 520,000 of the smallest records | 1.5 |
 | The same, with 31 leased reads each | 2.4 |
 
-Writing a part again one column at a time should lower the last two, and has not been tried. `a_forged_part_within_every_bound_takes_a_gigabyte_at_most` is expected to fail.
+Writing a part again one column at a time should lower the last two, and has not been tried. It would not keep the promise by itself: a part's two files may have 512 MiB each, and are held whole.
+`a_forged_part_within_every_bound_takes_a_gigabyte_at_most` is expected to fail.
 
 **Test.** `only_plain_files_of_bounded_size_are_read`, `a_part_cannot_grow_without_bound_as_it_is_decoded_and_written_again`, and the tests in `crates/audit/src/export/table.rs`.
 

@@ -41,7 +41,9 @@ Ranking a caller at admission by its requests' cost, and not by their number, ha
 and none is now, and `a_flood_that_fills_the_ramp_keeps_no_light_caller_waiting`.
 `a_burst_of_large_prepares_is_judged_over_many_turns_and_keeps_no_other_caller_waiting`, in the simulator, and
 `a_transaction_whose_request_has_timed_out_is_not_begun`, in `crates/lane`.
-[`commit/a_heavy_flood_gets_light_callers_refused`](../lab/cases/commit/a_heavy_flood_gets_light_callers_refused.py) is still expected to fail. It
-gives twelve nodes part of one core. In five runs each, the light firm had 15% of its payments settled before, and 78 to 100% after.
+[`commit/a_heavy_flood_gets_light_callers_refused`](../lab/cases/commit/a_heavy_flood_gets_light_callers_refused.py) is still expected to fail. With
+twelve nodes on part of one core, in five runs each, the light firm had 15% of its payments settled before, and 78 to 100% after.
+Since one core is enough on a quiet machine, the case now takes processor time away step by step until the firm is harmed, and then checks that it is served without the flood.
+On a release build 84% settled on one core beside three busy loops, and all of them once the flood had ended.
 
 **Cost.** On a strained replica, members whose runs take over 500,000 fuel get about a quarter of its time between them. `PROTOCOL` 14: a hand-over has its request's deadline.

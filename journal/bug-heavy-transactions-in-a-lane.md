@@ -33,9 +33,9 @@ Its first always fits, and so do all while nothing else is in the lane. Small on
 **Test.** `a_firm_cannot_fill_the_batches_that_others_share_with_very_large_transactions` and `firms_take_turns_at_the_time_that_is_left_for_heavy_work` in `crates/lane`, and
 `in_a_lane_a_pause_holds_back_only_those_whose_own_runs_are_long` in `crates/controller`.
 [`commit/one_firms_heavy_transactions_get_another_firms_shed_from_the_lane`](../lab/cases/commit/one_firms_heavy_transactions_get_another_firms_shed_from_the_lane.py)
-is still expected to fail. In the joined tree it passed on four busy cores, and in CI, since it left the starving to chance. It now gives its twelve nodes one core, and adds busy loops until sweeps fail.
-On a release build and a loaded machine, 69% and 76% of the other firm's sweeps then failed, with no busy loop. With a fourteenth as many large sweeps, 1 of 270 and none did.
-A third firm's sweeps of four accounts failed as often, so on that core the harm is not confined to heavy transactions. No further fix has been tried.
+is still expected to fail. In the joined tree it passed on four busy cores, and in CI, since it left the starving to chance. It now takes processor time from its twelve nodes step by step until sweeps fail, and then sends a fourteenth as many large ones, as a control.
+On a release build and a loaded machine, 1% of the other firm's sweeps failed on four cores, 31% on two, and 76% on one. In the controls of the last two, none did. Once, on one core, the control failed too.
+A third firm's sweeps of four accounts failed as often, so there the harm is not confined to heavy transactions. No further fix has been tried.
 
 **Cost.** A pause leaves the thread less idle, by up to one ration of shorter runs in each turn. A transaction of over 500 objects has its
 grants half a round trip later. In a lane that is shared, a firm's second sweep of 10,000 objects gets `contended` until its first is answered.

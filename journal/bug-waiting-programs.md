@@ -56,7 +56,17 @@ pool, a payer's results could leave no room for the prepares that would end them
 `a_program_counts_against_its_payer_until_it_is_written` and `nor_do_other_bulky_frames_shut_small_ones_out`, in crates/server/src/peer/tests.rs.
 `so_do_results_that_wait_for_their_votes`, `so_do_transactions_in_a_lane` and `frames_that_have_half_come_take_only_their_payers_share_and_the_next_is_still_read` fail without the counts.
 The case `security/waiting_programs_are_not_bounded_in_bytes` has not shown since `23f71df`, before links were counted, so it says nothing of the later fixes, and is retired. Its last run reached 384 MB.
-Six members that each rewrote 750 kB as fast as they could took a real node to about 200 MB, with the counts or without: the fuel quota stopped them first. So no real flood has reached the new bounds.
+Six members that each rewrote 750 kB as fast as they could took a real node to about 200 MB, with the counts or without: the fuel quota stopped them first. So no real flood has reached the bound on results.
+
+`programs_that_wait_for_a_held_object_take_no_node_beyond_a_gigabyte`, in crates/cli/tests/processes/crowding.rs, has that case's cluster, flood and limit, on real processes. It repeats its setup until the object is held in doubt.
+It then floods from the object's own controller too, and demands that the bound turn some program away. That is needed because a program waits for a second at most, so memory alone shows little on a slow machine:
+
+| Debug build, three or four shared cores, load over 100 | The largest node, MB | The test |
+|---|---|---|
+| As it is | 364, 364, 378 | Passes |
+| With the bound lifted | 612, 755 | Passed on memory alone, and fails now |
+
+On one such core its 21 nodes did not start, twice.
 
 **Cost.** `PROTOCOL` 13. One caller, an operator too, can have 64 MiB waiting at a replica, and 8,192 programs and reads in its lobby. A caller's large programs that wait for a slow peer use up its share, so its others are refused sooner.
 A message about one transaction carries its payer's name once more. With homed placement, a result of over 16 KiB is no longer prepared ahead, which costs it one crossing.

@@ -5,7 +5,6 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 | Commit | Test | What it no longer shows |
 |---|---|---|
 | `e2ce2194` | `leap` and `leap_over_waiting_sends`, in the check from outside | Service during a long gap. `leap` now demands the closure, which is the price of the fix |
-| `0be80531` | The case of waiting programs, now simulated | The memory of a real process |
 
 ## Arguments that no fix is possible
 
