@@ -101,9 +101,12 @@ def test_an_earlier_versions_result_may_lack_a_member_that_has_a_default() -> No
     assert typed._decoded(Paid, {"left": 90}, None) == Paid(left=90)
 
 
-@pytest.mark.xfail(strict=True, raises=typed.OutOfDate, reason="journal/bug-year-0-in-python.md")
-def test_a_time_in_the_year_0_is_not_blamed_on_the_generated_types() -> None:
-    typed._decoded(datetime, "0000-12-31T23:00:00.000Z", None)
+def test_no_time_is_stored_that_python_cannot_read(api: Api) -> None:
+    deal, first = api.deal("earliest@acme"), datetime.min.replace(tzinfo=UTC)
+    with pytest.raises(Rejected, match="dueAt"):
+        deal.strike(firm="acme", terms=replace(TERMS, due_at=first.replace(tzinfo=NOON.tzinfo)))
+    deal.strike(firm="acme", terms=replace(TERMS, due_at=first))
+    assert deal.pay().result.due_at == first
 
 
 @pytest.mark.parametrize("text", ["007", "1_000", " 7"])

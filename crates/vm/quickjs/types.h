@@ -18,8 +18,8 @@ typedef enum {
     TALLY
 } Sort;
 
-/// From the first millisecond of the year 0 to the last of 9999, which RFC 3339 can spell.
-#define TIME_MIN -62167219200000.0
+/// From the first millisecond of the year 1 to the last of 9999, which RFC 3339 and Python can spell.
+#define TIME_MIN -62135596800000.0
 #define TIME_MAX 253402300799999.0
 #define DECIMAL_DIGITS_MAX 38
 

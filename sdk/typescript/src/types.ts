@@ -221,7 +221,7 @@ export const t = {
     "decimal",
     layout("decimal", 'a string such as "12.5", of up to 38 digits'),
   ),
-  time: new Declared("time", layout("time", "a valid Date in the years 0 to 9999")),
+  time: new Declared("time", layout("time", "a valid Date in the years 1 to 9999")),
   enum: (...words: string[]) =>
     new Declared({ enum: words }, layout("enum", `one of "${words.join('", "')}"`, words)),
   id: (kind: string) =>

@@ -7,8 +7,8 @@ use std::ops::RangeInclusive;
 use chrono::{DateTime, SecondsFormat};
 
 pub(super) const DECIMAL_DIGITS_MAX: usize = 38;
-/// Milliseconds since 1970, of the years 0 to 9999, which RFC 3339 can spell.
-pub(super) const TIMES: RangeInclusive<i64> = -62_167_219_200_000..=253_402_300_799_999;
+/// Milliseconds since 1970, of the years 1 to 9999, which RFC 3339 and Python can spell.
+pub(super) const TIMES: RangeInclusive<i64> = -62_135_596_800_000..=253_402_300_799_999;
 
 /// With no sign on zero, and no zero that could be left out but for that of `0.5`.
 pub(super) fn decimal(text: &str) -> Option<String> {

@@ -270,7 +270,7 @@ mod tests {
                 json!("1969-12-31 23:00:00.250000-00:30"),
                 json!("1969-12-31T23:30:00.250Z"),
             ),
-            (Type::Time, json!("0000-01-01"), json!("0000-01-01T00:00:00.000Z")),
+            (Type::Time, json!("0001-01-01"), json!("0001-01-01T00:00:00.000Z")),
             (order(), json!({"price": "2.0"}), json!({"price": "2", "at": null, "fees": {}})),
             (
                 Type::Array(Type::Optional(order().into()).into()),
@@ -296,6 +296,7 @@ mod tests {
                 json!([0, "2027-01-08T10:15:00", "2027-01-08T10:15:00.0001Z", "2027-02-30"]),
             ),
             (Type::Time, json!(["2016-12-31T23:59:60Z", "9999-12-31T23:59:59-01:00"])),
+            (Type::Time, json!(["0000-12-31T23:59:59.999Z", "0001-01-01T00:00:00+01:00"])),
             (of(json!({"map": "string"})), json!([{"$serde_json::private::RawValue": "1"}, []])),
             (of(json!({"enum": ["buy"]})), json!(["Buy", null])),
             (of(json!({"id": "order"})), json!(["trade:a", null])),
