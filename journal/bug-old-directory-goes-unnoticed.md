@@ -1,6 +1,6 @@
 # Every disk of the directory forgot its last seconds unnoticed, and revoked tokens worked again
 
-**Status.** Fixed for tokens and programs, if most nodes outside the directory were up. [The rest leaves no trace](#what-is-left).
+**Status.** Fixed for tokens and programs, if most nodes outside the directory were up, or the nodes' notes do not go back too. [The rest leaves no trace](#what-is-left).
 
 **Found by.** A tester of the operator's tools.
 
@@ -50,7 +50,25 @@ At first only whole pages were read, so a start erased the landmark that an earl
 
 `replicas/full_outsider_misses_a_revocation` was expected to fail, and passes. Excusing only an outsider that seems dead was passed over, since one hung disk would then stop every new token and deployment.
 
+## The notes
+Each pair of runs below needs the nodes to have the same files. But a node has had a second place since [its notes](bug-machines-are-forgotten-with-the-disk.md), which are to lie off its disk.
+They took a landmark only after a change of machines. Now they take each one, before the disk does and so before the node says that it has saved it (`server/src/notes.rs`). A start uses the higher.
+So where only the data directories go back, the directory's own nodes show the loss, whoever else is down. That holds for a cluster with no outsiders too, and for a controller's landmarks, and so for payments.
+
+| Option | Against | |
+|---|---|---|
+| Note only the landmarks that an answer waits for | It needs a flag from the directory to the server, and old disks of three nodes would still lose any number of payments | Not built |
+| **Note every one** | The cost below | Built |
+
+**Cost.** Two more syncs for each landmark, on the notes' file system: up to four times a second under load, and every 5 s when idle. A command waits for those too. No speed was measured.
+If that file system hangs, the node's chores do, and it saves no landmark. If it is full or read-only, the node warns and goes on as before. Copies of all the disks no longer serve when put back in place, and need a restore.
+
+**Test.** `the_notes_of_three_nodes_show_what_two_old_disks_have_lost`, on processes. Five tests there need a cluster to go back unnoticed, and now delete the notes as well.
+The simulator has no notes, so its old disks are whole machines.
+
 ## What is left
+From here on, a *disk* includes the node's notes, as it does in a snapshot of a whole machine, or if they share a device.
+
 In each pair of runs, the nodes that are up at the last start have the same disks, bit for bit, and hear only each other. So whatever they do in one they do in the other. The second is a power cut beside
 at most one dead machine, and heals today. That leaves only the moment of the revocation, when at most one machine is down, and an answer is promised too.
 

@@ -1,6 +1,6 @@
 # Two forgetful disks of a directory of three lost commands and decisions unnoticed
 
-**Status.** Fixed whenever a third node is up. [The rest leaves no trace](#what-is-left).
+**Status.** Fixed whenever a third node is up, and but for the last moment [if the nodes' notes survive](bug-old-directory-goes-unnoticed.md#the-notes). [The rest leaves no trace](#what-is-left).
 
 **Found by.** A reading of the promises against the released tree, whose tests of two forgetful disks had been moved from three replicas to five.
 
@@ -32,7 +32,8 @@ Setting `REGIONS_MIN` to 2 would end that, but a start would then do without tha
 Two regions never survive the loss of the other one, so the wait was kept. `so_do_eight` is expected to fail.
 
 ## What is left
-Three nodes, and two runs:
+If the notes survive, a command is noticed unless they took over a second to write. A payment is noticed once a later landmark has been noted, within about 500 ms.
+If they go back too, take three nodes, and two runs:
 
 1. The third node dies at a moment T. A token is revoked. The other two stop, and their disks go back to T.
 2. All three lose power at T.

@@ -64,7 +64,7 @@ pub fn keep_disk(
         if std::mem::replace(&mut could_note, noted.is_ok())
             && let Err(error) = noted
         {
-            warn!(%error, "cannot note a change of machines, and would forget it with the disk; check the folder of --notes");
+            warn!(%error, "cannot write this node's notes, so an old or empty disk would take it back in time; check the folder of --notes");
         }
         if let Some(saved) = unsaved
             && directory.cache_landmark(saved, &storage.options().room)

@@ -1,13 +1,13 @@
-//! What a node keeps off its disk, so that an old or empty one does not take it back to former machines.
+//! What a node keeps off its disk, so that an old or empty one does not take it back in time.
 //!
 //! ```text
 //! NAME.catalog    as of the last time that a machine joined, moved or was barred
-//! NAME.landmark   of the directory's log, from just after that
+//! NAME.landmark   of the directory's log, the last that was saved
 //! outlived-RUN    see `data_dir/outlived.rs`
 //! ```
 //!
 //! The catalog says whom to hear. The landmark keeps old disks of the directory from going on without
-//! that change, and from using the catalog's version again for something else.
+//! what they have lost, even if every node's disk is old.
 
 use std::fs::{self, DirBuilder};
 use std::io;
@@ -23,15 +23,11 @@ use serde::de::DeserializeOwned;
 use crate::config::{ClusterConfig, ClusterId, write_privately};
 use crate::frame;
 
-/// The first landmark that is saved after a change may have been heard before it.
-const LANDMARKS_PER_CHANGE: u8 = 2;
-
 pub struct Notes {
     folder: PathBuf,
     name: String,
     cluster: ClusterId,
     noted: Machines,
-    landmarks_wanted: u8,
     unnoted_landmark: Option<Landmark>,
 }
 
@@ -46,7 +42,6 @@ impl Notes {
             name: config.name(me).into(),
             cluster: config.cluster_id,
             noted: machines(&config.founding_catalog()),
-            landmarks_wanted: 0,
             unnoted_landmark: None,
         };
         let catalog = read(&notes.path("catalog"), notes.cluster);
@@ -58,19 +53,19 @@ impl Notes {
         read(&self.path("landmark"), self.cluster)
     }
 
-    /// `landmark` is one that has just been saved on the disk. What fails is left to the next call.
+    /// If the folder above has gone, it may have been moved.
+    fn is_in_place(&self) -> bool {
+        Path::new(".").join(&self.folder).parent().is_some_and(Path::exists)
+    }
+
+    /// `landmark` is one that is being saved on the disk. What fails is left to the next call.
     pub fn keep(&mut self, catalog: &Catalog, landmark: Option<Landmark>) -> io::Result<()> {
-        let machines = machines(catalog);
-        if machines != self.noted {
-            self.landmarks_wanted = LANDMARKS_PER_CHANGE;
-        }
-        if landmark.is_some() && self.landmarks_wanted > 0 {
-            (self.unnoted_landmark, self.landmarks_wanted) = (landmark, self.landmarks_wanted - 1);
-        }
-        if let Some(landmark) = self.unnoted_landmark {
+        self.unnoted_landmark = landmark.or(self.unnoted_landmark);
+        if let Some(landmark) = self.unnoted_landmark.filter(|_| self.is_in_place()) {
             self.write("landmark", &landmark)?;
             self.unnoted_landmark = None;
         }
+        let machines = machines(catalog);
         if machines != self.noted {
             self.write("catalog", catalog)?;
             self.noted = machines;

@@ -394,8 +394,8 @@ impl Drop for Running {
 fn open_notes(options: &NodeOptions) -> Result<(Notes, Option<Catalog>), NodeError> {
     let NodeOptions { config, notes_folder, node, .. } = options;
     let (notes, noted) = Notes::open(notes_folder, config, *node);
-    if !config.is_founder(*node)
-        && let Err(cause) = notes::make_folder(notes_folder)
+    if let Err(cause) = notes::make_folder(notes_folder)
+        && !config.is_founder(*node)
         && !hopwire_storage::is_lack_of_room(&cause)
     {
         return Err(NodeError::Notes { path: notes_folder.clone(), cause });

@@ -53,14 +53,28 @@ async fn finish_growing_to_five(cluster: &TestCluster) {
 }
 
 /// As if its whole machine had gone back, or had been down while the others changed. It must be stopped.
-fn lose_notes(folder: &Path, name: &str) {
+pub fn lose_notes(folder: &Path, name: &str) {
     for extension in ["catalog", "landmark"] {
         drop(fs::remove_file(note_of(folder, name).with_extension(extension)));
     }
 }
 
+/// So that all its disks can go back unnoticed, as whole machines can.
+pub fn lose_all_notes(cluster: &TestCluster) {
+    cluster.names().iter().for_each(|name| lose_notes(cluster.folder().path(), name));
+}
+
 fn note_of(folder: &Path, name: &str) -> PathBuf {
     folder.join(format!("cluster.notes/{name}.catalog"))
+}
+
+/// One that covers all that the node has heard by now. The first may have been on its way already.
+pub async fn await_noted_landmark(folder: &Path, name: &str) {
+    let read = || fs::read(note_of(folder, name).with_extension("landmark")).ok();
+    for _ in 0..2 {
+        let last = read();
+        eventually("a landmark to be noted", async || (read() != last).then_some(())).await;
+    }
 }
 
 async fn await_note(folder: &Path, name: &str, text: &str) {
@@ -496,8 +510,7 @@ async fn a_directory_does_not_go_on_from_before_a_noted_change_of_machines() {
     cluster.while_paused(&cluster.names(), copy).await;
     let machine = NewMachine::new(&cluster, "south-1");
     run(machine.join(&invite(&cluster, "5m")).arg("--no-run")).expect_code(0);
-    let landmark = note_of(folder.path(), "east-1").with_extension("landmark");
-    eventually("a landmark to be noted", async || landmark.exists().then_some(())).await;
+    await_noted_landmark(folder.path(), "east-1").await;
     cluster.kill_all();
     for (disk, old) in &disks {
         fs::remove_dir_all(disk).unwrap();

@@ -11,6 +11,7 @@ use hopwire_model::{Digest, Stretch, encoding};
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use serde_json::json;
 
+use crate::admission::lose_all_notes;
 use crate::drill::{Drill, Loses, Sources};
 use crate::harness::{Background, TestCluster, apart, copy_dir, eventually, packed, run};
 use crate::ledger::Ledger;
@@ -281,6 +282,7 @@ async fn a_split_does_not_hide_from_a_backup_that_its_cluster_went_back_in_time(
         for name in cluster.names() {
             change(&cluster.folder().data_dir(&name), &dir.path().join(&name));
         }
+        lose_all_notes(&cluster);
         cluster.names().iter().for_each(|name| cluster.restart(name).unwrap());
         cluster.wait_ready().await.unwrap();
     };

@@ -1,10 +1,11 @@
-//! Every disk of the directory goes back by a moment, and every node restarts.
+//! Every disk of the directory goes back and every node restarts.
 
 use hopwire_local::Shape;
 use hopwire_model::GroupId;
 
+use crate::admission::{await_noted_landmark, lose_notes};
 use crate::damage::erase;
-use crate::harness::{TestCluster, copy_dir, eventually, run};
+use crate::harness::{TestCluster, copy_dir, eventually, packed, run};
 
 #[tokio::test]
 async fn the_directory_waits_for_the_sixth_node_and_then_stops_for_want_of_its_last_token() {
@@ -21,6 +22,7 @@ async fn the_directory_waits_for_the_sixth_node_and_then_stops_for_want_of_its_l
             copy_dir(&folder.data_dir(name), &copy(keep_as, name));
             erase(&folder.data_dir(name));
             copy_dir(&copy(start_on, name), &folder.data_dir(name));
+            lose_notes(folder.path(), name);
             cluster.restart(name).unwrap();
         }
     };
@@ -42,4 +44,41 @@ async fn the_directory_waits_for_the_sixth_node_and_then_stops_for_want_of_its_l
     swap("stopped", "real");
     cluster.restart(&outsiders[0]).unwrap();
     eventually("another token", issue).await;
+}
+
+/// The third node dies. The other two take a payment and a token, and their disks go back to its death.
+#[tokio::test]
+async fn the_notes_of_three_nodes_show_what_two_old_disks_have_lost() {
+    let (cluster, aside) =
+        (TestCluster::start_shaped(packed(1)).await, tempfile::tempdir().unwrap());
+    let (folder, names) = (cluster.folder(), cluster.names());
+    let two = &names[..2];
+    let swap = |keep_as: &str, start_on: &str| {
+        cluster.kill_all();
+        for name in two {
+            copy_dir(&folder.data_dir(name), &aside.path().join(keep_as).join(name));
+            erase(&folder.data_dir(name));
+            copy_dir(&aside.path().join(start_on).join(name), &folder.data_dir(name));
+        }
+        names.iter().for_each(|name| cluster.restart(name).unwrap());
+    };
+    let copy =
+        |name: &String| copy_dir(&folder.data_dir(name), &aside.path().join("old").join(name));
+    cluster.kill(&names[2]).unwrap();
+    cluster.while_paused(two, async { two.iter().for_each(copy) }).await;
+    let client = cluster.client_of(&names[0]);
+    eventually("a token", async || client.issue_tokens("member", &["acme"], None).await.ok()).await;
+    let account = cluster.open_account(0, "last", 7).await;
+    await_noted_landmark(folder.path(), &names[0]).await;
+
+    swap("real", "old");
+    eventually("the loss to be told", async || {
+        assert!(!client.is_ready().await, "it went on");
+        let status = run(&mut cluster.hopwire(["status"])).stdout;
+        status.contains("for want of a disk with all its commits: directory").then_some(())
+    })
+    .await;
+    swap("stopped", "real");
+    cluster.wait_ready().await.unwrap();
+    assert_eq!(cluster.field(&account, "balance").await, 7);
 }

@@ -5,6 +5,7 @@ use std::fs;
 use hopwire_backup::Row;
 use serde_json::{Value, json};
 
+use crate::admission::lose_all_notes;
 use crate::archive::await_checkpoints;
 use crate::damage::erase;
 use crate::harness::{BINARY, TestCluster, copy_dir, eventually, hopwire, packed, run};
@@ -146,6 +147,7 @@ async fn a_backup_is_not_joined_to_disks_that_went_on_from_before_its_end() {
 
     fs::remove_dir_all(&disks[0]).unwrap();
     copy_dir(snapshot.path(), &disks[0]);
+    lose_all_notes(&cluster);
     start_again(&cluster).await;
     let is_later = async || cluster.client.now().await.ok().filter(|now| *now > copied_by);
     eventually("the second past to outlast the first", is_later).await;
@@ -205,6 +207,7 @@ async fn nor_does_one_controllers_last_transaction_vouch_for_anothers_older_snap
         {
             fs::rename(from, to).unwrap();
         }
+        lose_all_notes(&cluster);
         let mut config = folder.config().unwrap().unwrap();
         config.archive = Some(quick_archive(drops_local_copies));
         config.save(&folder.config_path()).unwrap();

@@ -9,6 +9,7 @@ use hopwire_client::{Method, Outcome, Quotas};
 use hopwire_local::Shape;
 use serde_json::json;
 
+use crate::admission::lose_all_notes;
 use crate::archive::await_checkpoints;
 use crate::audits::audit;
 use crate::damage::erase;
@@ -465,6 +466,7 @@ async fn disks_of_two_pasts_of_one_cluster_never_give_half_a_payment() {
     cluster.kill_all();
     std::fs::rename(&nodes, other.path().join("nodes")).unwrap();
     copy_dir(fork.path(), &nodes);
+    lose_all_notes(&cluster);
     go_on(20).await;
     cluster.kill_all();
 
