@@ -18,7 +18,7 @@
 If the machine answers, it also refuses if three seats would be silent, or if no other replica of some controller has every commit. A machine that is silent has taken those with it already.
 Its own word on what has committed is ignored while all the other replicas answer, so that it cannot stop its revocation from a healthy cluster by lying about that.
 
-The command names how many revocations the survey allowed for. Of two at once, the directory turns the second away, and it is judged again.
+The command names how many revocations the survey allowed for. Of two at once, the directory turns the second away, and it is judged again. [`replace` lacked that at first](bug-two-replacements-at-once.md).
 
 The status now counts revoked voters as the directory does, and names the demoted member that could stand in for one. It no longer advises starting a revoked node.
 
@@ -36,5 +36,7 @@ and `of_two_revocations_that_were_judged_at_once_the_second_is_overtaken` has th
 
 ## What is left
 - A machine that fails between the survey and the commit is not allowed for. That is as if it and the revoked one had been lost together.
+  `replicas/failures_just_after_a_revocation_stop_the_directory` is expected to fail, and passes if nothing is revoked. No survey can mend that: the failures may come just after the commit, and until then the run is one in which nobody fails.
+  To bear them, the machine would have to keep its vote until another has it. That is a drain, which is there for a machine that is trusted.
 - `node --gone` revokes with no survey, since it is for machines that are dead.
 - A directory that has lost two of its three voters for good still needs a restore, though two demoted members may be sound.

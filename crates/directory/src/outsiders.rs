@@ -90,7 +90,8 @@ mod tests {
         let mut catalog = Catalog::new(Placement::even(6, 3, 1, Layout::Spread).unwrap().into());
         let node = outsiders(&catalog).next().unwrap();
         let address = Address { peer: "host:1".into(), url: "http://host:2".into() };
-        let change = MachineChange::Replace { node, address, key: PublicKey(vec![1; 32].into()) };
+        let (key, survey) = (PublicKey(vec![1; 32].into()), Default::default());
+        let change = MachineChange::Replace { node, address, key, survey };
         catalog.change_machines(change, catalog.version(), Time(0)).unwrap();
         assert_eq!((admitted(&catalog).count(), outsiders(&catalog).count()), (6, 0));
     }

@@ -2,9 +2,12 @@
 
 use std::fs;
 
-use hopwire_client::Method;
-use hopwire_local::Shape;
-use serde_json::json;
+use hopwire_client::{Client, Method};
+use hopwire_local::{PortPair, Shape};
+use hopwire_server::PROTOCOL;
+use hopwire_server::joining::Newcomer;
+use hopwire_server::tls::PrivateKey;
+use serde_json::{Value, json};
 
 use crate::harness::{Background, TestCluster, apart, committed, eventually, packed, run};
 use crate::joining::NewMachine;
@@ -26,7 +29,7 @@ pub async fn await_demotions(cluster: &TestCluster, name: &str) {
     let client = cluster.client_of(name);
     eventually("the demotions", async || {
         let status = client.node_status().await.ok()?;
-        let has_two = |replica: &serde_json::Value| {
+        let has_two = |replica: &Value| {
             if !replica["controller"].is_null() {
                 return replica["consensus"]["full"] == false;
             }
@@ -219,4 +222,27 @@ async fn one_of_two_running_voters_is_revoked_only_once_the_third_is_back() {
     cluster.wait_ready().await.unwrap();
     eventually("the revocation", async || survivor.revoke_machine("west-1").await.ok()).await;
     committed(ledger.pay(&survivor, &ledger.accounts[0], &ledger.accounts[1], 10).await);
+}
+
+/// As `hopwire replace` asks for it, though that command would first see that the node runs.
+async fn replace_by_request(client: &Client, name: &str) -> bool {
+    let (ports, key) = (PortPair::reserve_any().unwrap(), PrivateKey::generate().unwrap());
+    let newcomer = Newcomer { protocol: PROTOCOL, address: ports.address(), key: key.public() };
+    let path = format!("/v1/members/{name}/machine");
+    client.command::<Value>(Method::PUT, &path, &newcomer).await.is_ok()
+}
+
+#[tokio::test]
+async fn of_two_replacements_at_once_that_would_strand_the_directory_only_one_is_made() {
+    let cluster = TestCluster::start_shaped(Shape { nodes: Some(5), ..packed(1) }).await;
+    // Each survey then waits for this node, so the two overlap.
+    cluster.pause("east-2").unwrap();
+    let client = cluster.client_of("north-1").as_of_now().await.unwrap();
+    let made = eventually("a replacement", async || {
+        let [one, other] = ["east-1", "west-1"].map(|name| replace_by_request(&client, name));
+        Some(tokio::join!(one, other)).filter(|&(one, other)| one || other)
+    })
+    .await;
+    assert_ne!(made, (true, true));
+    eventually("the directory to answer", async || client.catalog_version().await.ok()).await;
 }

@@ -36,11 +36,20 @@ pub enum MachineChange {
     },
     /// Revokes `node`, and adds another with its name, to which its replicas move. No machine ever
     /// speaks under another's id: the old one may still be running, and would count as the same voter.
-    Replace { node: NodeId, address: Address, key: PublicKey },
+    Replace { node: NodeId, address: Address, key: PublicKey, survey: Survey },
     /// Shuts out the machine that runs a node, for good.
     Revoke { node: NodeId },
-    /// The same, if there have been just so many. The cluster may bear each of two, but not both.
-    RevokeAfter { node: NodeId, revocations: u32 },
+    /// The same, unless the survey is out of date.
+    RevokeAfter { node: NodeId, survey: Survey },
+}
+
+/// How things stood when the nodes were asked whether the cluster can do without a machine.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Survey {
+    /// How many it allowed for. The cluster may bear each of two, but not both.
+    pub revocations: u32,
+    /// The epoch of an order that the directory's group had carried out. No earlier order's voters count again.
+    pub reached: Option<u32>,
 }
 
 /// How a machine comes to a new address. A copy of the cluster begins with a move too, but never with `Alone`.
@@ -198,13 +207,13 @@ impl Catalog {
                 Ok(())
             }
             MachineChange::Replace { key, .. } if self.holder_of(&key).is_some() => Ok(()),
-            MachineChange::Replace { node, address, key } => {
+            MachineChange::Replace { node, address, key, survey } => {
                 self.check_unchanged(node, seen)?;
                 let map = self.placement();
                 if map.last_named(map.name(node)) != Some(node) {
                     return Err(Rejection::Overtaken("that node's machine".into()));
                 }
-                self.check_directory_survives(node)?;
+                self.check_directory_survives(node, Some(survey))?;
                 let successor = self.change_placement(|map| map.add_successor(node))?;
                 self.revoke(node);
                 self.install(
@@ -214,23 +223,25 @@ impl Catalog {
                 );
                 Ok(())
             }
-            MachineChange::Revoke { node } | MachineChange::RevokeAfter { node, .. }
-                if self.is_revoked(node) =>
-            {
-                Ok(())
-            }
-            MachineChange::RevokeAfter { revocations, .. }
-                if revocations as usize != self.revoked().count() =>
-            {
-                Err(Rejection::Overtaken("the list of revoked machines".into()))
-            }
-            MachineChange::Revoke { node } | MachineChange::RevokeAfter { node, .. } => {
-                self.check_unchanged(node, seen)?;
-                self.check_directory_survives(node)?;
-                self.revoke(node);
-                Ok(())
+            MachineChange::Revoke { node } => self.try_to_revoke(node, None, seen),
+            MachineChange::RevokeAfter { node, survey } => {
+                self.try_to_revoke(node, Some(survey), seen)
             }
         }
+    }
+
+    fn try_to_revoke(
+        &mut self,
+        node: NodeId,
+        survey: Option<Survey>,
+        seen: CatalogVersion,
+    ) -> Result<(), Rejection> {
+        if !self.is_revoked(node) {
+            self.check_unchanged(node, seen)?;
+            self.check_directory_survives(node, survey)?;
+            self.revoke(node);
+        }
+        Ok(())
     }
 
     fn invite(&mut self, hash: Digest, new: Invitation, issued: Time) -> Result<(), Rejection> {
@@ -258,9 +269,19 @@ impl Catalog {
     }
 
     /// Only the directory can let a machine in, so it could never mend the loss of its majority.
-    fn check_directory_survives(&self, without: NodeId) -> Result<(), Rejection> {
+    fn check_directory_survives(
+        &self,
+        without: NodeId,
+        survey: Option<Survey>,
+    ) -> Result<(), Rejection> {
+        if survey.is_some_and(|it| it.revocations as usize != self.revoked().count()) {
+            return Err(Rejection::Overtaken("the list of revoked machines".into()));
+        }
         let directory = self.placement().replicas(GroupId::Directory);
-        let mut possible = self.listing.machines.unconfirmed.iter().chain([&directory.wanted]);
+        // The map learns that only later, once time's seats have moved too.
+        let has_moved = survey.is_some_and(|it| it.reached == Some(directory.epoch));
+        let earlier = if has_moved { &[] } else { &self.listing.machines.unconfirmed[..] };
+        let mut possible = earlier.iter().chain([&directory.wanted]);
         let survives = possible.all(|replicas| {
             let left = replicas.nodes().filter(|&node| node != without && !self.is_revoked(node));
             2 * left.count() > replicas.len()
@@ -325,9 +346,9 @@ mod tests {
         MachineChange::Enrol { invitation, claim, name, region, address, key }
     }
 
-    fn replace(node: NodeId, name: &str) -> MachineChange {
+    fn replace(node: NodeId, name: &str, revocations: u32) -> MachineChange {
         let (address, key) = machine(name);
-        MachineChange::Replace { node, address, key }
+        MachineChange::Replace { node, address, key, survey: Survey { revocations, reached: None } }
     }
 
     fn apply(catalog: &mut Catalog, change: MachineChange, time: u64) -> Result<(), Rejection> {
@@ -374,15 +395,15 @@ mod tests {
         let (mut catalog, founder) = (Catalog::example(), NodeId(4));
         let name = catalog.placement().name(founder).to_owned();
         let current = |catalog: &Catalog| catalog.placement().last_named(&name).unwrap();
-        apply(&mut catalog, replace(founder, "stolen"), 0).unwrap();
+        apply(&mut catalog, replace(founder, "stolen", 0), 0).unwrap();
         let stolen = current(&catalog);
         apply(&mut catalog, MachineChange::Revoke { node: stolen }, 0).unwrap();
-        apply(&mut catalog, replace(stolen, "successor"), 0).unwrap();
+        apply(&mut catalog, replace(stolen, "successor", 2), 0).unwrap();
 
         let (before, successor) = (catalog.clone(), current(&catalog));
         for node in [founder, stolen, successor] {
             let revoke = MachineChange::Revoke { node };
-            for change in [replace(node, "stolen"), replace(node, "held up"), revoke] {
+            for change in [replace(node, "stolen", 2), replace(node, "held up", 2), revoke] {
                 let _ = catalog.change_machines(change, CatalogVersion(1), Time(0));
                 assert_eq!(catalog, before);
             }
@@ -398,7 +419,7 @@ mod tests {
         let mut catalog = Catalog::example();
         let before = catalog.placement().clone();
         let old = before.replicas(GroupId::Directory).nodes().next().unwrap();
-        apply(&mut catalog, replace(old, "new"), 0).unwrap();
+        apply(&mut catalog, replace(old, "new", 0), 0).unwrap();
         let map = catalog.placement();
         let new = map.node_named(before.name(old)).unwrap();
         assert!(!before.has_node(new) && map.share_a_region(old, new) && catalog.is_revoked(old));
@@ -437,6 +458,11 @@ mod tests {
         let revoke = |catalog: &mut _, node| apply(catalog, MachineChange::Revoke { node }, 0);
         revoke(&mut catalog, free[0]).unwrap();
         assert_eq!(revoke(&mut catalog, free[1]), Err(Rejection::StrandsDirectory));
+        for (reached, expected) in [(2, Err(Rejection::StrandsDirectory)), (3, Ok(()))] {
+            let survey = Survey { revocations: 1, reached: Some(reached) };
+            let change = MachineChange::RevokeAfter { node: free[1], survey };
+            assert_eq!(apply(&mut catalog.clone(), change, 0), expected);
+        }
         catalog.take_step(Step::Confirm { group, epoch: 3 }).unwrap();
         revoke(&mut catalog, free[1]).unwrap();
     }
@@ -445,11 +471,14 @@ mod tests {
     fn of_two_revocations_that_were_judged_at_once_the_second_is_overtaken() {
         let mut catalog = Catalog::example();
         let mut revoke = |node, revocations| {
-            apply(&mut catalog, MachineChange::RevokeAfter { node: NodeId(node), revocations }, 0)
+            let survey = Survey { revocations, reached: None };
+            apply(&mut catalog, MachineChange::RevokeAfter { node: NodeId(node), survey }, 0)
         };
         assert_eq!([revoke(0, 0), revoke(0, 0)], [Ok(()), Ok(())]);
         assert!(matches!(revoke(1, 0), Err(Rejection::Overtaken(_))));
         assert_eq!(revoke(1, 1), Ok(()));
+        let late = apply(&mut catalog, replace(NodeId(4), "new", 1), 0);
+        assert!(matches!(late, Err(Rejection::Overtaken(_))));
     }
 
     #[test]

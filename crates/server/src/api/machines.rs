@@ -204,10 +204,12 @@ pub async fn replace(
     if catalog.holder_of(&key).is_none() {
         let node = catalog.placement().last_named(&name).ok_or(Rejection::NoSuchNode)?;
         check_newcomer(&api, &catalog, Some(node), &machine)?;
-        revoking::check(&api, &catalog, node).await?;
-        let change =
-            MachineChange::Replace { node, address: machine.address.into(), key: machine.key };
-        catalog::replace(&api, &headers, Command::Machine(change)).await?;
+        let replace = |survey| {
+            let (address, key) = (machine.address.clone().into(), key.clone());
+            let change = MachineChange::Replace { node, address, key, survey };
+            catalog::replace(&api, &headers, Command::Machine(change))
+        };
+        revoking::when_bearable(&api, catalog, node, replace).await?;
     }
     let catalog = api.node.catalog();
     let node = catalog.holder_of(&key).filter(|&node| catalog.is_admitted(node));
@@ -229,16 +231,9 @@ pub async fn revoke_machine(
     headers: HeaderMap,
 ) -> Reply {
     let node = node_named(&api.node.catalog(), &name)?;
-    loop {
-        let catalog = catalog::refreshed(&api).await?;
-        revoking::check(&api, &catalog, node).await?;
-        let revoke =
-            MachineChange::RevokeAfter { node, revocations: catalog.revoked().count() as u32 };
-        match change(&api, &headers, revoke).await {
-            Err(problem) if problem.is_overtaken() => {}
-            result => return result.and_then(|()| ok(&Revoked { revoked: name })),
-        }
-    }
+    let revoke = |survey| change(&api, &headers, MachineChange::RevokeAfter { node, survey });
+    revoking::when_bearable(&api, catalog::refreshed(&api).await?, node, revoke).await?;
+    ok(&Revoked { revoked: name })
 }
 
 pub fn node_named(catalog: &Catalog, name: &str) -> Result<NodeId, Problem> {

@@ -308,7 +308,9 @@ impl From<DirectoryError> for Problem {
                 }
                 Rejection::Placement(PlacementError::Busy(_)) => Code::Overtaken,
                 Rejection::Placement(PlacementError::Indivisible(..)) => Code::InvalidParameter,
-                Rejection::Placement(_) | Rejection::UnspokenProtocol(_) => Code::Unsafe,
+                Rejection::Placement(_)
+                | Rejection::UnspokenProtocol(_)
+                | Rejection::StrandsDirectory => Code::Unsafe,
                 Rejection::NoSuchNode => Code::UnknownNode,
                 Rejection::InvalidAddress => Code::InvalidAddress,
                 Rejection::Overtaken(_) => Code::Overtaken,
@@ -316,7 +318,6 @@ impl From<DirectoryError> for Problem {
                 | Rejection::NoInvitation
                 | Rejection::SpentInvitation
                 | Rejection::RevokedKey => Code::Unauthorized,
-                Rejection::StrandsDirectory => Code::InvalidArguments,
                 Rejection::TooManyTokens | Rejection::TooManyInvitations => Code::TooLarge,
             },
         };

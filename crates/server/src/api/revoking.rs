@@ -1,15 +1,16 @@
 //! Whether the cluster can do without a machine. A revocation cannot be undone, so it asks first.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use hopwire_directory::Catalog;
+use hopwire_directory::{Catalog, Survey};
 use hopwire_model::{GroupId, NodeId};
 use hopwire_protocol::{ReplicaStatus, Status};
 
-use super::Api;
 use super::cluster::outages::time_waits_for;
 use super::cluster::{SURVEYS_MAX, survey};
 use super::problem::{Code, Problem};
+use super::{Api, catalog};
 
 /// What would go with the machine.
 #[derive(Clone, Copy)]
@@ -27,26 +28,55 @@ struct Inquiry<'a> {
     latest: BTreeMap<NodeId, Status>,
 }
 
-pub async fn check(api: &Api, catalog: &Catalog, leaver: NodeId) -> Result<(), Problem> {
-    if !catalog.is_admitted(leaver) {
-        return Ok(());
+/// Gives `command` once the cluster can do without `leaver`. If another revocation comes first, it asks again.
+pub async fn when_bearable<F: Future<Output = Result<(), Problem>>>(
+    api: &Api,
+    mut catalog: Arc<Catalog>,
+    leaver: NodeId,
+    command: impl Fn(Survey) -> F,
+) -> Result<(), Problem> {
+    loop {
+        let reached = check(api, &catalog, leaver).await?;
+        let revocations = catalog.revoked().count() as u32;
+        match command(Survey { revocations, reached }).await {
+            Err(problem) if problem.is_overtaken() => {
+                catalog = catalog::refreshed(api).await?;
+                if catalog.revoked().count() as u32 == revocations {
+                    return Err(problem);
+                }
+            }
+            result => return result,
+        }
     }
+}
+
+/// Returns [`Survey::reached`].
+pub async fn check(api: &Api, catalog: &Catalog, leaver: NodeId) -> Result<Option<u32>, Problem> {
+    let directory = catalog.placement().replicas(GroupId::Directory);
+    let is_needed = catalog.is_admitted(leaver);
+    if !is_needed && !directory.is_moving() {
+        return Ok(None);
+    }
+    let mut reached = None;
     let mut inquiry = Inquiry { catalog, leaver, first: BTreeMap::new(), latest: BTreeMap::new() };
     for _ in 0..SURVEYS_MAX {
         for status in survey(api).await?.into_iter().filter(|it| catalog.is_admitted(it.node)) {
             inquiry.first.entry(status.node).or_insert_with(|| status.clone());
             inquiry.latest.insert(status.node, status);
         }
-        if inquiry.loss().is_none() {
+        let others = inquiry.others(GroupId::Directory);
+        reached = others.filter_map(|(_, it)| it.consensus.reached).max().max(reached);
+        // A leader says nothing of that while it changes a vote.
+        if inquiry.loss().is_none() && (reached.is_some() || !directory.is_moving()) {
             break;
         }
     }
     let name = catalog.placement().name(leaver);
-    let why = match inquiry.loss() {
-        None => return Ok(()),
+    let why = match inquiry.loss().filter(|_| is_needed) {
+        None => return Ok(reached),
         Some(Loss::Quorum) => format!("the directory would lose its majority without {name}"),
         // What a silent machine has is missed already, and only the operator knows if it will be back.
-        Some(_) if !inquiry.latest.contains_key(&leaver) => return Ok(()),
+        Some(_) if !inquiry.latest.contains_key(&leaver) => return Ok(reached),
         Some(Loss::Seats) => format!("the cluster's time would stop without {name}"),
         Some(Loss::Commits(group)) => format!("{name} has the only current replica of {group}"),
     };

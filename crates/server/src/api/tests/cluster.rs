@@ -236,3 +236,14 @@ fn a_revoked_voter_is_no_outage_by_itself_and_gone_is_not_advised_in_place_of_it
     let outage = outage(&alone).unwrap();
     assert_eq!(json!([outage["needs"], outage["waiting"]]), json!([["east-1", "west-1"], []]));
 }
+
+#[tokio::test]
+async fn the_directory_is_told_which_order_it_has_carried_out_but_not_on_the_leavers_word() {
+    for (leader, expected) in [(1, Some(7)), (0, None)] {
+        let mut statuses = directory_on(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4], [0, 1, 2, 3, 4]);
+        statuses[leader].replicas[0].consensus.reached = Some(7);
+        let api = TestNode::new(Answer::Survey(statuses)).start();
+        let checked = crate::api::revoking::check(&api, &api.node.catalog(), NodeId(0)).await;
+        assert_eq!(checked.ok(), Some(expected));
+    }
+}

@@ -1,0 +1,19 @@
+"""One of five nodes is revoked while all are up. Two others die at once, and the directory stops, though three of
+its five machines run. The revoked one cannot be brought back. CONTROL=1 revokes nothing."""
+
+import os
+import signal
+
+from cluster import until, verdict
+from machines import init
+
+c = init("--nodes", 5, "--controllers", 1).up()
+revoked, survivor, _, *dead = c.nodes
+if not os.environ.get("CONTROL"):
+    assert until(lambda: c.fetch(survivor, "DELETE", f"/v1/members/{revoked['name']}/machine")[0] == 200, 30)
+for node in dead:
+    c.signal(node, signal.SIGKILL)
+for node in dead:
+    c.kill(node)
+answers = until(lambda: c.fetch(survivor, "GET", "/v1/catalog")[0] == 200, 30)
+verdict(not answers, f"the directory answers: {bool(answers)}")
