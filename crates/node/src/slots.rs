@@ -50,7 +50,8 @@ pub struct Slot<S> {
     pub is_disk_stalled: AtomicBool,
     /// These are as of its last turn.
     pub leads: AtomicBool,
-    pub is_ready: AtomicBool,
+    /// A `Moment`, which is 0 if it is not ready.
+    pub ready_until: AtomicU64,
     pub takes_part: AtomicBool,
     /// It is far behind a leader that it hears.
     pub is_catching_up: AtomicBool,
@@ -97,7 +98,7 @@ impl<S> Slots<S> {
                 commit_wait_nanos: 0.into(),
                 is_disk_stalled: false.into(),
                 leads: false.into(),
-                is_ready: false.into(),
+                ready_until: 0.into(),
                 takes_part: false.into(),
                 is_catching_up: false.into(),
                 meter: Meter::default(),
