@@ -80,8 +80,8 @@ at most one dead machine, and heals today. That leaves only the moment of the re
 | Five nodes' disks are copied, three more nodes join, and a token is revoked. The copies are put back, and start before the three | Nobody joined, and the five lose power |
 
 A tester showed the last as `replicas/grown_cluster_forgets_a_revocation`, which is expected to fail. No wait before the answer helps there: all eight nodes had saved the landmark. The directory stops as soon as it hears
-one of the three, and serves again once its real disks are back. A second copy of the landmark beside `cluster.toml` would tell the runs apart only if that folder did not go back too.
-It was not built: a machine's snapshot takes both, and under the Debian package a node cannot write there.
+one of the three, and serves again once its real disks are back. [A node's notes](bug-machines-are-forgotten-with-the-disk.md) tell the runs apart, unless they go back too, as in a snapshot of the whole machine.
+Once there were notes the case passed, since it put back the disks alone. It now puts back both.
 
 A region that has half of the outsiders or more can play the part of that one machine. Refusing every revocation while one machine is down would close the first and the third.
 `two_old_disks_of_three_nodes_lose_no_command_in_silence` is the smallest case of the kind, and is expected to fail. The model pins the limits for one outsider and for two.

@@ -1,5 +1,6 @@
 """Five nodes' disks are copied. Three machines join, and a token is revoked with all eight up. All stop, and the
-directory's five disks go back. It waits for none of its three outsiders, and the revoked token pays.
+directory's five machines go back, with their notes. It waits for none of its three outsiders, and the revoked token pays.
+KEEP_NOTES=1 puts back the disks alone.
 CONTROL=1 makes the copy after the three have joined. TOGETHER=1 starts all eight at once."""
 
 import os
@@ -11,7 +12,8 @@ from machines import init, scratch
 from outsiders import directory, issue, join, serves, start
 
 c = init("--nodes", 5, "--controllers", 2).up().tallyhall(a=1000, b=0)
-five, old, real = list(c.nodes), scratch() / "old", scratch() / "real"
+five, old, real = list(c.nodes), scratch(), scratch()
+parts = ["nodes"] if os.environ.get("KEEP_NOTES") else ["nodes", "cluster.notes"]
 status, made = issue(c, five[0], "operator")
 assert status == 200, made
 made = made["tokens"][0]
@@ -25,7 +27,9 @@ def grow() -> None:
 
 def copy() -> None:
     c.down()
-    shutil.copytree(c.dir / "nodes", old)
+    for part in parts:
+        (c.dir / part).mkdir(exist_ok=True)
+        shutil.copytree(c.dir / part, old / part)
     for node in c.nodes:
         start(c, node)
     assert all(c.ready(it) for it in c.nodes)
@@ -49,8 +53,9 @@ c.command("token", "revoke", made["id"]).check_returncode()
 assert pay() == 401 and c.pay("a", "b", 100)[0] == 200
 time.sleep(6)
 c.down()
-(c.dir / "nodes").rename(real)
-shutil.copytree(old, c.dir / "nodes")
+for part in parts:
+    (c.dir / part).rename(real / part)
+    shutil.copytree(old / part, c.dir / part)
 first = c.nodes if os.environ.get("TOGETHER") else five
 for node in first:
     start(c, node)
@@ -61,8 +66,9 @@ for node in c.nodes[len(first) :]:
 time.sleep(15)
 print("with all eight:", pay(), c.command("status").stdout[-1200:])
 c.down()
-shutil.rmtree(c.dir / "nodes")
-real.rename(c.dir / "nodes")
+for part in parts:
+    shutil.rmtree(c.dir / part)
+    (real / part).rename(c.dir / part)
 for node in c.nodes:
     start(c, node)
 took = serves(c, five[0], 45)
