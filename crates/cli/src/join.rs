@@ -59,13 +59,12 @@ impl Arrival {
     }
 
     pub fn finish(self, config: ClusterConfig) -> Result<ExitCode> {
-        let NodeArgs { name, config: path, data_dir, .. } = &self.node;
+        let name = &self.node.name;
         say!(
             "{name} is now at {}. From now on, start it with:
-  hopwire node --name {name} --config {} --data-dir {}",
+  hopwire node {}",
             config.address(config.node_named(name)?).url,
-            path.display(),
-            data_dir.display(),
+            self.node.places(),
         );
         if self.no_run {
             Ok(ExitCode::SUCCESS)

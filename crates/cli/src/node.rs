@@ -79,6 +79,22 @@ impl NodeArgs {
     pub fn keys(&self) -> KeyFolder {
         self.keys.clone().map_or_else(|| KeyFolder::beside(&self.config), KeyFolder)
     }
+
+    /// The options without which another start would not be the same node in the same place.
+    pub fn places(&self) -> String {
+        let Self { name, config, data_dir, keys, notes, listen, .. } = self;
+        let path = |it: &PathBuf| it.display().to_string();
+        let options = [
+            ("name", Some(name.clone())),
+            ("config", Some(path(config))),
+            ("data-dir", Some(path(data_dir))),
+            ("keys", keys.as_ref().map(path)),
+            ("notes", notes.as_ref().map(path)),
+            ("listen", listen.clone()),
+        ];
+        let given = options.into_iter().filter_map(|(name, it)| Some(format!("--{name} {}", it?)));
+        Vec::from_iter(given).join(" ")
+    }
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {

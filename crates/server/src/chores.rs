@@ -40,6 +40,7 @@ pub fn keep_disk(
 ) -> StoreResult<()> {
     let mut cached = directory.cached_catalog().map(|catalog| catalog.version());
     let mut could_note = true;
+    let mut addresses = host.peers.settle_edits();
     let mut stamps_checked = Instant::now();
     let mut sizes = ReplicaSizes::default();
     while !host.pool.is_stopping() {
@@ -60,7 +61,7 @@ pub fn keep_disk(
             directory.cache_catalog(&catalog);
         }
         let unsaved = host.unsaved_landmark.lock().take();
-        let noted = notes.keep(&catalog, unsaved);
+        let noted = notes.keep(&catalog, &addresses, unsaved);
         if std::mem::replace(&mut could_note, noted.is_ok())
             && let Err(error) = noted
         {
@@ -82,8 +83,9 @@ pub fn keep_disk(
                 Ok(()) => {}
             }
             directory.mend_notes();
+            notes.look_for_losses();
             require_protocol(host, directory, &mut build);
-            let addresses = host.peers.settle_edits();
+            addresses = host.peers.settle_edits();
             if directory.cached_addresses().as_ref() != Some(&addresses) {
                 directory.cache_addresses(&addresses);
             }

@@ -3,6 +3,7 @@
 //! ```text
 //! NAME.catalog    as of the last time that a machine joined, moved or was barred
 //! NAME.landmark   of the directory's log, the last that was saved
+//! NAME.addresses  what `cluster.toml` said, as the disk has it too (see `config/edits.rs`)
 //! outlived-RUN    see `data_dir/outlived.rs`
 //! ```
 //!
@@ -20,14 +21,18 @@ use rustix::fs::{Access, access};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::config::{ClusterConfig, ClusterId, write_privately};
+use crate::config::{ClusterConfig, ClusterId, FileAddresses, write_privately};
 use crate::frame;
 
 pub struct Notes {
     folder: PathBuf,
     name: String,
     cluster: ClusterId,
-    noted: Machines,
+    /// `None` once its file has been deleted.
+    noted: Option<Machines>,
+    /// The machines have changed since the founding. Until then only landmarks are noted.
+    has_begun: bool,
+    noted_addresses: Option<FileAddresses>,
     unnoted_landmark: Option<Landmark>,
 }
 
@@ -41,16 +46,37 @@ impl Notes {
             folder: folder.into(),
             name: config.name(me).into(),
             cluster: config.cluster_id,
-            noted: machines(&config.founding_catalog()),
+            noted: None,
+            has_begun: false,
+            noted_addresses: None,
             unnoted_landmark: None,
         };
         let catalog = read(&notes.path("catalog"), notes.cluster);
-        notes.noted = catalog.as_ref().map_or(notes.noted, machines);
+        notes.noted = Some(machines(catalog.as_ref().unwrap_or(&config.founding_catalog())));
+        notes.has_begun = catalog.is_some();
+        notes.noted_addresses = read(&notes.path("addresses"), notes.cluster);
         (notes, catalog)
     }
 
     pub fn landmark(&self) -> Option<Landmark> {
         read(&self.path("landmark"), self.cluster)
+    }
+
+    pub fn addresses(&self) -> Option<FileAddresses> {
+        self.noted_addresses.clone()
+    }
+
+    /// Has [`Self::keep`] write the deleted files again.
+    pub fn look_for_losses(&mut self) {
+        if !self.has_begun || !self.is_in_place() {
+            return;
+        }
+        if !self.path("catalog").exists() {
+            self.noted = None;
+        }
+        if !self.path("addresses").exists() {
+            self.noted_addresses = None;
+        }
     }
 
     /// If the folder above has gone, it may have been moved.
@@ -59,16 +85,25 @@ impl Notes {
     }
 
     /// `landmark` is one that is being saved on the disk. What fails is left to the next call.
-    pub fn keep(&mut self, catalog: &Catalog, landmark: Option<Landmark>) -> io::Result<()> {
+    pub fn keep(
+        &mut self,
+        catalog: &Catalog,
+        addresses: &FileAddresses,
+        landmark: Option<Landmark>,
+    ) -> io::Result<()> {
         self.unnoted_landmark = landmark.or(self.unnoted_landmark);
         if let Some(landmark) = self.unnoted_landmark.filter(|_| self.is_in_place()) {
             self.write("landmark", &landmark)?;
             self.unnoted_landmark = None;
         }
-        let machines = machines(catalog);
+        let machines = Some(machines(catalog));
         if machines != self.noted {
             self.write("catalog", catalog)?;
-            self.noted = machines;
+            (self.noted, self.has_begun) = (machines, true);
+        }
+        if self.has_begun && self.noted_addresses.as_ref() != Some(addresses) {
+            self.write("addresses", addresses)?;
+            self.noted_addresses = Some(addresses.clone());
         }
         Ok(())
     }

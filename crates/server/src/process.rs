@@ -172,6 +172,11 @@ impl Running {
         let cached = directory.cached_catalog();
         let has_lost_catalog = cached.is_none();
         let (notes, noted) = open_notes(options)?;
+        let [noted_version, cached_version] =
+            [&noted, &cached].map(|it| it.as_ref().map(Catalog::version));
+        // To an old disk, the edits of moves that are long over would seem new.
+        let later_addresses = notes.addresses().filter(|_| noted_version > cached_version);
+        let addresses = directory.cached_addresses().map(|own| later_addresses.unwrap_or(own));
         let catalog = latest_catalog(options, [noted, cached])?;
         check_not_outdated(catalog.protocol().required)?;
         let found = directory.find_replicas(&logs)?;
@@ -211,7 +216,7 @@ impl Running {
         let spares = usize::from(cores == 1);
         let pool =
             Pool::new(poller.clone(), cadence.clone(), workers, spares, metrics.wakeups.clone());
-        let mut edits = Edits::since(directory.cached_addresses(), &config, &catalog);
+        let mut edits = Edits::since(addresses, &config, &catalog);
         // Before any peer can log an edit, or the next start might not notice that it was undone.
         directory.cache_addresses(edits.to_save());
         let moves = logs.get(&GroupId::Directory).map(|log| catalog.moves_pending_in(log));

@@ -54,7 +54,7 @@ async fn finish_growing_to_five(cluster: &TestCluster) {
 
 /// As if its whole machine had gone back, or had been down while the others changed. It must be stopped.
 pub fn lose_notes(folder: &Path, name: &str) {
-    for extension in ["catalog", "landmark"] {
+    for extension in ["catalog", "landmark", "addresses"] {
         drop(fs::remove_file(note_of(folder, name).with_extension(extension)));
     }
 }
@@ -432,6 +432,74 @@ async fn await_in_log(log: &Path, text: &str, never: &str) {
         log.contains(text).then_some(())
     })
     .await
+}
+
+#[tokio::test]
+async fn a_disk_from_before_two_moves_does_not_take_its_node_back_to_the_first() {
+    let (cluster, _) = start().await;
+    let machines = [NewMachine::new(&cluster, "south-1")];
+    let [machine] = &machines;
+    let process = Background::start(&mut machine.join(&invite(&cluster, "5m")));
+    let client = machine.ready(&cluster).await;
+    await_note(&machine.folder, machine.name, machine.name).await;
+    let (disk, old) = (machine.folder.join("disk"), tempfile::tempdir().unwrap());
+    eventually("a catalog on its disk", async || disk.join("catalog").exists().then_some(())).await;
+    drop(process);
+    copy_dir(&disk, old.path());
+
+    stop_and_move_all(&cluster, &machines, "127.0.0.9");
+    FOUNDERS.into_iter().for_each(|name| cluster.restart(name).unwrap());
+    let process = start_all(&machines);
+    await_all_at(&cluster, "127.0.0.9:").await;
+    await_note(&machine.folder, machine.name, "127.0.0.9").await;
+    eventually("the edits to be settled", async || {
+        let saved = String::from_utf8_lossy(&fs::read(disk.join("addresses")).ok()?).into_owned();
+        (saved.matches("127.0.0.9").count() == 4).then_some(())
+    })
+    .await;
+    cluster.kill("north-1").unwrap();
+    edit_nodes(cluster.folder().path(), |node| {
+        if node.name == "north-1" {
+            set_host(node, "127.0.0.8");
+        }
+    });
+    let moved = cluster.address_of("north-1");
+    cluster.client_of("east-1").relocate("north-1", &moved.peer, &moved.url).await.unwrap();
+    cluster.restart("north-1").unwrap();
+    await_note(&machine.folder, machine.name, "127.0.0.8").await;
+
+    drop(process);
+    fs::remove_dir_all(&disk).unwrap();
+    copy_dir(old.path(), &disk);
+    // So that there is no way round.
+    ["east-1", "west-1"].into_iter().for_each(|name| cluster.kill(name).unwrap());
+    let _process = start_all(&machines);
+    eventually("it to hear the node that moved", async || {
+        client.cluster().await.ok()?.node("north-1")?.up.then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn notes_that_are_deleted_under_a_running_node_are_written_again() {
+    let (cluster, _) = start().await;
+    let machine = NewMachine::new(&cluster, "south-1");
+    run(machine.join(&invite(&cluster, "5m")).arg("--no-run")).expect_code(0);
+    let folder = cluster.folder().path();
+    let landmark = note_of(folder, "east-1").with_extension("landmark");
+    for _ in 0..3 {
+        await_note(folder, "east-1", machine.name).await;
+        eventually("a landmark to be noted", async || landmark.exists().then_some(())).await;
+        lose_notes(folder, "east-1");
+    }
+}
+
+#[tokio::test]
+async fn the_command_that_join_prints_has_the_places_that_it_was_given() {
+    let (cluster, _) = start().await;
+    let mut join = NewMachine::new(&cluster, "south-1").join(&invite(&cluster, "5m"));
+    let places = "--keys etc --notes var --listen 127.0.0.1";
+    run(join.arg("--no-run").args(places.split(' '))).expect_code(0).expect_text(places);
 }
 
 #[tokio::test]
