@@ -1,6 +1,6 @@
 """Five nodes' disks are copied. Three machines join, and a token is revoked with all eight up. All stop, and the
-directory's five machines go back, with their notes. It waits for none of its three outsiders, and the revoked token pays.
-KEEP_NOTES=1 puts back the disks alone.
+directory's five machines go back, with their notes. It waits for none of its three outsiders, and the revoked
+token pays. KEEP_NOTES=1 puts back the disks alone.
 CONTROL=1 makes the copy after the three have joined. TOGETHER=1 starts all eight at once."""
 
 import os
