@@ -14,6 +14,6 @@ The copier now fetches the last transaction that such a range has inherited: whe
 | Check every ended range at each start | No. Old ones are in the archive, whose outage would hold up the backup |
 | Check before every page of an empty half | No. It doubles an idle half's requests, and no past is joined until there are rows |
 
-It costs a half two more pages, and its first page of rows twice. The parent's keys span both halves, so a half's first rows wait while the other is down. The backup's cut waits for that one anyway.
+It costs two more pages, which [the halves now share](bug-backup-stops-at-an-old-transaction.md). The parent's keys span both halves, so a half's first rows wait while the other is down. The backup's cut waits for that one anyway.
 
 `a_split_does_not_hide_from_a_backup_that_its_cluster_went_back_in_time`, on real processes, shows it.

@@ -188,12 +188,18 @@ impl Writer {
         end.map_or(reach, |end| end.last.previous())
     }
 
-    /// For keys that were split off, and have no transaction of their own here yet: the keys that had
-    /// the last one, and where a page of those must begin for [`Self::check_past`].
-    pub fn inherited_past(&self, keys: KeyRange) -> Option<(KeyRange, Id)> {
-        let ranges = self.draft.ranges.iter().filter(|it| it.keys.overlaps(keys));
-        let (last, holder) = ranges.filter_map(|it| Some((it.end?.last, it.keys))).max()?;
-        (holder != keys).then_some((holder, last.previous()))
+    /// How far all of `keys` are complete, committed or not.
+    pub fn reach(&self, keys: KeyRange) -> Id {
+        self.draft.reach(keys).0
+    }
+
+    /// Unless the page repeats the last transaction that is kept here for its keys: the range that has
+    /// that one, which may since have been split, and the span of the page that [`Self::check_past`] needs.
+    pub fn past_to_check(&self, page: &Page) -> Option<(KeyRange, (Id, Id))> {
+        let ranges = self.draft.ranges.iter().filter(|it| it.keys.overlaps(page.keys));
+        let (last, holder, through) =
+            ranges.filter_map(|it| Some((it.end?.last, it.keys, it.complete_through))).max()?;
+        (holder != page.keys || page.after >= last).then_some((holder, (last.previous(), through)))
     }
 
     /// Fails unless the page has the last transaction that is kept here for its keys, and no other

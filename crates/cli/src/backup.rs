@@ -1,6 +1,7 @@
 //! `hopwire backup`: copies a running cluster to a folder or S3, once or for as long as it runs.
 
 mod copier;
+mod fetch;
 mod inspector;
 mod location;
 mod progress;

@@ -6,25 +6,25 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use hopwire_backup::{
-    Backup, Catalog, Delivery, Id, Identity, KeyRange, Offer, Place, Report, Writer,
+    Backup, Catalog, Delivery, Identity, KeyRange, Offer, Page, Place, Report, Writer,
 };
 use hopwire_client::{Client, Error};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
+use super::fetch::{Check, FRESH_CUT_EVERY, Fetch, Fetched};
 use super::inspector::{self, News};
 use super::progress::{Progress, Subject};
 use super::reporter::Reporter;
 use super::source::{Source, may_pass};
 
 const TICK: Duration = Duration::from_millis(250);
-/// Each costs an idle controller one write to its log.
-const FRESH_CUT_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Copier {
     given: Source,
@@ -38,28 +38,16 @@ pub struct Copier {
     has_checked_modules: bool,
 }
 
-/// One range's next request.
-struct Fetch {
-    keys: KeyRange,
-    source: Source,
-    after: Id,
-    /// The cut that it is on its way to. `None` asks for a fresh one.
-    cut: Option<Id>,
-    /// When it may ask for that.
-    fresh_cut_at: Instant,
-    past: Past,
+/// The requests of one pass over the cluster's ranges.
+#[derive(Default)]
+struct Requests {
+    running: JoinSet<Fetched>,
+    /// They begin at the next tick, so that the halves of a split share one.
+    checks: BTreeMap<KeyRange, Check>,
+    /// The ranges that a single backup does without, and why it first did.
+    given_up: usize,
+    failure: Option<Error>,
 }
-
-/// A range's pages show whether the cluster has gone back in time, by repeating its last transaction.
-/// Half of a split has none at first. So its parent's is fetched: at the start, and before its first rows count.
-#[derive(Clone, Copy, PartialEq)]
-enum Past {
-    ToCheck((KeyRange, Id)),
-    JustChecked,
-    Unchecked,
-}
-
-type Fetches = JoinSet<(Fetch, Result<Delivery, Error>)>;
 
 impl Copier {
     pub async fn open(
@@ -123,39 +111,31 @@ impl Copier {
         if self.follows && self.news.is_none() {
             self.news = Some(inspector::start(self.writer.place().clone()));
         }
-        let mut fetches = Fetches::new();
+        let mut requests = Requests::default();
         for range in &offer.ranges {
-            let (keys, source) = (range.keys, self.given.preferring(&range.urls)?);
-            let after = self.writer.resume_after(keys);
-            let past = self.writer.inherited_past(keys).map_or(Past::Unchecked, Past::ToCheck);
-            fetches.spawn(
-                Fetch { keys, source, after, cut: None, fresh_cut_at: Instant::now(), past }.run(),
-            );
+            let keys = range.keys;
+            let fetch = Fetch {
+                keys,
+                source: self.given.preferring(&range.urls)?,
+                reach: self.writer.reach(keys),
+                after: self.writer.resume_after(keys),
+                cut: None,
+                fresh_cut_at: Instant::now(),
+                is_far_from_last: false,
+                has_begun: false,
+            };
+            requests.running.spawn(fetch.run());
         }
-        let mut given_up = BTreeMap::new();
         loop {
             let tick = Instant::now() + TICK;
-            while let Ok(Some(fetched)) = timeout_at(tick, fetches.join_next()).await {
-                let (fetch, delivery) = fetched?;
-                let (keys, subject) = (fetch.keys, Subject::Keys(fetch.keys));
-                let next = match delivery {
-                    Ok(delivery) => self.take(fetch, delivery)?,
-                    Err(error) if !may_pass(&error) => return Err(error.into()),
-                    Err(error) if self.follows => {
-                        self.progress.failed(subject, &error);
-                        Some(fetch)
-                    }
-                    Err(error) => {
-                        given_up.insert(keys, error);
-                        None
-                    }
-                };
-                if let Some(next) = next {
-                    fetches.spawn(next.run());
-                }
+            while let Ok(Some(fetched)) = timeout_at(tick, requests.running.join_next()).await {
+                self.handle(fetched?, &offer, &mut requests)?;
                 if Instant::now() >= tick {
                     break;
                 }
+            }
+            for check in std::mem::take(&mut requests.checks).into_values() {
+                requests.running.spawn(check.run());
             }
             let latest = offer_of(nodes).await?;
             self.copy_catalog(&latest, nodes, false).await?;
@@ -167,9 +147,9 @@ impl Copier {
                     News::Scrubbed(position) => self.writer.note_scrubbed(position),
                 }
             }
-            if fetches.is_empty() {
+            if requests.running.is_empty() {
                 self.heed(inspector::inspect(self.writer.place(), self.given.patience))?;
-                return self.finish(given_up).map(|()| true);
+                return self.finish(requests).map(|()| true);
             }
             self.progress.advanced(&self.writer, self.follows)?;
             if let Some(cut) = self.writer.cut().filter(|_| self.follows) {
@@ -203,32 +183,83 @@ impl Copier {
         Ok(())
     }
 
-    /// Gives the range's next request, unless it is done.
-    fn take(&mut self, fetch: Fetch, delivery: Delivery) -> Result<Option<Fetch>> {
-        let Delivery { identity, cut, expiry, retentions, page } = delivery;
-        self.writer.check_is_of(identity)?;
-        if let Past::ToCheck(_) = fetch.past {
-            self.writer.check_past(&page)?;
-            let (past, fresh_cut_at) = (Past::JustChecked, Instant::now());
-            return Ok(Some(Fetch { past, fresh_cut_at, ..fetch }));
+    fn handle(&mut self, fetched: Fetched, offer: &Offer, requests: &mut Requests) -> Result<()> {
+        let (failed, error) = match fetched {
+            Fetched::Page(fetch, Ok(delivery)) => {
+                self.writer.check_is_of(delivery.identity)?;
+                let needs_check = !fetch.has_begun || delivery.page.bytes() > 0;
+                let Some((keys, span)) =
+                    self.writer.past_to_check(&delivery.page).filter(|_| needs_check)
+                else {
+                    return self.take(*fetch, delivery, requests);
+                };
+                let check = match requests.checks.entry(keys) {
+                    Entry::Occupied(check) => check.into_mut(),
+                    Entry::Vacant(place) => {
+                        let parts = self.parts_of(keys, offer)?;
+                        place.insert(Check { keys, span, parts, waiting: Vec::new() })
+                    }
+                };
+                check.waiting.push((*fetch, delivery));
+                return Ok(());
+            }
+            Fetched::Past(Check { keys, span: (after, _), waiting, .. }, Ok(parts)) => {
+                if let Some(parts) = parts {
+                    parts.iter().try_for_each(|it| self.writer.check_is_of(it.identity))?;
+                    let pages = Vec::from_iter(parts.into_iter().map(|it| it.page));
+                    self.writer.check_past(&Page::join(keys, after, &pages))?;
+                }
+                return waiting
+                    .into_iter()
+                    .try_for_each(|(fetch, it)| self.take(fetch, it, requests));
+            }
+            Fetched::Page(fetch, Err(error)) => (vec![*fetch], error),
+            Fetched::Past(check, Err(error)) => {
+                (check.waiting.into_iter().map(|(fetch, _)| fetch).collect(), error)
+            }
+        };
+        if !may_pass(&error) {
+            return Err(error.into());
+        } else if self.follows {
+            for fetch in failed {
+                self.progress.failed(Subject::Keys(fetch.keys), &error);
+                requests.running.spawn(Fetch { has_begun: false, ..fetch }.run());
+            }
+        } else {
+            requests.given_up += failed.len();
+            requests.failure.get_or_insert(error);
         }
-        if fetch.past == Past::Unchecked
-            && page.bytes() > 0
-            && let Some(inherited) = self.writer.inherited_past(fetch.keys)
-        {
-            let (past, fresh_cut_at) = (Past::ToCheck(inherited), Instant::now());
-            return Ok(Some(Fetch { past, fresh_cut_at, ..fetch }));
-        }
-        let after = self.writer.append(&page, expiry)?;
+        Ok(())
+    }
+
+    /// A cluster that has gone back to before a split has wider ranges than the backup.
+    fn parts_of(&self, keys: KeyRange, offer: &Offer) -> Result<Vec<(KeyRange, Source)>> {
+        let within = offer.ranges.iter().filter(|range| range.keys.overlaps(keys));
+        let clip = |it: KeyRange| KeyRange {
+            first: it.first.max(keys.first),
+            last: it.last.min(keys.last),
+        };
+        within.map(|range| Ok((clip(range.keys), self.given.preferring(&range.urls)?))).collect()
+    }
+
+    /// Makes the range's next request, unless it is done.
+    fn take(&mut self, fetch: Fetch, delivery: Delivery, requests: &mut Requests) -> Result<()> {
+        let Delivery { cut, expiry, retentions, page, .. } = delivery;
+        let repeating_after = self.writer.append(&page, expiry)?;
         self.writer.note_retentions(retentions);
         self.progress.fetched(fetch.keys, cut, (fetch.fresh_cut_at - FRESH_CUT_EVERY).into_std());
-        let cut = Some(cut).filter(|&cut| page.through < cut);
-        Ok((self.follows || cut.is_some()).then_some(Fetch {
-            after,
-            cut,
-            past: Past::Unchecked,
-            ..fetch
-        }))
+        // Rows of other keys fill a page too, so to begin there again might give this one for ever.
+        let is_stuck = page.through < cut && repeating_after < page.through;
+        let is_far_from_last =
+            (fetch.is_far_from_last || is_stuck) && page.rows().all(|row| row.id <= fetch.reach);
+        let reach = self.writer.reach(fetch.keys);
+        let after = if is_far_from_last { reach } else { repeating_after };
+        let cut = Some(cut).filter(|&cut| reach < cut);
+        if self.follows || cut.is_some() {
+            let next = Fetch { reach, after, cut, is_far_from_last, has_begun: true, ..fetch };
+            requests.running.spawn(next.run());
+        }
+        Ok(())
     }
 
     /// `afresh` fetches it even if its version is the backup's. The first call mends a damaged module.
@@ -263,35 +294,13 @@ impl Copier {
         Ok(())
     }
 
-    fn finish(&mut self, mut given_up: BTreeMap<KeyRange, Error>) -> Result<()> {
-        let count = given_up.len();
-        let Some((_, error)) = given_up.pop_first() else {
+    fn finish(&mut self, Requests { given_up: count, failure, .. }: Requests) -> Result<()> {
+        let Some(error) = failure else {
             return self.progress.finished(&self.writer);
         };
         Err(anyhow!(error).context(format!(
             "the catalog and all but {count} of the ranges of keys are copied, so the backup's cut is not up to date"
         )))
-    }
-}
-
-impl Fetch {
-    async fn run(mut self) -> (Self, Result<Delivery, Error>) {
-        if self.cut.is_none() {
-            sleep_until(self.fresh_cut_at).await;
-            self.fresh_cut_at = Instant::now() + FRESH_CUT_EVERY;
-        }
-        let (KeyRange { first, last }, after) = match self.past {
-            Past::ToCheck(inherited) => inherited,
-            Past::JustChecked | Past::Unchecked => (self.keys, self.after),
-        };
-        let at = self.cut.map(|cut| format!("&at={cut}")).unwrap_or_default();
-        let path = &format!("/history?first={first}&last={last}&after={after}{at}");
-        let request = |client: Client| async move {
-            let body = client.backup_part(path).await?.body;
-            Delivery::decode(&body).map_err(|error| Error::Malformed(error.to_string()))
-        };
-        let delivery = self.source.ask(request).await;
-        (self, delivery)
     }
 }
 
