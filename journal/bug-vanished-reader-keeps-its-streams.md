@@ -1,0 +1,13 @@
+# A vanished reader kept its streams
+
+**Found by** a tester of the clients.
+
+**How it showed.** A member's machine had 16 streams from Python, and lost its network. Its successor was told to close one for 943 s. After a TypeScript client's death that took 49 s.
+
+**Cause.** Only HTTP/2 is pinged. An HTTP/1.1 stream's small events never fill the socket, so no write waits, and the kernel goes on resending for a quarter of an hour.
+
+**Fix.** A client's socket is given up once data has gone unacknowledged for 60 s, as a peer's already was. A quiet stream sends an event every 5 s, so there is always data.
+
+**Test.** The case `indexes/vanished_reader_keeps_its_streams`.
+
+**Cost.** A client that takes nothing for 60 s, with its own buffer full, now loses its connection even if the rest of its answer would fit in the node's socket.
