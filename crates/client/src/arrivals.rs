@@ -47,6 +47,16 @@ impl Arrivals {
     /// Gives the next part of an answer `wait` to come, and as long again whenever downloads have
     /// kept the link busy meanwhile.
     pub async fn wait_for<T>(&self, part: impl Future<Output = T>, wait: Duration) -> Option<T> {
+        self.wait_beyond(part, wait, 0).await
+    }
+
+    /// For a part that is of no download. The link may be busy with it, for so many `own_bytes`.
+    pub async fn wait_beyond<T>(
+        &self,
+        part: impl Future<Output = T>,
+        wait: Duration,
+        own_bytes: u64,
+    ) -> Option<T> {
         let (mut part, at_first) = (pin!(part), self.counts().bytes);
         loop {
             let before = self.counts().bytes;
@@ -55,7 +65,8 @@ impl Arrivals {
             }
             let Counts { bytes, downloads, .. } = self.counts();
             let is_busy = (bytes - before) as f64 > BUSY_BYTES_PER_SECOND * wait.as_secs_f64();
-            if !is_busy || downloads == 0 || bytes - at_first > AHEAD_BYTES_MAX {
+            let ahead_max = if downloads == 0 { own_bytes } else { AHEAD_BYTES_MAX };
+            if !is_busy || bytes - at_first > ahead_max {
                 return None;
             }
         }

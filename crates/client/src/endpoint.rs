@@ -30,7 +30,9 @@ use crate::{Error, Resolver, Response, Trust};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A body is given the time that it takes on so slow a link. Pings notice a dead node sooner.
 const UPLOAD_BYTES_PER_SECOND: u64 = 16 << 10;
-const WINDOW_BYTES: u32 = 16 << 20;
+/// The most that HTTP/2 allows. Each answer has a window of its own, and streams that nobody is
+/// reading must not use up the connection's.
+const WINDOW_BYTES: u32 = i32::MAX as u32;
 /// A node makes a system call for each frame of an answer, on the thread that also serves payments.
 const FRAME_BYTES: u32 = 256 << 10;
 
@@ -164,6 +166,15 @@ impl Endpoint {
             pieces.extend(frame.map_err(|error| self.no_answer(error))?.into_data().ok());
         }
         Ok(Response { body: pieces.concat().into(), ..head })
+    }
+
+    /// Gives the next frame of a stream `wait`, and longer while it may be among the bytes that come.
+    pub async fn wait_for_frame<T>(
+        &self,
+        frame: impl Future<Output = T>,
+        wait: Duration,
+    ) -> Option<T> {
+        self.arrivals.wait_beyond(frame, wait, 4 * u64::from(FRAME_BYTES)).await
     }
 
     /// `None` if the request has to go by HTTP/1.1.

@@ -9,7 +9,6 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tokio::time::timeout;
 
 use crate::backoff::Backoff;
 use crate::client::escaped;
@@ -164,11 +163,11 @@ impl Connection {
                 return parse(&self.unread.split_to(end));
             }
             self.searched = self.unread.len().saturating_sub(1);
-            match timeout(SILENCE_MAX, self.body.frame()).await {
-                Ok(Some(Ok(frame))) => self.unread.extend(frame.into_data().ok()),
-                Ok(Some(Err(error))) => return Err(self.endpoint.no_answer(error)),
-                Ok(None) => return Err(self.endpoint.no_answer("the stream ended")),
-                Err(_) => return Err(self.endpoint.no_answer("the stream fell silent")),
+            match self.endpoint.wait_for_frame(self.body.frame(), SILENCE_MAX).await {
+                Some(Some(Ok(frame))) => self.unread.extend(frame.into_data().ok()),
+                Some(Some(Err(error))) => return Err(self.endpoint.no_answer(error)),
+                Some(None) => return Err(self.endpoint.no_answer("the stream ended")),
+                None => return Err(self.endpoint.no_answer("the stream fell silent")),
             }
         }
     }
