@@ -2,8 +2,9 @@
 
 import asyncio
 import json
+import sys
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing, suppress
 
 import pytest
 from aiohttp import web
@@ -77,3 +78,40 @@ def test_an_event_may_take_longer_than_a_streams_silence(monkeypatch: pytest.Mon
 
     asyncio.run(watch())
     assert seen == ["0b"]
+
+
+@pytest.mark.xfail(sys.platform != "linux", reason="a known issue")
+@pytest.mark.filterwarnings("ignore:Sending a large body")
+@pytest.mark.parametrize("way", ["up", "down"])
+def test_a_node_whose_pings_are_stuck_is_not_left_while_bytes_move(way: str) -> None:
+    """For 6 s the request is read slowly, or an answer comes of which no part is whole."""
+    sent = {"outcome": "committed", "history_id": "0a", "hops": 1, "attempts": 1, "result": 7}
+    body = json.dumps({**sent, "id": "a:b", "key": "k", "time": "2027-01-08T00:00:00Z"}).encode()
+
+    async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        with closing(writer), suppress(OSError, asyncio.IncompleteReadError):
+            if not (await reader.readuntil(b"\r\n\r\n")).startswith(b"POST"):
+                await reader.read()
+                return
+            writer.write(b"HTTP/1.1 200 OK\r\nPadding: x" if way == "down" else b"")
+            for _ in range(60):
+                await asyncio.sleep(0.1)
+                if way == "down":
+                    writer.write(b"x")
+                else:
+                    await reader.readexactly(100_000)
+            writer.write(b"" if way == "down" else b"HTTP/1.1 200 OK")
+            writer.write(b"\r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+            await reader.read(-1)
+
+    async def send() -> object:
+        server = await asyncio.start_server(answer, "127.0.0.1", 0)
+        port, text = server.sockets[0].getsockname()[1], "t" * (12_000_000 if way == "up" else 1)
+        urls = [f"http://127.0.0.1:{port}", f"http://localhost:{port}"]
+        async with AsyncClient(urls, "t", timeout=60, patience=0, silence=3) as client:
+            result = (await client.send("a:b", "m", {"text": text}, key="k")).result
+        server.close()
+        await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()})
+        return result
+
+    assert asyncio.run(send()) == 7

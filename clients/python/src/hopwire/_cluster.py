@@ -21,6 +21,7 @@ from ._errors import Aborted, HopwireError, Refused, Unknown
 from ._gather import Batch, Gatherer
 from ._http import Request, Response, header_text
 from ._node import Node
+from ._traffic import Connector
 from ._window import Window
 
 #: Round trips that differ by less than this are equal, so that noise does not reorder a region.
@@ -269,7 +270,7 @@ class Cluster:
             raise Aborted("closed", "this client has been closed")
         if self._session is None:
             # The pool has no limit of its own, so that a ping never queues behind requests.
-            connector = aiohttp.TCPConnector(limit=0, ssl=self._trust or True)
+            connector = Connector(limit=0, ssl=self._trust or True)
             # By default aiohttp ends any answer after five minutes, however steadily it comes.
             self._session = aiohttp.ClientSession(
                 connector=connector, headers=self._headers, timeout=aiohttp.ClientTimeout()

@@ -9,6 +9,7 @@ from yarl import URL
 
 from ._errors import Aborted, Unknown
 from ._http import Request, Response
+from ._traffic import OF_THIS_TASK, Traffic
 
 #: Other nodes are preferred for this long after one has failed, or has come back.
 _AVOIDED_SECONDS = 2.0
@@ -46,9 +47,12 @@ class Node:
         self, session: aiohttp.ClientSession, request: Request, wait: float
     ) -> Response:
         """Raises `Aborted` if the request never left, and `Unknown` if no answer came."""
-        answer = asyncio.create_task(self._transmit(session, request, wait))
+        traffic = Traffic()
+        answer = asyncio.create_task(self._transmit(session, request, wait, traffic))
         # Pings for as long as a stream is quiet would cost more than the stream.
-        silence = answer if request.stream else asyncio.create_task(self._until_silent(session))
+        silence = (
+            answer if request.stream else asyncio.create_task(self._until_silent(session, traffic))
+        )
         try:
             await asyncio.wait([answer, silence], return_when=asyncio.FIRST_COMPLETED)
             if not answer.done():
@@ -78,8 +82,9 @@ class Node:
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _transmit(
-        self, session: aiohttp.ClientSession, request: Request, wait: float
+        self, session: aiohttp.ClientSession, request: Request, wait: float, traffic: Traffic
     ) -> Response:
+        OF_THIS_TASK.set(traffic)
         url = URL(self.url + request.path, encoded=True)
         upload = len(request.body or b"") // _UPLOAD_BYTES_PER_SECOND
         is_read = not (request.message or request.on_line)
@@ -116,16 +121,17 @@ class Node:
         wait = float(retry_after) if retry_after.isdecimal() else 0
         return Response(response.status, wait, bytes(body), time)
 
-    async def _until_silent(self, session: aiohttp.ClientSession) -> None:
+    async def _until_silent(self, session: aiohttp.ClientSession, traffic: Traffic) -> None:
         """A paused process closes nothing, and a slow transaction looks the same. A ping tells."""
         while True:
             await asyncio.sleep(self._silence / 4)
-            asked_at = monotonic()
+            asked_at, count = monotonic(), traffic.count()
             if asked_at - self._heard_at < self._silence / 4:
                 continue
             if self._ping is None or self._ping.done():
                 self._ping = asyncio.create_task(self._is_ok(session, "/healthz"))
-            if not await asyncio.shield(self._ping) and self._heard_at < asked_at:
+            is_heard = await asyncio.shield(self._ping) or self._heard_at >= asked_at
+            if not is_heard and traffic.count() <= count:
                 return
 
     async def _measure(self, session: aiohttp.ClientSession) -> None:
@@ -143,7 +149,8 @@ class Node:
 
     async def _is_ok(self, session: aiohttp.ClientSession, path: str) -> bool:
         try:
-            response = await self._transmit(session, Request("GET", path), self._silence * 3 / 4)
+            request, wait = Request("GET", path), self._silence * 3 / 4
+            response = await self._transmit(session, request, wait, Traffic())
         except (Aborted, Unknown):
             return False
         return response.status == 200
