@@ -15,4 +15,4 @@ A reader checked two, and neither holds in full.
 
 A reader who had not written them checked the pairs of runs in these entries, and found that each holds: [whom a node hears](whom-a-node-hears.md#what-is-left),
 [an emptied node](bug-emptied-node-refuses-all-after-a-move.md#what-is-left), [a revoked machine](bug-revoked-machine-is-heard-again.md#what-is-left),
-[moved folders](bug-renamed-folder-loses-commits.md#what-is-left) and [a moved directory](bug-moved-directory-is-not-ready.md). [A stolen signer](bug-revoked-signer-still-signs.md) has two fixes that are not built.
+[moved folders](bug-renamed-folder-loses-commits.md#what-is-left) and [a moved directory](bug-moved-directory-is-not-ready.md). [A stolen signer](bug-revoked-signer-still-signs.md) has fixes that are not merged, of which one was built.
