@@ -16,7 +16,7 @@
 
 **Fix.** The node that takes a `revoke` or a `replace` surveys the cluster first, as for a drain (`server/src/api/revoking.rs`). It answers `unsafe` if the other voters that are up would be no quorum.
 If the machine answers, it also refuses if three seats would be silent, or if no other replica of some controller has every commit. A machine that is silent has taken those with it already.
-Its own word on what has committed is ignored while all the other replicas answer, so that it cannot stop its revocation from a healthy cluster by lying about that.
+Its own word on what has committed is ignored while all the other replicas [are ready](bug-revoke-takes-the-only-replica.md), so that it cannot stop its revocation from a healthy cluster by lying about that.
 
 The command names how many revocations the survey allowed for. Of two at once, the directory turns the second away, and it is judged again. [`replace` lacked that at first](bug-two-replacements-at-once.md).
 

@@ -118,7 +118,7 @@ impl Client {
     /// Shuts out for good the machine that runs the node called `name`.
     pub async fn revoke_machine(&self, name: &str) -> Result<(), Error> {
         let path = format!("/v1/members/{}/machine", escaped(name));
-        self.request_patiently(Method::DELETE, &path, Bytes::new()).await?.success().map(drop)
+        self.replace(Method::DELETE, &path, Bytes::new()).await?.success().map(drop)
     }
 
     /// Gives any command that is safe to repeat, until some node gives a lasting answer.

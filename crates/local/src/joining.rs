@@ -4,14 +4,17 @@
 //! from its peers once it runs, as it gets every later one.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use hopwire_client::{Client, Method, Trust};
+use hopwire_client::{Client, Cluster, Method, Trust};
 use hopwire_server::PROTOCOL;
 use hopwire_server::config::{ClusterConfig, NodeAddress, NodeConfig};
 use hopwire_server::joining::{Enrolment, JoinToken, Newcomer, Welcome, save_first_catalog};
 use hopwire_server::tls::{KeyFolder, PrivateKey};
 
 use crate::LocalError;
+
+const ASK_EACH_FOR: Duration = Duration::from_secs(2);
 
 /// A machine, and where it keeps what `hopwire node` needs.
 pub struct Machine {
@@ -55,15 +58,21 @@ impl Machine {
     pub async fn replace(&self, urls: &[String], token: &str) -> Result<ClusterConfig, LocalError> {
         let (name, config) = (&self.name, ClusterConfig::load(&self.config_path)?);
         let others = config.listed().filter(|node| node.name != *name);
-        let client = Client::new(urls.iter().chain(others.map(|node| &node.address.url)), token)?;
-        let client = client.with_trust(&self.trust(config.uses_tls())?);
-        let cluster = client.cluster().await?;
-        for node in cluster.nodes {
-            if node.up && node.name == *name {
-                return Err(LocalError::StillRunning { name: node.name, url: node.url });
+        let urls = Vec::from_iter(urls.iter().chain(others.map(|node| &node.address.url)));
+        let trust = self.trust(config.uses_tls())?;
+        let client = Client::new(&urls, token)?.with_trust(&trust);
+        let is_stopped = |it: &Cluster| it.outages.iter().any(|outage| outage.controller.is_none());
+        let mut cluster = client.cluster().await?;
+        // That is one node's view, and it may be cut off from the rest.
+        for url in urls {
+            if is_stopped(&cluster) {
+                let one = Client::new([url], token)?.with_trust(&trust).with_patience(ASK_EACH_FOR);
+                cluster = one.cluster().await.ok().filter(|it| !is_stopped(it)).unwrap_or(cluster);
             }
         }
-        if cluster.outages.iter().any(|outage| outage.controller.is_none()) {
+        if let Some(node) = cluster.node(name).filter(|node| node.up) {
+            return Err(LocalError::StillRunning { name: name.clone(), url: node.url.clone() });
+        } else if is_stopped(&cluster) {
             return Err(LocalError::DirectoryStopped(name.clone()));
         }
         // If this command is held up, it must not replace a machine that has come meanwhile.

@@ -10,7 +10,7 @@ from machines import init
 c = init("--nodes", 5, "--controllers", 1).up()
 revoked, survivor, _, *dead = c.nodes
 if not os.environ.get("CONTROL"):
-    assert until(lambda: c.fetch(survivor, "DELETE", f"/v1/members/{revoked['name']}/machine")[0] == 200, 30)
+    assert until(lambda: c.command("revoke", revoked["name"]).returncode == 0, 30)
 for node in dead:
     c.signal(node, signal.SIGKILL)
 for node in dead:

@@ -246,3 +246,28 @@ async fn of_two_replacements_at_once_that_would_strand_the_directory_only_one_is
     assert_ne!(made, (true, true));
     eventually("the directory to answer", async || client.catalog_version().await.ok()).await;
 }
+
+#[tokio::test]
+async fn a_late_copy_of_a_revocation_spares_the_machine_that_has_taken_the_name() {
+    let cluster = TestCluster::start_shaped(Shape { nodes: Some(6), ..packed(1) }).await;
+    let client = cluster.client_of("east-1");
+    let late = client.as_of_now().await.unwrap();
+    cluster.kill("north-2").unwrap();
+    eventually("the revocation", async || late.revoke_machine("north-2").await.ok()).await;
+    assert!(replace_by_request(&client.as_of_now().await.unwrap(), "north-2").await);
+    late.revoke_machine("north-2").await.unwrap_err();
+    eventually("a new revocation", async || client.revoke_machine("north-2").await.ok()).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_does_not_keep_replace_from_a_working_directory() {
+    let cluster = TestCluster::start_shaped(Shape { nodes: Some(6), tls: true, ..packed(1) }).await;
+    cluster.isolate(&["east-1"]).await;
+    cluster.kill("north-2").unwrap();
+    let (machine, first) = (NewMachine::new(&cluster, "north-2"), cluster.address_of("east-1").url);
+    eventually("the replacement", async || {
+        let ran = run(machine.replace(&cluster).args(["--no-run", "--url", &first]));
+        ran.stdout.contains("is now at").then_some(())
+    })
+    .await;
+}

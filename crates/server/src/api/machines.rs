@@ -219,10 +219,10 @@ pub async fn replace(
 /// Shuts a node's machine out for good. Its replicas move, and the node is then retired.
 #[utoipa::path(
     delete, path = "/v1/members/{name}/machine", tag = "cluster",
-    params(("name" = String, Path, example = "east-1")),
+    params(("name" = String, Path, example = "east-1"), input::Seen),
     responses(
         (status = 200, body = Revoked, description = "The directory has saved it"),
-        (status = 409, body = Problem, description = "The cluster cannot yet do without it"),
+        (status = 409, body = Problem, description = "The cluster cannot yet do without it, or another machine has taken its name"),
     ),
 )]
 pub async fn revoke_machine(
@@ -230,9 +230,14 @@ pub async fn revoke_machine(
     InPath(name): InPath<String>,
     headers: HeaderMap,
 ) -> Reply {
-    let node = node_named(&api.node.catalog(), &name)?;
-    let revoke = |survey| change(&api, &headers, MachineChange::RevokeAfter { node, survey });
-    revoking::when_bearable(&api, catalog::refreshed(&api).await?, node, revoke).await?;
+    // A replacement takes the name, so an old catalog or a late copy would mean another machine.
+    let catalog = catalog::refreshed(&api).await?;
+    let node = node_named(&catalog, &name)?;
+    let revoke = |survey| {
+        let change = MachineChange::RevokeAfter { node, survey };
+        catalog::replace(&api, &headers, Command::Machine(change))
+    };
+    revoking::when_bearable(&api, catalog, node, revoke).await?;
     ok(&Revoked { revoked: name })
 }
 

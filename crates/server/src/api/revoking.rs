@@ -108,7 +108,8 @@ impl Inquiry<'_> {
         };
         let gone = Vec::from_iter(self.catalog.revoked().chain([self.leaver]));
         let configuration = newest.consensus.configuration;
-        if !configuration.is_quorum_without(&gone, |it| others.contains_key(&it.node)) {
+        let counts = |node| others.get(&node).is_some_and(|it| has_all_it_saved(it));
+        if !configuration.is_quorum_without(&gone, |it| counts(it.node)) {
             return Some(Loss::Quorum);
         }
         let awaited = time_waits_for(&newest.seats_need, |node| !others.contains_key(&node));
@@ -117,14 +118,18 @@ impl Inquiry<'_> {
 
     fn takes_commits(&self, group: GroupId) -> bool {
         let hosted = self.catalog.placement().replicas(group).hosted;
-        // Every commit is on two disks, so if all the others answer, one of them has it.
-        let have_all_answered = self.others(group).count() + 1 == hosted.len();
-        let heeded = hosted.nodes().filter(|&node| node != self.leaver || !have_all_answered);
+        // Every commit was on two disks, so if none of the others has forgotten any, one of them has it.
+        let sound = || self.others(group).filter(|(_, it)| has_all_it_saved(it));
+        let are_all_sound = sound().count() + 1 == hosted.len();
+        let heeded = hosted.nodes().filter(|&node| node != self.leaver || !are_all_sound);
         // By the first answers, since a busy log grows between one node's answer and the next's.
         let earlier = heeded.filter_map(|node| self.first.get(&node)?.replica(group));
         let committed = earlier.map(|it| it.consensus.committed).max().unwrap_or_default();
-        !self.others(group).any(|(_, ReplicaStatus { consensus, .. })| {
-            consensus.ready && !consensus.lacks_commits() && consensus.last.index >= committed
-        })
+        !sound().any(|(_, it)| it.consensus.last.index >= committed)
     }
+}
+
+/// One that has restarted, perhaps with an empty disk, is ready only once it has caught up.
+fn has_all_it_saved(ReplicaStatus { consensus, .. }: &ReplicaStatus) -> bool {
+    consensus.ready && !consensus.lacks_commits()
 }

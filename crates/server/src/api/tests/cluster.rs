@@ -247,3 +247,20 @@ async fn the_directory_is_told_which_order_it_has_carried_out_but_not_on_the_lea
         assert_eq!(checked.ok(), Some(expected));
     }
 }
+
+#[tokio::test]
+async fn a_replica_that_is_catching_up_after_a_restart_stands_in_for_no_revoked_one() {
+    let of_controller = [(5, 9, true), (4, 2, true), (3, 0, false)].map(|(node, index, ready)| {
+        let mut replica = replica(ControllerId(0), Some(5), 1);
+        (replica.consensus.last.index, replica.consensus.committed) = (index, index);
+        replica.consensus.ready = ready;
+        holding(node, [replica])
+    });
+    let why = objection_to_revoking(5, of_controller.into()).await;
+    assert!(why.contains("only current replica"), "{why}");
+
+    let mut of_directory = directory_on(&[0, 2, 3], &[0, 2, 3], [0, 0, 2, 3, 3]);
+    of_directory[2].replicas[0].consensus.ready = false;
+    let why = objection_to_revoking(0, of_directory).await;
+    assert!(why.contains("lose its majority"), "{why}");
+}
