@@ -92,4 +92,6 @@ Neither has been seen in the simulator or on processes. Each has a test in the b
 - A controller's map still fills if seven heirs in a row each become a member and die before the group has once had three, or if seven fail during one split.
   The model forbids dropping a replica that a landmark has listed, since it may have the only second copy. One of them must return.
 - A newcomer that reports and has room, but never catches up, is waited for. A drain of that group waits with it, though a death does not. Draining the newcomer now sends the copy elsewhere.
-  A time limit was passed over, since it would end every large copy on a slow link. Reports would have to carry a transfer's progress.
+  A time limit was passed over, since it would end every large copy on a slow link. Reports do carry the size of each replica's folder, which shows a transfer's progress.
+  Commit `8b759c96` gives a copy up once no copy in the cluster has changed its size for ten minutes, for an heir that suits the layout as well. With it the expected failure passes, as do the other 33 tests in `plans`.
+  It is not merged: the simulator reports no sizes, and it has not run on processes, where a mistake would cancel sound repairs. Nor does it end a copy that keeps writing and never catches up.
