@@ -12,9 +12,13 @@ impl Reported {
     }
 
     pub fn note(&self, report: &Report) {
-        if let Some(known) = self.0.get(usize::from(report.from.0)) {
+        self.raise(report.from, report.applied);
+    }
+
+    pub fn raise(&self, controller: ControllerId, position: LogPosition) {
+        if let Some(known) = self.0.get(usize::from(controller.0)) {
             let mut known = known.lock();
-            *known = report.applied.max(*known);
+            *known = position.max(*known);
         }
     }
 
