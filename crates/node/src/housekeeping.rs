@@ -17,7 +17,6 @@ use rand::Rng;
 
 use crate::admission::Lag;
 use crate::balancing::Balancing;
-use crate::fourth_disk::FourthDisk;
 use crate::gone::Gone;
 use crate::lately::Lately;
 use crate::liveness::{Liveness, PeerNews};
@@ -48,7 +47,6 @@ pub struct Housekeeping {
     liveness: Liveness,
     balancing: Balancing,
     gone: Gone,
-    fourth_disk: FourthDisk,
     surveys: Surveys,
     usage: Usage,
     lag: Lag,
@@ -92,7 +90,6 @@ impl Housekeeping {
             has_news: false,
             balancing: Balancing::new(settings.balancing, now),
             gone: Gone::new(settings.gone.clone(), now),
-            fourth_disk: FourthDisk::new(&settings.positions),
             surveys: Surveys::default(),
             usage: Usage::default(),
             lag: Lag::default(),
@@ -154,7 +151,6 @@ impl Housekeeping {
         // The map may have grown.
         let view = &node.knowledge.view(|| io.now());
         self.advance_liveness(node, view, out, io);
-        self.fourth_disk.advance(view, out, io).into_iter().for_each(|it| node.release(it, io));
         self.surveys.advance(view, out);
         let leads = |it| node.slots.get(it).is_some_and(|slot| slot.leads.load(Relaxed));
         self.usage.advance(leads, view, out);
@@ -169,7 +165,6 @@ impl Housekeeping {
         (self.next_round.min(self.next_measurement))
             .min(self.subscriber.next_wakeup())
             .min(self.surveys.next_wakeup())
-            .min(self.fourth_disk.next_wakeup())
             .min(self.balancing.next_wakeup())
     }
 
@@ -235,8 +230,6 @@ impl Housekeeping {
                 self.liveness.handle_link_down(peer, &node.traffic, view)
             }
             Input::Remembered(landmark) => self.subscriber.handle_saved(landmark),
-            Input::PositionsSaved(saved) => self.fourth_disk.handle_saved(&saved, out),
-            Input::Settled(effect, wanted) => self.fourth_disk.hold(*effect, wanted, view.now),
             Input::ReplicaStarted => self.liveness.repeat_doubts(view.now),
             Input::DiskNearlyFull => {
                 // Any node may be asked to change the directory.
@@ -266,8 +259,6 @@ impl Housekeeping {
             ToNode::Hail { gateway, read } => {
                 out.send(from, Message::Gateway(gateway, ToGateway::Hailed { read, node: view.me }))
             }
-            ToNode::SavePositions(positions) => self.fourth_disk.handle_ask(from, positions, view),
-            ToNode::PositionsSaved(positions) => self.fourth_disk.handle_confirmed(&positions),
             ToNode::Load(report) => self.balancing.hear(from, *report),
             ToNode::Lag(at, lag) if view.placement().has_node(at) => {
                 self.lag.hear(from, (at, lag), view, out)

@@ -26,8 +26,6 @@ pub struct Settings {
     pub founding_protocol: u32,
     /// The last [`Output::Remember`] that was saved.
     pub remembered: Landmark,
-    /// The last [`Output::SavePositions`] that was saved.
-    pub positions: hopwire_protocol::Positions,
     /// Must differ at every start.
     pub seed: u64,
     /// Each coordinates its share of the node's requests, on one thread at a time.
@@ -134,8 +132,6 @@ pub enum Output {
     /// Save it for the next start, so that a directory whose disks have gone back is noticed. Sync it,
     /// and then call [`crate::Node::handle_remembered`]. A later one may take its place.
     Remember(Landmark),
-    /// Save and sync them, and then call [`crate::Node::handle_positions_saved`].
-    SavePositions(hopwire_protocol::Positions),
     /// Requests that do not pass this would be refused, and so had better wait outside.
     Threshold(Option<Threshold>),
     /// Call [`crate::Node::start_replica`] with whatever the disk has of it, once all its earlier
@@ -167,7 +163,6 @@ impl Settings {
             founded_with: founding.placement().clone(),
             founding_protocol: founding.protocol().in_force,
             remembered: Landmark::default(),
-            positions: Vec::new(),
             seed,
             gateways: threads.div_ceil(4).clamp(1, 8) as u8,
             program_threads: threads.saturating_sub(1).max(1),

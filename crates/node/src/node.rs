@@ -122,10 +122,6 @@ impl<S: Store> Node<S> {
             tasks,
             settings,
         };
-        node.settings
-            .positions
-            .iter()
-            .for_each(|&(of, at)| node.knowledge.peers.reported.raise(of, at));
         for (group, found) in found {
             node.slots.add(group, Some(found));
         }
@@ -283,10 +279,6 @@ impl<S: Store> Node<S> {
     /// An [`crate::Output::Remember`] is durable.
     pub fn handle_remembered(&self, landmark: hopwire_directory::Landmark, now: Moment) {
         self.scheduler.post(HOUSEKEEPING, Some(Input::Remembered(landmark)), now);
-    }
-
-    pub fn handle_positions_saved(&self, positions: hopwire_protocol::Positions, now: Moment) {
-        self.scheduler.post(HOUSEKEEPING, Some(Input::PositionsSaved(positions)), now);
     }
 
     /// The store of `group` has finished something in the background.

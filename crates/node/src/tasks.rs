@@ -29,9 +29,6 @@ pub enum Input {
 
     LinkDown(NodeId),
     Remembered(hopwire_directory::Landmark),
-    PositionsSaved(hopwire_protocol::Positions),
-    /// It tells of a transaction that has settled, and rests on these positions.
-    Settled(Box<hopwire_task::Effect>, hopwire_protocol::Positions),
     DiskNearlyFull,
     DiskHasRoom(Vec<hopwire_protocol::Overdraft>),
     ReplicaStarted,

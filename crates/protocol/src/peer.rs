@@ -52,9 +52,6 @@ pub enum ToNode {
     Directory(hopwire_directory::Message),
     /// From a replica of a controller whose replicas have all restarted.
     AskWitnessed(ControllerId),
-    /// To a node outside those groups, from one that holds an answer.
-    SavePositions(crate::Positions),
-    PositionsSaved(crate::Positions),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

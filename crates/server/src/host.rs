@@ -176,10 +176,6 @@ impl Io for ThreadIo<'_> {
             Output::Answer { ticket, answer, trace } => {
                 host.answers.push(ticket, (answer, trace), host.cadence.interval());
             }
-            // A trial: only the simulator's disk keeps them.
-            Output::SavePositions(positions) => {
-                host.node.handle_positions_saved(positions, crate::clock::now())
-            }
             Output::Remember(landmark) => *host.unsaved_landmark.lock() = Some(landmark),
             Output::CatalogChanged(catalog) => host.peers.follow(&catalog),
             Output::Threshold(threshold) => *host.threshold.lock() = threshold,

@@ -12,13 +12,9 @@ impl Reported {
     }
 
     pub fn note(&self, report: &Report) {
-        self.raise(report.from, report.applied);
-    }
-
-    pub fn raise(&self, controller: ControllerId, position: LogPosition) {
-        if let Some(known) = self.0.get(usize::from(controller.0)) {
+        if let Some(known) = self.0.get(usize::from(report.from.0)) {
             let mut known = known.lock();
-            *known = position.max(*known);
+            *known = report.applied.max(*known);
         }
     }
 

@@ -35,7 +35,6 @@ pub struct Disk {
     votes: BTreeMap<GroupId, Option<Bytes>>,
     pub catalog: Option<Arc<Catalog>>,
     pub landmark: Landmark,
-    pub positions: hopwire_protocol::Positions,
     /// How often a group has written its whole log afresh.
     pub logs_replaced: usize,
 }
@@ -49,7 +48,6 @@ impl Clone for Disk {
             votes: self.votes.clone(),
             catalog: self.catalog.clone(),
             landmark: self.landmark,
-            positions: self.positions.clone(),
             logs_replaced: self.logs_replaced,
         }
     }

@@ -41,7 +41,6 @@ pub struct Process {
     pub syncing: Option<(Range<Duration>, usize)>,
     /// The directory's landmark that is on its way to the disk, and when it gets there.
     pub remembering: Option<(Duration, Landmark)>,
-    pub saving: Option<(Duration, hopwire_protocol::Positions)>,
     pub next_turn: Duration,
     restlessness: Restlessness,
 }
@@ -71,7 +70,6 @@ pub enum Input {
     Request { ticket: Ticket, request: Box<Request>, latest: Duration },
     Synced(GroupId, WriteNumber, Duration),
     Remembered(Landmark),
-    PositionsSaved(hopwire_protocol::Positions),
     StoreNews(GroupId),
     LogDamaged(GroupId),
     DiskNearlyFull,
@@ -96,7 +94,6 @@ impl Process {
             unsynced: Vec::new(),
             syncing: None,
             remembering: None,
-            saving: None,
             next_turn: Duration::MAX,
             restlessness: Restlessness::default(),
         }
@@ -138,7 +135,6 @@ impl Process {
                     self.node.handle_synced(group, write, took, now);
                 }
                 Input::Remembered(landmark) => self.node.handle_remembered(landmark, now),
-                Input::PositionsSaved(it) => self.node.handle_positions_saved(it, now),
                 Input::StoreNews(group) => self.node.handle_store_news(group, now),
                 Input::LogDamaged(group) => self.node.handle_log_damaged(group, now),
                 Input::DiskNearlyFull => self.node.handle_disk_nearly_full(now),

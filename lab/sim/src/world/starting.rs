@@ -27,7 +27,6 @@ impl World {
         let settings = Settings {
             me: self.network.identity(node),
             remembered: machine.disk.landmark,
-            positions: machine.disk.positions.clone(),
             seed: self.random.random(),
             gateways: self.plan.gateways,
             program_threads: self.plan.threads,

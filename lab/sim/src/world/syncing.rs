@@ -83,10 +83,6 @@ impl World {
             machine.disk.landmark = landmark;
             process.inbox.push_back(Input::Remembered(landmark));
         }
-        if let Some((_, positions)) = process.saving.take_if(|(at, _)| *at <= now) {
-            machine.disk.positions = positions.clone();
-            process.inbox.push_back(Input::PositionsSaved(positions));
-        }
         if let Some((sync, writes)) = process.syncing.take_if(|(sync, _)| sync.end <= now) {
             let synced = Vec::from_iter(process.unsynced.drain(..writes));
             let last = BTreeMap::from_iter(synced.iter().map(|(of, write)| (*of, write.number)));

@@ -179,11 +179,6 @@ impl World {
                     self.schedule(at, node, Event::DiskDone);
                 }
             }
-            Output::SavePositions(positions) => {
-                let at = self.now + self.plan.sync_delay;
-                process.saving = Some((at, positions));
-                self.schedule(at, node, Event::DiskDone);
-            }
             Output::CatalogChanged(catalog) => {
                 if catalog.placement().version() > self.placement.version() {
                     let serving = |map: &Placement| map.replicas(GroupId::Directory).serving;
