@@ -13,8 +13,8 @@ A node that joined does not start where it may not write. Each node has files of
 | Passed over | Because |
 |---|---|
 | The package's `/var/cache/hopwire` | Anybody may empty a cache |
-| The catalog alone | If every disk went back, the directory would use its versions again, and nodes would ignore them. The next two landmarks are noted too, so such a directory stops |
-| Every landmark | It would sync the system's disk up to four times a second |
+| The catalog alone | If every disk went back, the directory would use its versions again, and nodes would ignore them. Landmarks are noted too, so such a directory stops |
+| Only the two landmarks after a change | Built first, to spare the system's disk four saves a second. [Now every one is noted](bug-old-directory-goes-unnoticed.md#the-notes) |
 | Refusing a founder's start too | Its file has the founders' present addresses, and the releases ran from read-only folders |
 | Stopping when a note cannot be written | The node would then have missed the change all the same. It warns, and tries again |
 

@@ -38,7 +38,7 @@ In each pair of runs, the nodes that are up have the same disks and hear only ea
 2. Every node loses power at T.
 
 Only a wait for a fourth disk before each answer would tell them apart, and four forgetful disks would then do the same. Nothing is left half done.
-A second reader agreed for three nodes. On more, that wait is a cost and no impossibility. Waiting for any live node outside the group, and not for the directory, is untried.
+A second reader agreed for three nodes. On more, that wait is a cost and no impossibility. [Waiting for any live node outside the group](#a-trial-of-a-fourth-disk) works in the simulator, and is not in force.
 The same holds if all of a transaction's controllers lie on the same three nodes. `three_disks_that_all_forget_their_last_moment_are_noticed` is the first run, and is expected to fail.
 
 **Every node that knows is silent** when the group starts:
@@ -56,3 +56,22 @@ At first that loss could also stay unnoticed after B's return, in two ways. A se
 |---|---|---|
 | A's replicas restarted in turn, and forgot whom they had yet to hear | They tell each other, four times a second for as long as a node is unheard | They all restart together while the group is short |
 | B logged a position of the new history before it was asked | It also answers with the last position of the term before, which it keeps in memory | It sees two new terms, or takes a checkpoint and restarts, and is still unasked |
+
+## A trial of a fourth disk
+It is in the commit "Hold each answer until a node outside its groups has saved their positions". A node holds a settled transaction's answer until it, or else the nearest live node outside each group,
+has synced the last reported position. After 50 ms it asks all such nodes, and after 1 s it does without. A start reads the positions back, so the roll call is unchanged.
+
+| Run | Result |
+|---|---|
+| `three_disks_that_all_forget_their_last_moment_are_noticed` | Passes |
+| The simulator's 707 scripted tests | 703 pass |
+| Three that stage the second case above | Fail, since the gateway's disk now tells, and the group stops at once. They need a scene in which that node is down too |
+| `lane::two_that_each_need_what_the_other_changes_settle_at_once` | Fails: an answer is later than its limit |
+| 60 fresh seeds | Pass. Their storms still spare commits beyond a landmark, so they do not try the new rule |
+
+So the idea holds, and this is the fix to finish. It was undone for these reasons:
+
+- Each answer takes one more sync, and a round trip too at a node of the group. That breaks the lane's limit above.
+- Only the simulator's disk keeps the positions. The server needs a file that a full disk still takes, and a thread that saves it at once.
+- Every answer passes through the one task that also sends the pings. That needs batching in the gateways, and no speed was measured.
+- An answer from a receipt, and a read, carry no position, and so are not covered. Nor is a cluster of three nodes.

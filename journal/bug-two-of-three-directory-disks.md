@@ -26,6 +26,10 @@ At first that also refused four nodes in only two regions that had lost one, as 
 Now the outsiders are judged as before, and the replica must share their region. That test, on one to three regions, and `up_to_seven_nodes_in_two_regions_bear_the_loss_of_one` failed without the mend.
 Such a change is on two disks, as it is when four nodes in three regions lose the one that has two. The rule for a start is unchanged.
 
+That has a cost, which a tester of the mend showed on processes: both of those disks went back, and an acknowledged revocation was lost, where before it had been `undecided` and lost.
+With [every landmark in the notes](bug-old-directory-goes-unnoticed.md#the-notes), the same script stops the directory, and the token gets 503. If the notes go back too, it is still lost, as below.
+The mend was kept, since that takes a lost region and two old machines, and the refusal took only the region.
+
 ## Two regions with many outsiders
 From eight nodes on, one of two regions can have several outsiders, and half of them or more. After its loss, tokens and deployments take effect but are `undecided`, until a node is back or is replaced.
 Setting `REGIONS_MIN` to 2 would end that, but a start would then do without that region too, so old disks of the directory could lose an acknowledged revocation where today they cannot.

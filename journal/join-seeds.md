@@ -195,6 +195,8 @@ to take 478 ms, and that seed's gateways give up after 161 ms. So the node did a
 | **Draw jobs as before. A call does not count if it is told `unreachable`, and a job that began during it outlasts the patience, with one round trip** | | Built |
 
 Another call is then made, so as many must succeed. With the usual patience no job is that long, and nothing is excused.
+A second reader found two flaws, which are left. With a short patience, a long job that the call never waited for excuses it too. And two shorter jobs in a row, or one that began before the call,
+can still fail a seed falsely, as they could before the cap. To mend both, the simulator would have to know which jobs a call has waited for. The seed passes on the later tree, and was not replayed on its own commit.
 
 ## A program that its own copies crowded out
 Seeds 697421251048 and 3775119749044, two of about 5,800 on `0f90d080`, had a healed cluster with a tiny pool tell a lone program `overloaded`. A node keeps a copy of the first messages on an idle link,
