@@ -1,6 +1,6 @@
 # Constants in a cycle of imports stopped building
 
-**Status.** Fixed.
+**Status.** Fixed, with a limit that the build reports.
 
 **Found by.** A tester of the clients and SDKs.
 
@@ -11,7 +11,7 @@ an `i64`. And `export const usual = (): i32 => RATE` failed to build if `RATE` w
 [The other](bug-import-is-not-run-first.md) runs imports first, and the compiler compiles an arrow function's body where it stands.
 
 **Fix.** `static readonly` counts as constant. A function may use another file's constant before that file has run, if its value is a plain literal (`lib/constants.js`).
-Other globals were [mended later](bug-arrow-function-in-a-cycle.md).
+Any other global [still fails to build there](bug-arrow-function-in-a-cycle.md), as it does in an arrow function above its declaration in one file. A `function` may use it. The SDK's README says so.
 
 **Test.** The two tests of these in `sdk/assemblyscript/test/order.test.js`.
 
