@@ -330,3 +330,28 @@ fn a_patient_send_waits_out_the_longest_block_of_a_split() {
         assert!(matches!(answer, Answer::Settled { .. }), "{answer:?}");
     }
 }
+
+/// See journal/bug-split-is-called-overload.md.
+#[test]
+#[should_panic(expected = "Contended")]
+fn a_send_to_a_busy_object_waits_out_the_longest_block_of_a_split() {
+    use hopwire_protocol::Answer;
+    use hopwire_sim::world::Notice;
+    let (mut world, Cells { upper, other, .. }) = stage_with_halves();
+    let far = crate::stage::cells(&world, 2).skip(1);
+    let busy = Vec::from_iter(upper_cells(&world).skip(1).zip(far).take(3));
+    for cell in busy.iter().flat_map(|(near, far)| [near, far]) {
+        settled(world.ask(GATEWAY, send(cell, probe::OPEN, &[], "open")));
+    }
+    leave_in_doubt(&mut world, append(&[&other, &upper], "stuck"));
+    keep_in_doubt(&mut world);
+    order_split(&mut world);
+    let mut notices = Vec::new();
+    for (key, (near, far)) in busy.iter().cycle().take(200).enumerate() {
+        world.request(OTHER_GATEWAY, append(&[near, far], &key.to_string()));
+        notices.extend(world.run_for(ms(50)));
+    }
+    notices.extend(world.run_for(ms(5_100)));
+    notices.retain(|notice| matches!(notice, Notice::Answered(_, Answer::Failed(_))));
+    assert!(notices.is_empty(), "{notices:?}");
+}
