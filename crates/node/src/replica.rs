@@ -1,7 +1,6 @@
 //! One replica of any group: a controller's, or the directory's.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use hopwire_consensus::{Aim, Group, Scheme, Tenure};
 use hopwire_controller::{ANTICIPATED_AT_ONCE, Replica};
@@ -15,9 +14,6 @@ use crate::repair::Repairer;
 use crate::roll_call::RollCall;
 use crate::tasks::Input;
 use crate::{Saved, Settings};
-
-/// The directory's replica has many turns a second. One that has had none for long may have been demoted.
-const DIRECTORY_COUNTS_FOR: Duration = Duration::from_secs(3);
 
 pub struct Hosted<S> {
     id: GroupId,
@@ -292,13 +288,10 @@ impl<S: Store> Hosted<S> {
     }
 
     /// Whoever restarts nodes in turn must wait for this, before the group can spare the next.
-    pub fn counts_until(&self, now: Moment) -> Moment {
-        match self.directory() {
-            _ if !self.group().is_ready() || self.group().awaits_promotion() => Moment(0),
-            Some(directory) if !directory.is_dependable(now) => Moment(0),
-            Some(_) => now + DIRECTORY_COUNTS_FOR,
-            None => Moment::MAX,
-        }
+    pub fn counts(&self, now: Moment) -> bool {
+        self.group().is_ready()
+            && !self.group().awaits_promotion()
+            && self.directory().is_none_or(|it| it.is_dependable(now))
     }
 
     pub fn status(&self, view: &View) -> ReplicaStatus {

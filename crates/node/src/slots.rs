@@ -50,8 +50,7 @@ pub struct Slot<S> {
     pub is_disk_stalled: AtomicBool,
     /// These are as of its last turn.
     pub leads: AtomicBool,
-    /// A `Moment`, which is 0 if it is not ready.
-    pub ready_until: AtomicU64,
+    pub is_ready: AtomicBool,
     pub takes_part: AtomicBool,
     /// It is far behind a leader that it hears.
     pub is_catching_up: AtomicBool,
@@ -98,7 +97,7 @@ impl<S> Slots<S> {
                 commit_wait_nanos: 0.into(),
                 is_disk_stalled: false.into(),
                 leads: false.into(),
-                ready_until: 0.into(),
+                is_ready: false.into(),
                 takes_part: false.into(),
                 is_catching_up: false.into(),
                 meter: Meter::default(),

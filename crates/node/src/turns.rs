@@ -207,7 +207,7 @@ impl<S: Store> Node<S> {
                 slot.is_catching_up.store(has_a_leader && consensus.is_far_behind(), Relaxed);
                 slot.leads.store(hosted.leads(view.now), Relaxed);
                 slot.takes_part.store(consensus.is_taking_part(view.now), Relaxed);
-                slot.ready_until.store(hosted.counts_until(view.now).0, Relaxed);
+                slot.is_ready.store(hosted.counts(view.now), Relaxed);
                 if let Some(replica) = hosted.controller_mut()
                     && replica.renew_window(&view)
                 {
@@ -230,9 +230,8 @@ impl<S: Store> Node<S> {
 
     fn note_end(slot: &Slot<S>, view: &View) {
         slot.commit_wait_nanos.store(0, Relaxed);
-        slot.ready_until.store(0, Relaxed);
         slot.window.store(None);
-        for flag in [&slot.is_disk_stalled, &slot.leads, &slot.takes_part] {
+        for flag in [&slot.is_disk_stalled, &slot.leads, &slot.is_ready, &slot.takes_part] {
             flag.store(false, Relaxed);
         }
         slot.is_catching_up.store(false, Relaxed);
