@@ -43,3 +43,11 @@ It now gets `closed`, so a token that was called expired never returns.
 **Test.** `before_its_leap_a_restored_cluster_begins_no_lifetime_and_heeds_no_expired_token`, which failed before.
 
 **Cost.** Such a cluster needs `hopwire leap`, which leaves it closed, before it issues a token that expires or invites a machine. A leap of under a minute shortens lifetimes, as in any running cluster.
+
+## What is left
+
+A tester of that fix found that a plain halt counts too. A node whose wall clock alone is 5 minutes fast then refuses new lifetimes, and advises a leap, which does not help. The other nodes take them, and the command turns to those.
+If every clock is fast, all refuse until the cluster is opened.
+
+The node's own clock was left in, since just after a cold start the witnesses may have measured nothing, and a token that is cut short is worse than a refusal. Left to try: wait until a witness has.
+`in_a_halt_a_node_whose_clock_alone_is_fast_issues_a_token_that_expires` is expected to fail.
