@@ -18,6 +18,8 @@ An empty disk still knows of no edits.
 **Cost.** One more small file, which is written when an edit is made or settled.
 
 **Test.** `admission::a_disk_from_before_two_moves_does_not_take_its_node_back_to_the_first` failed without the fix.
+It also failed once with it, on a loaded machine. It had waited for the settled edits only on the disk, and killed the node 0.3 s after the second move, probably between the writes of the notes' two files.
+It now waits for the note too. A node that dies in that moment, and comes back with an old disk, can still pin the address.
 
 ## Lesser finds of the same tester
 Both are fixed, and their tests in `admission` failed before.

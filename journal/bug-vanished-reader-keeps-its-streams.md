@@ -11,3 +11,4 @@
 **Test.** The case `indexes/vanished_reader_keeps_its_streams`.
 
 **Cost.** A client that takes nothing for 60 s, with its own buffer full, now loses its connection even if the rest of its answer would fit in the node's socket.
+Over loopback, whose segments are large, a tester saw that happen to a steady reader of 2 kB a second or less. With an MTU of 1,500 it did not.

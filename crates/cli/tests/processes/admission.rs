@@ -452,11 +452,14 @@ async fn a_disk_from_before_two_moves_does_not_take_its_node_back_to_the_first()
     let process = start_all(&machines);
     await_all_at(&cluster, "127.0.0.9:").await;
     await_note(&machine.folder, machine.name, "127.0.0.9").await;
-    eventually("the edits to be settled", async || {
-        let saved = String::from_utf8_lossy(&fs::read(disk.join("addresses")).ok()?).into_owned();
-        (saved.matches("127.0.0.9").count() == 4).then_some(())
-    })
-    .await;
+    let noted = note_of(&machine.folder, machine.name).with_extension("addresses");
+    for file in [disk.join("addresses"), noted] {
+        eventually("the edits to be settled", async || {
+            let saved = String::from_utf8_lossy(&fs::read(&file).ok()?).into_owned();
+            (saved.matches("127.0.0.9").count() == 4).then_some(())
+        })
+        .await;
+    }
     cluster.kill("north-1").unwrap();
     edit_nodes(cluster.folder().path(), |node| {
         if node.name == "north-1" {
