@@ -89,6 +89,8 @@ def many_old(nemesis, name, how):
         shutil.rmtree(real(node), ignore_errors=True)
         shutil.copytree(node.data, real(node))
         nemesis.swap_disk(node, is_old := random.random() < 0.8)
+        # Or its notes would show the loss, whatever the other nodes had saved.
+        (node.home / "cluster.notes" / f"{node.name}.landmark").unlink(missing_ok=True)
         empties += [node] * (not is_old)
     if how in ("all_restart", "dir_restarts") and name != "dir" and random.random() < 0.7:
         nemesis.swap_disk(witness, random.random() < 0.6)
