@@ -34,13 +34,16 @@ A join token and the grace of `token expire --in` counted from there too, and so
 | Move its end along with the leap | No. No command may prolong a token, since commands are repeated and reordered |
 | **Refuse it as `closed`, while the cluster is closed and over a minute behind** | Built, as timers are kept out by the closing |
 
-The lag is the larger of what the node's own clock and any witness show. Tokens with no expiry, revocations and an expiry at once are not held up.
+The lag is the most that any witness shows, or if none can tell, what the node's own clock does. Tokens with no expiry, revocations and an expiry at once are not held up.
 Receipts age by uptime, certificates by wall clocks, and no timer can be set while the cluster is closed.
 
 Until the first opening, a token whose end has passed by the node's wall clock is refused too. The first fix called it expired, and it then worked again if the cluster opened with no leap.
 It now gets `closed`, so a token that was called expired never returns.
 
 **Test.** `before_its_leap_a_restored_cluster_begins_no_lifetime_and_heeds_no_expired_token`, which failed before.
+
+At first the node's own clock always counted. A tester of the fix found that one node whose clock was 5 minutes fast then refused lifetimes in any halt, and that no leap helped.
+`a_halted_cluster_begins_a_lifetime_at_a_node_whose_clock_alone_is_ahead` shows that. If most clocks are ahead, a halted cluster still refuses until they are put right, since it cannot tell that from its own time being behind.
 
 **Cost.** Such a cluster needs `hopwire leap`, which leaves it closed, before it issues a token that expires or invites a machine. A leap of under a minute shortens lifetimes, as in any running cluster.
 

@@ -202,6 +202,18 @@ async fn in_a_halt_a_node_whose_clock_alone_is_fast_issues_a_token_that_expires(
 }
 
 #[tokio::test]
+async fn a_halted_cluster_begins_a_lifetime_at_a_node_whose_clock_alone_is_ahead() {
+    let cluster = TestCluster::start_small().await;
+    let name = cluster.names().remove(0);
+    let _ahead = Shimmed::restart(&cluster, &name, 1);
+    cluster.wait_ready().await.unwrap();
+    cluster.client.halt().await.unwrap();
+    let client = cluster.client_of(&name).with_patience(Duration::ZERO);
+    let issue = async || client.issue_tokens("auditor", &["a"], Some(HOUR)).await.ok();
+    eventually("a token that expires", issue).await;
+}
+
+#[tokio::test]
 async fn after_a_long_outage_the_cluster_is_closed_until_an_operator_with_the_same_time_opens_it() {
     let cluster = TestCluster::start_small().await;
     let (account, escrow) = (cluster.open_account(0, "payer", 10).await, "escrow:due");

@@ -129,9 +129,11 @@ pub async fn start_of(api: &Api, lifetime: Option<Duration>) -> Result<Time, Pro
         return Ok(now);
     }
     let statuses = cluster::survey(api).await?;
-    let offsets = statuses.iter().filter_map(|status| status.wall_offset?.ahead_ms.try_into().ok());
+    let ahead_ms = statuses.iter().filter_map(|status| Some(status.wall_offset?.ahead_ms)).max();
     let (catalog, now) = (catalog::refreshed(api).await?, tokens::cluster_time(api)?);
-    let lag = offsets.map(Duration::from_millis).fold(clock::wall().since(now), Duration::max);
+    // A leap follows most wall clocks, so this node's own counts only until a witness can speak for those.
+    let lag = ahead_ms
+        .map_or(clock::wall().since(now), |it| Duration::from_millis(it.try_into().unwrap_or(0)));
     if lag > TIME_BEHIND_MAX && catalog.is_closed() {
         return Err(Code::Closed.because(
             "the cluster's time is behind, and its leap would cut this lifetime short; run \
