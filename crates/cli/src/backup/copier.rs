@@ -3,16 +3,18 @@
 //! A range is read up to a fresh cut, which its node chooses, and then again. At every tick the
 //! catalog is brought up to date, and only then are the pages committed. So the backup has the
 //! program of every transaction in it.
+//!
+//! Any node serves any keys, so a split or a move ends no request. The next ones go by the new ranges.
 
 use std::cell::LazyCell;
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use hopwire_backup::{
-    Backup, Catalog, Delivery, Identity, KeyRange, Offer, Page, Place, Report, Writer,
+    Backup, Catalog, Delivery, Holder, Identity, KeyRange, Offer, Page, Place, Report, Writer,
 };
 use hopwire_client::{Client, Error};
 use tokio::task::JoinSet;
@@ -38,15 +40,33 @@ pub struct Copier {
     has_checked_modules: bool,
 }
 
-/// The requests of one pass over the cluster's ranges.
+/// The requests since the start, or the last failure. No key is in two fetches.
 #[derive(Default)]
 struct Requests {
+    /// The cluster's, at the last tick.
+    ranges: Vec<Holder>,
     running: JoinSet<Fetched>,
     /// They begin at the next tick, so that the halves of a split share one.
     checks: BTreeMap<KeyRange, Check>,
     /// The ranges that a single backup does without, and why it first did.
     given_up: usize,
     failure: Option<Error>,
+}
+
+impl Requests {
+    /// Today's ranges, cut to `keys`. They are wider if the node that offered them has yet to hear of
+    /// a split, or the cluster has gone back to before one.
+    fn parts_of(&self, keys: KeyRange) -> Vec<Holder> {
+        let clip = |Holder { keys: it, urls }: &Holder| Holder {
+            keys: KeyRange { first: it.first.max(keys.first), last: it.last.min(keys.last) },
+            urls: urls.clone(),
+        };
+        self.ranges.iter().filter(|range| range.keys.overlaps(keys)).map(clip).collect()
+    }
+
+    fn has_outdated(&self, fetch: &Fetch) -> bool {
+        !matches!(&self.parts_of(fetch.keys)[..], [only] if only.urls == fetch.urls)
+    }
 }
 
 impl Copier {
@@ -84,58 +104,40 @@ impl Copier {
     pub async fn run(mut self) -> Result<()> {
         let (mut nodes, mut has_failed) = (self.given.clone(), false);
         loop {
-            let copied = self.copy(&mut nodes, has_failed).await;
-            has_failed = copied.is_err();
-            match copied {
-                Ok(true) => return Ok(()),
-                Ok(false) => {}
+            match self.copy(&mut nodes, has_failed).await {
                 Err(error) if self.follows && is_passing(&error) => {
+                    has_failed = true;
                     self.progress.failed(Subject::All, &error);
                     sleep(TICK).await;
                 }
-                Err(error) => return Err(error),
+                copied => return copied,
             }
         }
     }
 
-    /// Goes on from what is committed. Says whether it is done: if not, the ranges have moved.
-    async fn copy(&mut self, nodes: &mut Source, after_failure: bool) -> Result<bool> {
+    /// Goes on from what is committed.
+    async fn copy(&mut self, nodes: &mut Source, after_failure: bool) -> Result<()> {
         if after_failure {
             self.has_checked_modules = false;
             self.writer.roll_back()?;
         }
         let offer = offer_of(nodes).await?;
-        *nodes = self.given.preferring(offer.ranges.iter().flat_map(|range| &range.urls))?;
+        *nodes = self.holders_of(&offer)?;
         self.copy_catalog(&offer, nodes, true).await?;
         self.writer.commit()?;
         if self.follows && self.news.is_none() {
             self.news = Some(inspector::start(self.writer.place().clone()));
         }
-        let mut requests = Requests::default();
-        for range in &offer.ranges {
-            let keys = range.keys;
-            let fetch = Fetch {
-                keys,
-                source: self.given.preferring(&range.urls)?,
-                reach: self.writer.reach(keys),
-                after: self.writer.resume_after(keys),
-                cut: None,
-                fresh_cut_at: Instant::now(),
-                is_far_from_last: false,
-                has_begun: false,
-            };
-            requests.running.spawn(fetch.run());
+        let mut requests = Requests { ranges: offer.ranges, ..Requests::default() };
+        for keys in self.narrowest_ranges() {
+            for part in requests.parts_of(keys) {
+                requests.running.spawn(self.first_fetch(part)?.run());
+            }
         }
         loop {
-            let tick = Instant::now() + TICK;
-            while let Ok(Some(fetched)) = timeout_at(tick, requests.running.join_next()).await {
-                self.handle(fetched?, &offer, &mut requests)?;
-                if Instant::now() >= tick {
-                    break;
-                }
-            }
-            for check in std::mem::take(&mut requests.checks).into_values() {
-                requests.running.spawn(check.run());
+            // A page that waits for a check would else miss this commit, and a bucket's takes seconds.
+            if self.gather(&mut requests).await? {
+                self.gather(&mut requests).await?;
             }
             let latest = offer_of(nodes).await?;
             self.copy_catalog(&latest, nodes, false).await?;
@@ -149,17 +151,77 @@ impl Copier {
             }
             if requests.running.is_empty() {
                 self.heed(inspector::inspect(self.writer.place(), self.given.patience))?;
-                return self.finish(requests).map(|()| true);
+                return self.finish(requests);
             }
             self.progress.advanced(&self.writer, self.follows)?;
             if let Some(cut) = self.writer.cut().filter(|_| self.follows) {
                 let report = Report { cluster: latest.identity.cluster, cut };
                 self.reporter.report(report, &latest.nodes)?;
             }
-            if latest.ranges != offer.ranges {
-                return Ok(false);
+            if latest.ranges != requests.ranges {
+                *nodes = self.holders_of(&latest)?;
+                requests.ranges = latest.ranges;
             }
         }
+    }
+
+    /// Handles answers for one tick. Says whether it then began any checks.
+    async fn gather(&mut self, requests: &mut Requests) -> Result<bool> {
+        let tick = Instant::now() + TICK;
+        while let Ok(Some(fetched)) = timeout_at(tick, requests.running.join_next()).await {
+            self.handle(fetched?, requests)?;
+            if Instant::now() >= tick {
+                break;
+            }
+        }
+        let has_checks = !requests.checks.is_empty();
+        for check in std::mem::take(&mut requests.checks).into_values() {
+            requests.running.spawn(check.run());
+        }
+        Ok(has_checks)
+    }
+
+    fn holders_of(&self, offer: &Offer) -> Result<Source, Error> {
+        self.given.preferring(offer.ranges.iter().flat_map(|range| &range.urls))
+    }
+
+    /// All keys, divided wherever the backup has divided them. A page can never span such a place again.
+    fn narrowest_ranges(&self) -> Vec<KeyRange> {
+        let ranges = self.writer.ranges().iter().map(|it| it.keys).chain([KeyRange::ALL]);
+        let firsts = BTreeSet::from_iter(ranges.flat_map(|it| [it.first, it.last.wrapping_add(1)]));
+        let lasts = firsts.iter().cycle().skip(1).map(|next| next.wrapping_sub(1));
+        firsts.iter().zip(lasts).map(|(&first, last)| KeyRange { first, last }).collect()
+    }
+
+    fn first_fetch(&self, Holder { keys, urls }: Holder) -> Result<Fetch> {
+        Ok(Fetch {
+            keys,
+            source: self.given.preferring(&urls)?,
+            urls,
+            reach: self.writer.reach(keys),
+            after: self.writer.resume_after(keys),
+            cut: None,
+            fresh_cut_at: Instant::now(),
+            is_far_from_last: false,
+            has_begun: false,
+        })
+    }
+
+    /// Starts the fetch, or one for each of its parts if its keys have been split or moved.
+    fn go_on(&self, fetch: Fetch, requests: &mut Requests) -> Result<()> {
+        if !requests.has_outdated(&fetch) {
+            requests.running.spawn(fetch.run());
+            return Ok(());
+        }
+        let Fetch { keys, cut, fresh_cut_at, has_begun, .. } = fetch;
+        for part in requests.parts_of(keys) {
+            let mut next = Fetch { cut, fresh_cut_at, has_begun, ..self.first_fetch(part)? };
+            if next.keys == keys {
+                (next.after, next.is_far_from_last) = (fetch.after, fetch.is_far_from_last);
+            }
+            requests.running.spawn(next.run());
+        }
+        Ok(())
     }
 
     /// A backup that cannot be restored reports no more cuts.
@@ -183,7 +245,7 @@ impl Copier {
         Ok(())
     }
 
-    fn handle(&mut self, fetched: Fetched, offer: &Offer, requests: &mut Requests) -> Result<()> {
+    fn handle(&mut self, fetched: Fetched, requests: &mut Requests) -> Result<()> {
         let (failed, error) = match fetched {
             Fetched::Page(fetch, Ok(delivery)) => {
                 self.writer.check_is_of(delivery.identity)?;
@@ -193,10 +255,12 @@ impl Copier {
                 else {
                     return self.take(*fetch, delivery, requests);
                 };
+                let parts = requests.parts_of(keys).into_iter();
                 let check = match requests.checks.entry(keys) {
                     Entry::Occupied(check) => check.into_mut(),
                     Entry::Vacant(place) => {
-                        let parts = self.parts_of(keys, offer)?;
+                        let parts = parts.map(|it| Ok((it.keys, self.given.preferring(&it.urls)?)));
+                        let parts = parts.collect::<Result<_>>()?;
                         place.insert(Check { keys, span, parts, waiting: Vec::new() })
                     }
                 };
@@ -220,26 +284,22 @@ impl Copier {
         };
         if !may_pass(&error) {
             return Err(error.into());
-        } else if self.follows {
-            for fetch in failed {
+        }
+        let mut given_up = 0;
+        for fetch in failed {
+            if self.follows {
                 self.progress.failed(Subject::Keys(fetch.keys), &error);
-                requests.running.spawn(Fetch { has_begun: false, ..fetch }.run());
+            } else if !requests.has_outdated(&fetch) {
+                given_up += 1;
+                continue;
             }
-        } else {
-            requests.given_up += failed.len();
+            self.go_on(Fetch { has_begun: false, ..fetch }, requests)?;
+        }
+        if given_up > 0 {
+            requests.given_up += given_up;
             requests.failure.get_or_insert(error);
         }
         Ok(())
-    }
-
-    /// A cluster that has gone back to before a split has wider ranges than the backup.
-    fn parts_of(&self, keys: KeyRange, offer: &Offer) -> Result<Vec<(KeyRange, Source)>> {
-        let within = offer.ranges.iter().filter(|range| range.keys.overlaps(keys));
-        let clip = |it: KeyRange| KeyRange {
-            first: it.first.max(keys.first),
-            last: it.last.min(keys.last),
-        };
-        within.map(|range| Ok((clip(range.keys), self.given.preferring(&range.urls)?))).collect()
     }
 
     /// Makes the range's next request, unless it is done.
@@ -257,7 +317,7 @@ impl Copier {
         let cut = Some(cut).filter(|&cut| reach < cut);
         if self.follows || cut.is_some() {
             let next = Fetch { reach, after, cut, is_far_from_last, has_begun: true, ..fetch };
-            requests.running.spawn(next.run());
+            self.go_on(next, requests)?;
         }
         Ok(())
     }

@@ -19,6 +19,8 @@ pub const FRESH_CUT_EVERY: Duration = Duration::from_millis(500);
 /// One range's next request.
 pub struct Fetch {
     pub keys: KeyRange,
+    /// The nodes that `source` prefers.
+    pub urls: Vec<String>,
     pub source: Source,
     /// Up to here the backup has its rows.
     pub reach: Id,

@@ -32,7 +32,7 @@ pub async fn until_backed_up(cluster: &TestCluster, backup: &Path) {
     eventually("the backup to catch up", covers).await;
 }
 
-fn backup(cluster: &TestCluster, to: &Path) -> Command {
+pub fn backup(cluster: &TestCluster, to: &Path) -> Command {
     let mut command = cluster.hopwire(["backup", "--to"]);
     command.arg(to);
     command
@@ -46,7 +46,7 @@ fn reaches(folder: &Path) -> Vec<u64> {
 }
 
 /// The cluster has exactly the backup's rows, as far as those go. Returns their number.
-async fn assert_is_a_copy(cluster: &TestCluster, folder: &Path) -> usize {
+pub async fn assert_is_a_copy(cluster: &TestCluster, folder: &Path) -> usize {
     let (backup, mut count) = (Backup::open(folder).unwrap(), 0);
     for range in backup.ranges() {
         let rows = backup.pages(range, Id::default()).flat_map(|page| page.unwrap().rows());

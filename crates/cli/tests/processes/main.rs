@@ -45,6 +45,7 @@ mod eras;
 mod exports;
 mod feed;
 mod files;
+mod followed_ranges;
 mod forgeries;
 mod frozen;
 mod full_disk;
