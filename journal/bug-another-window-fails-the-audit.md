@@ -1,6 +1,6 @@
 # After a restore with another window of dated ids, an honest record fails its audit
 
-**Status.** Fixed.
+**Status.** Fixed, but for [a retention that the release forgot](#a-retention-that-the-release-forgot).
 
 **Found by.** A reader of the code, and then a tester of the operator's tools on real processes.
 
@@ -50,5 +50,10 @@ Which receipts the new cluster keeps is still taken from the checkpoint.
 
 The frozen folder `reused-key` is from a run that was killed at once, and its audit failed before this. `a_keys_fair_reuse_passes_the_audit_after_a_migration_with_a_longer_retention` restores it and its backup, and tries the `--work` folder.
 
+## A retention that the release forgot
+
 A release forgot a retention once a checkpoint held an expiry under the next. Its own audit then needed `--retention`, and that record still does.
 Nothing in it tells a fair reuse under the forgotten retention from a payment that was made twice under the last.
+
+`a_keys_fair_reuse_passes_the_audit_though_the_release_had_forgotten_its_retention` is expected to fail. It restores a frozen backup of a cluster whose retention was a minute, then two, then an hour.
+The audit passes with `--retention 1m`, and has a finding without.

@@ -31,10 +31,25 @@ If the cluster answers that the transaction is in an archive which is away, the 
 
 ## Cost
 
-- A check holds a range's page for up to a quarter of a second and a round trip.
+- A check holds a range's page for up to a quarter of a second and a round trip. [The commit waits a quarter of a second for it](bug-splits-in-a-row-freeze-a-follower.md#on-s3), and a slower check costs that page a whole commit.
 - While such a range stays quiet, only other ranges notice a cluster that has gone back. That was so for a half with no transaction already.
 - A cluster that has gone back, and has since archived another past of that time, passes this range's check while its archive is away. A restore still checks every chain.
 
 ## Tests
 
 The cases `copies/quiet_half_keeps_a_backup_from_ending`, `archive/archive_outage_freezes_a_follower` and `copies/many_splits_keep_a_backup_from_going_on`. Each showed its bug before.
+
+## What is left
+
+A tester of the fix found that an archive which is slow, and not away, still holds up the cut. The check reads from the last transaction to where its range was complete, which after a split is up to a page of the other half's rows.
+With 40 MB of those and cold caches, new rows were copied after 9.9 s at 0.5 s a request and 256 MiB a node. At 128 MiB they were not within 60 s, and with no delay they were in 0.7 s.
+
+No fix was built. These were only thought through:
+
+| Option | Verdict |
+|---|---|
+| Read only the last transaction | No. The check would miss a cluster that has gone back and put new transactions after it, which the backup would then lack |
+| Skip the check once it has taken too long | No. A slow node looks the same, so a join of two pasts would rest on a timeout |
+| Have a node say, without reading it, that a span is only in the archive | It needs a change to the API, and gives up the check for all archived history |
+
+The case `archive/slow_archive_freezes_a_follower` is expected to fail.

@@ -1,6 +1,6 @@
 # After a rollback, a day's export lacks later fields
 
-**Status.** Fixed.
+**Status.** Fixed, but for [part of a day that is exported again](#what-is-left).
 
 **Found by.** A tester of the operator's tools. [The design](dates-and-days.md) had accepted it, but the manual promised otherwise.
 
@@ -27,5 +27,9 @@ A tester of the fix found that the day could not be exported again from its own 
 It now asks its source first. An export that has the list gives it, and a series carries it on through the later days.
 The case exports a day whole, its head, its tail and two days as one, and demands the manifests that the cluster gives. It failed before.
 
+## What is left
+
 An export that needed no list does not say what ran before it. A part of it that does need one still takes the earlier exports, and its error asks for them.
 Nothing else can tell: two records that differ only in a version that ran earlier give the same day, and different lists.
+
+The case `audit/part_of_a_day_needs_the_earlier_exports` is expected to fail. It passes when the earlier export is given too.

@@ -85,4 +85,5 @@ A server that takes about 4 s or more for an upload still puts a follower over 5
 The case `copies/slowest_bucket_leaves_a_follower_behind`, with 5 s, is expected to fail. Between 4 and 5 s, the rest of the age is the half second between fresh cuts and the ticks of a quarter.
 
 No design keeps within 5 s of every server. A transaction is in the bucket only once an upload that began after its commit has ended, so the lag is at least one upload.
+That argument holds only for uploads of 5 s or more. For faster ones, and for a start, a better design is possible and has not been built.
 To remove that limit, the cluster would have to hold back its answers until the backup had caught up, and S3's outages would then be its own.

@@ -42,4 +42,4 @@ A request for a range that has just been split many ways may use up its `--patie
 ## Tests
 
 `a_follower_advances_though_the_ranges_change_faster_than_a_page_arrives`, which failed before. A relay changes every offer, and holds each page for two offers.
-The case `copies/split_puts_a_follower_on_a_slow_bucket_behind` has the two causes on S3.
+The case `copies/split_puts_a_follower_on_a_slow_bucket_behind` has four splits on S3 that takes 1.6 s. The cut reached ages of 5.6 to 7.2 s before, and 4.0 to 4.1 s after.

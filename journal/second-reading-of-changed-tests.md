@@ -5,6 +5,7 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 | Commit | Test | What it no longer shows |
 |---|---|---|
 | `e2ce2194` | `leap` and `leap_over_waiting_sends`, in the check from outside | Service during a long gap. `leap` now demands the closure, which is the price of the fix |
+| `f095afcf` | `a_backup_stays_within_five_seconds_if_each_request_takes_three`, now the case `copies/slower_bucket_needs_commits_that_overlap` | A bound on the oldest cut. The case judges the youngest of 30, since a busy machine can add to any one |
 
 ## Arguments that no fix is possible
 

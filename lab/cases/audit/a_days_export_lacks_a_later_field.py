@@ -4,13 +4,9 @@ import json
 import os
 import subprocess
 
+from boxes import PROGRAM
 from cluster import dev, verdict
 
-PROGRAM = """import { kind, schema, t } from "hopwire";
-const { box } = schema({ box: kind({ count: t.i64, %s }) }).kinds;
-box.create("make", {}, () => ({ count: 0n, %s }));
-box.message("count", {}, (self) => { self.count += 1n; });
-"""
 READ = "import duckdb; print(duckdb.sql(\"select fields from 'second/entries/*.parquet'\").fetchall()[0][0])"
 
 with dev("--nodes", "3", "--empty", apart=False) as cluster:

@@ -135,6 +135,18 @@ async fn a_keys_fair_reuse_passes_the_audit_after_a_migration_with_a_longer_rete
     }
 }
 
+/// An open bug: see journal/bug-another-window-fails-the-audit.md.
+#[tokio::test]
+#[should_panic(expected = "a fair reuse is a finding")]
+async fn a_keys_fair_reuse_passes_the_audit_though_the_release_had_forgotten_its_retention() {
+    let frozen = Frozen::of_format(16, "forgotten-retention-backup");
+    let restored = restore(&[], &["--from", frozen.path.to_str().unwrap(), "--nodes=3"]);
+    let cluster = TestCluster::start_restored(restored.dir).await;
+    assert_eq!(audit(&cluster, &["--retention=1m"])["reused_keys"]["count"], 2);
+    let verdict = cluster.hopwire(["audit", "--patience=90s"]).output().unwrap().status;
+    assert_ne!(verdict.code(), Some(6), "a fair reuse is a finding");
+}
+
 async fn eras_of(cluster: &TestCluster) -> Vec<Value> {
     let eras = cluster.client.eras().await.unwrap();
     eras.iter().map(|it| json!({"after": it.after, "tag": it.tag})).collect()
