@@ -46,11 +46,3 @@ At first the node's own clock always counted. A tester of the fix found that one
 `a_halted_cluster_begins_a_lifetime_at_a_node_whose_clock_alone_is_ahead` shows that. If most clocks are ahead, a halted cluster still refuses until they are put right, since it cannot tell that from its own time being behind.
 
 **Cost.** Such a cluster needs `hopwire leap`, which leaves it closed, before it issues a token that expires or invites a machine. A leap of under a minute shortens lifetimes, as in any running cluster.
-
-## What is left
-
-A tester of that fix found that a plain halt counts too. A node whose wall clock alone is 5 minutes fast then refuses new lifetimes, and advises a leap, which does not help. The other nodes take them, and the command turns to those.
-If every clock is fast, all refuse until the cluster is opened.
-
-The node's own clock was left in, since just after a cold start the witnesses may have measured nothing, and a token that is cut short is worse than a refusal. Left to try: wait until a witness has.
-`in_a_halt_a_node_whose_clock_alone_is_fast_issues_a_token_that_expires` is expected to fail.

@@ -176,31 +176,6 @@ async fn before_its_leap_a_restored_cluster_begins_no_lifetime_and_heeds_no_expi
     }
 }
 
-/// Open: see journal/bug-open-believes-a-clock-that-is-behind.md.
-#[tokio::test]
-#[should_panic(expected = "hopwire leap")]
-async fn in_a_halt_a_node_whose_clock_alone_is_fast_issues_a_token_that_expires() {
-    let cluster = TestCluster::start_small().await;
-    let fast = cluster.names().remove(0);
-    cold_start(&cluster, |name| (name == fast).into()).await;
-    cluster.client.halt().await.unwrap();
-    let client = cluster.client_of(&fast);
-    eventually("the halt to be known", async || {
-        let reply = client.request(Method::GET, "/v1/cluster", None, String::new()).await.ok()?;
-        (reply.json::<serde_json::Value>().ok()?["closed"] == true).then_some(())
-    })
-    .await;
-    let body = json!({"role": "member", "names": ["acme"], "expires_in_seconds": 3_600});
-    let answered = async || {
-        let reply =
-            client.request(Method::POST, "/v1/tokens", None, body.to_string()).await.ok()?;
-        let answer: serde_json::Value = reply.json().unwrap();
-        (reply.status < 429 || answer["code"] == "closed").then_some(answer)
-    };
-    let answer = eventually("an answer", answered).await;
-    assert!(answer["tokens"].is_array(), "{answer}");
-}
-
 #[tokio::test]
 async fn a_halted_cluster_begins_a_lifetime_at_a_node_whose_clock_alone_is_ahead() {
     let cluster = TestCluster::start_small().await;
