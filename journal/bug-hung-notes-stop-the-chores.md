@@ -25,3 +25,6 @@ and keep the newest landmark for the next. After about 5 s the node warns, and i
 
 **What still waits for the notes.** A start, which must read them. And a node whose files were deleted while it ran: it must [note that run as outlived](bug-renamed-folder-loses-commits.md)
 before it goes on, and its chores then look for that note every second until it restarts. That is as before `54b8affc`, and was read in the code, not tried.
+
+**A fault that kept its notes.** `old_directory_plain` ends by putting the real disks back, which are old too if the directory went on meanwhile. One run that kept the notes at that step did not heal:
+three replicas with logs to entry 263 knew of commit 838, and had to reach 837. That looks like a true loss, which the notes showed, but the two other logs were not read. The fault now deletes the noted landmarks at both steps.

@@ -84,13 +84,14 @@ def many_old(nemesis, name, how):
         "kill",
     )
     real = lambda node: node.disk.with_suffix(".real")
+    # It goes with each disk, or it would show a loss whatever the other nodes had saved.
+    noted_landmark = lambda node: node.home / "cluster.notes" / f"{node.name}.landmark"
     empties = []
     for node in old:
         shutil.rmtree(real(node), ignore_errors=True)
         shutil.copytree(node.data, real(node))
         nemesis.swap_disk(node, is_old := random.random() < 0.8)
-        # Or its notes would show the loss, whatever the other nodes had saved.
-        (node.home / "cluster.notes" / f"{node.name}.landmark").unlink(missing_ok=True)
+        noted_landmark(node).unlink(missing_ok=True)
         empties += [node] * (not is_old)
     if how in ("all_restart", "dir_restarts") and name != "dir" and random.random() < 0.7:
         nemesis.swap_disk(witness, random.random() < 0.6)
@@ -110,6 +111,7 @@ def many_old(nemesis, name, how):
         shutil.rmtree(node.data)
         shutil.copytree(real(node), node.data)
         shutil.rmtree(real(node))
+        noted_landmark(node).unlink(missing_ok=True)
     if how == "override":
         old[-1].start("--gone", old[-2].name)
         nemesis.revive(nemesis.others([old[-2]]))
