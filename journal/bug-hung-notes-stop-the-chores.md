@@ -27,4 +27,4 @@ and keep the newest landmark for the next. After about 5 s the node warns, and i
 before it goes on, and its chores then look for that note every second until it restarts. That is as before `54b8affc`, and was read in the code, not tried.
 
 **A fault that kept its notes.** `old_directory_plain` ends by putting the real disks back, which are old too if the directory went on meanwhile. One run that kept the notes at that step did not heal:
-three replicas with logs to entry 263 knew of commit 838, and had to reach 837. That looks like a true loss, which the notes showed, but the two other logs were not read. The fault now deletes the noted landmarks at both steps.
+three of five disks had gone back again, commit 838 was remembered, and the voters reported logs to 837. So it stopped, as it must. The fault now deletes the noted landmarks at both steps, and one run with the same seed healed.
