@@ -17,6 +17,9 @@ use crate::endpoint::lock;
 const BUSY_BYTES_PER_SECOND: f64 = 1_000.0;
 /// An answer that so much has overtaken is not waiting for the link.
 const AHEAD_BYTES_MAX: u64 = 64 << 20;
+/// How often a wait for the end of a frame looks whether that has come.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const FRAME_HEAD_BYTES: usize = 9;
 
 /// What has come from one node. Clones share it.
 #[derive(Clone, Default)]
@@ -27,6 +30,33 @@ struct Counts {
     bytes: u64,
     latest: Option<Instant>,
     downloads: usize,
+    /// The frame of which only a part has come: its number, and when the last of that came.
+    unfinished: Option<(u64, Instant)>,
+}
+
+/// Finds where the frames of one HTTP/2 connection end.
+#[derive(Default)]
+struct Frames {
+    ended: u64,
+    /// Of the next frame. Its length is known once three bytes of it have been `read`.
+    length: usize,
+    read: usize,
+}
+
+impl Frames {
+    fn pass(&mut self, mut bytes: &[u8]) {
+        while let [first, ..] = bytes {
+            let mut count = 1;
+            match self.read {
+                0..3 => self.length = self.length << 8 | usize::from(*first),
+                _ => count = bytes.len().min(FRAME_HEAD_BYTES + self.length - self.read),
+            }
+            (self.read, bytes) = (self.read + count, &bytes[count..]);
+            if self.read == FRAME_HEAD_BYTES + self.length {
+                *self = Self { ended: self.ended + 1, ..Self::default() };
+            }
+        }
+    }
 }
 
 /// Held from the head of a read's answer to the end of its body.
@@ -39,6 +69,16 @@ impl Arrivals {
         counts.latest = Some(Instant::now());
     }
 
+    /// To be given all that is read from one HTTP/2 connection, above TLS.
+    pub fn follow_frames(&self) -> impl FnMut(&[u8]) + use<> {
+        let (arrivals, mut frames) = (self.clone(), Frames::default());
+        move |bytes| {
+            frames.pass(bytes);
+            lock(&arrivals.0).unfinished =
+                (frames.read > 0).then(|| (frames.ended, Instant::now()));
+        }
+    }
+
     pub fn begin_download(&self) -> Download<'_> {
         lock(&self.0).downloads += 1;
         Download(self)
@@ -47,16 +87,6 @@ impl Arrivals {
     /// Gives the next part of an answer `wait` to come, and as long again whenever downloads have
     /// kept the link busy meanwhile.
     pub async fn wait_for<T>(&self, part: impl Future<Output = T>, wait: Duration) -> Option<T> {
-        self.wait_beyond(part, wait, 0).await
-    }
-
-    /// For a part that is of no download. The link may be busy with it, for so many `own_bytes`.
-    pub async fn wait_beyond<T>(
-        &self,
-        part: impl Future<Output = T>,
-        wait: Duration,
-        own_bytes: u64,
-    ) -> Option<T> {
         let (mut part, at_first) = (pin!(part), self.counts().bytes);
         loop {
             let before = self.counts().bytes;
@@ -65,9 +95,31 @@ impl Arrivals {
             }
             let Counts { bytes, downloads, .. } = self.counts();
             let is_busy = (bytes - before) as f64 > BUSY_BYTES_PER_SECOND * wait.as_secs_f64();
-            let ahead_max = if downloads == 0 { own_bytes } else { AHEAD_BYTES_MAX };
-            if !is_busy || bytes - at_first > ahead_max {
+            if !is_busy || downloads == 0 || bytes - at_first > AHEAD_BYTES_MAX {
                 return None;
+            }
+        }
+    }
+
+    /// Gives the next frame of a stream `wait` to come. If some frame is on its way by then, it may
+    /// be that one, which gets the time to end. Those after it do not, or they would hide a dead stream.
+    pub async fn wait_for_frame<T>(
+        &self,
+        frame: impl Future<Output = T>,
+        wait: Duration,
+    ) -> Option<T> {
+        let mut frame = pin!(frame);
+        if let Ok(frame) = timeout(wait, &mut frame).await {
+            return Some(frame);
+        }
+        let (awaited, _) = self.counts().unfinished?;
+        loop {
+            let unfinished = self.counts().unfinished;
+            let is_coming =
+                unfinished.is_some_and(|(it, moved)| it == awaited && moved.elapsed() < wait);
+            let frame = timeout(LOOK_EVERY, &mut frame).await.ok();
+            if frame.is_some() || !is_coming {
+                return frame;
             }
         }
     }
@@ -140,6 +192,40 @@ mod tests {
         });
         arrivals.wait_for(std::future::pending::<()>(), Duration::from_secs(6)).await;
         began.elapsed().as_secs()
+    }
+
+    /// How long a dead stream is waited for, while a byte of frames of that length comes each second.
+    async fn seconds_behind_frames(length: u8, bytes: usize) -> u64 {
+        let (arrivals, began) = (Arrivals::default(), Instant::now());
+        let (mut follow, mut frame) = (arrivals.follow_frames(), vec![0, 0, length]);
+        frame.resize(FRAME_HEAD_BYTES + usize::from(length), 7);
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            for byte in frame.into_iter().cycle().take(bytes) {
+                follow(&[byte]);
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        });
+        arrivals.wait_for_frame(std::future::pending::<()>(), Duration::from_secs(20)).await;
+        began.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_waits_only_for_the_frame_that_is_on_its_way() {
+        assert_eq!(seconds_behind_frames(1, 1_000).await, 20);
+        assert_eq!(seconds_behind_frames(0, 1_000).await, 26);
+        assert_eq!(seconds_behind_frames(91, 1_000).await, 99);
+        assert_eq!(seconds_behind_frames(91, 31).await, 50);
+    }
+
+    #[test]
+    fn frames_are_found_however_their_bytes_are_cut() {
+        let bytes = [&[0, 1, 2][..], &[7; 6 + 258], &[0; 9], &[0, 0, 1, 7]].concat();
+        for size in 1..=bytes.len() {
+            let mut frames = Frames::default();
+            bytes.chunks(size).for_each(|piece| frames.pass(piece));
+            assert_eq!((frames.ended, frames.read), (2, 4));
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -49,7 +49,7 @@ pub(crate) struct Endpoint {
     pub trust: Trust,
     sender: Mutex<Option<Sender>>,
     fallback: Arc<Fallback>,
-    arrivals: Arrivals,
+    pub arrivals: Arrivals,
     resolver: Resolver,
     health: Mutex<Health>,
     pub gathering: Mutex<Gathering>,
@@ -168,15 +168,6 @@ impl Endpoint {
         Ok(Response { body: pieces.concat().into(), ..head })
     }
 
-    /// Gives the next frame of a stream `wait`, and longer while it may be among the bytes that come.
-    pub async fn wait_for_frame<T>(
-        &self,
-        frame: impl Future<Output = T>,
-        wait: Duration,
-    ) -> Option<T> {
-        self.arrivals.wait_beyond(frame, wait, 4 * u64::from(FRAME_BYTES)).await
-    }
-
     /// `None` if the request has to go by HTTP/1.1.
     async fn sender(&self, silence: Duration) -> Result<Option<Sender>, Error> {
         Ok(match self.open_sender() {
@@ -291,6 +282,7 @@ impl Endpoint {
 
     async fn speak_http2(&self, silence: Duration) -> Result<Sender, Error> {
         let stream = self.fallback.sniff(self.connect(silence).await?);
+        let stream = InspectReader::new(stream, self.arrivals.follow_frames());
         let (sender, connection) = Builder::new(TokioExecutor::new())
             .timer(self.arrivals.clone())
             // A machine that loses power closes nothing, so silence has to be noticed.

@@ -163,7 +163,7 @@ impl Connection {
                 return parse(&self.unread.split_to(end));
             }
             self.searched = self.unread.len().saturating_sub(1);
-            match self.endpoint.wait_for_frame(self.body.frame(), SILENCE_MAX).await {
+            match self.endpoint.arrivals.wait_for_frame(self.body.frame(), SILENCE_MAX).await {
                 Some(Some(Ok(frame))) => self.unread.extend(frame.into_data().ok()),
                 Some(Some(Err(error))) => return Err(self.endpoint.no_answer(error)),
                 Some(None) => return Err(self.endpoint.no_answer("the stream ended")),

@@ -57,12 +57,10 @@ async fn streams_that_are_not_read_hold_up_no_other_answer() {
     assert_eq!(client.module("a").await.unwrap(), "a page".as_bytes());
 }
 
-#[tokio::test]
-async fn an_event_may_take_longer_than_a_streams_silence() {
-    let (node, link) =
-        (serve(Arc::default()).await, TcpListener::bind("127.0.0.1:0").await.unwrap());
-    let client = client_of(link.local_addr().unwrap());
-    // 10 kB a second.
+/// A way to the node that brings 10 kB a second.
+async fn slow_link(node: std::net::SocketAddr) -> std::net::SocketAddr {
+    let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = link.local_addr().unwrap();
     tokio::spawn(async move {
         let (mut requests, mut to_client) = link.accept().await.unwrap().0.into_split();
         let (mut answers, mut to_node) = TcpStream::connect(node).await.unwrap().into_split();
@@ -74,9 +72,49 @@ async fn an_event_may_take_longer_than_a_streams_silence() {
             tokio::time::sleep(Duration::from_millis(500)).await;
         }
     });
+    address
+}
+
+#[tokio::test]
+async fn an_event_may_take_longer_than_a_streams_silence() {
+    let client = client_of(slow_link(serve(Arc::default()).await).await);
     let client = client.with_timeout(Duration::from_secs(60));
     let mut watch = client.watch(&["deal"], WatchOptions::default()).await.unwrap();
     for bytes in [0, 250_000, 250_000] {
         assert_eq!(watch.next().await.unwrap().time.len(), bytes);
     }
+}
+
+/// As behind a balancer, where the node of the stream is paused and another answers the rest.
+#[tokio::test]
+async fn other_answers_do_not_hide_that_a_stream_is_dead() {
+    let node = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = client_of(node.local_addr().unwrap()).with_timeout(Duration::from_secs(60));
+    let opening = || stream::iter([Ok::<_, Infallible>(event(0, 0))]);
+    let dead = get(async move || Body::from_stream(opening().chain(stream::pending())));
+    let routes = axum::Router::new().route("/v1/watch", dead).fallback(async || "a".repeat(500));
+    tokio::spawn(axum::serve(node, routes).into_future());
+    let mut watch = client.watch(&["deal"], WatchOptions::default()).await.unwrap();
+    watch.next().await.unwrap();
+    tokio::spawn(async move {
+        while client.module("a").await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    });
+    let ended = tokio::time::timeout(Duration::from_secs(60), watch.next()).await;
+    let error = ended.expect("an end to the wait").unwrap_err();
+    assert!(error.to_string().contains("fell silent"), "{error}");
+}
+
+/// See journal/bug-large-event-over-a-slow-link.md.
+#[tokio::test]
+#[should_panic(expected = "waited")]
+async fn a_stream_opens_behind_the_large_events_of_another() {
+    let client = client_of(slow_link(serve(Arc::default()).await).await);
+    let options = WatchOptions::default();
+    let unhurried = client.clone().with_timeout(Duration::from_secs(60));
+    let mut first = unhurried.watch(&["deal"], options).await.unwrap();
+    // By the end of one large event, the next ones are queued.
+    while first.next().await.unwrap().time.is_empty() {}
+    client.watch(&["deal"], options).await.unwrap();
 }
