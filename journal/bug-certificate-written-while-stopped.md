@@ -17,6 +17,7 @@ Clients of a name that only the file had were shut out. Nothing was lost.
 | **The grant is kept with the last file that was taken up** | |
 
 **Fix.** `Identity` holds that file under the same lock as what it shows, and `DATA/certificate` holds both. So a disk that is too full to drop the grant does not bring it back either.
+A file that is shown [is kept there too](bug-staged-certificate-is-shown-early.md).
 
 The same code had three more flaws, found by reading. A file that was dated in the future lost its turn, and was not shown when it began. While a node did not know the cluster's time,
 as at every start, such a file was shown at once if it ended later. And then a long file that lacked a shared host displaced the grant that had it. An old file now comes back only by the cluster's time.

@@ -300,13 +300,13 @@ impl DataDir {
     pub fn cached_certificate(&self) -> Option<Kept> {
         let chains: Option<[Vec<Vec<u8>>; 2]> =
             frame::decode(&fs::read(self.path.join(CERTIFICATE)).ok()?).ok()?;
-        let [grant, file] = chains?.map(|chain| chain.into_iter().map(Into::into).collect());
-        Some(Kept { grant, file })
+        let [shown, file] = chains?.map(|chain| chain.into_iter().map(Into::into).collect());
+        Some(Kept { shown, file })
     }
 
     pub fn cache_certificate(&self, kept: Option<&Kept>) {
         let plain = |chain: &Chain| Vec::from_iter(chain.iter().map(|der| der.to_vec()));
-        self.cache(CERTIFICATE, &kept.map(|kept| [&kept.grant, &kept.file].map(plain)));
+        self.cache(CERTIFICATE, &kept.map(|kept| [&kept.shown, &kept.file].map(plain)));
     }
 
     /// Returns whether it is safe on the disk. A power cut leaves the old one or the new.

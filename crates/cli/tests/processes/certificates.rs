@@ -88,6 +88,9 @@ async fn a_shared_host_that_is_added_is_certified_after_a_restart() {
 /// Returns the file in which it keeps the grant, and what that holds.
 async fn have_renewed(cluster: &TestCluster) -> (std::path::PathBuf, Vec<u8>) {
     let kept = cluster.folder().path().join("nodes").join(SIGNER).join("certificate");
+    eventually("it to keep its certificate", async || kept.exists().then_some(())).await;
+    cluster.kill(SIGNER).unwrap();
+    fs::remove_file(&kept).unwrap();
     fs::remove_file(cluster.folder().keys().certificate(SIGNER)).unwrap();
     cluster.restart(SIGNER).unwrap();
     let granted = eventually("it to keep a grant", async || fs::read(&kept).ok()).await;
@@ -171,11 +174,12 @@ async fn without_a_signer_status_warns_and_the_cluster_outlives_every_certificat
 async fn a_certificate_that_a_wrong_clock_has_dated_in_the_future_is_replaced() {
     let cluster = secure_cluster().await;
     let others = Vec::from_iter(cluster.names().into_iter().filter(|name| name != SIGNER));
+    let kept = cluster.folder().path().join("nodes").join(SIGNER).join("certificate");
+    let first = eventually("it to keep its certificate", async || fs::read(&kept).ok()).await;
     // With no peer to tell it the time, it has only its wall clock to sign by.
     let sign_alone = async {
         let _ahead = Shimmed::restart(&cluster, SIGNER, 30 * 24);
-        let folder = cluster.folder().path().join("nodes").join(SIGNER);
-        let is_cached = async || folder.join("certificate").exists().then_some(());
+        let is_cached = async || fs::read(&kept).ok().filter(|it| *it != first);
         eventually("it to keep a new certificate", is_cached).await;
         cluster.kill(SIGNER).unwrap();
     };

@@ -32,10 +32,10 @@ pub struct Identity {
     shown: RwLock<Shown>,
 }
 
-/// A certificate that is shown in place of the operator's file.
+/// What a restart must know, since the operator's file may hold anything by then.
 #[derive(Debug, PartialEq)]
 pub struct Kept {
-    pub grant: Chain,
+    pub shown: Chain,
     /// The last file that was taken up. It is empty if none was.
     pub file: Chain,
 }
@@ -126,19 +126,19 @@ impl Identity {
         })
     }
 
-    /// Nothing while the file is shown, so that no copy outlives its replacement.
+    /// Nothing while it shows a certificate that it has signed itself.
     pub fn kept(&self) -> Option<Kept> {
         let shown = self.shown.read();
-        let (grant, file) = (shown.certified.cert.clone(), shown.file.clone());
         let is_self_signed = shown.begins == Time(0);
-        (grant != file && !is_self_signed).then_some(Kept { grant, file })
+        (!is_self_signed)
+            .then(|| Kept { shown: shown.certified.cert.clone(), file: shown.file.clone() })
     }
 
     /// Goes on from an earlier run, unless the file has been written since.
     pub fn resume(&self, kept: Kept) -> Result<(), Error> {
         let file = self.shown.read().file.clone();
-        self.adopt_if(kept.grant, Source::Grant, |grant, shown| {
-            grant.is_valid(clock::wall()) || grant.expires >= shown.expires
+        self.adopt_if(kept.shown, Source::Grant, |kept, loaded| {
+            kept.is_valid(clock::wall()) || kept.expires >= loaded.expires
         })?;
         if self.chain() != file {
             self.shown.write().file = kept.file;

@@ -133,8 +133,6 @@ fn a_valid_file_is_taken_up_once_whether_or_not_the_node_was_running() {
                     file = authority.signed(&terms, NODE, now);
                     expected = file.clone();
                 }
-                // An earlier file is gone at a restart, so there would be nothing else to show.
-                Event::FutureFile if kept.is_none() => continue,
                 Event::FutureFile => file = authority.signed(&terms, NODE, now + DAY * 30),
             }
             authority.write(NODE, &file);
@@ -150,6 +148,16 @@ fn a_valid_file_is_taken_up_once_whether_or_not_the_node_was_running() {
             kept = restarted.kept();
         }
     }
+}
+
+#[test]
+fn a_file_that_is_deleted_is_still_shown_after_a_restart() {
+    let authority = TestAuthority::new(example());
+    let running = authority.tls(NODE).identity;
+    fs::remove_file(authority.keys.certificate(authority.config.name(NODE))).unwrap();
+    let restarted = authority.tls(NODE).identity;
+    restarted.resume(running.kept().unwrap()).unwrap();
+    assert_eq!(restarted.chain(), running.chain());
 }
 
 #[test]
