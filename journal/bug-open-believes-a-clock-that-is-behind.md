@@ -46,3 +46,8 @@ At first the node's own clock always counted. A tester of the fix found that one
 `a_halted_cluster_begins_a_lifetime_at_a_node_whose_clock_alone_is_ahead` shows that. If most clocks are ahead, a halted cluster still refuses until they are put right, since it cannot tell that from its own time being behind.
 
 **Cost.** Such a cluster needs `hopwire leap`, which leaves it closed, before it issues a token that expires or invites a machine. A leap of under a minute shortens lifetimes, as in any running cluster.
+
+## What is left
+
+For under a second after a cold start no witness has measured anything, so a halted node whose clock alone is fast still refuses. A tester saw that in 2 of 8 halts and 4 of 4 restarts. A retry succeeds.
+The test tries again through such a refusal, and so does not show it. Left to try: wait for a witness.

@@ -11,4 +11,9 @@
 **Test.** The case `indexes/vanished_reader_keeps_its_streams`.
 
 **Cost.** A client that takes nothing for 60 s, with its own buffer full, now loses its connection even if the rest of its answer would fit in the node's socket.
-Over loopback, whose segments are large, a tester saw that happen to a steady reader of 2 kB a second or less. With an MTU of 1,500 it did not.
+
+## What is left
+
+The kernel counts a closed window as silence too. Over loopback, whose segments are large, a tester saw a steady reader of 2 kB a second or less reset. With an MTU of 1,500 it was not.
+The fix was kept, since a member that is shut out for a quarter of an hour is worse. Left to try: set the timeout only once a connection carries a stream.
+The case `clients/steady_slow_reader_is_reset` is expected to fail.

@@ -17,4 +17,4 @@ By our reading, a name with a final dot would be signed but never matched, and s
 
 **Test.** `a_node_does_not_start_with_a_shared_host_that_no_certificate_would_match`.
 
-**Cost.** None. No release has `shared_hosts`.
+**Cost.** No release has `shared_hosts`. But `init --tls` now refuses a host with a final dot too, which the last release took.

@@ -494,7 +494,7 @@ Nothing is lost: without `origin` a restore takes the disk for a copy, which is 
 
 ### The runs
 
-A model that wrote none of the server made them. Those of `4a9b54ea` are in [the results](../docs/checked-from-outside.md), at a load of 80 to 210. The breaches of F6b, P8d and F13 there were not traced.
+A model that wrote none of the server made them. Those of `4a9b54ea` are [below](#on-4a9b54ea), at a load of 80 to 210. The breaches of F6b, P8d and F13 there were not traced.
 These came before, while the check was being written:
 
 | Commit | Seed | Workload | Transactions | Rows broken |
@@ -517,6 +517,40 @@ The token had been revoked 10 s before the crash, so it came back. A restore wit
 
 On a copy of the same disks and bucket, with no load, a follower caught up in 3 s. The check did not find the cause. One guess is that the copier drops all its fetches whenever a range moves,
 and that a start in S3 takes several requests in turn. Seeds 931303 and 931305, also in S3, kept the 5 s.
+
+## On 4a9b54ea
+
+A release build of `4a9b54ea` had 16 runs, with 128 faults and 229,652 judged transactions. **No running cluster lost data, gave a wrong result, leaked or crashed. One backup fell 42 s behind,**
+and the restore from it lost those seconds. Three clusters shared four cores of an overloaded machine, so verdicts about time are weak.
+
+| Row broken | What was seen |
+|---|---|
+| R17, R9 | A backup to S3 that was restarted after splits, drains and faults saved nothing in the 11 s before the crash, and gave no warning. The restore was sound up to its cut, but took a token that had been revoked since. [Details](#a-restarted-follower-saved-nothing) |
+| F6b | A light caller got `overloaded` amid splits and faults. Nothing was applied |
+| P8d, F13 | With links of 100 ms, letters were late for up to 13 s into a partial cut. While two wall clocks were wrong, 4% of probes were slow or undecided |
+| F11a | The cluster stops at once without the directory's quorum, as its successor F11c says |
+
+Each is `lab/outside/check --hopwire FILE --seed SEED`, with these options. `NEW` is the same commit with [the next protocol](../lab/outside/next-protocol.patch), and small indexes are `HOPWIRE_INDEX_MEMORY=40KiB`.
+`--reshape` sets `drop_local_copies`.
+
+| Seed | Options | Faults | Transactions | Rows broken |
+|---|---|--:|--:|---|
+| 931101 | `--workload witness --processes 1 --upgrade-to NEW --crowd 200 --seconds 380` | 14 | 23,041 | none |
+| 931102 | `--workload witness --processes 1 --controllers 60 --link-delay 30ms --seconds 120` | 13 | 3,813 | none |
+| 931103 | `--workload witness --processes 1 --reshape --seconds 90` | 10 | 5,132 | **F6b** |
+| 931104 | `--workload witness --processes 1 --link-delay 100ms --seconds 120` | 12 | 2,271 | none |
+| 931105 | `--workload witness --processes 2 --seconds 80 --faults kill_lane,pause_lane,mute_lane,kill_lane_and_controller,chase_lane,lose_the_only_other_copy` | 8 | 10,692 | none |
+| 931106 | `--workload witness --processes 1 --reshape --link-delay 30ms --seconds 70` | 7 | 3,035 | none |
+| 931201 | `--workload cells --nodes 6 --controllers 3 --rest 1 --rate 100 --faults forgetting --link-delay 30ms --seconds 150` | 6 | 31,632 | none |
+| 931202 | `--workload cells --nodes 6 --controllers 3 --rest 1 --rate 60 --faults links,syncs,clocks --link-delay 100ms --seconds 150` | 6 | 58,534 | **P8d, F13** |
+| 931203 | `--workload cells --nodes 6 --controllers 3 --rest 1 --rate 100 --faults power_cuts --ext4 --seconds 100` | 4 | 20,042 | none |
+| 931204 | `--workload cells --nodes 6 --controllers 3 --rest 1 --rate 100 --faults rot,outages,halts,traffic --seconds 130` | 6 | 43,749 | **F11a** |
+| 931301 | `--backup s3 --reshape --link-delay 30ms --seconds 90` | 8 | 2,553 | **R9, R17** |
+| 931302 | `--backup folder --restore --reshape --seconds 70` | 9 | 6,562 | none |
+| 931303 | `--backup s3 --link-delay 100ms --seconds 70` | 6 | 1,161 | none |
+| 931304 | `--backup folder --link-delay 30ms --seconds 80`, small indexes | 4 | 4,451 | none |
+| 931305 | `--backup s3 --restore --reshape --seconds 60` | 7 | 5,168 | none |
+| 931306 | `--restore --seconds 70`, small indexes | 8 | 7,816 | none |
 
 ## After the redesigns of admission and orders, on 66c7aeff
 

@@ -6,6 +6,9 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 |---|---|---|
 | `e2ce2194` | `leap` and `leap_over_waiting_sends`, in the check from outside | Service during a long gap. `leap` now demands the closure, which is the price of the fix |
 | `f095afcf` | `a_backup_stays_within_five_seconds_if_each_request_takes_three`, now the case `copies/slower_bucket_needs_commits_that_overlap` | A bound on the oldest cut. The case judges the youngest of 30, since a busy machine can add to any one |
+| `79770b9e` | The simulator's demand for new work | It excuses `unreachable` beside any job that outlasts the patience, [even an unrelated one](join-seeds.md) |
+| `853de6d2` | The test of a fast clock in a halt, which replaced an expected failure | A refusal that passes. It tries again |
+| `dee0b257` | The control of the case of heavy transactions in a lane, an expected failure | That over 99% settle without them. It demands only three points more than with them |
 
 ## Arguments that no fix is possible
 

@@ -184,6 +184,8 @@ async fn a_halted_cluster_begins_a_lifetime_at_a_node_whose_clock_alone_is_ahead
     cluster.wait_ready().await.unwrap();
     cluster.client.halt().await.unwrap();
     let client = cluster.client_of(&name).with_patience(Duration::ZERO);
+    eventually("the halt to be known", async || client.cluster().await.ok()?.closed.then_some(()))
+        .await;
     let issue = async || client.issue_tokens("auditor", &["a"], Some(HOUR)).await.ok();
     eventually("a token that expires", issue).await;
 }

@@ -255,7 +255,11 @@ async fn a_late_copy_of_a_revocation_spares_the_machine_that_has_taken_the_name(
     cluster.kill("north-2").unwrap();
     eventually("the revocation", async || late.revoke_machine("north-2").await.ok()).await;
     assert!(replace_by_request(&client.as_of_now().await.unwrap(), "north-2").await);
-    late.revoke_machine("north-2").await.unwrap_err();
+    eventually("the late copy to be overtaken", async || {
+        let refusal = late.revoke_machine("north-2").await.unwrap_err();
+        refusal.to_string().contains("overtaken").then_some(())
+    })
+    .await;
     eventually("a new revocation", async || client.revoke_machine("north-2").await.ok()).await;
 }
 
