@@ -1,6 +1,6 @@
 # A large event never reached a Rust client over a slow link
 
-**Fixed for a stream that has the link to itself.** Found by a tester of the clients. Another found the flaw of the first fix, and what is left.
+**Partly fixed.** Found by a tester of the clients. Another found the flaw of the first fix, and what is left.
 
 **How it showed.** At 8 kB a second, a stream could not pass an event of 200 kB. Each try ended with "the stream fell silent" while bytes kept coming.
 
@@ -24,6 +24,7 @@ Then it is given up when that frame ends and was another's, or has not grown for
 
 A stream that queues for 20 s behind the frames of other streams or reads is dropped, and the head of its next try gets only 6 s in the same queue. `next` then fails, and loses nothing.
 With three events of 240 kB for each, at 60 kB a second, all of eight streams failed, and one or two of four did in five runs of six. The TypeScript client, with a connection for each stream, passed.
+With TLS an unfinished record looks like silence, so an event of 45 kB still failed at 700 B a second, and once in two tries at 1,050. One of 200 kB passed at 3 kB a second.
 
 On one connection, a stream that queues looks like one whose node is paused behind a balancer, so a longer wait brings that bug back. [A connection for each stream](bug-unread-watches-stop-a-client.md) would tell them apart, and has not been tried.
 `a_stream_opens_behind_the_large_events_of_another` is expected to fail.

@@ -18,8 +18,9 @@ An empty disk still knows of no edits.
 **Cost.** One more small file, which is written when an edit is made or settled.
 
 **Test.** `admission::a_disk_from_before_two_moves_does_not_take_its_node_back_to_the_first` failed without the fix.
-It also failed once with it, on a loaded machine. It had waited for the settled edits only on the disk, and killed the node 0.3 s after the second move, probably between the writes of the notes' two files.
-It now waits for the note too. A node that dies in that moment, and comes back with an old disk, can still pin the address.
+It also failed with it on a loaded machine, in 11 of 48 runs. The first guess was that the node was killed between the writes of the notes' two files, so the test now waits for both. That was not the cause.
+In a run that hung, the node had reached its peer at the right address, but its old disk had been copied before its certificate was saved. With no signer ready, the test's client could not connect.
+The copy now waits for the certificate.
 
 ## Lesser finds of the same tester
 Both are fixed, and their tests in `admission` failed before.

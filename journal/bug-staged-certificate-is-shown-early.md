@@ -17,3 +17,4 @@ Likewise a deleted `NAME.pem` stayed in use only until a restart. Nothing was lo
 **Tests.** `a_valid_file_is_taken_up_once_whether_or_not_the_node_was_running`, which now skips no order, and `a_file_that_is_deleted_is_still_shown_after_a_restart`.
 
 **Cost.** Deleting `NAME.pem` and restarting no longer brings a new grant before one is due. Delete `DATA/certificate` too for that.
+So a tester whose nodes were given both authorities in `ca.pem` saw them keep the old certificate, in 2 runs of 2. [The steps](../docs/machines.md) now give them the new one alone, and delete that file.

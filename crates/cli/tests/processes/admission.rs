@@ -443,7 +443,10 @@ async fn a_disk_from_before_two_moves_does_not_take_its_node_back_to_the_first()
     let client = machine.ready(&cluster).await;
     await_note(&machine.folder, machine.name, machine.name).await;
     let (disk, old) = (machine.folder.join("disk"), tempfile::tempdir().unwrap());
-    eventually("a catalog on its disk", async || disk.join("catalog").exists().then_some(())).await;
+    // No signer will be ready at the end, and a client could not ask a node with no certificate.
+    for file in ["catalog", "certificate"] {
+        eventually(file, async || disk.join(file).exists().then_some(())).await;
+    }
     drop(process);
     copy_dir(&disk, old.path());
 
