@@ -28,3 +28,4 @@ So it was not kept. The likelier cause is that a lane which gets no grant from t
 
 This was taken for the cause of F6b's breaches. It is not. The six that were traced ended at their deadline of 2 s, and not after 1.5 s, and three that were looked up were in no split of the controller
 that they named. The machine's load was near 300. The likely cause is `Blame`, which says `overloaded` when a node says that it lags, as a starved one truly does.
+After this fix F6b broke in three of five runs of the witness at a load of about 200. One of those seeds was run again at a load of about 40, and held.

@@ -58,6 +58,20 @@ The later fixes change only what follows a fault, a command, or a refusal by a m
 
 The median wait was 199 ms in both, and a transaction's bytes went from 9,340 to 9,601.
 
+The sustained rate was searched for with `DEV_FLAGS='--memory 3GiB' lab/measure/steps target/release/hopwire 57000 --threads 8`, in the same way. Every run was checked, and nothing was wrong.
+`e242c809` has all the later fixes but two, of streams and certificates.
+
+| Each of three searches | `4dbcec8f` | `e242c809` |
+|---|---|---|
+| The sustained rate, a second | 54,286; 59,850; 57,000 | 51,701; 57,000; 57,000 |
+| At that rate: CPU in µs for each transaction | 390; 361; 367 | 410; 372; 390 |
+| At that rate: cold wait, p50 / p99, in ms | 279 / 573; 272 / 696; 264 / 477 | 259 / 705; 260 / 606; 291 / 872 |
+| At 8,000 for 6 s: cold wait, p50 / p99, in ms | 199 / 205; 200 / 206; 199 / 205 | 200 / 206; 199 / 205; 199 / 205 |
+| At 8,000: CPU in µs for each transaction | 1,081; 1,064; 1,054 | 1,133; 1,035; 1,093 |
+
+The medians are equal, and the steps of 5% could hide a cost that small. CPU at the limit was 3 to 6% higher in each round. An earlier search from 54,000 gave 51,429, 54,000 and at least 62,512 (cut short by a timeout)
+for `4dbcec8f`, against 56,700, 54,000 and 51,429 for `f79c80c2`. All these medians are below the 62,500 of `0da2b0b0`, which was measured on another day. Whether the machine or the code is the cause is not known.
+
 ## Availability
 
 - Without the directory's majority, service [stops at once](bug-short-loss-of-the-directory.md), and not after 5 s.
