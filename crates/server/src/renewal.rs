@@ -32,8 +32,10 @@ const ROUNDS_PER_PATIENT_REQUEST: u32 = 8;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Certification {
     Request,
-    /// In DER.
-    Grant(Vec<u8>),
+    /// A chain, in DER.
+    Grant(Vec<Vec<u8>>),
+    /// The receiver's present term as a signer.
+    Term(Vec<u8>),
 }
 
 pub struct Renewal {
@@ -42,6 +44,7 @@ pub struct Renewal {
     keys: KeyFolder,
     identity: Arc<Identity>,
     authority: Mutex<Option<Authority>>,
+    by_term: Mutex<Option<Authority>>,
 }
 
 impl Renewal {
@@ -54,7 +57,7 @@ impl Renewal {
     ) -> Self {
         // One that is damaged, or was for another key, is only renewed sooner.
         directory.cached_certificate().into_iter().for_each(|kept| drop(identity.resume(kept)));
-        Self { me, config, keys, identity, authority: Mutex::default() }
+        Self { me, config, keys, identity, authority: Mutex::default(), by_term: Mutex::default() }
     }
 
     pub fn run(&self, host: &Host, directory: &DataDir) {
@@ -65,6 +68,9 @@ impl Renewal {
                 && rounds % ROUNDS_PER_WARNING == 0
             {
                 warn!(%error, "cannot use a key or a certificate");
+            }
+            if rounds.is_multiple_of(ROUNDS_PER_PATIENT_REQUEST) {
+                self.hand_out_terms(host);
             }
             rounds = rounds.wrapping_add(1);
             rounds_due = if self.is_due(host) { self.request(host, rounds_due + 1) } else { 0 };
@@ -81,7 +87,7 @@ impl Renewal {
             host.node.note_certificate(CertificateStatus {
                 expires,
                 is_overdue: rounds_due >= EAGER_ROUNDS || expires <= clock::wall(),
-                is_signer: self.authority.lock().is_some(),
+                is_signer: self.authority.lock().is_some() || self.by_term.lock().is_some(),
             });
             thread::sleep(EVERY);
         }
@@ -104,6 +110,25 @@ impl Renewal {
                 }
             }
             Certification::Grant(certificate) => self.adopt(host, certificate),
+            Certification::Term(term) => {
+                match Authority::by_term(&self.keys, self.config.name(self.me), term) {
+                    Ok(authority) => *self.by_term.lock() = Some(authority),
+                    Err(error) => warn!(%error, "was given a term that does not fit"),
+                }
+            }
+        }
+    }
+
+    /// Only by the cluster's time, since a term that is given early cannot be taken back.
+    fn hand_out_terms(&self, host: &Host) {
+        // In this order, the catalog is no older than the one that was vouched for.
+        let Some(now) = host.node.time_if_current(clock::now) else { return };
+        let catalog = host.node.catalog();
+        for signer in host.peers.others().filter(|node| catalog.is_admitted(*node)) {
+            if let Some(term) = self.keys.term_at(catalog.placement().name(signer), now) {
+                let term = Wire::Certification(Certification::Term(term.to_vec()));
+                host.peers.send(signer, Channel::Main, &term, clock::now());
+            }
         }
     }
 
@@ -162,16 +187,19 @@ impl Renewal {
         name: &str,
         address: &NodeAddress,
         key: &hopwire_directory::PublicKey,
-    ) -> Option<Vec<u8>> {
-        let signed =
-            self.authority.lock().as_ref()?.sign(&self.config, (name, address, key), times(host));
+    ) -> Option<Vec<Vec<u8>>> {
+        let (with_key, by_term) = (self.authority.lock(), self.by_term.lock());
+        let authority = with_key.as_ref().or(by_term.as_ref())?;
+        let signed = authority.sign(&self.config, (name, address, key), times(host));
         let signed =
             signed.inspect_err(|error| warn!(node = name, %error, "cannot certify a node"));
-        Some(signed.ok()?.into_contents())
+        let term = authority.term.iter().map(|(term, _)| term.clone());
+        Some([signed.ok()?.into_contents()].into_iter().chain(term).collect())
     }
 
-    fn adopt(&self, host: &Host, certificate: Vec<u8>) {
-        if let Err(error) = self.identity.adopt(vec![certificate.into()], &clocks(host)) {
+    fn adopt(&self, host: &Host, chain: Vec<Vec<u8>>) {
+        let chain = chain.into_iter().map(Into::into).collect();
+        if let Err(error) = self.identity.adopt(chain, &clocks(host)) {
             warn!(%error, "was given a certificate that does not fit; check ca.pem and ca.key");
         }
     }

@@ -9,6 +9,7 @@ mod identity;
 mod keys;
 mod pinning;
 mod sponsors;
+mod terms;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -25,12 +26,12 @@ use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-pub(crate) use self::authority::Authority;
-pub use self::authority::certify_all;
+pub use self::authority::{Authority, certify_all};
 pub(crate) use self::identity::{Identity, Kept, key_in};
 pub use self::keys::{KeyError, KeyFolder, PrivateKey, is_exposed};
 use self::pinning::AnyKeyHolder;
 pub use self::sponsors::Sponsors;
+pub use self::terms::appoint;
 use crate::config::{ClusterConfig, ClusterId};
 
 /// Left to itself, rustls asks the socket for 4 KiB at a time.

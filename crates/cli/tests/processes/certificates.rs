@@ -4,6 +4,7 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use hopwire_client::{Method, Outcome, Trust};
+use hopwire_server::tls::{Authority, KeyFolder};
 use serde_json::json;
 
 use crate::clock_shim::Shimmed;
@@ -205,4 +206,72 @@ async fn the_authority_of_a_stolen_signer_is_changed_one_node_at_a_time() {
         let client = cluster.client_of(&name).with_trust(&trust);
         eventually("it to be believed", async || client.is_ready().await.then_some(())).await;
     }
+}
+
+/// What the thief of `stolen` shows for `west-1`, with that term, as OpenSSL judges it.
+fn is_forgery_believed(cluster: &TestCluster, stolen: &KeyFolder, term: &[u8]) -> bool {
+    let mut config = cluster.folder().config().unwrap().unwrap();
+    config.certificate_lifetime = Duration::from_secs(86_400);
+    let victim = config.listed_mut().find(|it| it.name == "west-1").unwrap().clone();
+    let thief = Authority::by_term(stolen, SIGNER, term.into()).unwrap();
+    let (key, now) = (stolen.key(SIGNER).unwrap().public(), wall());
+    let forged = thief.sign(&config, (&victim.name, &victim.address, &key), now..=now).unwrap();
+    fs::write(stolen.0.join("forged.pem"), forged.to_string()).unwrap();
+    let mut openssl = std::process::Command::new("openssl");
+    openssl.args("verify -CAfile ca.pem -untrusted term.pem forged.pem".split(' '));
+    openssl.current_dir(&stolen.0).output().unwrap().status.success()
+}
+
+#[tokio::test]
+async fn a_stolen_signer_stops_with_its_term_and_the_others_go_on() {
+    let cluster = secure_cluster().await;
+    cluster.kill_all();
+    let (folder, keys) = (cluster.folder(), cluster.folder().keys());
+    let mut config = folder.config().unwrap().unwrap();
+    config.certificate_lifetime = LIFETIME;
+    hopwire_server::tls::certify_all(&keys, &mut config).unwrap();
+    config.save(&folder.config_path()).unwrap();
+    for signer in [SIGNER, "north-2"] {
+        let signer = config.node_named(signer).unwrap();
+        hopwire_server::tls::appoint(&keys, &config, signer, Duration::from_secs(900)).unwrap();
+    }
+    fs::remove_file(keys.authority_key()).unwrap();
+    let stolen = KeyFolder(folder.path().join("signer"));
+    copy_dir(&keys.0, &stolen.0);
+    fs::remove_file(stolen.terms(SIGNER)).unwrap();
+    for name in cluster.names() {
+        let own_keys = (name == SIGNER).then(|| format!("--keys={}", stolen.0.display()));
+        cluster.restart_with(&name, |command| command.extend(own_keys)).unwrap();
+    }
+    tokio::time::sleep(2 * LIFETIME).await;
+    cluster.wait_ready().await.unwrap();
+    if let Ok(script) = std::env::var("PROBE") {
+        let url = cluster.survey().await.remove(0).url;
+        std::process::Command::new(script).arg(url).arg(keys.authority()).status().unwrap();
+    }
+    cluster.client.revoke_machine(SIGNER).await.unwrap();
+    let revoked = Instant::now();
+    let url = cluster.survey().await.into_iter().find(|it| it.name == SIGNER).unwrap().url;
+    // It goes on running, and signs for itself by the last term that it was given.
+    tokio::time::sleep(LIFETIME / 2).await;
+    let show = format!(
+        "openssl s_client -showcerts -connect {} </dev/null | awk '/BEGIN/ {{n++}} n == 2' \\
+         | openssl x509 | tee term.pem | openssl x509 -outform der",
+        url.trim_start_matches("https://")
+    );
+    let mut shell = std::process::Command::new("sh");
+    let term = shell.args(["-c", &show]).current_dir(&stolen.0).output().unwrap().stdout;
+    assert!(is_forgery_believed(&cluster, &stolen, &term));
+    let is_refused = async || (!is_forgery_believed(&cluster, &stolen, &term)).then_some(());
+    eventually("the forgery to be refused", is_refused).await;
+    eprintln!("refused {:?} after the revocation", revoked.elapsed());
+    tokio::time::sleep(LIFETIME).await;
+    assert!(!is_believed(&cluster, SIGNER).await);
+    for name in cluster.names().into_iter().filter(|it| it != SIGNER) {
+        assert!(is_believed(&cluster, &name).await, "{name}");
+    }
+}
+
+fn wall() -> hopwire_model::Time {
+    hopwire_model::Time(0) + std::time::UNIX_EPOCH.elapsed().unwrap()
 }

@@ -19,23 +19,37 @@ use crate::clock;
 use crate::config::{ClusterConfig, ClusterId, NodeAddress};
 
 /// For clients whose clocks are behind.
-const BACKDATED_BY: Duration = Duration::from_secs(24 * 3600);
+pub(super) const BACKDATED_BY: Duration = Duration::from_secs(24 * 3600);
 
 /// Its place among a certificate's signed fields: after the version, serial number and algorithm.
 const ISSUER_FIELD: usize = 3;
+const SUBJECT_FIELD: usize = 5;
 
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
     /// Its subject, in DER.
     name: Vec<u8>,
     has_key_id: bool,
+    /// Its own certificate and when that ends, if it signs by a term.
+    pub(crate) term: Option<(Vec<u8>, Time)>,
 }
 
 impl Authority {
     /// Of the certificates in `ca.pem`, it is the one for `ca.key`.
     pub fn load(folder: &KeyFolder) -> Result<Self, KeyError> {
         let key = KeyPair::from_pem(&keys::read_secret(&folder.authority_key())?)?;
-        let all = folder.authorities()?;
+        Self::with(key, &folder.authorities()?, folder)
+    }
+
+    /// For `node`, with its own key.
+    pub fn by_term(folder: &KeyFolder, node: &str, term: Vec<u8>) -> Result<Self, KeyError> {
+        let authority = Self::with(folder.key(node)?.0, std::slice::from_ref(&term), folder)?;
+        let (_, ends) = super::identity::validity(&[term[..].into()])
+            .map_err(|cause| KeyError::Unfit { path: folder.terms(node), cause })?;
+        Ok(Self { term: Some((term, ends)), ..authority })
+    }
+
+    fn with(key: KeyPair, all: &[Vec<u8>], folder: &KeyFolder) -> Result<Self, KeyError> {
         let (_, own) = (all.iter().flat_map(|der| x509_parser::parse_x509_certificate(der)))
             .find(|(_, it)| *it.public_key().subject_public_key.data == *key.public_key_raw())
             .ok_or_else(|| KeyError::NoAuthorityFor(folder.authority_key()))?;
@@ -49,6 +63,7 @@ impl Authority {
             issuer: Issuer::new(terms, key),
             name: own.subject().as_raw().into(),
             has_key_id,
+            term: None,
         })
     }
 
@@ -63,9 +78,10 @@ impl Authority {
         let names = [&[dns_name(node, config.cluster_id), host], &*config.shared_hosts].concat();
         names.iter().try_for_each(|name| check_host(name))?;
         let date = |time: Time| (UNIX_EPOCH + time.since(Time(0))).into();
+        let last = self.term.as_ref().map_or(Time(u64::MAX), |(_, ends)| *ends);
         let mut terms = CertificateParams::new(names)?;
         terms.not_before = date(*now.start() - BACKDATED_BY);
-        terms.not_after = date(*now.end() + config.certificate_lifetime);
+        terms.not_after = date(last.min(*now.end() + config.certificate_lifetime));
         // By default it would be the same in every renewal, which some browsers refuse.
         terms.serial_number = Some(rand::random::<u64>().into());
         terms.distinguished_name.push(DnType::CommonName, format!("Hopwire node {node}"));
@@ -73,16 +89,36 @@ impl Authority {
         terms.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         terms.use_authority_key_identifier_extension = self.has_key_id;
         let draft = terms.signed_by(&SubjectPublicKeyInfo::from_der(&key.0)?, &self.issuer)?;
-        Ok(Pem::new("CERTIFICATE", self.sign_in_own_name(draft.der())?))
+        Ok(Pem::new("CERTIFICATE", self.sign_in_own_name(draft.der(), &[ISSUER_FIELD])?))
+    }
+
+    /// It has the authority's own name. RFC 5280 does not count such a certificate against a limit
+    /// on a path's length, which is zero in every authority that `init` has made.
+    pub(super) fn sign_term(
+        &self,
+        key: &PublicKey,
+        span: RangeInclusive<Time>,
+    ) -> Result<Pem, KeyError> {
+        let date = |time: Time| (UNIX_EPOCH + time.since(Time(0))).into();
+        let mut terms = CertificateParams::default();
+        (terms.not_before, terms.not_after) =
+            (date(*span.start() - BACKDATED_BY), date(*span.end()));
+        terms.serial_number = Some(rand::random::<u64>().into());
+        terms.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        terms.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        terms.use_authority_key_identifier_extension = self.has_key_id;
+        let draft = terms.signed_by(&SubjectPublicKeyInfo::from_der(&key.0)?, &self.issuer)?;
+        let signed = self.sign_in_own_name(draft.der(), &[ISSUER_FIELD, SUBJECT_FIELD])?;
+        Ok(Pem::new("CERTIFICATE", signed))
     }
 
     /// Clients compare an issuer's name byte for byte, and rcgen cannot write one that repeats a
     /// part, such as `DC`. So the name is put into its draft, which is then signed again.
-    fn sign_in_own_name(&self, draft: &[u8]) -> Result<Vec<u8>, rcgen::Error> {
+    fn sign_in_own_name(&self, draft: &[u8], places: &[usize]) -> Result<Vec<u8>, rcgen::Error> {
         let [fields, algorithm, _] =
             split(draft).try_into().expect("a certificate has three parts");
         let mut fields = split(&fields);
-        fields[ISSUER_FIELD].clone_from(&self.name);
+        places.iter().for_each(|place| fields[*place].clone_from(&self.name));
         let fields = sequence(&fields);
         let signature = self.issuer.key().sign(&fields)?;
         let signature =

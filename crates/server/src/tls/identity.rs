@@ -216,7 +216,7 @@ fn check_name(chain: &[CertificateDer<'_>], name: &str) -> Result<(), Error> {
     verify_server_name(&parse(chain)?, &name)
 }
 
-fn validity(chain: &[CertificateDer<'_>]) -> Result<(Time, Time), Error> {
+pub(super) fn validity(chain: &[CertificateDer<'_>]) -> Result<(Time, Time), Error> {
     let parsed = x509_parser::parse_x509_certificate(chain.first().map_or(&[], |first| first));
     let validity = parsed.map_err(|_| CertificateError::BadEncoding)?.1.validity().clone();
     let time = |seconds: i64| Time(0) + Duration::from_secs(seconds.try_into().unwrap_or(0));

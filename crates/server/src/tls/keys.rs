@@ -167,7 +167,7 @@ pub fn is_exposed(path: &Path) -> bool {
     fs::metadata(path).is_ok_and(|file| file.permissions().mode() & FORBIDDEN_MODE_BITS != 0)
 }
 
-fn certificates(path: &Path) -> Result<Chain, KeyError> {
+pub(super) fn certificates(path: &Path) -> Result<Chain, KeyError> {
     let parsed: Result<Vec<_>, _> =
         CertificateDer::pem_slice_iter(read(path)?.as_bytes()).collect();
     parsed.ok().filter(|all| !all.is_empty()).ok_or_else(|| KeyError::Malformed(path.into()))
