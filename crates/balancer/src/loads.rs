@@ -39,6 +39,9 @@ const LAG_REMEMBERED_ROUNDS: u32 = 20;
 /// its slowness is forgotten in 700 rounds.
 const FORGIVING: f64 = 0.001;
 
+/// A copy that has written nothing in so many rounds, and nor has any other, is stuck.
+const STUCK_AFTER_ROUNDS: u32 = 600;
+
 /// One node's last round.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
@@ -83,6 +86,9 @@ pub struct Loads {
     groups: BTreeMap<ControllerId, GroupLoad>,
     /// Of each controller's largest replica.
     disk_bytes: BTreeMap<ControllerId, u64>,
+    /// The size of each copy that is under way, and for how long none has changed.
+    copies: BTreeMap<(GroupId, NodeId), u64>,
+    rounds_uncopied: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -112,8 +118,16 @@ pub struct GroupLoad {
 
 impl Loads {
     pub fn new(idle_work: u64) -> Self {
-        let (latest, nodes, groups, disk_bytes) = Default::default();
-        Self { idle_work: idle_work.max(1) as f64, latest, nodes, groups, disk_bytes }
+        let (latest, nodes, groups, disk_bytes, copies, rounds_uncopied) = Default::default();
+        Self {
+            idle_work: idle_work.max(1) as f64,
+            latest,
+            nodes,
+            groups,
+            disk_bytes,
+            copies,
+            rounds_uncopied,
+        }
     }
 
     pub fn hear(&mut self, from: NodeId, mut report: Report) {
@@ -137,6 +151,7 @@ impl Loads {
             let most = self.disk_bytes.entry(controller).or_default();
             *most = bytes.max(*most);
         }
+        self.watch_copies(map, silence);
         map.controllers().for_each(|controller| self.smooth_group(controller, map));
         for (&node, report) in &self.latest {
             let (busy, requests) = (sane(report.busy), f64::from(report.requests_per_second));
@@ -170,6 +185,31 @@ impl Loads {
             self.judge_speeds(map);
             self.judge_lags();
         }
+    }
+
+    /// One copy may be waiting for another, so only a standstill of all counts.
+    fn watch_copies(&mut self, map: &Placement, silence: &Silence) {
+        let mut copies = BTreeMap::new();
+        for controller in map.controllers() {
+            let replicas = map.replicas(controller);
+            let can_end = replicas.wanted.nodes().all(|it| silence.can_store(it))
+                && replicas.nodes().any(|it| silence.is_ready(it));
+            for node in replicas.wanted.without(&replicas.serving).nodes().filter(|_| can_end) {
+                let Some(disk) = self.disk(node) else { continue };
+                let size = disk.replica_bytes.iter().find(|it| it.0 == controller);
+                copies.insert((controller.into(), node), size.map_or(0, |it| it.1));
+            }
+        }
+        let is_still = copies == self.copies;
+        self.rounds_uncopied = if is_still { self.rounds_uncopied.saturating_add(1) } else { 0 };
+        self.copies = copies;
+    }
+
+    /// Of a group's newcomers, the one that has least.
+    pub fn stuck_newcomer(&self, group: GroupId) -> Option<NodeId> {
+        let copies = self.copies.iter().filter(|((it, _), _)| *it == group);
+        let least = copies.min_by_key(|(_, bytes)| **bytes).map(|(&(_, node), _)| node);
+        least.filter(|_| self.rounds_uncopied >= STUCK_AFTER_ROUNDS)
     }
 
     /// The replica in the middle speaks for the group, and not one that is stuck or catching up.

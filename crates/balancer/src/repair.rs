@@ -72,6 +72,8 @@ fn spread(map: &Placement, nodes: impl IntoIterator<Item = NodeId>) -> usize {
 enum Prospect {
     /// It is dead, or a move would wait for it in vain.
     Useless,
+    /// Its copy has long stood still.
+    Stuck,
     /// It is being drained, or is not ready. Either is better than a group that lacks a member.
     Stopgap,
     Good,
@@ -93,6 +95,8 @@ fn prospect(group: GroupId, node: NodeId, board: &Board) -> Prospect {
     let is_ready = silence.is_ready(node) || replicas.hosts(node);
     if is_useless {
         Prospect::Useless
+    } else if is_active && board.loads.stuck_newcomer(group) == Some(node) {
+        Prospect::Stuck
     } else if is_ready && is_active {
         Prospect::Good
     } else {
@@ -109,7 +113,7 @@ pub fn plan(board: &mut Board) -> Vec<Action> {
     groups.sort_by(|&a, &b| {
         board.loads.of_replica(b, false).total_cmp(&board.loads.of_replica(a, false))
     });
-    for repair in [replace_useless, drain, improve_layout] {
+    for repair in [replace_useless, drain, replace_stuck, improve_layout] {
         // One order for each group, since two commands may reach the directory in either order.
         groups.retain(|&group| !repair(group, board));
     }
@@ -138,6 +142,15 @@ fn drain(group: GroupId, board: &mut Board) -> bool {
     first_to_go.nodes().any(|node| board.map.standing(node) == Standing::Draining)
         && (is_urgent || !board.has_enough_moving())
         && swap(group, board, |from, to, _| from == Prospect::Stopgap && to > from)
+}
+
+/// The fault may lie with the source, so it gives up no region for this.
+fn replace_stuck(group: GroupId, board: &mut Board) -> bool {
+    board.loads.stuck_newcomer(group).is_some()
+        && board.map.can_move(group, Reason::Load)
+        && swap(group, board, |from, to, gain| {
+            from == Prospect::Stuck && to == Prospect::Good && gain >= 0
+        })
 }
 
 /// It overtakes nothing.

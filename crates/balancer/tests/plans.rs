@@ -572,9 +572,7 @@ fn a_copy_that_never_ends_is_given_up_when_its_target_is_drained() {
     assert_ne!(newcomer(&cluster, group), target);
 }
 
-/// Open: see journal/orders-that-end.md.
 #[test]
-#[should_panic(expected = "it still waits")]
 fn a_copy_that_never_ends_is_given_up_unasked() {
     let (mut cluster, group) = endless_drain();
     let epoch = cluster.map.replicas(group).epoch;
