@@ -61,7 +61,7 @@ So where only the data directories go back, the directory's own nodes show the l
 | **Note every one** | The cost below | Built |
 
 **Cost.** Two more syncs for each landmark, on the notes' file system: up to four times a second under load, and every 5 s when idle. A command waits for those too. No speed was measured.
-If that file system hangs, the node's chores do, and it saves no landmark. If it is full or read-only, the node warns and goes on as before. Copies of all the disks no longer serve when put back in place, and need a restore.
+If that file system is full or read-only, or [hangs](bug-hung-notes-stop-the-chores.md), the node warns and goes on as before. Copies of all the disks no longer serve when put back in place, and need a restore.
 
 **Test.** `the_notes_of_three_nodes_show_what_two_old_disks_have_lost`, on processes. Five tests there need a cluster to go back unnoticed, and now delete the notes as well.
 The simulator has no notes, so its old disks are whole machines.

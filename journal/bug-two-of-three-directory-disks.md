@@ -36,7 +36,7 @@ Setting `REGIONS_MIN` to 2 would end that, but a start would then do without tha
 Two regions never survive the loss of the other one, so the wait was kept. `so_do_eight` is expected to fail.
 
 ## What is left
-If the notes survive, a command is noticed unless they took over a second to write. A payment is noticed once a later landmark has been noted, within about 500 ms.
+If the notes survive, a command is noticed unless they took over half a second to write. A payment is noticed once a later landmark has been noted, within about 500 ms.
 If they go back too, take three nodes, and two runs:
 
 1. The third node dies at a moment T. A token is revoked. The other two stop, and their disks go back to T.

@@ -17,7 +17,7 @@ use crate::disk_space::DiskSpace;
 use crate::handle::{NodeHandle, Touch};
 use crate::host::Host;
 use crate::metrics::Metrics;
-use crate::notes::Notes;
+use crate::notes::NotesWriter;
 use crate::progress::Progress;
 use crate::replica_sizes::ReplicaSizes;
 use crate::{NodeError, clock};
@@ -33,13 +33,12 @@ const REPLICAS_PER_STATUS: usize = 50;
 pub fn keep_disk(
     host: &Host,
     directory: &DataDir,
-    mut notes: Notes,
+    mut notes: NotesWriter,
     storage: &Storage,
     mut space: DiskSpace,
     mut build: Build,
 ) -> StoreResult<()> {
     let mut cached = directory.cached_catalog().map(|catalog| catalog.version());
-    let mut could_note = true;
     let mut addresses = host.peers.settle_edits();
     let mut stamps_checked = Instant::now();
     let mut sizes = ReplicaSizes::default();
@@ -61,12 +60,7 @@ pub fn keep_disk(
             directory.cache_catalog(&catalog);
         }
         let unsaved = host.unsaved_landmark.lock().take();
-        let noted = notes.keep(&catalog, &addresses, unsaved);
-        if std::mem::replace(&mut could_note, noted.is_ok())
-            && let Err(error) = noted
-        {
-            warn!(%error, "cannot write this node's notes, so an old or empty disk would take it back in time; check the folder of --notes");
-        }
+        notes.keep(&catalog, &addresses, unsaved);
         if let Some(saved) = unsaved
             && directory.cache_landmark(saved, &storage.options().room)
         {
@@ -83,7 +77,6 @@ pub fn keep_disk(
                 Ok(()) => {}
             }
             directory.mend_notes();
-            notes.look_for_losses();
             require_protocol(host, directory, &mut build);
             addresses = host.peers.settle_edits();
             if directory.cached_addresses().as_ref() != Some(&addresses) {

@@ -10,6 +10,8 @@
 //! The catalog says whom to hear. The landmark keeps old disks of the directory from going on without
 //! what they have lost, even if every node's disk is old.
 
+mod writer;
+
 use std::fs::{self, DirBuilder};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -23,6 +25,8 @@ use serde::de::DeserializeOwned;
 
 use crate::config::{ClusterConfig, ClusterId, FileAddresses, write_privately};
 use crate::frame;
+
+pub use writer::NotesWriter;
 
 pub struct Notes {
     folder: PathBuf,
@@ -67,7 +71,7 @@ impl Notes {
     }
 
     /// Has [`Self::keep`] write the deleted files again.
-    pub fn look_for_losses(&mut self) {
+    fn look_for_losses(&mut self) {
         if !self.has_begun || !self.is_in_place() {
             return;
         }
@@ -85,7 +89,7 @@ impl Notes {
     }
 
     /// `landmark` is one that is being saved on the disk. What fails is left to the next call.
-    pub fn keep(
+    fn keep(
         &mut self,
         catalog: &Catalog,
         addresses: &FileAddresses,

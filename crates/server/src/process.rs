@@ -32,7 +32,7 @@ use crate::host::Host;
 use crate::http_threads::HttpThreads;
 use crate::listener::Listener;
 use crate::metrics::Metrics;
-use crate::notes::{self, Notes};
+use crate::notes::{self, Notes, NotesWriter};
 use crate::observe::{Observer, TraceOptions};
 use crate::peer::{Downs, INQUIRY_TIMEOUT, Peers};
 use crate::pool::{Poller, Pool};
@@ -365,6 +365,7 @@ impl Running {
         let (storage, room) = (self.storage.clone(), self.storage.options().room.clone());
         let space = DiskSpace::new(options.data_dir.clone(), options.disk_reserve, room);
         let build = options.describe_build();
+        let notes = NotesWriter::start(notes)?;
         self.spawn("chores", move |host| {
             chores::keep_disk(host, &directory, notes, &storage, space, build)
         })?;

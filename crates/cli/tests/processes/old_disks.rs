@@ -1,7 +1,10 @@
 //! Every disk of the directory goes back and every node restarts.
 
+use std::fs;
+
 use hopwire_local::Shape;
 use hopwire_model::GroupId;
+use rustix::fs::{CWD, Mode, mkfifoat};
 
 use crate::admission::{await_noted_landmark, lose_notes};
 use crate::damage::erase;
@@ -81,4 +84,27 @@ async fn the_notes_of_three_nodes_show_what_two_old_disks_have_lost() {
     swap("stopped", "real");
     cluster.wait_ready().await.unwrap();
     assert_eq!(cluster.field(&account, "balance").await, 7);
+}
+
+/// To open a pipe that nobody reads blocks, as a file system that hangs does.
+#[tokio::test]
+async fn a_node_whose_notes_hang_says_so_and_still_saves_landmarks_on_its_disk() {
+    let cluster = TestCluster::start_shaped(packed(1)).await;
+    let (folder, name) = (cluster.folder(), &cluster.names()[0]);
+    await_noted_landmark(folder.path(), name).await;
+    let draft = folder.path().join(format!("cluster.notes/{name}.landmark.new"));
+    eventually("a pipe", async || mkfifoat(CWD, &draft, Mode::RUSR | Mode::WUSR).ok()).await;
+
+    // The first may have been noted before the pipe was there. The file's second page is a copy.
+    let read = || fs::read(folder.data_dir(name).join("landmark")).unwrap()[..4096].to_vec();
+    for _ in 0..2 {
+        let last = read();
+        eventually("a landmark on the disk", async || (read() != last).then_some(())).await;
+    }
+    let has_warned = async || cluster.log_of(name).contains("notes hangs").then_some(());
+    eventually("a warning", has_warned).await;
+
+    let _reader = fs::File::open(&draft).unwrap();
+    fs::remove_file(&draft).unwrap();
+    await_noted_landmark(folder.path(), name).await;
 }
