@@ -18,6 +18,10 @@ That is the test by which a move is confirmed, less the seats, which the survey 
 | Sparing every command that has passed a survey | An order that the group has not yet carried out may still bring back earlier voters |
 | Taking the word of the machine that is to be revoked | It may be stolen. So a running leader still cannot be revoked in those seconds, and `unsafe` says to try again |
 
+**What failed.** The survey lets a silent machine go even if time needs it, and at first named the order then too. A tester revoked one of four nodes, and 4 to 4.5 s later another that was paused.
+Four of five seats were then on revoked machines, and the cluster stopped until `--gone`, in 3 of 3 runs. Now no order is named while time needs the machine, so the earlier members count as they did before.
+See `the_directory_is_told_of_no_order_while_time_needs_a_silent_leaver`.
+
 **Cost.** While the directory moves and its leader names no order, the command takes four surveys.
 
 **Tests.** `the_directory_keeps_a_majority_of_an_order_that_was_overtaken` has the rule, and `the_directory_is_told_which_order_it_has_carried_out_but_not_on_the_leavers_word` the survey.

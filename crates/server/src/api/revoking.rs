@@ -76,7 +76,10 @@ pub async fn check(api: &Api, catalog: &Catalog, leaver: NodeId) -> Result<Optio
         None => return Ok(reached),
         Some(Loss::Quorum) => format!("the directory would lose its majority without {name}"),
         // What a silent machine has is missed already, and only the operator knows if it will be back.
-        Some(_) if !inquiry.latest.contains_key(&leaver) => return Ok(reached),
+        // But while time needs it, the directory is to go on counting the members that it is moving from.
+        Some(_) if !inquiry.latest.contains_key(&leaver) => {
+            return Ok(reached.filter(|_| inquiry.loss_to_the_directory().is_none()));
+        }
         Some(Loss::Seats) => format!("the cluster's time would stop without {name}"),
         Some(Loss::Commits(group)) => format!("{name} has the only current replica of {group}"),
     };

@@ -249,6 +249,17 @@ async fn the_directory_is_told_which_order_it_has_carried_out_but_not_on_the_lea
 }
 
 #[tokio::test]
+async fn the_directory_is_told_of_no_order_while_time_needs_a_silent_leaver() {
+    for (seats_need, expected) in [([0, 1, 2, 3, 4], None), ([0, 2, 2, 3, 3], Some(7))] {
+        let mut statuses = directory_on(&[2, 3], &[0, 2, 3], seats_need);
+        statuses[0].replicas[0].consensus.reached = Some(7);
+        let api = TestNode::new(Answer::Survey(statuses)).start();
+        let checked = crate::api::revoking::check(&api, &api.node.catalog(), NodeId(0)).await;
+        assert_eq!(checked.ok(), Some(expected));
+    }
+}
+
+#[tokio::test]
 async fn a_replica_that_is_catching_up_after_a_restart_stands_in_for_no_revoked_one() {
     let of_controller = [(5, 9, true), (4, 2, true), (3, 0, false)].map(|(node, index, ready)| {
         let mut replica = replica(ControllerId(0), Some(5), 1);
