@@ -64,6 +64,7 @@ So where only the data directories go back, the directory's own nodes show the l
 If that file system is full or read-only, or [hangs](bug-hung-notes-stop-the-chores.md), the node warns and goes on as before. Copies of all the disks no longer serve when put back in place, and need a restore.
 
 **Test.** `the_notes_of_three_nodes_show_what_two_old_disks_have_lost`, on processes. Five tests there need a cluster to go back unnoticed, and now delete the notes as well.
+So does `replicas/full_outsider_misses_a_revocation`, which a tester found to pass by the notes alone. The `old_directory_*` faults of `lab/outside` keep the notes, so they no longer depend on the outsiders.
 The simulator has no notes, so its old disks are whole machines.
 
 ## What is left

@@ -47,6 +47,9 @@ c.down()
 for node in five:
     shutil.rmtree(disk(node))
     shutil.copytree(old / node["name"], disk(node))
+# So that only the full disk can show the loss.
+for note in (c.dir / "cluster.notes").glob("*.landmark"):
+    note.unlink()
 for node in c.nodes:
     c.start(node)
 works = until(lambda: c.fetch(five[0], "GET", "/v1/tokens", token=made["token"])[0] == 200, 35, 0.5)
