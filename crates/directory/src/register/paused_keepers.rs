@@ -17,6 +17,7 @@ struct Stage {
     running: Vec<(ReplicaId, Keeper)>,
     census: Census,
     now: Moment,
+    is_log_stuck: bool,
 }
 
 impl Stage {
@@ -33,13 +34,14 @@ impl Stage {
     }
 
     fn turn(&mut self, place: usize) {
-        let Self { state, running, census, now } = self;
+        let Self { state, running, census, now, is_log_stuck } = self;
         for node in census.members.nodes() {
             running[place].1.handle_wall(node, Time(now.0), *now);
         }
         running[place].1.advance(*now, Some((&state.roster, census)));
         while let Some(event) = running[place].1.poll_event() {
             match event {
+                KeeperEvent::Propose(_) if *is_log_stuck => {}
                 KeeperEvent::Propose(motion) => _ = state.apply(Entry::Motion(motion), None),
                 KeeperEvent::Poll(poll) => {
                     let readings = running.iter().flat_map(|(_, it)| it.readings(*now));
@@ -68,7 +70,8 @@ fn with_five_speaking() -> Stage {
     let state = State::new(Catalog::example());
     let members = state.catalog.placement().replicas(GroupId::Directory).serving;
     let census = Census { members, voters: SEATS, nodes: SEATS };
-    let mut stage = Stage { state, running: Vec::new(), census, now: Moment(1 << 40) };
+    let mut stage =
+        Stage { state, running: Vec::new(), census, now: Moment(1 << 40), is_log_stuck: false };
     members.into_iter().for_each(|replica| stage.start(replica));
     stage.run(5);
     stage
@@ -128,4 +131,26 @@ fn time_goes_on_by_itself_when_three_keepers_are_dead() {
 fn a_keeper_that_wakes_after_five_seconds_does_not_count_until_it_has_heard_the_log() {
     let Stage { running, now, .. } = with_five_speaking();
     assert!(!running[0].1.is_dependable(now + Duration::from_secs(5)), "it may have been demoted");
+}
+
+#[test]
+fn a_slow_log_makes_only_a_keeper_that_was_away_not_count() {
+    let mut stage = with_five_speaking();
+    stage.is_log_stuck = true;
+    let away = stage.running.pop().unwrap();
+    stage.run(4);
+    stage.running.push(away);
+    stage.run(1);
+    let count = Vec::from_iter(stage.running.iter().map(|(_, it)| it.is_dependable(stage.now)));
+    assert_eq!(count, [true, true, true, true, false]);
+}
+
+/// Open: see journal/bug-demoted-node-wakes-ready.md.
+#[test]
+#[should_panic(expected = "it may have been demoted")]
+fn a_keeper_whose_clock_stood_still_in_a_pause_does_not_count_as_it_wakes() {
+    let mut stage = with_five_speaking();
+    let ((_, paused), its_clock) = (stage.running.pop().unwrap(), stage.now);
+    stage.run(6);
+    assert!(!paused.is_dependable(its_clock), "it may have been demoted");
 }
