@@ -110,10 +110,10 @@ Sound on reading:
 Left as it is:
 
 - If only the link *to* an aide fails, a busy replica loses what comes that way for up to 0.8 s, goes
-  directly for a second, and may pick the same aide again. Such a link is now [gone round](bug-broken-link.md), as is
+  directly for a second, and may pick the same aide again. Such a link is now [gone round](bugs/broken-link.md), as is
   the way home: `broken_links::a_link_that_is_broken_within_a_region_costs_time_only_once`.
 - For 15 s after one leader has resigned over its disk, the next cannot resign over a slow one, since
-  its follower still reports slow times. It still does if its disk stalls. [Since fixed](bug-second-slow-leader.md).
+  its follower still reports slow times. It still does if its disk stalls. [Since fixed](bugs/second-slow-leader.md).
 - A room full of letters whose deliveries each send *more* letters would never empty by itself.
 
 ### The changes to fault tests

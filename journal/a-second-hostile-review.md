@@ -42,7 +42,7 @@ the compiler's own. No committed module changed when it was corrected, so no pro
 - **Letters are not refused for a quota.** We decided against it. A firm could go over its quota on purpose, and so put
   off a timer that works against it, or hold up other firms' letters behind its own on one line. They take fair turns.
 - **One nearly full disk stops its group's new work, and a quite full one stops its node.** To go on without that replica,
-  it must stop appending and yet stay up, which the store cannot do. Both have since been fixed: [one](bug-one-full-follower.md), [the other](bug-full-disk.md).
+  it must stop appending and yet stay up, which the store cannot do. Both have since been fixed: [one](bugs/one-full-follower.md), [the other](bugs/full-disk.md).
 - Strangers who open 2,000 connections and then write on all at once still cost one wait of 0.4 s, since each one's first
   kilobyte is unrationed. The ration counts what is read, so a short request with a long answer is underpriced.
 - Arithmetic on `i32` variables wraps even if the result goes into an `i64`, as in `now() + this.days * DAY`.
@@ -93,7 +93,7 @@ node ended with the right balances. We also read the rebuilding of indexes again
 - A replica that starts again inside its process trusts its log if it has as many batches as before. Were its last entries lost, with only
   a trim or a vote after them, that would be wrong. We found no way to bring it about.
 - A log that is written afresh is one batch, so a second flipped bit in it, while the node is down, costs all of it.
-- A real disk refuses a write to part of an unreadable page, which stopped the node: [since fixed](bug-unreadable-sectors-of-history.md).
+- A real disk refuses a write to part of an unreadable page, which stopped the node: [since fixed](bugs/unreadable-sectors-of-history.md).
 - Worse damage than a bit to the end of a stopped log still looks like a torn write. The scrubber's cost is still not measured.
 
 ## Keys, clocks, tokens and `now()`
@@ -173,7 +173,7 @@ regained within that second, and the test forges the earlier lane's last message
 ### Left as it is, by reading only
 - Copies count against a replica's 256 MiB only while their gathering is open. While their program then waits for its turn, only timeouts bound them.
 - An object that is in doubt holds up a fetch that names it, even if the program never reads it. At a cut, the run ends `contended`.
-- A lane's second run is not checked against full disks, since it counts as work that has begun. [Since fixed](bug-lane-ignores-a-full-disk.md).
+- A lane's second run is not checked against full disks, since it counts as work that has begun. [Since fixed](bugs/lane-ignores-a-full-disk.md).
 - Two sends of one key may bear the same time. If one of them also misses its outcome, neither may be told `from_receipt`.
 
 ### Tests that had been changed

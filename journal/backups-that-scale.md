@@ -19,9 +19,9 @@ A folder's backup rests on appends and a lock, and S3 has neither.
 
 At first every write was conditional. To replace a leftover, a writer read its ETag, checked that the manifest still had the writer's own claim, and then swapped.
 That alone has a hole, since an ETag is a hash of the contents. If a later attempt commits the same bytes as the leftover, an earlier swap that is still on its way succeeds.
-So each history object began with its claim. Now a leftover is replaced only by [contents that a manifest has already committed](bug-slow-bucket-leaves-a-backup-behind.md), which needs neither.
+So each history object began with its claim. Now a leftover is replaced only by [contents that a manifest has already committed](bugs/slow-bucket-leaves-a-backup-behind.md), which needs neither.
 
-It has three costs. A second backup takes over from the first, where a folder refuses the second. A start waits to check only each range's last object, and [lists the rest meanwhile](bug-backup-goes-on-into-zeros.md).
+It has three costs. A second backup takes over from the first, where a folder refuses the second. A start waits to check only each range's last object, and [lists the rest meanwhile](bugs/backup-goes-on-into-zeros.md).
 And a follower of 60 busy ranges makes 120 objects a second, or 10 million a day. A restore fetches up to 32 at once, which at 30 ms a round is about a ninth of the time that they took to write.
 
 The fence is tested on a bucket in memory that holds writes back. With the attempt left out of each object, the first design failed that test: a late write cut a committed object short.
@@ -34,7 +34,7 @@ The nodes' logs show that S3 was then taking over 2 s for some reads. The manife
 Each claim was followed by a fetch of each range's last object, one after another, and 16 ranges had one. A start makes two claims.
 
 Those fetches now go 32 at a time, so that start would wait for 2 rounds of them and not 32. We inferred the cause from those files, and did not run the seed again.
-That was only part of it: [the rest has an entry of its own](bug-slow-bucket-leaves-a-backup-behind.md).
+That was only part of it: [the rest has an entry of its own](bugs/slow-bucket-leaves-a-backup-behind.md).
 
 ## The lag
 

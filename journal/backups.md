@@ -27,7 +27,7 @@ ones rose from 3 to 17. With folders copied under load and restored as documente
 
 The catalog is refreshed after pages are fetched and before they are committed. To fetch it before them would need the claim that a transaction's identifier is later than its program's deployment, by every clock.
 
-Each page begins with the last transaction that the backup already has, and the writer compares the two, [unless that one is far back](bug-backup-stops-at-an-old-transaction.md). A cluster whose disks all went back together cannot notice that itself.
+Each page begins with the last transaction that the backup already has, and the writer compares the two, [unless that one is far back](bugs/backup-stops-at-an-old-transaction.md). A cluster whose disks all went back together cannot notice that itself.
 Tried by hand, with a cluster folder replaced by its earlier copy: the cluster became ready, and the follower stopped with the range's name. Without the check it would have joined two pasts into one history.
 It is not a proof, since a group could lose an earlier identifier that it logged later. The restore checks every chain.
 

@@ -77,7 +77,7 @@ would have needed another whole snapshot as soon as it had one, for ever. But a 
 hours to send, and the leader would have died of it. A second snapshot is now only the difference, and each
 is shorter than the last if the link is faster than the history grows. So the leader keeps 96 MB more at first.
 [Shorter proved not to be enough](what-a-long-run-showed.md#snapshot-after-snapshot).
-The released node kept at most 96 MB more, and [twice the checkpoint](bug-one-snapshot-after-another.md).
+The released node kept at most 96 MB more, and [twice the checkpoint](bugs/one-snapshot-after-another.md).
 
 **Admission could not see slow commits.** The counters said that the leader had gone on voting Yes, about
 30,000 times a second, and that the votes had been withdrawn. We tried to make it happen again:

@@ -490,7 +490,7 @@ The self-test has 14 more lies, and catches all 39.
 ### A deleted `origin` is not written again
 
 Seed 930304 deleted `origin` under a running node, which had not written it again two minutes later. That breaks D5. Only a start writes that file, and by the code the same goes for `gone`.
-Nothing is lost: without `origin` a restore takes the disk for a copy, which is the safe side. [Both are now written again](bug-notes-of-a-start-are-lost.md).
+Nothing is lost: without `origin` a restore takes the disk for a copy, which is the safe side. [Both are now written again](bugs/notes-of-a-start-are-lost.md).
 
 ### The runs
 
@@ -571,7 +571,7 @@ These shared three cores of a machine with a load of about 100. The cells had `-
 | 941302 | `--backup s3 --reshape --link-delay 30ms --seconds 70` | 5 | 1,692 | none |
 
 So the changed `leap` has been dealt, and the data was judged after `replace_dir_down`. F6b again broke only amid splits. One cause may be that a vote which a split bars is given the failure `overloaded`
-(`Decision::Misrouted`, in the gateway's `voting.rs`). That was a bug, but [not the cause of these](bug-split-is-called-overload.md).
+(`Decision::Misrouted`, in the gateway's `voting.rs`). That was a bug, but [not the cause of these](bugs/split-is-called-overload.md).
 
 ## Under a crowd
 

@@ -110,7 +110,7 @@ replaced or emptied first, and the stamp and the cached catalog are read only at
 ## What is left
 
 - What the scrubber costs at full load is not measured.
-- If both manifests are beyond repair, the history is fetched again, though it may be sound. [It stays meanwhile](bug-start-cuts-off-history.md).
+- If both manifests are beyond repair, the history is fetched again, though it may be sound. [It stays meanwhile](bugs/start-cuts-off-history.md).
 - Damage that nobody can repair costs a whole block of 64 KB, where it used to cost one entry. If that is in a segment
   that has no runs yet, a replica that restarts can answer nothing, since it reads those segments to find its heads.
 - Two replicas that each lose more than a bit of the same last batch are two old disks.

@@ -41,8 +41,8 @@ reach the bar, and the replica that holds the best remaining log may not stand. 
 only one disk lied, and nobody is elected. So a replica that is below its bar and has no leader
 keeps asking, and takes the newest answers. That is safe, as a sound disk never gives up a committed
 entry. At first that let *two* lying disks lose an entry in silence. Now each
-[saves how far it has reached](bug-vouching-for-a-forgotten-log.md), and
-[the directory remembers that too](bug-old-disk-beside-an-empty-one.md), so the group stops.
+[saves how far it has reached](bugs/vouching-for-a-forgotten-log.md), and
+[the directory remembers that too](bugs/old-disk-beside-an-empty-one.md), so the group stops.
 
 ## Does each rule earn its place?
 `crates/consensus/tests/group` runs three replicas through 80 random faults a seed (crashes that lose

@@ -33,5 +33,5 @@ So no request that is made after `halt` returns can run, whatever node it reache
 | Question | Choice |
 |---|---|
 | May operators send while it is closed? | No. Whatever is acknowledged in a disaster falls above the cut, whoever sent it. Commands to the directory work, so that revocations can be repeated before opening |
-| Should `halt` wait for sends and deliveries that are running? | For up to 3 s, and it then names the controllers that are left. One that has its votes commits whenever its controllers return, so no span of time is enough. At first it [did not wait at all](bug-halt-lets-deliveries-commit.md) |
+| Should `halt` wait for sends and deliveries that are running? | For up to 3 s, and it then names the controllers that are left. One that has its votes commits whenever its controllers return, so no span of time is enough. At first it [did not wait at all](bugs/halt-lets-deliveries-commit.md) |
 | Is the node's own copy of the catalog enough to refuse a member's read? | No. Just after `open` it would refuse wrongly, so the copy is confirmed first |

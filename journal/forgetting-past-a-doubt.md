@@ -67,5 +67,5 @@ So the nodes that share a group with it send it theirs.
 ## A partial partition
 
 Seed 3217419450331 failed the simulator's memory check. Two leaders could not reach each other for over three minutes,
-though other replicas reached both, and one controller gathered 58 pending votes. Inquiries now [take a detour](bug-broken-link.md), and
+though other replicas reached both, and one controller gathered 58 pending votes. Inquiries now [take a detour](bugs/broken-link.md), and
 `broken_links::doubts_do_not_gather_in_a_partial_partition` plays that partition.

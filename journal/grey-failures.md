@@ -59,7 +59,7 @@ a test that failed without it; none has been run on real machines.
 - **A program that is lost twice starts in another region.** Writing the test showed a case that no
   ping of the gateway's can find: the last stop cannot send the program home. Every launch took the
   same way, and the client never got a commit. It now takes 1.5 s, each time, if there is no
-  [way round](bug-broken-link.md). Moving at the first
+  [way round](bugs/broken-link.md). Moving at the first
   relaunch would be quicker, but an overload causes those too, and would then cross the regions.
 - **A connection that trickles is reset** (`node/src/peer/clog.rs`), once its socket has been full for
   3 s and has taken under 1 MB a second. TCP itself gives up only if nothing moves. The patience doubles

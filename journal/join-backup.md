@@ -67,7 +67,7 @@ The simulator's plans trust the clocks unless a test says otherwise, as `hopwire
 ## What is left
 
 - If most wall clocks stood still for an outage, to within a minute, nothing shows that time has passed. The cluster resumes where it stopped, and
-  [closes once they are put right](bug-open-with-its-time-behind.md). So it does after a pause of every machine together with its clock.
+  [closes once they are put right](bugs/open-with-its-time-behind.md). So it does after a pause of every machine together with its clock.
 - No storm in the simulator covers the closed start.
 - The 29 drills took 286 s three at a time on 4 shared cores, and six at a time were no quicker. Their times add up to about 14 minutes, and the longest takes 76 to 93 s.
   On 32 cores eight run at once, which should take about two minutes. That was not measured.

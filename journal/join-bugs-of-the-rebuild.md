@@ -17,7 +17,7 @@ Two of those are mended by one means: an interpreter stands in where native code
 | Old records are audited by new rules | [The rules are frozen](join-backup.md) | `processes/frozen.rs` |
 | The directory's replica opens under an unsaved map | It waits | `a_node_that_cannot_save_the_map_opens_no_replica_of_the_directory` |
 | A member gets another's object leased | It takes many readers | `one_member_cannot_get_anothers_object_leased_by_reading_it_but_many_can` |
-| A controller that is splitting is `unreachable` | It is `overloaded` | [Since changed again](bug-split-is-called-overload.md) |
+| A controller that is splitting is `unreachable` | It is `overloaded` | [Since changed again](bugs/split-is-called-overload.md) |
 | Compiled programs are never dropped | Four replaced ones are kept | `a_replaced_version_is_dropped_and_can_be_brought_back` |
 | The archive's folder is open, its uploads lack checksums, and it needs CA certificates | [All mended](join-files.md#the-archive) | `a_folder_of_history_is_closed_to_other_users`, `uploads_bear_a_checksum_and_plain_http_needs_no_authorities` |
 | **A survey and one stuck replica stop a node's pings** | Surveys have a task of their own | `a_survey_that_waits_for_a_stuck_replica_holds_up_no_other_task` |

@@ -1,7 +1,7 @@
 # The commit in the joined tree
 
 **Votes, then seals, with the directory as arbiter.** The rebuild committed on the votes alone, in half the time. But a participant in doubt
-then had to hear from all the others, so one lost controller [held the rest's objects](bug-lost-controller-locks-objects.md) until it returned.
+then had to hear from all the others, so one lost controller [held the rest's objects](bugs/lost-controller-locks-objects.md) until it returned.
 
 | Option | For | Against |
 |---|---|---|

@@ -2,22 +2,22 @@
 
 **Decision.** Every request is dated by a majority of five witnesses, through one register for each node. No answer reveals a time, a token or a
 version of a program before a majority has said it. The rebuild's second clock and its provisional runs are gone: a region that was
-[paused together with its clocks](bug-stale-reads-by-clocks.md) vouched for itself.
+[paused together with its clocks](bugs/stale-reads-by-clocks.md) vouched for itself.
 
 | Question | Chosen | Passed over |
 |---|---|---|
 | Who asks the witnesses | One register, which all of a node's gateways share | One for each gateway: the witnesses' work would grow with cores and not with nodes |
-| A seat that moves | Testimony names how many moves its keeper has applied, and only equal numbers count together | Shutting the old machine out at the connection, which [leaked](bug-replaced-witness-is-heard-by-side-ways.md) twice, and seats now move in ordinary running |
+| A seat that moves | Testimony names how many moves its keeper has applied, and only equal numbers count together | Shutting the old machine out at the connection, which [leaked](bugs/replaced-witness-is-heard-by-side-ways.md) twice, and seats now move in ordinary running |
 | When a new keeper speaks | Once the log shows that the old one knows of the move, or that three other seats do | After a wait: the old keeper's clock may stand still |
 | Which version a date carries | That of the last change to tokens or programs | The catalog's: every move of a replica would hold up requests |
-| Telling two sends apart | The record names its send, outside the hash | [A time of its own for each](bug-two-sends-both-ran.md): that needs a fixed number of gateways |
+| Telling two sends apart | The record names its send, outside the hash | [A time of its own for each](bugs/two-sends-both-ran.md): that needs a fixed number of gateways |
 | A send with no date | Its receipt never expires | Refusing it: callers by plain HTTP would break |
 | A leased read | The lease names its deployment, and ends no later than the time that is said allows | The reader's clock alone |
-| A directory whose log hangs | A witness whose renewal has waited 1.25 s dates nothing | A rule of its own for landmarks, as in [the released tree](bug-work-ahead-of-the-directorys-log.md) |
+| A directory whose log hangs | A witness whose renewal has waited 1.25 s dates nothing | A rule of its own for landmarks, as in [the released tree](bugs/work-ahead-of-the-directorys-log.md) |
 | Wall clocks | A minute a day, as in the released tree. A cold start after longer [is closed](join-backup.md#the-closed-cold-start) | 30 days, as in the rebuild |
 
 ## What it costs
-A request waits one round trip to the third nearest seat before it is launched, and the cluster [stops at once](bug-short-loss-of-the-directory.md)
+A request waits one round trip to the third nearest seat before it is launched, and the cluster [stops at once](bugs/short-loss-of-the-directory.md)
 without a majority of the directory. The simulator's limits on latency were raised by that round trip, in the tests of leases, dated ids and packed nodes.
 The cost was not measured on real machines.
 

@@ -7,20 +7,20 @@ all of its disks go back.
 | Question | Chosen | Passed over |
 |---|---|---|
 | How landmarks travel | One message for each node, at once if a replica waits, and else four times a second | In polls and bulletins: that traffic grows as nodes times controllers |
-| How they are logged | Those of all nodes share an entry, and at most eight entries are in flight | One entry each: [they piled up](bug-landmarks-pile-up.md) in a slow log |
+| How they are logged | Those of all nodes share an entry, and at most eight entries are in flight | One entry each: [they piled up](bugs/landmarks-pile-up.md) in a slow log |
 | How settled marks spread | One page of 256 in each round of polls, from one replica | All in every bulletin, as in the rebuild |
 | A split's child | It has a record from the order on | From its first request: the record would have had to be taken on the child's word |
 | A controller with no settled mark | It has settled nothing | Ignoring it: a child votes before every replica has heard of it, and its decision would be dropped |
 | What a node remembers | A committed position, with a mark that its term's leader drew | The position alone: old disks use a term again |
-| When it saves that | [Before an answer](bug-old-directory-goes-unnoticed.md), every 250 ms while its controllers or its catalog change, and else every 5 s | Every 10 s, as in the released tree |
+| When it saves that | [Before an answer](bugs/old-directory-goes-unnoticed.md), every 250 ms while its controllers or its catalog change, and else every 5 s | Every 10 s, as in the released tree |
 | A second copy of an order | Answered as the first was, for the last 1,024 | Rejected: the caller was told that a move had failed which had been made |
 
 ## The arbiter
-It is [the released tree's](bug-doubt-decided-twice.md), less all that served accepted losses. The first outcome that a participant refers
+It is [the released tree's](bugs/doubt-decided-twice.md), less all that served accepted losses. The first outcome that a participant refers
 stands. It is forgotten once every participant's settled mark covers it.
 
 ## Disks that have all gone back
-After a start a replica helps to elect nobody until [most of the other nodes have polled it](bug-founding-disks-found-it-again.md). It then helps to
+After a start a replica helps to elect nobody until [most of the other nodes have polled it](bugs/founding-disks-found-it-again.md). It then helps to
 elect no log that ends below a landmark, and stops if what it has applied contradicts one (`directory/src/told.rs`).
 
 ## Late commands

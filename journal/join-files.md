@@ -5,13 +5,13 @@ Old history stays on the replicas by default, even once it is archived. Receipts
 
 | Fault | The released tree | Here |
 |---|---|---|
-| [A start cut off the only sound copy](bug-start-cuts-off-history.md) | Never cuts its one file | Moves segments that no checkpoint names to `NAME.lost`, until a checkpoint has them again. A request for a block says where the asker has it, so no table of contents is needed |
-| [The scrubber read the cache](bug-scrubber-reads-the-cache.md) | `O_DIRECT` | The same, as `File::read_from_device`. The simulated disk can rot beneath its cache |
-| [Every start began the scrub again](bug-scrub-begins-again.md) | Saves its place in a file | Each life begins at a random file and store, and goes round. Nothing is saved |
-| [A refused sector](bug-unreadable-sectors-of-history.md) | Keeps what it cannot write in files beside the history | Reads go round it. A sound block waits in memory until its whole page is in hand |
-| [Two damaged copies](bug-blend-of-damaged-copies.md) | Finds every joint by the CRC's linearity | Tries the first difference in each sector, besides the 16 likeliest. A blended manifest must pass its seal |
-| [Lost blocks held up other repairs](bug-lost-history-blocks-other-repairs.md) | A list of findings, with turns | Pieces are asked for in turn, 32 at a time, and each scrub checks a stuck file again |
-| [A merge overran the reserve](bug-merge-overruns-the-reserve.md) | A budget for each replica | One for the node. Closing an index may use half the reserve, since that is what lets history leave |
+| [A start cut off the only sound copy](bugs/start-cuts-off-history.md) | Never cuts its one file | Moves segments that no checkpoint names to `NAME.lost`, until a checkpoint has them again. A request for a block says where the asker has it, so no table of contents is needed |
+| [The scrubber read the cache](bugs/scrubber-reads-the-cache.md) | `O_DIRECT` | The same, as `File::read_from_device`. The simulated disk can rot beneath its cache |
+| [Every start began the scrub again](bugs/scrub-begins-again.md) | Saves its place in a file | Each life begins at a random file and store, and goes round. Nothing is saved |
+| [A refused sector](bugs/unreadable-sectors-of-history.md) | Keeps what it cannot write in files beside the history | Reads go round it. A sound block waits in memory until its whole page is in hand |
+| [Two damaged copies](bugs/blend-of-damaged-copies.md) | Finds every joint by the CRC's linearity | Tries the first difference in each sector, besides the 16 likeliest. A blended manifest must pass its seal |
+| [Lost blocks held up other repairs](bugs/lost-history-blocks-other-repairs.md) | A list of findings, with turns | Pieces are asked for in turn, 32 at a time, and each scrub checks a stuck file again |
+| [A merge overran the reserve](bugs/merge-overruns-the-reserve.md) | A budget for each replica | One for the node. Closing an index may use half the reserve, since that is what lets history leave |
 
 A store whose manifests the disk only refused comes back from `NAME.lost` at the next start, unless it has been written to meanwhile.
 
@@ -37,7 +37,7 @@ Each key costs a row on disk and its bits of a filter in memory. Each sealed seg
 ## History that every replica has lost
 Such a block stopped every transfer of its controller. It is now sent as it is, marked as a hole, once both peers have answered without a sound copy.
 A revoked machine counts as having answered. One that is merely down does not, since it may have the block. Runs and indexes travel as files,
-so the receiver needs none of the keys that [the released tree](bug-lost-entry-keeps-disks-empty.md) sent along.
+so the receiver needs none of the keys that [the released tree](bugs/lost-entry-keeps-disks-empty.md) sent along.
 
 The receiver may itself hold the last copy, in one of five places.
 
@@ -64,6 +64,6 @@ Moving it aside would have been cheaper, but a copy with damage in every block c
 A backup that was moved over a file whose repair was stuck went unnoticed until a restart. The repair now begins again on the new file.
 
 ## What is left
-- A page that all three have lost is [not made again](bug-index-across-a-lost-entry.md) if it points into a block that all three have lost. A follower that alone lacks the run
-  [is sent a checkpoint](bug-follower-stranded-by-lost-history.md), unless it has yet to seal that block's segment.
+- A page that all three have lost is [not made again](bugs/index-across-a-lost-entry.md) if it points into a block that all three have lost. A follower that alone lacks the run
+  [is sent a checkpoint](bugs/follower-stranded-by-lost-history.md), unless it has yet to seal that block's segment.
 - A hole in a segment that has no runs yet is not sent, since the receiver could not learn its heads.

@@ -12,4 +12,4 @@
 | A travelling program | It has a deadline and carries its cost, so a delivery that is dropped is still charged |
 
 ## What is left
-- [A line on the longest links](bug-hot-objects-on-long-links.md) and [the slow scout](bug-slow-scout.md), as before.
+- [A line on the longest links](bugs/hot-objects-on-long-links.md) and [the slow scout](bugs/slow-scout.md), as before.

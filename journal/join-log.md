@@ -13,9 +13,9 @@ makes writes wait. A copy that the node no longer runs is set aside, and is dele
 | A replica that has moved | Moved to `set-aside/`, with its log | Deleted, on the directory's word alone. Kept for good: every move would use the disk up. Kept for a day: time proves nothing |
 
 ## The end note
-[The released tree](bug-damage-at-the-end-of-a-log.md) had one for each replica, with its reach. Here it has [only the directory's](trying-to-break-the-join.md), and counts the node's batches and
+[The released tree](bugs/damage-at-the-end-of-a-log.md) had one for each replica, with its reach. Here it has [only the directory's](trying-to-break-the-join.md), and counts the node's batches and
 segments. A log that ends before it has lost writes of unknown groups, so every group on the node gets a hole at its end. If the trailer of
-the last batch survives, only the groups that it names do. It has [three pages](bug-torn-note.md), and costs one more `pwrite` a batch.
+the last batch survives, only the groups that it names do. It has [three pages](bugs/torn-note.md), and costs one more `pwrite` a batch.
 
 Two wrong guesses were found on the way.
 
@@ -31,7 +31,7 @@ Ten times a second the log's thread checks that the note and each needed file st
 An owner is a hash of the cluster, its founding map and the node. A manifest's also covers the group, so a folder that is renamed is refused too.
 A start checks the stamps, every manifest, the log's names and the note before it writes anything. Tools pass no owner, and keep the one they find.
 
-A stamp that is intact and does not decode is [format 12's](bug-another-nodes-files.md), or unknown. The rebuild took it for damage, wrote over
+A stamp that is intact and does not decode is [format 12's](bugs/another-nodes-files.md), or unknown. The rebuild took it for damage, wrote over
 it and deleted `catalog`. Now it stops the node, and the message names `hopwire restore`. So does a folder `replica` beside no stamp.
 
 ## A full disk
@@ -47,6 +47,6 @@ nothing to repair have applied that index. A retired node's data goes to `set-as
 The directory's replica is not opened or set aside until the map that says so has been saved.
 
 ## What is left
-- A worker thread [can still wait for room](bug-reads-stop-on-full-disks.md#what-is-left), if the disk fills while it finishes an import.
+- A worker thread [can still wait for room](bugs/reads-stop-on-full-disks.md#what-is-left), if the disk fills while it finishes an import.
 - A sector is not asked for again after a pause, as the released tree did at a start. Nothing is written over it, so the next start reads it if it has come back.
 - The cost of the note and of direct reads was not measured under load.

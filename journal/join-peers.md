@@ -27,13 +27,13 @@ The released tree had 715 lines for each replica, with knocks of their own. Here
 
 | Fault | Rule |
 |---|---|
-| [A ring of one-way links](bug-ring-of-one-way-links.md) | A ping that came by a detour is answered by that way and by our own. While we have none, the answer also goes with each probe |
-| [No one bearer will do](bug-half-connected-leader.md) | After five rounds, bearers are asked to use their own detours. An envelope is forwarded at most four times |
-| [A link flaps](bug-long-link-is-not-kept-avoided.md) | One that lapses twice within 8 s is gone round until it has been steady for as long |
+| [A ring of one-way links](bugs/ring-of-one-way-links.md) | A ping that came by a detour is answered by that way and by our own. While we have none, the answer also goes with each probe |
+| [No one bearer will do](bugs/half-connected-leader.md) | After five rounds, bearers are asked to use their own detours. An envelope is forwarded at most four times |
+| [A link flaps](bugs/long-link-is-not-kept-avoided.md) | One that lapses twice within 8 s is gone round until it has been steady for as long |
 | A link is congested | Its pong does not count if a detour has already brought back one that left two rounds later |
-| [The third replica bears](bug-third-replica-bears-its-groups-link.md) | A link that failed only once is used as soon as it is back. A bearer of a poor kind is replaced when a better one answers |
-| [A follower is cut off from its group](bug-half-connected-follower.md) | It says so in its pings, is not ready, and is passed over for reads and runs |
-| [An idle link is broken](bug-programs-lost-on-idle-links.md) | The first eight messages are kept until it answers, and sent again if a detour is found |
+| [The third replica bears](bugs/third-replica-bears-its-groups-link.md) | A link that failed only once is used as soon as it is back. A bearer of a poor kind is replaced when a better one answers |
+| [A follower is cut off from its group](bugs/half-connected-follower.md) | It says so in its pings, is not ready, and is passed over for reads and runs |
+| [An idle link is broken](bugs/programs-lost-on-idle-links.md) | The first eight messages are kept until it answers, and sent again if a detour is found |
 
 **A pause is not a lapse.** Each ping bears the number of rounds that its sender has made. A node that was paused has made none, so the numbers in its
 pongs show no gap. A link that lost or held pings leaves one.

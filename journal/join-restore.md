@@ -66,6 +66,6 @@ emptied replica empties all six nodes. Two others expect today's number of contr
 
 ## What is left
 
-- [The independent test](checked-from-outside.md#the-restore) of this node left out [disks of different ages](bug-restore-from-disks-of-different-ages.md), and damaged disks.
+- [The independent test](checked-from-outside.md#the-restore) of this node left out [disks of different ages](bugs/restore-from-disks-of-different-ages.md), and damaged disks.
 - All the logs of all the given nodes are in memory at once, and so are a salvage's repairs.
 - The simulator does not restore.

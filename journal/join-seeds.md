@@ -40,7 +40,7 @@ The seed needs `--trial forgetful-disks --trial broken-links` at that commit. On
 The directory was silent from 13.9 s, and waited for the empty node to make its replica again. The laggard's logs were below their landmarks, and the judge gave its verdict at 19.9 s.
 No log had a hole. `one_empty_disk_beside_a_restarted_laggard…` plays that scene, and it heals.
 
-The first guess was [a hole beside an empty disk](bug-empty-disk-beside-a-hole.md). That stop stays, since to excuse the empty one would
+The first guess was [a hole beside an empty disk](bugs/empty-disk-beside-a-hole.md). That stop stays, since to excuse the empty one would
 discard the last copy of a commit if the third disk were old.
 
 ## A transfer that began again
@@ -109,7 +109,7 @@ Pings and pongs were 87% of them, and those through bearers 56%. A silent peer w
 
 | Option | Against | |
 |---|---|---|
-| Leave what a cut holds out of the simulator's count | It loosens a limit of the test | [Built later](bug-held-messages-trip-the-simulator.md) |
+| Leave what a cut holds out of the simulator's count | It loosens a limit of the test | [Built later](bugs/held-messages-trip-the-simulator.md) |
 | **Count the 100 rounds from the last pong** | After 10 s, a way to a deaf peer is tried in every fourth round, as to a silent one. The link itself is still tried in each | Built |
 
 A peer that speaks after a silence is sought in every round again, as before. With the fix the seed has the same cut, 0.3 s earlier, and passes its audit.
@@ -222,4 +222,4 @@ trial, 26 stopped for three disks, said so, and went on with every commit once t
 A profile is flat: copying takes 6%, allocating about as much, and no other function 3%. There is no cheap way to make seeds much faster.
 
 ## What is left
-Nothing: the patience of a replica with a gap, and the reads of a transfer that was given up, [were mended later](bug-resends-fill-a-slow-link.md).
+Nothing: the patience of a replica with a gap, and the reads of a transfer that was given up, [were mended later](bugs/resends-fill-a-slow-link.md).

@@ -19,7 +19,7 @@ so each cause but the last has a scripted test, which failed before its fix. The
 | A sleeping leader ignored an order for the same members, since it had heard nobody lately | 79, with wild clocks | An order keeps it awake | `a_controller_that_has_long_slept…` |
 | Beside a witness with a slow clock, a gateway allowed a short group too little time for the links. That the clock was why is a guess | 646537332165 | It goes by its pings too | **None** |
 
-[A seat that moved just after a loss](bug-seat-moves-just-after-a-loss.md) has its own entry.
+[A seat that moved just after a loss](bugs/seat-moves-just-after-a-loss.md) has its own entry.
 
 **A wrong guess.** Allowing sixteen syncs took the test's withdrawals from 120 to 3, and not to none. The last three were the average's doing.
 

@@ -52,18 +52,18 @@ and both collapsed, so it compares nothing.
 
 ## Where it is worse than the released tree
 
-- [An index that all have lost, across a lost block,](bug-index-across-a-lost-entry.md) stops its controller in one more case.
+- [An index that all have lost, across a lost block,](bugs/index-across-a-lost-entry.md) stops its controller in one more case.
 - [Two transactions that each need the other's object](join-stalls.md) can take about 584 ms, if both lose their first votes. Their test allows 520, and does not meet that case.
 - With fewer than five nodes the directory has three replicas, and [two forgetful disks of those](trying-to-break-the-mends.md) are noticed only by what the nodes remember.
 
-Each entry ends with what is left of its package, and [the known issues](../README.md#known-issues) list what a user can meet.
+Each entry ends with what is left of its package, and [the known issues](../docs/known-issues.md) list what a user can meet.
 
 ## How it ended
 
 The joined tree has replaced `main`.
 
-- **`.ci/run` passed whole on `b3ef9b7c`,** in 27 minutes on a busy machine. At `0e9953c1` two tests had failed: [a stranded follower](bug-follower-stranded-by-lost-history.md), and a search of a running node's folder.
-  The first [failed again later](bug-follower-stranded-by-lost-history.md#then-all-were-stranded-at-once), and needed a second mend.
+- **`.ci/run` passed whole on `b3ef9b7c`,** in 27 minutes on a busy machine. At `0e9953c1` two tests had failed: [a stranded follower](bugs/follower-stranded-by-lost-history.md), and a search of a running node's folder.
+  The first [failed again later](bugs/follower-stranded-by-lost-history.md#then-all-were-stranded-at-once), and needed a second mend.
 - **[The last two seeds](join-seeds.md) that failed** are mended in `b399fe13`.
 - **A second reader, and the check from outside,** [found no wrong result, crash or loss](checked-from-outside.md#after-the-mends-to-readiness-and-to-stranded-followers) within the promised faults, after the last changes of protocol, `e64cbba4` and `443af71e`.
   Some promises about time were broken. `b399fe13` was only read.

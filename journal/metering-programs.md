@@ -67,7 +67,7 @@ Deployment only validates, in about a millisecond, so it must predict what Crane
 | **That, and a sixth of it for any one function** | **8 s, and 850 MB** |
 
 This is a fit to shapes that we thought of, and not a proof. Only operators deploy. A module beyond these limits
-[is interpreted](bug-old-modules-stop-running.md).
+[is interpreted](bugs/old-modules-stop-running.md).
 
 ## Wrong guesses
 
@@ -79,6 +79,6 @@ This is a fit to shapes that we thought of, and not a proof. Only operators depl
   one after another, with no check, and wrap the count.
 - Counted frames do not bound native ones: a function with one local can take kilobytes, since the
   optimiser keeps values to use again. The engine has four times the counted stack. If that runs out the
-  program [starts again in the interpreter](bug-second-start-loses-an-add.md), and a test makes it happen.
+  program [starts again in the interpreter](bugs/second-start-loses-an-add.md), and a test makes it happen.
 
 The price is the build: Cranelift adds one to two minutes to a clean one.

@@ -16,10 +16,10 @@ whatever order stands. Such an order overtakes a move or a split at any step, an
 ## The problem
 
 Testers of the replicas and of the clients' record met seven lasting hangs on real processes:
-[a late replacement](bug-late-replacement-gets-no-replica.md), [two losses during a split](bug-two-losses-during-a-split.md) or
-[a move](bug-two-losses-during-a-move.md), [one loss on four nodes](bug-dead-replica-is-never-made-again.md),
-[a pause of the directory's newcomer](bug-directory-never-moves-again.md), [a move to a disk that fills](bug-move-to-a-disk-that-fills.md), and
-[a drain beside a full disk](bug-drain-beside-a-full-disk.md). Consensus could always take any order after any other. It was the balancer that would give
+[a late replacement](bugs/late-replacement-gets-no-replica.md), [two losses during a split](bugs/two-losses-during-a-split.md) or
+[a move](bugs/two-losses-during-a-move.md), [one loss on four nodes](bugs/dead-replica-is-never-made-again.md),
+[a pause of the directory's newcomer](bugs/directory-never-moves-again.md), [a move to a disk that fills](bugs/move-to-a-disk-that-fills.md), and
+[a drain beside a full disk](bugs/drain-beside-a-full-disk.md). Consensus could always take any order after any other. It was the balancer that would give
 none to a group that was moving, and the map that would accept none during a split.
 Each of the seven cases then passed once beside [the new admission](whom-a-node-hears.md), and gave way to its test in the simulator.
 
@@ -79,7 +79,7 @@ Another test draws fresh seeds, each with eight random moves and splits on 24 no
 
 ## What was left at first, and is mended
 
-- [A replica was sent to disks on which it could not fit](bug-replica-sent-to-a-disk-too-small.md), and [a drain gave up a region](bug-drain-gives-up-a-region.md).
+- [A replica was sent to disks on which it could not fit](bugs/replica-sent-to-a-disk-too-small.md), and [a drain gave up a region](bugs/drain-gives-up-a-region.md).
 - `check_directory_survives` counted only the first and the last order, though an overtaken one may be the voters. The catalog now keeps them all until one is confirmed, and a revocation must leave each a majority.
   `the_directory_keeps_a_majority_of_an_order_that_was_overtaken` shows it.
 - An order that is taken back into a region that is then lost stands until the region returns or is drained. That proved harmless: at every step of the move the group commits meanwhile, as any other in a lost region does.

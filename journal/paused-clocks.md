@@ -8,7 +8,7 @@ witnesses shows, asked after it came. Its answer leaves once a majority has show
 | Assume that no clock stands still, as at first | No | |
 | Compare with a neighbour, or poll the witnesses again, and stop on a contradiction | No: a pause shorter than the bounds are wide passes | A round trip |
 | Commit, and check before answering | No: the resend is answered from the receipt | |
-| Take the later time of two machines, as was built next | No: [a region is paused together](bug-stale-reads-by-clocks.md) | A near round trip, for some |
+| Take the later time of two machines, as was built next | No: [a region is paused together](bugs/stale-reads-by-clocks.md) | A near round trip, for some |
 | **Ask a majority of the witnesses** | Yes | A far round trip. No service without the directory's majority |
 
 ## The problem
@@ -22,8 +22,8 @@ identifier below one that was answered before it began. Nothing on the machine s
   above its ceiling in the directory's log, and restarts at or above that. Nodes ask again and never write, so none can move time.
   One question a turn serves all the requests that wait.
 - **The date** (`controller/src/gateway/arrival.rs`) comes before the run, because a program that reads at an identifier above its
-  request's time is refused, for good. It brings the catalog's version too, and so [shuts out replaced programs](bug-replaced-program-runs.md).
-- **A witness that moves** [takes its replies with it](bug-replaced-witness-dates-a-read.md).
+  request's time is refused, for good. It brings the catalog's version too, and so [shuts out replaced programs](bugs/replaced-program-runs.md).
+- **A witness that moves** [takes its replies with it](bugs/replaced-witness-dates-a-read.md).
 
 Two older rules remain, and now only shorten waits. An upper bound expires with its own sample, so a loss of time too small for a poll to
 prove is gone in 6 s. And a restarting witness follows the later of its two peers, since a paused one is the earlier.

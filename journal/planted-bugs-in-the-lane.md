@@ -99,7 +99,7 @@ The No voids the grant, so the batch is tried again without any of those adds.
 
 ## What is left
 
-- A firm with no room for letters [fells about one batch a second](bug-firm-without-room-fells-batches.md).
+- A firm with no room for letters [fells about one batch a second](bugs/firm-without-room-fells-batches.md).
   Before that fix, its earlier transactions in the batch got a second chance only the first time: with one every time, each batch fell twice, and others waited 530 ms.
 - An add to a tally that a lane has reserved exclusively loses its first vote. Beside 20 sweeps a second, nine adds
   in ten did. Before the lane none did.

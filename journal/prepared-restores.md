@@ -25,7 +25,7 @@ A run loads the last base, replays up to the backup's cut, and uploads only the 
 | A base of another past of the same cluster. The chains of hashes would show that only for objects in the tail | A base has each range's last transaction at its cut, and the backup must have the same |
 | A base has dropped receipts that the restore's cut still vouches for, so that a resend pays twice | The restore takes the later of the two expiries |
 | The archive has lost old history | Nothing that takes less than all of history's time. So the result is never proven whole, and a warning names the audit |
-| Two runs at once, or one that is killed | Files have fresh names, and `latest` is replaced last. [A routine run cannot undo `--afresh`](bug-routine-prepare-undoes-afresh.md) |
+| Two runs at once, or one that is killed | Files have fresh names, and `latest` is replaced last. [A routine run cannot undo `--afresh`](bugs/routine-prepare-undoes-afresh.md) |
 
 A restored cluster has a new id, and the archive put that before every name. We had planned a list of inherited prefixes in `cluster.toml`.
 A name that begins with a slash does the same with no setting, and so a restore from that cluster's disks works unchanged.

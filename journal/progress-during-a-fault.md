@@ -34,13 +34,13 @@ Links that flap or are throttled are not drawn, and neither are generated progra
 
 ## What it found
 On `9ad5f53`, 130 of 300 seeds fail it. On the code that had the detours, it found
-[programs lost on idle links](bug-programs-lost-on-idle-links.md), [a ring of one-way links](bug-ring-of-one-way-links.md),
-[a search for a lane that never ended](bug-search-for-a-lane.md) and [the half-connected leader](bug-half-connected-leader.md).
+[programs lost on idle links](bugs/programs-lost-on-idle-links.md), [a ring of one-way links](bugs/ring-of-one-way-links.md),
+[a search for a lane that never ended](bugs/search-for-a-lane.md) and [the half-connected leader](bugs/half-connected-leader.md).
 
 ## Allowances that were taken back
 | Commit | It excused | Now |
 |---|---|---|
-| `8f51214` | A lane's objects, for each batch that fell | No allowance. That took [a fix](bug-lane-waits-for-a-deaf-leader.md) |
+| `8f51214` | A lane's objects, for each batch that fell | No allowance. That took [a fix](bugs/lane-waits-for-a-deaf-leader.md) |
 | `555720e`, `2c9537b` | Remembered hand-overs, for each that was returned | No allowance |
 | `d6ad716` | Any number of letters being tried | No more than there are letters |
 | `e6a7db9` | Any answer to a send that meets a leap | Only `too_old` or `unknown`, as promised |

@@ -56,7 +56,7 @@ A replica must write whatever its group commits, so one with a full disk cannot 
 the other two, ten times a second, and all three turn new programs away. The news lapses in 2 s, so stopping that
 node lets the others go on. Reads and resends are served. The reserve is for outcomes, elections and checkpoints.
 A disk that something else fills to the last byte still stops its node, and so can catching up on a small one.
-Since then, [a group goes on without one full disk](bug-one-full-follower.md), and [no node stops for one](bug-full-disk.md).
+Since then, [a group goes on without one full disk](bugs/one-full-follower.md), and [no node stops for one](bugs/full-disk.md).
 The test mounts a filesystem of 48 MB, or where it may not, sets the reserve above the free space.
 
 ## The log

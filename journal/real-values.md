@@ -24,7 +24,7 @@ So the directory refuses a rollback past a new tally, unless the operator says `
 
 ## A map's keys are the sender's text
 
-`serde_json` parses an object whose first key is `$serde_json::private::RawValue` as something else ([as once before](bug-json-in-a-string.md)).
+`serde_json` parses an object whose first key is `$serde_json::private::RawValue` as something else ([as once before](bugs/json-in-a-string.md)).
 With maps, a member could have put that key in a letter's arguments, or in the feed that a Rust client reads. No map now admits such a key.
 The TypeScript client's encoder knew nothing of `Map`, and now sends one as an object.
 

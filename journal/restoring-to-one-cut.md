@@ -41,7 +41,7 @@ at them showed another past. An identifier that was read at is logged, and one t
 
 **What cannot be seen.** Without the directory, a controller whose old disks lack only transactions that touched no other controller
 looks whole. So does a copy that is younger than the directory's last landmark. The cut is then the lowest end of any controller, and
-[what lies above it is kept under new identifiers](bug-restore-from-disks-of-different-ages.md).
+[what lies above it is kept under new identifiers](bugs/restore-from-disks-of-different-ages.md).
 
 ## Reading without the server
 
@@ -69,7 +69,7 @@ controller checks every hash and fills one replica. Since rows are dealt by key,
 - **The founding token becomes an ordinary one,** but only the one that the old configuration named. One that was replaced there is still
   listed, and must not come back. With no configuration, it is revived only if it is the only one.
 - **Time** starts above the ceiling, and 15 s above every logged time. At first it also started no earlier than the restoring machine's clock,
-  to spare an old backup a leap, but [that clock may be wrong](bug-open-believes-a-clock-that-is-behind.md).
+  to spare an old backup a leap, but [that clock may be wrong](bugs/open-believes-a-clock-that-is-behind.md).
 - **A module that a record names and no catalog has** is an error, and `--module` supplies it. It is then put in force, since objects
   may have its fields.
 - **A killed restore** leaves `nodes/` and no `cluster.toml`, which `dev` refuses. A draft folder under another name was rejected: `dev`

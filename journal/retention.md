@@ -27,7 +27,7 @@ been resending without a pause. Both date from `2ecba10`.
 - A resend can be held up *inside* the cluster, between a run that found no receipt and its vote. So
   receipts are kept for a grace beyond the retention (a quarter of it, between 5 s and a minute), and a request older
   than the grace gets No. That applies only once something has expired, and never to a letter. Its age counts from
-  [its sending](bug-late-send-pays-twice.md): from its first launch, [a key paid twice](a-second-hostile-review.md).
+  [its sending](bugs/late-send-pays-twice.md): from its first launch, [a key paid twice](a-second-hostile-review.md).
 
 Every error is toward keeping a key for longer. An outage is not counted, up to 10 s are lost with each leader (a 64th of the retention, if it was idle), and one
 vote in doubt holds back the expiry of all later keys on its controller. That costs index on disk, and its filters in memory.

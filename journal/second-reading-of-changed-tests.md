@@ -14,9 +14,9 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 
 A reader checked two, and neither holds in full.
 
-- **[Proven on a word](bug-proven-on-a-word.md).** Folders that were left cannot be told from others. But no release has `proven`, so that can be withheld while `whole` stays. It now is.
-- **[A slow bucket](bug-slow-bucket-leaves-a-backup-behind.md).** It holds only for uploads of about 2.5 to 5 s or more. Its own table has a design that meets the failing test, and no release has backups to S3. That design is now built.
+- **[Proven on a word](bugs/proven-on-a-word.md).** Folders that were left cannot be told from others. But no release has `proven`, so that can be withheld while `whole` stays. It now is.
+- **[A slow bucket](bugs/slow-bucket-leaves-a-backup-behind.md).** It holds only for uploads of about 2.5 to 5 s or more. Its own table has a design that meets the failing test, and no release has backups to S3. That design is now built.
 
 A reader who had not written them checked the pairs of runs in these entries, and found that each holds: [whom a node hears](whom-a-node-hears.md#what-is-left),
-[an emptied node](bug-emptied-node-refuses-all-after-a-move.md#what-is-left), [a revoked machine](bug-revoked-machine-is-heard-again.md#what-is-left),
-[moved folders](bug-renamed-folder-loses-commits.md#what-is-left) and [a moved directory](bug-moved-directory-is-not-ready.md). [A stolen signer](bug-revoked-signer-still-signs.md) has fixes that are not merged, of which one was built.
+[an emptied node](bugs/emptied-node-refuses-all-after-a-move.md#what-is-left), [a revoked machine](bugs/revoked-machine-is-heard-again.md#what-is-left),
+[moved folders](bugs/renamed-folder-loses-commits.md#what-is-left) and [a moved directory](bugs/moved-directory-is-not-ready.md). [A stolen signer](bugs/revoked-signer-still-signs.md) has fixes that are not merged, of which one was built.

@@ -21,7 +21,7 @@ since letters began, in `e7601f9`.
 
 The leader lists its 20 oldest blocked letters, each with how many wait behind it and what last stood in its way: a
 timeout, a contended object, an unreachable controller, or a vote in doubt that may have sent an earlier letter. None of
-this is durable, so a new leader [goes by how long a letter has been due](bug-elections-reset-a-slow-letter.md).
+this is durable, so a new leader [goes by how long a letter has been due](bugs/elections-reset-a-slow-letter.md).
 
 ## When it is also contended
 

@@ -1,6 +1,6 @@
 # Storms of forgetful disks
 
-The simulator let only one disk of a group forget at a time, so it could not see the worst of [the lost data](bug-vouching-for-a-forgotten-log.md).
+The simulator let only one disk of a group forget at a time, so it could not see the worst of [the lost data](bugs/vouching-for-a-forgotten-log.md).
 Now some seeds end with a second storm, in which two or three disks of one group forget (`crates/sim/src/simulation/amnesia.rs`). The
 storms also draw syncs that fail, and disks that fill. Every seed has that second storm with:
 
@@ -20,7 +20,7 @@ There is one exception. Where two of the directory's disks come back old beside 
 may be lost, if no answer, decision or catalog was given out after them. The laggard may catch up to all but those, and then nothing shows that they were made.
 
 ## What it found
-Asking what these storms could meet led to [an old disk that passed for current by restarting](bug-old-disk-restarts-into-a-current-one.md).
+Asking what these storms could meet led to [an old disk that passed for current by restarting](bugs/old-disk-restarts-into-a-current-one.md).
 
 ## What is not drawn
 The directory's disks come back old only beside a laggard, and in calm. The comments that begin with "Open" in that file say why, and what

@@ -39,7 +39,7 @@ Reading the newest tests found two more races, which had not shown in eight runs
 
 | Test | Cause | Change |
 |---|---|---|
-| `crowding::gathered_small_adds…` | The flood unseated a leader, which is [a known issue](bug-flood-refuses-light-callers.md) of starved machines, and is still open | None in the test. It and 28 others that depend on time run after the simulations |
+| `crowding::gathered_small_adds…` | The flood unseated a leader, which is [a known issue](bugs/flood-refuses-light-callers.md) of starved machines, and is still open | None in the test. It and 28 others that depend on time run after the simulations |
 | `authors::a_rust_version_takes_over…` | A deployment outlasted the command's default patience of 5 s | The tests' deployments have 90 s, as their sends do |
 | `surroundings::…through_nginx…` | It read the access log at once, but nginx logs after it answers | It waits for the line |
 | The same, in its first request | **The product:** [a failed write hid the proxy's answer](ordinary-surroundings.md) | The client reads on |

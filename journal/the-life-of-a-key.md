@@ -22,12 +22,12 @@ Testers broke exactly once in six ways. In each, one path had a rule of its own.
 
 | Path | What it did |
 |---|---|
-| [The HTTP layer](bug-woken-node-drops-dates.md) | Judged a date by a stale time |
-| [The gateway](bug-resend-rejected-after-a-rollback.md) | Answered for a key that an earlier version could have settled |
-| [The leader's stopwatch](bug-keys-expire-while-closed.md) | Counted time in which no resend was served. A tester of that fix found [one more such state](bug-keys-expire-while-the-archive-is-down.md) |
-| [The restore](bug-resend-above-the-cut.md) | Expired receipts that it then asked members to use |
-| [The look for a receipt](bug-two-keys-become-one.md) | Took another key's |
-| [The store](bug-undated-send-beside-a-dated-one.md) | Forgot a key that a send of any age could still bear |
+| [The HTTP layer](bugs/woken-node-drops-dates.md) | Judged a date by a stale time |
+| [The gateway](bugs/resend-rejected-after-a-rollback.md) | Answered for a key that an earlier version could have settled |
+| [The leader's stopwatch](bugs/keys-expire-while-closed.md) | Counted time in which no resend was served. A tester of that fix found [one more such state](bugs/keys-expire-while-the-archive-is-down.md) |
+| [The restore](bugs/resend-above-the-cut.md) | Expired receipts that it then asked members to use |
+| [The look for a receipt](bugs/two-keys-become-one.md) | Took another key's |
+| [The store](bugs/undated-send-beside-a-dated-one.md) | Forgot a key that a send of any age could still bear |
 
 ## What is left
 

@@ -34,12 +34,12 @@ No code was merged. Its journal tells of bugs that were found in it, and each wa
 
 | Found there | Here |
 |---|---|
-| A torn write brings an old batch of the log back | [Fixed](bug-torn-write-revives-a-batch.md) |
-| The folders above the log are not synced | [Fixed](bug-folders-above-the-log.md) |
-| Two survivors split the vote again and again | [Fixed](bug-split-votes.md) |
-| A replica that needs a snapshot does not apply its own log | [Fixed](bug-laggard-leaves-its-log-unapplied.md) |
+| A torn write brings an old batch of the log back | [Fixed](bugs/torn-write-revives-a-batch.md) |
+| The folders above the log are not synced | [Fixed](bugs/folders-above-the-log.md) |
+| Two survivors split the vote again and again | [Fixed](bugs/split-votes.md) |
+| A replica that needs a snapshot does not apply its own log | [Fixed](bugs/laggard-leaves-its-log-unapplied.md) |
 | A late refusal asks for a snapshot that the follower has; a start must write its last batch again; an outcome finds no room; a broken link; a leader without the time; a silent witness is called ready; a wrong clock is not named | Found here too, and fixed apart from it |
-| One snapshot follows another under load, since each has costs that do not shrink | [Fixed](bug-one-snapshot-after-another.md) |
+| One snapshot follows another under load, since each has costs that do not shrink | [Fixed](bugs/one-snapshot-after-another.md) |
 | Admission measures slow commits by the oldest entry that waits, and so misses some | The same code, and not changed. It decides only how early work is shed |
 | Only manifests name the format | The same, but they are read before the log. If both are lost, another version's log is taken for damage |
 | A peer's message names a node that does not exist | No message is sent to such a node |

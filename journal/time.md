@@ -92,5 +92,5 @@ ran clean on 3,000 seeds each, 40 draws a seed (`HOPWIRE_SEEDS=3000`; 100 by def
   it, and may do so by far more than 200 ppm. The first version read `CLOCK_BOOTTIME`. Nodes now read
   `CLOCK_MONOTONIC_RAW`, plus the difference of the other two for time spent suspended. That has not
   been tried under a real slew or suspend. A node that sees proof that its clock breaks the
-  assumption replaces its bounds on that witness, and [names the suspect](bug-one-fast-witness.md). Proof can
+  assumption replaces its bounds on that witness, and [names the suspect](bugs/one-fast-witness.md). Proof can
   come too late, or never, which costs only time.

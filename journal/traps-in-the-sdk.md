@@ -25,7 +25,7 @@ route to mean a receipt, which was true until `7efb4c5` hid the route from membe
 - The empty string was true in an `if`, and so was its negation. It is now false.
 - `sort()` subtracted `i32`s, and misplaced those more than 2^31 apart.
 - `a.balance == b.balance` compared the tallies and not their values. It no longer builds.
-- Cargo goes by files' times, so a source put back from a backup would not have been compiled. Every build now makes it forget the last, [dependencies included](bug-stale-rust-dependency.md).
+- Cargo goes by files' times, so a source put back from a backup would not have been compiled. Every build now makes it forget the last, [dependencies included](bugs/stale-rust-dependency.md).
 - Rust had none of these traps. Its references could not be put in a set at all, and now can.
 
 `includes` and `indexOf` were suspected, and were right all along. We left arithmetic on small untyped constants

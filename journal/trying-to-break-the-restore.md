@@ -3,7 +3,7 @@
 **The problem.** A restore decides which payments exist, and so far only its authors had tested it. This is the test of someone who wrote none of it.
 
 **The result.** From a backup, or from disks as their nodes last left them, no restore lost, repeated or halved a payment below its cut.
-From *copies* of disks, two faults showed. Both were narrowed here, and [closed later](bug-restore-from-disks-of-different-ages.md).
+From *copies* of disks, two faults showed. Both were narrowed here, and [closed later](bugs/restore-from-disks-of-different-ages.md).
 
 ## Method
 

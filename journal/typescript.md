@@ -65,7 +65,7 @@ comparisons mean much. Each figure is of one run. No light send failed, and no e
 | TypeScript loops; as queries | 1 | 4 | 7; 6 | 21; 20 | 39; 23 |
 | AssemblyScript loops; TypeScript loops | 1 | 1 | 6; 8 | 26; **317** | 27; 390 |
 
-So four members could hold up another, and one could on a node with one thread. [Long runs are now interrupted](bug-long-runs-take-every-thread.md), which ends both.
+So four members could hold up another, and one could on a node with one thread. [Long runs are now interrupted](bugs/long-runs-take-every-thread.md), which ends both.
 
 With only Node.js on the path and empty caches, `hopwire new` and the first `hopwire test` took 3.9 s together, and a test after an edit 0.5 s.
 

@@ -2,7 +2,7 @@
 
 **Decision.** Cluster time follows the majority of *all* nodes' wall clocks: by steering when it is near, and by a leap
 when it has been behind for 15 s. A cold start leaps only if all three witnesses agree. Without `hopwire leap`, the first
-goes [a minute in a day at most, and the second 3 days](bug-wall-clocks-fire-timers.md).
+goes [a minute in a day at most, and the second 3 days](bugs/wall-clocks-fire-timers.md).
 
 | Option | Two witnesses a day fast | One witness wrong after an hour's outage | Crystals that drift |
 |---|---|---|---|

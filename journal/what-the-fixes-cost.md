@@ -1,7 +1,7 @@
 # What the fixes cost
 
 **Decision.** Keep every fix of lost data, wrong answers and lasting doubts, though a transaction now takes four round trips where it took one.
-One is [the directory's date](bug-stale-reads-by-clocks.md), one [the seal](bug-lost-controller-locks-objects.md), and one the wait for the third disk. Nothing has been tuned since.
+One is [the directory's date](bugs/stale-reads-by-clocks.md), one [the seal](bugs/lost-controller-locks-objects.md), and one the wait for the third disk. Nothing has been tuned since.
 
 `hopwire bench --scale 0.2 --seconds 20 --link-delay 30ms --workload W --rate R`, on a 32-core EPYC that ran nothing else.
 Each figure is the worst of three runs, and the two commits took turns. Every run's own check found nothing wrong.
@@ -17,10 +17,10 @@ Each figure is the worst of three runs, and the two commits took turns. Every ru
 | A whole run of all three, with loading and checking, in s | 108 | 140 |
 
 Nothing has run on separate machines again, and **40,000 a second is not shown for this code.**
-These runs are an operator's. A member's add to another firm's bounded tally takes [one more round trip](bug-escrow-room.md), which they do not show.
+These runs are an operator's. A member's add to another firm's bounded tally takes [one more round trip](bugs/escrow-room.md), which they do not show.
 Nearly all of the cost was there at `b6814b1`, before the fixes of quotas, stalls and full disks: 216 / 239 ms and 2,350 µs in the first rows.
 
-Since then, a vote and a seal each [wait for the third disk](bug-old-disk-beside-an-empty-one.md), which makes four round trips: 247 ms in the simulator, against 187.
+Since then, a vote and a seal each [wait for the third disk](bugs/old-disk-beside-an-empty-one.md), which makes four round trips: 247 ms in the simulator, against 187.
 That was measured in the same way, but the host was busy: in some runs the cores waited for up to 290 s in all. So both columns are worse than above.
 
 | The worst of three runs, and the best in brackets | `9ad5f53` | `6275aea` |
@@ -74,25 +74,25 @@ for `4dbcec8f`, against 56,700, 54,000 and 51,429 for `f79c80c2`. All these medi
 
 ## Availability
 
-- Without the directory's majority, service [stops at once](bug-short-loss-of-the-directory.md), and not after 5 s.
-- Two disks of one group that come back empty or old [stop it](bug-complete-leader-cannot-fill-two-followers.md), even if the third has everything.
+- Without the directory's majority, service [stops at once](bugs/short-loss-of-the-directory.md), and not after 5 s.
+- Two disks of one group that come back empty or old [stop it](bugs/complete-leader-cannot-fill-two-followers.md), even if the third has everything.
 - A replica that restarts waits for the directory too, unless both its peers are sound and have a leader.
-- A controller that is short of a replica [waits for the directory's log](bug-old-disk-beside-an-empty-one.md) at every vote and seal.
-- A directory that is short of a replica [waits for the controllers' disks](bug-one-node-remembered-the-answer.md) at every command and decision.
-- A directory that has restarted [waits for the controllers' nodes](bug-directory-goes-on-before-it-is-told.md).
+- A controller that is short of a replica [waits for the directory's log](bugs/old-disk-beside-an-empty-one.md) at every vote and seal.
+- A directory that is short of a replica [waits for the controllers' disks](bugs/one-node-remembered-the-answer.md) at every command and decision.
+- A directory that has restarted [waits for the controllers' nodes](bugs/directory-goes-on-before-it-is-told.md).
 - A lane whose batch is being sealed waits for the directory, if a controller is lost just then.
-- After an accepted loss, what was in doubt [stays held until its other participants are back](bug-doubt-decided-twice.md). If one of them has lost its vote, it [waits for the directory too](bug-lost-vote-counts-as-no.md). So it does [if one is restored and any doubts](bug-restored-doubt-counts-as-unanimous.md).
+- After an accepted loss, what was in doubt [stays held until its other participants are back](bugs/doubt-decided-twice.md). If one of them has lost its vote, it [waits for the directory too](bugs/lost-vote-counts-as-no.md). So it does [if one is restored and any doubts](bugs/restored-doubt-counts-as-unanimous.md).
 - After a long pause of every machine, timers are late until the operator runs `hopwire leap`.
 - A line delivers one letter in about four round trips, so 1.2 a second on links of 100 ms. A busier line falls behind.
-- Where only a group's third replica can bear the link between the other two, that detour is found [at least 300 ms later](bug-third-replica-bears-its-groups-link.md).
-- On links of 100 ms, heavy programs that call `now()` and add to another firm's tally [go through the lane](bug-dated-add-starves.md), and up to a third fewer settle.
-- While the directory cannot log, new requests wait [after 1 s](bug-work-ahead-of-the-directorys-log.md), and not after 5 s.
-- A firm that has stored more on a controller than is still free there [is refused](bug-member-fills-the-disks.md), and its letters [wait for its quota](bug-letters-outlive-quotas.md).
-- `/v1/now` [needs one controller](bug-time-goes-back-with-an-accepted-loss.md) that has worked in the last 5 to 15 s.
+- Where only a group's third replica can bear the link between the other two, that detour is found [at least 300 ms later](bugs/third-replica-bears-its-groups-link.md).
+- On links of 100 ms, heavy programs that call `now()` and add to another firm's tally [go through the lane](bugs/dated-add-starves.md), and up to a third fewer settle.
+- While the directory cannot log, new requests wait [after 1 s](bugs/work-ahead-of-the-directorys-log.md), and not after 5 s.
+- A firm that has stored more on a controller than is still free there [is refused](bugs/member-fills-the-disks.md), and its letters [wait for its quota](bugs/letters-outlive-quotas.md).
+- `/v1/now` [needs one controller](bugs/time-goes-back-with-an-accepted-loss.md) that has worked in the last 5 to 15 s.
 - Every node must be able to dial every other.
 
 ## Formats
 
 `FORMAT` went from 7 to 12, and `PROTOCOL` from 8 to 15. The log, its new note, the history's frames, manifests, checkpoints and the
 directory's log all changed, and nothing converts an older disk. Exports keep their format. The API gains the code `too_old`, the routes
-`/v1/catalog` and `/v1/modules`, and [headers that date a request](../docs/api.md#late-requests). AssemblyScript programs that are built again [trap on overflow](bug-i32-wraps.md). Each bug's entry has its own costs.
+`/v1/catalog` and `/v1/modules`, and [headers that date a request](../docs/api.md#late-requests). AssemblyScript programs that are built again [trap on overflow](bugs/i32-wraps.md). Each bug's entry has its own costs.

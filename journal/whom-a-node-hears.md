@@ -5,7 +5,7 @@ it takes a newer catalog, and nothing else. Neither half asks whether its own ca
 
 | Question | Chosen | Passed over |
 |---|---|---|
-| An unlisted caller | It may lend a catalog, if it descends from a listed machine and agrees on every listed address, or [a former one](bug-emptied-node-refuses-all-after-a-move.md) | Refusing it: two hangs and a second cluster. Hearing it in full: a copy's newcomers would get in |
+| An unlisted caller | It may lend a catalog, if it descends from a listed machine and agrees on every listed address, or [a former one](bugs/emptied-node-refuses-all-after-a-move.md) | Refusing it: two hangs and a second cluster. Hearing it in full: a copy's newcomers would get in |
 | How it proves itself, with TLS | Signatures from sponsor to newcomer, back to a listed key that is not barred, and a valid certificate | The certificate alone: a revoked machine with `ca.key` could make a key, and give any node a forged catalog |
 | Who begins a loan | Each node that joined or moved calls one unconnected node a second | Lending when a dial is refused: nobody need dial a node whose replicas have all been made again elsewhere |
 | A listed caller at another address | Refused, unless the operator's edit has *directed* it to the called node | Admitting it if the listed address is silent, as before. Letting it show a catalog that places it there: a copy writes one |
@@ -15,8 +15,8 @@ it takes a newer catalog, and nothing else. Neither half asks whether its own ca
 ## The problem
 The old rule was wrong both ways. It refused whoever its catalog lacked, though only they could say that the catalog was old. And it admitted a listed node at any
 address while its catalog was not current and the listed address was silent, which is just how a copy looks at a cold start. That gave five bugs:
-[a second cluster](bug-two-old-disks-start-a-second-cluster.md), [a node that serves a copy](bug-node-serves-a-copy.md),
-[an emptied node](bug-emptied-node-finds-nobody.md), [sound catalogs that start nothing](bug-sound-catalogs-start-nothing.md) and [edited addresses](bug-edited-addresses.md).
+[a second cluster](bugs/two-old-disks-start-a-second-cluster.md), [a node that serves a copy](bugs/node-serves-a-copy.md),
+[an emptied node](bugs/emptied-node-finds-nobody.md), [sound catalogs that start nothing](bugs/sound-catalogs-start-nothing.md) and [edited addresses](bugs/edited-addresses.md).
 
 A copy has the secret, the keys and the disks of the real machines, and a machine that has moved looks just like its copy. Only the operator knows which is which, and the
 one trace of that is whose addresses were edited in which file. A copy's files give new addresses only for other copies. So a caller that reaches a node
@@ -51,20 +51,20 @@ They are tested on processes, and only former addresses are in the model. There 
 
 | Hang | What the node had lost | State |
 |---|---|---|
-| [A power cut after a PUT](bug-power-cut-after-a-put-stops-the-cluster.md) | A move in its own log | Fixed |
-| [A founder moves](bug-moving-a-founder-stops-payments.md) | The address before the edit | Fixed |
-| [All move back](bug-moving-back-stops-the-cluster.md) | That it had started with an edit | Fixed |
-| [An emptied node, after a move](bug-emptied-node-refuses-all-after-a-move.md) | Every move since it joined | Fixed, but for several moves in one outage |
-| [One new address after an outage](bug-one-new-address-after-an-outage-stops-all.md) | Nothing: it was never told | Fixed: the PUT tells it |
+| [A power cut after a PUT](bugs/power-cut-after-a-put-stops-the-cluster.md) | A move in its own log | Fixed |
+| [A founder moves](bugs/moving-a-founder-stops-payments.md) | The address before the edit | Fixed |
+| [All move back](bugs/moving-back-stops-the-cluster.md) | That it had started with an edit | Fixed |
+| [An emptied node, after a move](bugs/emptied-node-refuses-all-after-a-move.md) | Every move since it joined | Fixed, but for several moves in one outage |
+| [One new address after an outage](bugs/one-new-address-after-an-outage-stops-all.md) | Nothing: it was never told | Fixed: the PUT tells it |
 
 ## What it costs
 - **Availability.** Three nodes, one long dead, and the other two restart together: they used to go on, and now wait for the third or for `--gone`. One of the two may still restart unaided. `the_two_that_remain_survive_a_power_cut_unaided` is expected to fail.
-- [The directory's nodes can no longer move before the others are told](bug-moved-directory-is-not-ready.md).
+- [The directory's nodes can no longer move before the others are told](bugs/moved-directory-is-not-ready.md).
 - The handshake has a new field and a new purpose, a directory replica's report has one more bit, and a welcome has the sponsors. There are two small new files: `addresses` on the disk, and `tls/NAME.sponsors`.
 - A node that joined makes up to one more handshake a second. Nothing on a request's path changed, and no speed was measured.
 
 ## What is left
-[Notes off the disk](bug-machines-are-forgotten-with-the-disk.md) and [a record of how machines moved](bug-copy-with-no-founder-lends.md) have closed what a node can know of.
+[Notes off the disk](bugs/machines-are-forgotten-with-the-disk.md) and [a record of how machines moved](bugs/copy-with-no-founder-lends.md) have closed what a node can know of.
 In each pair below, the nodes that hear each other have the same disks, notes and files in both runs, and all others are silent. So they act alike, and the twin is promised.
 
 | Goes wrong | Its twin | Pinned by |
@@ -75,6 +75,6 @@ In each pair below, the nodes that hear each other have the same disks, notes an
 The wait of two beside a dead third is the same kind of pair, decided the other way. Its twin is the first row with C still dead, where going on makes a second cluster.
 That their notes agree with their disks shows nothing, since a snapshot of a machine has both.
 
-- **A revoked machine** is still heard, or may lend, if a node's disk and notes predate the revocation and [no peer that knows of it answers](bug-revoked-machine-is-heard-again.md).
+- **A revoked machine** is still heard, or may lend, if a node's disk and notes predate the revocation and [no peer that knows of it answers](bugs/revoked-machine-is-heard-again.md).
   A key that the catalog bars gains nothing, even with `ca.key`.
 - Machines that joined before TLS was turned on have no sponsors, and cannot lend.

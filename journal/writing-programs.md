@@ -32,7 +32,7 @@ stamp holds a digest of each file that the compiler read or looked for. The temp
 
 So "about a second" is missed after an edit, narrowly for AssemblyScript. Keeping V8 to its baseline
 compiler cut that build's CPU from 3.5 s to 1.6 s but not its wall time. It is not used: Node stops
-at a V8 flag it does not know. A Rust program is now compiled again [even if it is unchanged](bug-stale-rust-dependency.md).
+at a V8 flag it does not know. A Rust program is now compiled again [even if it is unchanged](bugs/stale-rust-dependency.md).
 
 ## A trap's line
 

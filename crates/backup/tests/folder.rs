@@ -360,7 +360,7 @@ fn flip(folder: &TempDir) {
     fs::write(&path, bytes).unwrap();
 }
 
-/// Open: see journal/bug-backup-goes-on-into-zeros.md.
+/// Open: see journal/bugs/backup-goes-on-into-zeros.md.
 #[test]
 #[should_panic(expected = "it passed the check")]
 fn a_writer_does_not_build_on_a_damaged_file_that_no_scrub_has_reached() {

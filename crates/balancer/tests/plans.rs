@@ -665,7 +665,7 @@ fn a_drain_that_waits_for_its_region_holds_up_no_other() {
     }
 }
 
-/// Open: see journal/bug-replica-sent-to-a-disk-too-small.md.
+/// Open: see journal/bugs/replica-sent-to-a-disk-too-small.md.
 #[test]
 #[should_panic(expected = "both parts are sent there")]
 fn parts_of_a_controller_that_have_grown_apart_are_not_sent_to_a_disk_that_holds_one() {

@@ -29,18 +29,18 @@ pub struct Args {
 pub struct OpenArgs {
     // Gains service while no clock can be trusted; there is no figure to measure. Off because expired
     // tokens then work, and a later leap cuts short every timer that is set meanwhile. Turn it on
-    // only if the clocks cannot be mended first. See journal/bug-wall-clocks-fire-timers.md.
+    // only if the clocks cannot be mended first. See journal/bugs/wall-clocks-fire-timers.md.
     /// Open it even if its time is off, and do not let that leap
     #[arg(long)]
     keep_time: bool,
     // Gains a restore after which no firm needs a new token; there is no figure to measure. Off because
     // a token that was revoked after the backup then works again. Turn it on once you have repeated
-    // those revocations. See journal/bug-restore-misses-a-late-revocation.md.
+    // those revocations. See journal/bugs/restore-misses-a-late-revocation.md.
     /// After a restore whose sources may lack the last revocations: let the old tokens work
     #[arg(long)]
     keep_tokens: bool,
     // Gains service from a migrated program that cannot be built again yet. Off because every member can
-    // then learn the room in a rival's tally. Turn it on if that is no secret. See journal/bug-escrow-room.md.
+    // then learn the room in a rival's tally. Turn it on if that is no secret. See journal/bugs/escrow-room.md.
     /// After a restore: open it even if a program is from before tallies were private, and shares them all
     #[arg(long)]
     share_tallies: bool,

@@ -40,7 +40,7 @@ pub struct Args {
     disks: Vec<PathBuf>,
     // Gains the verdict `whole` where the disks are copies, and in a migration the last identifiers. Off
     // because a copy cannot show that its cluster did not go on. Turn it on when you stopped the
-    // cluster and then copied them. See journal/bug-proven-on-a-word.md.
+    // cluster and then copied them. See journal/bugs/proven-on-a-word.md.
     /// Your word that every node had stopped before any of the disks was copied, and none ran again.
     /// A migration keeps every identifier only with it
     #[arg(long, requires = "disks")]

@@ -106,7 +106,7 @@ async fn other_answers_do_not_hide_that_a_stream_is_dead() {
     assert!(error.to_string().contains("fell silent"), "{error}");
 }
 
-/// See journal/bug-large-event-over-a-slow-link.md.
+/// See journal/bugs/large-event-over-a-slow-link.md.
 #[tokio::test]
 #[should_panic(expected = "waited")]
 async fn a_stream_opens_behind_the_large_events_of_another() {

@@ -82,7 +82,7 @@ mod tests {
         assert!((1..20).all(|members| first_stays_stopped(members, 1 << 29)));
     }
 
-    /// Open: see journal/bug-member-fills-the-disks.md.
+    /// Open: see journal/bugs/member-fills-the-disks.md.
     #[test]
     #[should_panic(expected = "it may fill the rest")]
     fn nor_is_one_on_a_disk_that_mostly_holds_other_files() {

@@ -36,7 +36,7 @@ struct Args {
     rate: Option<NonZero<u32>>,
     // Gains one sort of bug sooner: with wild clocks, 38 of 100 seeds failed on the old rule for
     // dates. Off because a mix of seeds covers more. Turn it on after a change to what the trial
-    // tests. See journal/bug-stale-reads-by-clocks.md and journal/storms-of-forgetful-disks.md.
+    // tests. See journal/bugs/stale-reads-by-clocks.md and journal/storms-of-forgetful-disks.md.
     /// Put every seed through this trial, and not just some. May be given several times.
     #[arg(long, value_enum)]
     trial: Vec<Trial>,

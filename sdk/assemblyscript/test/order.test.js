@@ -177,7 +177,7 @@ test("in a cycle of imports, an arrow function's use of a constant does not let 
 }), /before its declaration/));
 
 for (const rate of ["let RATE = 50", "const RATE = 5 * 10"]) {
-  test(`in a cycle of imports, an arrow function may use \`${rate}\` of a file that has yet to run`, { todo: "journal/bug-arrow-function-in-a-cycle.md" }, async () => {
+  test(`in a cycle of imports, an arrow function may use \`${rate}\` of a file that has yet to run`, { todo: "journal/bugs/arrow-function-in-a-cycle.md" }, async () => {
     const program = await asProgram({
       "index.ts": `export ${rate}; import { usual } from "./plan"; export function run(): string { return usual().toString(); }`,
       "plan.ts": 'import { RATE } from "./index"; export const usual = (): i32 => RATE;',

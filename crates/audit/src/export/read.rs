@@ -431,7 +431,7 @@ mod tests {
         }
     }
 
-    /// Open: see journal/bug-export-attacks-its-auditor.md.
+    /// Open: see journal/bugs/export-attacks-its-auditor.md.
     #[test]
     #[cfg(target_os = "linux")]
     #[should_panic(expected = "it took")]

@@ -73,7 +73,7 @@ fn with_a_later_slot() -> (Arc<Memory>, Place, Writer) {
     (bucket, place, writer)
 }
 
-/// See journal/bug-slow-bucket-leaves-a-backup-behind.md.
+/// See journal/bugs/slow-bucket-leaves-a-backup-behind.md.
 #[test]
 fn if_each_upload_takes_three_seconds_a_followers_commit_waits_for_no_earlier_one() {
     let (bucket, place, _) = begin();

@@ -10,7 +10,7 @@ use serde_json::json;
 use crate::init;
 use crate::output::{Table, say_json};
 
-/// No folder can show this. See journal/bug-proven-on-a-word.md.
+/// No folder can show this. See journal/bugs/proven-on-a-word.md.
 const PROVISO: &str = "no node ran after these disks were taken, in them or in any copy";
 
 pub struct Report<'a> {

@@ -638,7 +638,7 @@ async fn a_late_change_of_address_is_refused_during_an_outage_too() {
     assert!(refusal.to_string().contains("that node's address"), "{refusal}");
 }
 
-/// Open: see journal/bug-moved-directory-is-not-ready.md.
+/// Open: see journal/bugs/moved-directory-is-not-ready.md.
 #[tokio::test]
 #[should_panic(expected = "it knows this node at another address")]
 async fn the_directorys_nodes_serve_at_new_addresses_before_the_other_files_are_edited() {

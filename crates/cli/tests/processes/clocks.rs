@@ -117,7 +117,7 @@ async fn a_cold_start_follows_three_wall_clocks_but_not_two_and_not_for_two_cent
     assert_eq!(hours_ahead(&cluster.client).await, 25);
 }
 
-/// See journal/bug-open-believes-a-clock-that-is-behind.md.
+/// See journal/bugs/open-believes-a-clock-that-is-behind.md.
 #[tokio::test]
 async fn a_restore_takes_no_time_from_its_own_machine_and_its_cluster_leaps_before_it_opens() {
     let (cluster, dir) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());
@@ -135,7 +135,7 @@ async fn a_restore_takes_no_time_from_its_own_machine_and_its_cluster_leaps_befo
     assert_eq!(hours_ahead(&new.client).await, 100);
 }
 
-/// See journal/bug-open-believes-a-clock-that-is-behind.md.
+/// See journal/bugs/open-believes-a-clock-that-is-behind.md.
 #[tokio::test]
 async fn before_its_leap_a_restored_cluster_begins_no_lifetime_and_heeds_no_expired_token() {
     let (cluster, dir) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());

@@ -100,7 +100,7 @@ fn count_ranges(folder: &Path) -> usize {
     Backup::open(folder).unwrap().ranges().len()
 }
 
-/// See journal/bug-splits-in-a-row-freeze-a-follower.md.
+/// See journal/bugs/splits-in-a-row-freeze-a-follower.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_follower_advances_though_the_ranges_change_faster_than_a_page_arrives() {
     let relay = Relay::start().await;

@@ -119,7 +119,7 @@ async fn the_backup_of_a_cluster_that_format_16_restored_opens_whole() {
     assert_is_the_crashed_cluster(restored, told_in_format(16, "restored")).await;
 }
 
-/// See journal/bug-another-window-fails-the-audit.md. Only the logs show the shorter retention.
+/// See journal/bugs/another-window-fails-the-audit.md. Only the logs show the shorter retention.
 #[tokio::test]
 async fn a_keys_fair_reuse_passes_the_audit_after_a_migration_with_a_longer_retention() {
     for (flag, name) in [("--from", "reused-key-backup"), ("--disks", "reused-key")] {
@@ -135,7 +135,7 @@ async fn a_keys_fair_reuse_passes_the_audit_after_a_migration_with_a_longer_rete
     }
 }
 
-/// An open bug: see journal/bug-another-window-fails-the-audit.md.
+/// An open bug: see journal/bugs/another-window-fails-the-audit.md.
 #[tokio::test]
 #[should_panic(expected = "a fair reuse is a finding")]
 async fn a_keys_fair_reuse_passes_the_audit_though_the_release_had_forgotten_its_retention() {
@@ -227,7 +227,7 @@ async fn a_copy_of_the_crashed_folder_is_not_called_whole_and_yet_all_of_it_is_k
     assert_eq!(restore(&given, &[]).report["whole"], false, "a snapshot passed for the original");
 }
 
-/// Open: see journal/bug-proven-on-a-word.md.
+/// Open: see journal/bugs/proven-on-a-word.md.
 #[test]
 #[should_panic(expected = "the cut rests on the word")]
 fn in_a_migration_the_operators_word_does_not_raise_the_cut() {

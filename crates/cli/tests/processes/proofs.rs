@@ -91,13 +91,13 @@ async fn folders_that_every_node_has_left_for_a_copy_are_not_called_whole() {
     assert_eq!(report["whole"], false, "{report}");
 }
 
-/// See journal/bug-proven-on-a-word.md.
+/// See journal/bugs/proven-on-a-word.md.
 #[tokio::test]
 async fn nor_are_they_called_proven_if_no_node_could_reach_them() {
     assert_claims_no_proof(&restore_what_was_left(false).await);
 }
 
-/// Open: see journal/bug-proven-on-a-word.md.
+/// Open: see journal/bugs/proven-on-a-word.md.
 #[tokio::test]
 #[should_panic(expected = "folders that were left are called whole")]
 async fn nor_are_they_called_whole_if_no_node_could_reach_them() {
@@ -105,7 +105,7 @@ async fn nor_are_they_called_whole_if_no_node_could_reach_them() {
     assert_eq!(report["whole"], false, "folders that were left are called whole");
 }
 
-/// See journal/bug-replaced-disks-are-called-whole.md.
+/// See journal/bugs/replaced-disks-are-called-whole.md.
 #[tokio::test]
 async fn disks_that_were_replaced_in_turn_by_empty_ones_are_not_called_whole() {
     let cluster = TestCluster::start_shaped(packed(1)).await;

@@ -211,7 +211,7 @@ async fn the_resend_that_a_restore_asks_for_finds_its_receipt_however_old_the_cu
     assert!(open(&new.client).await.from_receipt);
 }
 
-/// See journal/bug-another-window-fails-the-audit.md.
+/// See journal/bugs/another-window-fails-the-audit.md.
 #[tokio::test]
 async fn a_keys_fair_reuse_passes_the_audit_after_a_restore_with_a_longer_retention() {
     let (cluster, backup) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());

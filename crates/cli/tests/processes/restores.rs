@@ -158,7 +158,7 @@ async fn disks_of_two_ages(cluster: &TestCluster, old: &Path) -> (Vec<PathBuf>, 
     (disks, opened.remove(0))
 }
 
-/// See journal/bug-restore-from-disks-of-different-ages.md.
+/// See journal/bugs/restore-from-disks-of-different-ages.md.
 #[tokio::test]
 async fn what_old_disks_lack_is_above_the_cut() {
     let (cluster, old) =
@@ -508,7 +508,7 @@ async fn with_hosts_it_is_for_other_machines_and_has_a_new_identity() {
     assert_eq!(cluster.start_another(again.dir).await.field("account:acme", "balance").await, 7);
 }
 
-/// See journal/bug-restore-misses-a-late-revocation.md.
+/// See journal/bugs/restore-misses-a-late-revocation.md.
 #[tokio::test]
 async fn a_token_that_was_revoked_after_the_last_backup_does_not_return() {
     let cluster = TestCluster::start_small().await;

@@ -388,7 +388,7 @@ fn a_short_controller_restarts_with_an_empty_disk_beside_a_hole_beyond_its_landm
     assert!(heals_with_a_hole(world, true), "it has stopped");
 }
 
-/// Open: see journal/bug-empty-disk-beside-a-hole.md. Two disks still have every commit.
+/// Open: see journal/bugs/empty-disk-beside-a-hole.md. Two disks still have every commit.
 #[test]
 #[should_panic(expected = "it has stopped")]
 fn a_controller_restarts_with_an_empty_disk_beside_a_hole_in_entries_that_never_committed() {

@@ -124,7 +124,7 @@ fn time_goes_on_by_itself_when_three_keepers_are_dead() {
     assert!(stage.register().progress().said > last_date, "time has stopped");
 }
 
-/// Open: see journal/bug-demoted-node-wakes-ready.md.
+/// Open: see journal/bugs/demoted-node-wakes-ready.md.
 #[test]
 #[should_panic(expected = "it may have been demoted")]
 fn a_keeper_that_wakes_after_five_seconds_does_not_count_until_it_has_heard_the_log() {

@@ -252,14 +252,14 @@ fn makes_runs_again(has_successor: bool) -> bool {
     has_its_runs(&group[0])
 }
 
-/// Open: see journal/bug-index-across-a-lost-entry.md.
+/// Open: see journal/bugs/index-across-a-lost-entry.md.
 #[test]
 #[should_panic(expected = "no index is made")]
 fn an_index_that_all_have_lost_is_made_again_across_a_lost_entry_that_has_a_successor() {
     assert!(makes_runs_again(true), "no index is made");
 }
 
-/// Open: see journal/bug-index-across-a-lost-entry.md.
+/// Open: see journal/bugs/index-across-a-lost-entry.md.
 #[test]
 #[should_panic(expected = "no index is made")]
 fn an_index_is_made_again_across_an_entry_that_all_have_lost_with_their_index() {

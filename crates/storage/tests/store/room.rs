@@ -153,7 +153,7 @@ fn a_replica_with_a_backlog_for_a_full_disk_is_told_to_stop_applying_and_does_no
     assert!(numbers.map(object).all(|it| replica.store.version(&it).unwrap().state.is_some()));
 }
 
-/// Open: see journal/bug-reads-stop-on-full-disks.md. Without checkpoints no log is trimmed, and reads then stop.
+/// Open: see journal/bugs/reads-stop-on-full-disks.md. Without checkpoints no log is trimmed, and reads then stop.
 #[test]
 #[should_panic(expected = "the cushion is gone")]
 fn checkpoints_go_on_for_ever_on_a_disk_that_something_else_keeps_full() {

@@ -118,7 +118,7 @@ fn a_plain_add_that_would_be_kept_or_seen_must_still_fit() {
     }
 }
 
-/// Open: see journal/bug-overflow-tells-a-private-tally.md.
+/// Open: see journal/bugs/overflow-tells-a-private-tally.md.
 #[test]
 #[should_panic(expected = "the verdict tells")]
 fn an_add_that_nothing_bounds_tells_nothing_of_a_rivals_balance() {
@@ -126,7 +126,7 @@ fn an_add_that_nothing_bounds_tells_nothing_of_a_rivals_balance() {
     assert_eq!(poorer.verdict, richer.verdict, "the verdict tells the balance");
 }
 
-/// Open: see journal/bug-escrow-room.md.
+/// Open: see journal/bugs/escrow-room.md.
 #[test]
 #[should_panic(expected = "the verdict tells")]
 fn a_module_from_before_private_tallies_tells_nothing_of_a_rivals_room() {

@@ -135,7 +135,7 @@ fn a_controller_goes_on_with_an_empty_follower_beside_one_whose_syncs_outlast_a_
     assert!(goes_on_beside_syncs_of(700), "nothing settles");
 }
 
-/// Open: see journal/bug-only-follower-is-very-slow.md.
+/// Open: see journal/bugs/only-follower-is-very-slow.md.
 #[test]
 #[should_panic(expected = "few that need two settle")]
 fn so_do_its_transactions_with_another_controller() {

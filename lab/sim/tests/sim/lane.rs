@@ -162,7 +162,7 @@ fn a_flood_on_one_cell_is_shed_and_another_hot_cell_is_not() {
     assert!(longest < ms(700), "a send waited for {longest:?}");
 }
 
-/// Open: see journal/bug-lane-drains-late.md. It depends on where among the batches the flood ends.
+/// Open: see journal/bugs/lane-drains-late.md. It depends on where among the batches the flood ends.
 #[test]
 #[should_panic(expected = "after the flood")]
 fn a_lane_has_answered_all_within_half_a_second_of_a_floods_end() {

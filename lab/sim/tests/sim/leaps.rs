@@ -263,7 +263,7 @@ fn one_that_gives_up_during_a_long_leap_is_not_too_old_before_time_has_leapt() {
     }
 }
 
-/// Its deadline comes while it waits for the new time. See journal/bug-unreachable-during-a-leap.md.
+/// Its deadline comes while it waits for the new time. See journal/bugs/unreachable-during-a-leap.md.
 #[test]
 fn nor_is_one_whose_timeout_ends_during_the_leap() {
     for timeout in [100, 150, 200, 250, 300, 400, 500, 600, 700].map(ms) {

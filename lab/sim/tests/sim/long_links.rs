@@ -264,7 +264,7 @@ fn cross_every_region(
     answers
 }
 
-/// Open: see journal/bug-hot-objects-on-long-links.md. Each misses its time, and has none for a second run.
+/// Open: see journal/bugs/hot-objects-on-long-links.md. Each misses its time, and has none for a second run.
 #[test]
 #[should_panic(expected = "`now()` cost")]
 fn a_program_that_calls_now_and_crosses_every_region_settles_in_time() {
@@ -283,7 +283,7 @@ fn demand_that_a_deployment_fails_none(crossings: Crossings) {
     assert!(failed.is_empty(), "a deployment cost {} requests: {failed:?}", failed.len());
 }
 
-/// Open: see journal/bug-hot-objects-on-long-links.md. Each misses its time, and so is run twice. A
+/// Open: see journal/bugs/hot-objects-on-long-links.md. Each misses its time, and so is run twice. A
 /// deployment has those that are under way run a third time, for which none has the time.
 #[test]
 #[should_panic(expected = "a deployment cost")]
@@ -313,7 +313,7 @@ fn plain_sends_on_a_detour(sync_ms: u64, jitter_ms: u64, is_redeployed: bool) ->
     failed
 }
 
-/// Open: see journal/bug-hot-objects-on-long-links.md.
+/// Open: see journal/bugs/hot-objects-on-long-links.md.
 #[test]
 #[should_panic(expected = "a deployment cost")]
 fn a_deployment_on_a_detour_fails_no_plain_send() {
@@ -327,7 +327,7 @@ fn a_deployment_on_a_detour_fails_no_plain_send() {
     }
 }
 
-/// Open: see journal/bug-long-link-is-not-kept-avoided.md.
+/// Open: see journal/bugs/long-link-is-not-kept-avoided.md.
 #[test]
 #[should_panic(expected = "jitter cost")]
 fn busy_cells_on_a_detour_bear_messages_that_overtake_each_other() {
@@ -356,7 +356,7 @@ fn a_quiet_lane_beyond_a_detour_is_not_taken_for_dead() {
     }
 }
 
-/// Open: see journal/bug-hot-objects-on-long-links.md.
+/// Open: see journal/bugs/hot-objects-on-long-links.md.
 #[test]
 #[should_panic(expected = "the line fell behind")]
 fn a_line_keeps_up_with_three_letters_in_two_seconds() {

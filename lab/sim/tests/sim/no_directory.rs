@@ -54,7 +54,7 @@ fn a_send_is_clearly_aborted_and_service_is_back_with_the_majority() {
     }
 }
 
-/// Open: see journal/bug-short-loss-of-the-directory.md.
+/// Open: see journal/bugs/short-loss-of-the-directory.md.
 #[test]
 #[should_panic(expected = "it did not carry on: Failed(NoClock)")]
 fn the_cluster_carries_on_through_a_loss_of_three_seconds() {

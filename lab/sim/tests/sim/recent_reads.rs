@@ -121,7 +121,7 @@ fn but_it_and_a_write_below_its_cut_exclude_each_other() {
     assert!(bench.vote_on_read(None).0 && !bench.vote_on(destroy));
 }
 
-/// An open bug: journal/bug-past-time-called-future.md#what-is-left.
+/// An open bug: journal/bugs/past-time-called-future.md#what-is-left.
 #[test]
 #[should_panic(expected = "the other tally shows")]
 fn a_read_of_one_tally_gets_a_yes_whatever_is_added_to_another() {

@@ -220,7 +220,7 @@ fn a_firms_full_share_of_letters_does_not_block_anothers_on_its_line() {
     post_behind_a_full_share(10);
 }
 
-/// Open: see journal/bug-full-share-blocks-a-line.md.
+/// Open: see journal/bugs/full-share-blocks-a-line.md.
 #[test]
 #[should_panic(expected = "the letter is held up")]
 fn nor_does_a_handler_that_would_take_all_the_room_that_is_left() {

@@ -148,7 +148,7 @@ fn frequent_sweeps_of_a_busy_cell_and_its_adds_all_settle() {
     assert_eq!(busy.world.coverage().times(Counter::BatchFell), 0);
 }
 
-/// Open: see journal/bug-sweeps-cost-adds-an-attempt.md.
+/// Open: see journal/bugs/sweeps-cost-adds-an-attempt.md.
 #[test]
 #[should_panic(expected = "attempts: 2")]
 fn frequent_sweeps_of_a_busy_cell_cost_no_add_a_vote() {

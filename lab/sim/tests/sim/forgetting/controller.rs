@@ -351,7 +351,7 @@ fn forget_one_half_while_the_other_is_down() -> World {
     world
 }
 
-/// See journal/bug-three-disks-forget-a-half.md.
+/// See journal/bugs/three-disks-forget-a-half.md.
 #[test]
 #[should_panic(expected = "it went on")]
 fn so_is_a_group_whose_only_witness_is_down() {
@@ -415,7 +415,7 @@ fn a_gateway_that_keeps_running_notices_the_loss_of_what_it_has_acknowledged() {
     assert_stops_and_says_so(&mut world, GROUP);
 }
 
-/// See journal/bug-three-disks-forget-a-half.md. No disk is left with a trace of the payment.
+/// See journal/bugs/three-disks-forget-a-half.md. No disk is left with a trace of the payment.
 #[test]
 #[should_panic(expected = "a payment was lost")]
 fn three_disks_that_all_forget_their_last_moment_are_noticed() {

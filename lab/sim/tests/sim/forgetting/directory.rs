@@ -316,7 +316,7 @@ fn two_old_disks_of_three_nodes_lose_no_command_that_a_slow_third_could_save() {
     assert_two_old_disks_of_three_nodes_lose_no_command(|world, it| world.stall_disk(it, ms(700)));
 }
 
-/// See journal/bug-two-of-three-directory-disks.md. No disk is left with a trace of the command.
+/// See journal/bugs/two-of-three-directory-disks.md. No disk is left with a trace of the command.
 #[test]
 #[should_panic(expected = "it went on")]
 fn two_old_disks_of_three_nodes_lose_no_command_in_silence() {

@@ -150,14 +150,14 @@ fn up_to_seven_nodes_in_two_regions_bear_the_loss_of_one() {
     (4..=7).for_each(assert_second_of_two_regions_is_borne);
 }
 
-/// Open: see journal/bug-two-of-three-directory-disks.md.
+/// Open: see journal/bugs/two-of-three-directory-disks.md.
 #[test]
 #[should_panic(expected = "a token is undecided")]
 fn so_do_eight() {
     assert_second_of_two_regions_is_borne(8);
 }
 
-/// Open: see journal/bug-old-directory-goes-unnoticed.md.
+/// Open: see journal/bugs/old-directory-goes-unnoticed.md.
 #[test]
 #[should_panic(expected = "it went on")]
 fn an_outsider_that_was_away_at_the_copy_is_awaited_too() {

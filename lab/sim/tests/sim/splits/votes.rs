@@ -331,7 +331,7 @@ fn a_patient_send_waits_out_the_longest_block_of_a_split() {
     }
 }
 
-/// See journal/bug-split-is-called-overload.md.
+/// See journal/bugs/split-is-called-overload.md.
 #[test]
 #[should_panic(expected = "Contended")]
 fn a_send_to_a_busy_object_waits_out_the_longest_block_of_a_split() {
