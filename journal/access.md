@@ -66,9 +66,9 @@ requests had the same flaw: about 530 stalled bodies from one firm would have fi
 now hold only as much as it leaves free, and a large answer keeps its room until the client has read it.
 
 ## What it costs
-**The aim of under 10% is missed:** [the last figure](measurements-of-the-old-node.md#what-tls-and-the-later-features-cost) is about 11%.
+**The aim of under 10% is missed:** [the last figure](history/measurements-of-the-old-node.md#what-tls-and-the-later-features-cost) is about 11%.
 [What TLS costs](what-tls-costs.md) takes that apart.
-[Offered 35,000 a second](measurements-of-the-old-node.md),
+[Offered 35,000 a second](history/measurements-of-the-old-node.md),
 as a stand-in for the sustained rate, `--tls --members` settled 9%, 39% and 23% less than plain, on a
 host that was short of CPU. The earlier figures below had promised better. They are of CPU for each
 transaction, on 32 cores with a load average of 40 to 135.

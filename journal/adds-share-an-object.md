@@ -39,12 +39,12 @@ From the alternating runs in [one-round-trip.md](one-round-trip.md). B is the st
 
 A hot add now costs what a cold one does. The cost fell on `rewrite`, whose books have no tallies: it
 settled about as many, with twice the attempts and 7% more CPU. That was not traced, since
-[the next step](finishing-at-the-owner.md) took it away.
+[the next step](history/finishing-at-the-owner.md) took it away.
 
 `single` settles 8,000 bounded adds a second on one escrow with a p99 of 86 ms (`1ffd26b`, scale 0.2,
 30 ms links, 8 s), where the first version settled none. `--find-rate` put its ceiling at 18,340 a
 second for 30 s, in one search just before `279de71`. Three later rounds of 10 s
-[put it at **20,000**](measurements-of-the-old-node.md#the-ceilings-of-one-object).
+[put it at **20,000**](history/measurements-of-the-old-node.md#the-ceilings-of-one-object).
 
 ## Nobody starves
 
@@ -127,7 +127,7 @@ alone, and its proposal is the cut. The program then runs pinned to it, on any n
 and the commit brings the true record. Recovery cannot know that record, so an inquiry aborts a bookmark.
 
 **A barrier, for one that also writes** (`eef3634`). A sweep's debit is a real conflict with other
-debits. But it need not hold the account across the link: it [finishes at the owner](finishing-at-the-owner.md).
+debits. But it need not hold the account across the link: it [finishes at the owner](history/finishing-at-the-owner.md).
 While the pending adds drain, new ones *wait* at the leader, where they used to get No. Then every
 waiting sweep is run, one after another in the same turn, and then the adds are voted on.
 

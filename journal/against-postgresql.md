@@ -11,7 +11,7 @@ lab/postgres/compare
 ## Results
 
 On `skewed` at 12 shards, one run each, on a 32-core machine that was also building.
-That was at `21bc596`. [A later run](results-against-postgresql.md), on a quiet machine and with Hopwire at 540 µs,
+That was at `21bc596`. [A later run](history/results-against-postgresql.md), on a quiet machine and with Hopwire at 540 µs,
 gave 6.3 times per core without delay and 15.5 with. The reasons below still hold.
 
 | | PostgreSQL | Hopwire | Ratio | The aim |
@@ -27,7 +27,7 @@ gave 6.3 times per core without delay and 15.5 with. The reasons below still hol
 a rate at which its servers mostly idle, and idling is charged to few transactions. On `even` with the
 same links it sustained 4,627 a second, or 311 per core. So the fair figure for work done is about four
 times, and the hundredfold is what not locking a hot row buys. Eight times would need Hopwire at 390 µs
-a transaction, and it spends [about 700](cpu-per-transaction.md).
+a transaction, and it spends [about 700](history/cpu-per-transaction.md).
 
 **The aim for p99 assumed a slower PostgreSQL.** This one answers in two round trips and Hopwire in one,
 so a half is about the best there is, except where PostgreSQL queues for a row.

@@ -17,7 +17,7 @@ The figures are estimates from the busiest controller's rates: about 8 MB a seco
 
 ## The problem
 
-On [sixty controllers](results-sixty-controllers.md#faults-at-40000-a-second), a region that had
+On [sixty controllers](history/results-sixty-controllers.md#faults-at-40000-a-second), a region that had
 been away for 15 s cost transactions for a minute after it came back. The busiest controller writes 64 MB
 of log in six seconds, and keeps no more. So its returning replica needed a snapshot, and a snapshot was
 the whole archive: every block of history and every run of both indexes, of which it lacked a few per cent.
@@ -36,7 +36,7 @@ transfer starts again, and a difference that keeps coming back stops the replica
 A new replica gets every receipt and tombstone before it votes. Letting those follow would need a state in which a replica
 votes in Raft but cannot judge. They are a seventh of the history's size, and sending and receiving cost 1.6 s of CPU for
 each GB. With eight chunks of 1 MB in flight over a 60 ms round trip, a replica of 12 GB
-[was sent 2 GB, and was ready in 19 s](results-long-runs.md#filling-an-empty-replica).
+[was sent 2 GB, and was ready in 19 s](history/results-long-runs.md#filling-an-empty-replica).
 
 ## What the first design gained
 

@@ -3,7 +3,7 @@
 **Decision.** A change of voters takes three entries in the group's own log. A replica that starts asks whichever voters
 the answers name. A voter that has been silent for 5 s is demoted, so that another can restart without it.
 
-This now holds for the directory alone, which demotes down to three voters. A controller's members are [logged by the directory](join-groups.md).
+This now holds for the directory alone, which demotes down to three voters. A controller's members are [logged by the directory](granted-terms.md).
 
 | Option | Against | |
 |---|---|---|

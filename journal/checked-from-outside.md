@@ -403,7 +403,7 @@ These were only read.
 - `a48b2f39` is as strict: neither the fewest nor the most may grow. The peak leaves out the first of eleven looks, but the other ten span the period.
 - `e8040011` is as strict. No assertion changed, and a copy that fails now fails its test.
 - `0e9953c1` is as strict about the promises, since every storm is judged. It is looser than the original about orders to move, which have four storms in which to be taken.
-  An order that hangs counts as having met a fault, and one whose placement could not be read leaves no line to judge. [The last of these is mended.](join.md#how-it-ended)
+  An order that hangs counts as having met a fault, and one whose placement could not be read leaves no line to judge. [The last of these is mended.](history/join.md#how-it-ended)
 
 ## Sends that share a request
 

@@ -1,5 +1,8 @@
 # Consensus and storage are libraries; the transaction layer is our own
 
+> Today the Raft library only matches logs and paces replication. It no longer decides elections or commits: [the directory grants each controller's terms](granted-terms.md),
+> and the rule for a commit is in `consensus`. The index is [our own](sealed-segments.md) too. The rest of this entry is as it was written for the first version.
+
 ## The question
 Hopwire needs a replicated log, an index on disk, and a commit across many such logs. Each could be
 written, taken as a library, or had by running on top of another database.
@@ -33,8 +36,8 @@ Hopwire needs to do differently. Prototypes before the project:
   the starting design keeps histories in files and leaves only their index to a library.
 
 ## What the Raft library leaves to do
-I had expected a thin wrapper. The library is unmodified and decides every election, log match and
-commit, but the crate around it is about 2,400 lines. Each of these came from reading its source:
+I had expected a thin wrapper. The library was unmodified and then decided every election, log match and
+commit, but the crate around it came to about 2,400 lines. Each of these came from reading its source:
 
 | The library | What we do | Why |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Grey failures
 
-A node that is dead is easy to leave. [The runs on real machines](faults-on-real-machines.md) found
+A node that is dead is easy to leave. [The runs on real machines](history/faults-on-real-machines.md) found
 two ways of being half alive that the others put up with.
 
 ## A leader with a slow disk

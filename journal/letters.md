@@ -115,9 +115,9 @@ A comparison of an id's prefix for each claim and each placement. Tallyhall keep
 in an object of its own, so escrows are as small as before; its static data grew by 128 bytes.
 `hopwire bench --workload skewed --scale 0.05 --rate 400 --seconds 10`, before and after side by side
 with three seeds, used 1.1%, 1.8% and 2.0% more processor time for each transaction. Those were
-development builds on an overloaded machine. [Under overload](measurements-of-the-old-node.md), builds with
+development builds on an overloaded machine. [Under overload](history/measurements-of-the-old-node.md), builds with
 letters, traces and the console settled from 21% less to 11% more than those without: too noisy to
-show that the sustained rate fell by under 5%. [Later runs](measurements-of-the-old-node.md#what-tls-and-the-later-features-cost) were steadier.
+show that the sustained rate fell by under 5%. [Later runs](history/measurements-of-the-old-node.md#what-tls-and-the-later-features-cost) were steadier.
 
 ## AssemblyScript's `join`
 

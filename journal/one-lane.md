@@ -2,8 +2,8 @@
 
 **Decision.** A transaction that meets a conflict is handed to its program's *lane*. The lane runs such transactions one
 after another against cached copies, and commits them in batches through the ordinary vote. It replaces
-[finishing at the owner, loans](finishing-at-the-owner.md), barriers and [the rule for two deciders](two-deciders.md).
-[The tour](../docs/architecture.md) has the design, and [the results](results-contention.md) have the commands.
+[finishing at the owner, loans](history/finishing-at-the-owner.md), barriers and [the rule for two deciders](history/two-deciders.md).
+[The tour](../docs/architecture.md) has the design, and [the results](history/results-contention.md) have the commands.
 
 ## The problem
 
@@ -18,7 +18,7 @@ A counter that names the object it creates settled 4 a second of 1,000.
 | Option | |
 |---|---|
 | Another mechanism for each new shape | Not built. Each of the old ones had added rules to the vote, and two had a deadlock between them |
-| Queued locks | [Built earlier](finishing-at-the-owner.md). The object is still held across the link, so the failure is orderly and no smaller |
+| Queued locks | [Built earlier](history/finishing-at-the-owner.md). The object is still held across the link, so the failure is orderly and no smaller |
 | Order every transaction, as Calvin does | Not built. Cold traffic would pay for a sequencer, and programs would have to declare what they touch |
 | **Order only those that conflict, and validate the batch optimistically** | All six workloads are wholly in time. One vote across the link serves a whole batch |
 

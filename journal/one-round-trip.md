@@ -2,7 +2,7 @@
 
 ## The problem
 
-In [the first version](the-first-version.md) a cold transaction took four round trips of the link,
+In [the first version](history/the-first-version.md) a cold transaction took four round trips of the link,
 and 5.6 over eight controllers. Its program went from leader to leader, and two hops in three crossed
 a region. Then the prepare went to a leader, the leader to a follower and back, and the vote home.
 The longer the trip, the staler the first read.
@@ -26,7 +26,7 @@ not built. In the models made before the project it was no faster than the first
 
 The steps are cumulative, so each is judged by the row above. C, D and E are in
 [adds-share-an-object.md](adds-share-an-object.md) and
-[finishing-at-the-owner.md](finishing-at-the-owner.md), from the same runs.
+[finishing-at-the-owner.md](history/finishing-at-the-owner.md), from the same runs.
 
 ```sh
 lab/measure/compare --bench '--scale 0.05 --seconds 6 --warm-up 1 --patience 3' \
@@ -139,7 +139,7 @@ traced. A guess is that hops now wake three times as many processes, each for a 
 
 ## With no link delay: traced
 
-Once [busy nodes rested](cpu-per-transaction.md), `chain` took 17 ms against 10. Sampled traces say
+Once [busy nodes rested](history/cpu-per-transaction.md), `chain` took 17 ms against 10. Sampled traces say
 where. These are medians in ms at scale 0.2 and 8,000 a second, from two rounds of 3 s on a machine
 with nothing else to do (`scripts/trials` at `8a6e463`). An
 earlier round is left out: the host withheld a seventh of the CPU, and `chain` took anything from 19 to 61.

@@ -58,7 +58,7 @@ count, the lag read as zero, and the gate opened: 11 a second settled out of 20,
 counts how late its own ticks are.
 
 **It took failovers for overloads.** The gate now bears a queue until it reaches 250 ms or has lasted a
-second. [The runs on real machines](faults-on-real-machines.md) tell how we found that.
+second. [The runs on real machines](history/faults-on-real-machines.md) tell how we found that.
 
 ## Figures
 

@@ -30,7 +30,7 @@ a transaction cost 444 µs with 1 ms and 467 with no throttle at all.
 
 ## The problem
 A write, sent and received, costs tens of microseconds on a virtual machine, nearly whatever its size, and most of that is waking the
-receiver. When each replica was a process, one at [sixty controllers](sixty-controllers.md) had 130 peers and few of its messages
+receiver. When each replica was a process, one at [sixty controllers](history/sixty-controllers.md) had 130 peers and few of its messages
 shared a packet. Hopwire's own thread used a third of a core, and moving its packets used more than twice that. Now a node's replicas
 share one link to each peer, and a busy link costs one write a tick, however much it carries.
 
@@ -48,7 +48,7 @@ Each of these saved packets for a process that was one replica. The figures are 
 
 | Mechanism | What it gave | What it cost |
 |---|---|---|
-| [Resting between turns](cpu-per-transaction.md), deaf to the sockets, for up to 8 ms | 30,000 a second on one machine, from 21,600 | About ten rests for each transaction: a p50 of two round trips under load |
+| [Resting between turns](history/cpu-per-transaction.md), deaf to the sockets, for up to 8 ms | 30,000 a second on one machine, from 21,600 | About ten rests for each transaction: a p50 of two round trips under load |
 | A funnel: four quiet neighbours carried all the busiest replica's traffic | 5,900 packets a second there, from 20,200 | One more hop and up to 3 ms, four times over. The first funnel closed after a stall, just when it was needed |
 | Dialling likely peers at the start | A step from nothing to 40,000 a second no longer took 15 s | Thousands of handshakes. A node now has few peers |
 

@@ -15,7 +15,7 @@ The third row is from the simulator, with that rule taken out. The rest is [meas
 
 ## The problem
 
-[At sixty controllers](sixty-controllers.md), one firm's controller set the limit. A split divides that firm's accounts and
+[At sixty controllers](history/sixty-controllers.md), one firm's controller set the limit. A split divides that firm's accounts and
 orders, but each of its trades also reads its `firm` and its `rulebook`, and no split divides those. Reads do not
 conflict, so [the lane](one-lane.md) is no help. The cost is the hop and the vote themselves.
 
@@ -62,7 +62,7 @@ can be trusted either: a starved node batches more, and so spends less on each t
 
 The busiest controller's share is estimated from the outcomes that each remembers. With leases it is the largest firm's, which
 has its accounts there. So **without a shared rulebook, leases alone do not relieve that controller.** It must be split first,
-as [24 machines](results-twenty-four-machines.md) bear out: with a fixed layout, 69% of 100,000 a second were in time without leases, and 73% with. Plain `skewed` overloaded the shared machine at 3,000 a second, with leases off or on.
+as [24 machines](history/results-twenty-four-machines.md) bear out: with a fixed layout, 69% of 100,000 a second were in time without leases, and 73% with. Plain `skewed` overloaded the shared machine at 3,000 a second, with leases off or on.
 
 ## What it costs a writer
 

@@ -1,6 +1,6 @@
 # Reading the last mends
 
-The last changes of protocol in the joined tree were made quickly, to mend [stalls](join-stalls.md). A model that wrote none of them read them, as far as `8d61a139`.
+The last changes of protocol in the joined tree were made quickly, to mend [stalls](stalls-that-seeds-found.md). A model that wrote none of them read them, as far as `8d61a139`.
 It read the judges as far as `0e6e9dc7`. **It played no new scene against them.**
 
 **Verdict.** No lost data, half transaction, stale date or panic was found. One limit on latency was looser than the released one, and is restored. One test of `chaos` has become easier.

@@ -13,7 +13,7 @@ transaction once into new disks. No vote, seal, decision or move crosses a resto
 | Keep later transactions that do not depend on the lost ones | On a small, busy data set, 64% of them did by the third second |
 | **Settle the votes, cut, and check every transaction** | The prototype was right in all of 63 restores. This is what was built |
 
-This entry is of the reader and the rules for `FORMAT` 12. [The joined restore](join-restore.md) says what differs for today's node.
+This entry is of the reader and the rules for `FORMAT` 12. [The joined restore](restoring-from-disks.md) says what differs for today's node.
 
 ## The cut
 

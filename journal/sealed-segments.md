@@ -55,7 +55,7 @@ Heads, receipts' keys and tombstones stay, so no vote needs the archive.
 
 That traffic is made up, and compresses better than the real thing. The benchmark leaves 335 to 377 bytes of segment for each transaction, and 437 with random keys.
 So three replicas keep 1.2 to 1.3 KB, or 1.6 KB with random keys, and their jobs take 10 to 12% of the CPU. The aim was 1.5 KB, at 8%.
-[Those runs](results-long-runs.md#bytes-and-cpu) have a page of their own.
+[Those runs](history/results-long-runs.md#bytes-and-cpu) have a page of their own.
 
 | `DIR receipts 58000000` | 2 million | 29 million | 58 million |
 |---|---|---|---|

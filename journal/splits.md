@@ -64,7 +64,7 @@ On a machine at a load of about 200, under `skewed` at scale 0.05 and 1,000 a se
 worst second's p99 was 2.4 s. In one of those splits 0.7 s passed between the child's folder and its first leader. Its start reads the segment that
 the split has just sealed, and it then holds an election. Handing it the parent's memory and the parent's leader would save both, and has not been tried.
 
-On [24 machines](results-twenty-four-machines.md), splits, moves and leases together took `skewed` from under 100,000 a second to 120,000.
+On [24 machines](history/results-twenty-four-machines.md), splits, moves and leases together took `skewed` from under 100,000 a second to 120,000.
 [The balancer's entry](the-balancer.md#on-real-machines) has what we know of each alone.
 
 Nothing joins controllers again, and one hot object is never divided.

@@ -74,7 +74,7 @@ After a region came back, 8% of transactions failed for 55 s. The busiest contro
 was fetching a checkpoint. It had been ready before the cut, and it heard heartbeats, so it ran programs
 on data half a minute old. The simulator's seeds had passed, because no answer was wrong and
 the cluster healed in the end. A follower that lacks what its leader had committed a heartbeat
-ago now passes programs on. A scenario pins that. [The one run since](results-sixty-controllers.md#faults-at-40000-a-second)
+ago now passes programs on. A scenario pins that. [The one run since](history/results-sixty-controllers.md#faults-at-40000-a-second)
 was short of processor throughout, so the gain is not shown on real machines.
 
 That replica was being sent its whole archive. It now [catches up by the difference](catching-up.md).

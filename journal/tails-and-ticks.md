@@ -1,7 +1,7 @@
 # Tails and ticks
 
 **A store syncs each file every 512 KiB as it grows, and a node ticks less often the busier it is.** The first removed the long tail
-at moderate load. The second makes waits short when there is CPU to spare. Neither brought the CPU near [its aim](results-one-machine.md).
+at moderate load. The second makes waits short when there is CPU to spare. Neither brought the CPU near [its aim](history/results-one-machine.md).
 
 | `skewed`, 30 ms links, 8,000 a second | p50 / p99 ms | The worst second's p99 | CPU µs each |
 |---|---|---|---|
@@ -24,7 +24,7 @@ megabytes, and was synced at once. Every commit on that disk waited behind it. W
 RocksDB's `bytes_per_sync` is the same idea.
 
 The contended workloads gained most, since a lane's transaction waits for several syncs. Five of six now meet their aim for the p99,
-where [one did](results-contention.md), though those earlier runs also had a worse machine.
+where [one did](history/results-contention.md), though those earlier runs also had a worse machine.
 
 ## The ticks
 Far links and the log ticked every 2 ms however idle the node was. Now [everything shares one interval](packets.md), which follows the share of

@@ -47,7 +47,7 @@ so a request that uses them up counts as one that timed out.
 | The archive's indexes | 173 | 332 | 497 | 751 | 924 |
 
 So the archive takes 339 bytes of segment for each transaction. Each closed index lists every living object, so at so short a period they outweigh the segments. Tombstones
-of ordinary ids grow for ever. [A later run](results-long-runs.md) has dated ids, and lasts 38 minutes at peak.
+of ordinary ids grow for ever. [A later run](history/results-long-runs.md) has dated ids, and lasts 38 minutes at peak.
 
 ## What we got wrong
 

@@ -9,7 +9,7 @@ identifiers. And a replay is serial by definition: each transaction reads what e
 All numbers are from one 32-core VM that other work kept at a load average of 80 to 95. CPU times
 mean something; wall times do not. The alternatives below were reasoned about, and not built.
 
-Later, [on a quiet machine](measurements-of-the-old-node.md), `lab/measure/audit` **missed both targets**:
+Later, [on a quiet machine](history/measurements-of-the-old-node.md), `lab/measure/audit` **missed both targets**:
 60,020 a second, using half the cores, and a cold p99 52% higher beside audits on the same machine.
 [The second pass](#the-second-pass) is what was done about that, and after it both were met.
 

@@ -37,7 +37,7 @@ is not counted at all, so when it returns node by node, the stragglers have thei
 
 ## On real machines
 
-[The results](results-twenty-four-machines.md) have the runs. `skewed` at 100,000 a second on 24 machines, from the first layout:
+[The results](history/results-twenty-four-machines.md) have the runs. `skewed` at 100,000 a second on 24 machines, from the first layout:
 
 | | In time | Replicas moved in the first minute | The first split |
 |---|---|---|---|

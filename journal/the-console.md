@@ -79,7 +79,7 @@ So both ran *at once*, each offered 3,000 a second with the same seed, to suffer
 | After | 1,055 | 1,518 | 1,532 | 1,638 | 1,220 | 1,860 | 1,991 |
 
 The median is 1.0% more, and the worst 1.7%. In an eighth pair both fell behind, settling 2,680 and
-1,717 a second. A [later try](measurements-of-the-old-node.md) at the cost to the sustained rate was too noisy to tell.
+1,717 a second. A [later try](history/measurements-of-the-old-node.md) at the cost to the sustained rate was too noisy to tell.
 
 Held to two cores with `taskset`, the demo settles 128 a second on 0.6 of one core and 515 MB.
 

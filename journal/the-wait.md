@@ -14,11 +14,11 @@ This is from before the late date. In `lab/sim/tests/sim/round_trips.rs` a membe
 | The date | 60 | 1 | A [paused clock](bugs/stale-reads-by-clocks.md) cannot tell. But only the seal needs the date, and not the vote |
 | The run, with its hops | 61 | 0 | It stays in the region |
 | The votes: to the leader, to its followers, and from the far one to the near | 154 | 1.5 | The last crossing shows that no two disks can forget the vote |
-| The seals, the same way | 247 | 1.5 | A participant must be able to [finish with the directory alone](join-commit.md) |
+| The seals, the same way | 247 | 1.5 | A participant must be able to [finish with the directory alone](votes-and-seals.md) |
 | The wait for the identifier's time | 247 | 0 | It overlaps the rest |
 
 That is four, where `383fbcbf` takes six. It asked [the escrow's controller last](bugs/escrow-room.md), which by reading is one more vote of 1.5, and
-[private tallies](join-shares.md#private-tallies) ended that. Its other half was not traced. No round trip is left that can simply be dropped, and only the date can be overlapped.
+[private tallies](fair-shares.md#private-tallies) ended that. Its other half was not traced. No round trip is left that can simply be dropped, and only the date can be overlapped.
 
 ## Two disks are not enough for a vote
 

@@ -1,7 +1,7 @@
 # Trying to break the joined protocols
 
-Somebody who had written none of them read [granted terms](join-groups.md), [the directory](join-directory.md), [dates](join-dates.md) and
-[the commit](join-commit.md) for lost data, half transactions and wrong answers. Stalls were not looked for.
+Somebody who had written none of them read [granted terms](granted-terms.md), [the directory](the-directory.md), [dates](dating-requests.md) and
+[the commit](votes-and-seals.md) for lost data, half transactions and wrong answers. Stalls were not looked for.
 
 **Result.** No fault was found for whole logs and two forgetful disks. Three silent losses were found where logs are *damaged*, which the models leave
 out. Each was shown by a test that failed, and is mended. The tests are in `consensus/tests/group/known_losses.rs`.
@@ -16,7 +16,7 @@ Such a log now counts as cut short. **The first mend went too far:** it also sto
 before uncommitted entries then stopped a group whose third disk was sound. So that takes a flag of its own.
 
 ## 2. The directory ignored that logs had lost their ends
-A controller's claim needs an intact voter. The directory's elections had no such rule, and [the note of the log's end](join-log.md) had lost the released tree's reach.
+A controller's claim needs an intact voter. The directory's elections had no such rule, and [the note of the log's end](the-data-directory.md) had lost the released tree's reach.
 With the end of every log that held the last commit damaged, it elected in 0.4 s and went on. That commit may be a grant, a revocation or the arbiter's decision.
 
 | Option | Against |

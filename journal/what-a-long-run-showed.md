@@ -1,7 +1,7 @@
 # What a long run showed
 
 **Two decisions. Each store draws the length of each period, up to a quarter short or long. And a leader doubles the log that it keeps for a
-follower with each snapshot in a row.** Both mend something that is harmless once, and harmful when it repeats. [The figures](results-long-runs.md) have a page of their own.
+follower with each snapshot in a row.** Both mend something that is harmless once, and harmful when it repeats. [The figures](history/results-long-runs.md) have a page of their own.
 
 | Problem | Option | Result | |
 |---|---|---|---|

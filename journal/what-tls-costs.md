@@ -1,6 +1,6 @@
 # What TLS costs
 
-**The problem.** TLS and tokens may cost a tenth of the sustained rate. They [cost 12.8%](measurements-of-the-old-node.md#what-tls-and-the-later-features-cost),
+**The problem.** TLS and tokens may cost a tenth of the sustained rate. They [cost 12.8%](history/measurements-of-the-old-node.md#what-tls-and-the-later-features-cost),
 though the CPU for a transaction rose by only 3%. [Access](access.md) has the earlier work. This entry looks for
 the rest. **It found no change to the product that was worth keeping.**
 
@@ -89,7 +89,7 @@ a budget of 150 s. With about ten steps each, on this machine, **these do not sh
 rougher staircase of eight steps put TLS alone at 0%, members alone at +6% and both at -3%. So members alone are
 within the noise, though in the last row they twice failed at rates that plain had passed, with no more CPU.
 
-On all 32 cores, with nothing else running, [three runs](measurements-of-the-old-node.md#what-tls-and-the-later-features-cost) gave
+On all 32 cores, with nothing else running, [three runs](history/measurements-of-the-old-node.md#what-tls-and-the-later-features-cost) gave
 -5.2%, -16.7% and -11.9%. The aim is missed.
 
 ## Not tried

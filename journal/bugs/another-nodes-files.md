@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again, once for the node: see [its log and data directory](../join-log.md).
+**In the joined node.** Fixed again, once for the node: see [its log and data directory](../the-data-directory.md).
 
 **Found by.** A reader of the storage code who had written none of it.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again, in another way: see [its files](../join-files.md).
+**In the joined node.** Fixed again, in another way: see [its files](../repair-and-room.md).
 
 **Found by.** A reader of the storage code who had written none of it.
 

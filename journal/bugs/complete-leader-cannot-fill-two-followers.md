@@ -1,6 +1,6 @@
 # A leader that has everything cannot fill two followers
 
-**Status.** Closed by [granted terms](../join-groups.md): a replica that has the landmark leads, whatever its peers have lost.
+**Status.** Closed by [granted terms](../granted-terms.md): a replica that has the landmark leads, whatever its peers have lost.
 
 **Found by.** A tester of that fix. The check of the promises from outside shows it too.
 

@@ -1,6 +1,6 @@
 # One dead follower made its controller unreachable for its region
 
-**Status.** Fixed. It came back in the join, where a short group's vote took three round trips and a half, and 30 of 2,200 requests failed. That is [mended too](../join-stalls.md).
+**Status.** Fixed. It came back in the join, where a short group's vote took three round trips and a half, and 30 of 2,200 requests failed. That is [mended too](../stalls-that-seeds-found.md).
 
 **Found by.** The check of the promises from outside. The simulator found the same with a short wait for votes, in seeds 1771 and 2282 of `--no-storm`.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed. What no node remembers, or none that is heard, belongs to [the limits of landmarks](old-disk-beside-an-empty-one.md).
 
-**In the joined node.** Fixed again: see [the directory](../join-directory.md).
+**In the joined node.** Fixed again: see [the directory](../the-directory.md).
 
 **Found by.** The check of the promises from outside.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again: see [the directory](../join-directory.md).
+**In the joined node.** Fixed again: see [the directory](../the-directory.md).
 
 **Found by.** A reviewer of the fix for [a lost controller that locked objects](lost-controller-locks-objects.md).
 

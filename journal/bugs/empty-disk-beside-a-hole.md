@@ -2,7 +2,7 @@
 
 **Status.** Fixed for a short controller. For the rest, [the fix lost commits, and was undone](#what-is-left).
 
-**Found by.** The work on [granted terms](../join-groups.md), which left it open.
+**Found by.** The work on [granted terms](../granted-terms.md), which left it open.
 
 **How it showed.** A leader logged entries that reached nobody, and damage took one of them. All three replicas restarted, another of them on an empty disk. The group stopped for good, though it had every commit.
 

@@ -1,6 +1,6 @@
 # A firm learns the room in a rival's escrow
 
-**Status.** Partly fixed. [Tallies are now private](../join-shares.md#private-tallies), so only a firm that the owner lets add to one can learn its room.
+**Status.** Partly fixed. [Tallies are now private](../fair-shares.md#private-tallies), so only a firm that the owner lets add to one can learn its room.
 Asking last and a refusal's holds, which are described below, are gone. A module that was built before is as open as it was.
 
 No rule of the host closes that and keeps such a module working: its members' bounded adds must get true answers, and those tell the room. So it is the operator's choice.

@@ -1,6 +1,6 @@
 # A rejoining replica could report a loss where there was none
 
-**Status.** Fixed. Its mechanism, the reach in a report, is gone with [granted terms](../join-groups.md).
+**Status.** Fixed. Its mechanism, the reach in a report, is gone with [granted terms](../granted-terms.md).
 
 **Found by.** The simulator.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed. It was what was left of [the late send](late-send-pays-twice.md).
 
-**In the joined node.** Fixed again: see [its dates](../join-dates.md).
+**In the joined node.** Fixed again: see [its dates](../dating-requests.md).
 
 **Found by.** Reading. Whose is not recorded.
 

@@ -4,9 +4,9 @@
 
 **In the joined node.** The shared log and sealed segments had this fix already.
 
-**Found by.** The tests of [the rebuild](../the-rebuild.md), and then a reading of this code.
+**Found by.** The tests of [the rebuild](../history/the-rebuild.md), and then a reading of this code.
 
-**How it showed.** In the tests of [the rebuild](../the-rebuild.md), where a power cut took a whole log, with writes that had been
+**How it showed.** In the tests of [the rebuild](../history/the-rebuild.md), where a power cut took a whole log, with writes that had been
 acknowledged. Here it was found by reading. It needs a file system that promises no more than POSIX does, and was not seen on a real one.
 
 **Cause.** A node makes its data directory, and any folders above it, but never synced their names. Nor was the name of a new

@@ -2,7 +2,7 @@
 
 **Status.** Fixed. A cluster can still issue only 200,000 tokens in its life, as [the threat model](../../docs/threat-model.md) says.
 
-**In the joined node.** Fixed again: see [the directory](../join-directory.md).
+**In the joined node.** Fixed again: see [the directory](../the-directory.md).
 
 **Found by.** The developers, who admitted it in [Access](../access.md).
 

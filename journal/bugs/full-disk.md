@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again, once for the node: see [its log and data directory](../join-log.md).
+**In the joined node.** Fixed again, once for the node: see [its log and data directory](../the-data-directory.md).
 
 **Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
 A reader of the storage code who had written none of it showed it on real processes.

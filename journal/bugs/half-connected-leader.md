@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again, once for the node: see [its peers and ways](../join-peers.md).
+**In the joined node.** Fixed again, once for the node: see [its peers and ways](../replacing-nodes-and-choosing-routes.md).
 
 **Found by.** The simulator's [demand for progress during a fault](../progress-during-a-fault.md).
 

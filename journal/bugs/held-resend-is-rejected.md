@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again: see [its dates](../join-dates.md).
+**In the joined node.** Fixed again: see [its dates](../dating-requests.md).
 
 **Found by.** A tester of the core.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again: see [the directory](../join-directory.md).
+**In the joined node.** Fixed again: see [the directory](../the-directory.md).
 
 **Found by.** The check of the promises from outside, by playing the operator.
 

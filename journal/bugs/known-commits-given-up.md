@@ -1,6 +1,6 @@
 # Entries that were known to be committed were given up
 
-**Status.** Fixed. In the joined node the saved commit is a whole position, which never falls: see [granted terms](../join-groups.md).
+**Status.** Fixed. In the joined node the saved commit is a whole position, which never falls: see [granted terms](../granted-terms.md).
 
 **Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
 A reader of the storage code who had written none of it showed it on real processes.

@@ -2,9 +2,9 @@
 
 **Status.** Fixed.
 
-**Found by.** The tests of [the rebuild](../the-rebuild.md).
+**Found by.** The tests of [the rebuild](../history/the-rebuild.md).
 
-**How it showed.** A seed of [the rebuild](../the-rebuild.md) never healed. The leader's copy of some history had rotted, and one follower
+**How it showed.** A seed of [the rebuild](../history/the-rebuild.md) never healed. The leader's copy of some history had rotted, and one follower
 had lost its own. The other could have made it again from its log, but needed a snapshot, which needed that history. Here a follower
 that came back after its leader had trimmed the log applied none of its 133 entries while the snapshot was under way.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again: see [the directory](../join-directory.md).
+**In the joined node.** Fixed again: see [the directory](../the-directory.md).
 
 **Found by.** The simulator, in seed 2623 of `--no-storm`.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again, once for the node: see [its peers and ways](../join-peers.md).
+**In the joined node.** Fixed again, once for the node: see [its peers and ways](../replacing-nodes-and-choosing-routes.md).
 
 **Found by.** Who met it first is not recorded. The check of the promises from outside showed it.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** No machine takes over a node any more: see [its peers and ways](../join-peers.md).
+**In the joined node.** No machine takes over a node any more: see [its peers and ways](../replacing-nodes-and-choosing-routes.md).
 
 **Found by.** A reader of the fix for [`replace` and the directory](replace-needs-the-directory.md) suspected it, and a test then showed it.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed. In `383fbcbf` a send without a date could still pay twice if a *proxy* held it, since it has the same bytes as a new one.
 
-**In the joined node.** Fixed wholly: the receipt of a send with no date [never expires](../join-dates.md).
+**In the joined node.** Fixed wholly: the receipt of a send with no date [never expires](../dating-requests.md).
 
 **Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
 A reader of the code for time who had written none of it showed it on real processes.

@@ -6,7 +6,7 @@ And busy objects can still stall beside a flapping link that is avoided. When th
 In two spells 1 and 0 of about 4,300 probes failed, but in the third 638 of 4,120 failed or were slow, all but one on hot or shared objects. Its cause is not known.
 One lead: in the simulator, a jitter of 1 ms, which reorders a link's messages, fails most sends to a busy cell on such a detour. A change of way reorders them too.
 
-**In the joined node.** A link that fails for 300 ms at a time now stays avoided too, but jitter on a detour still costs sends: see [its peers and ways](../join-peers.md).
+**In the joined node.** A link that fails for 300 ms at a time now stays avoided too, but jitter on a detour still costs sends: see [its peers and ways](../replacing-nodes-and-choosing-routes.md).
 
 **Found by.** The check of the promises from outside.
 

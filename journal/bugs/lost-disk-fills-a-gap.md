@@ -1,6 +1,6 @@
 # A disk whose loss had been accepted could stop a sound replica, or fill its gap
 
-**Status.** Fixed. In the joined node an offer of a checkpoint carries the ends of its terms, and is checked against the known commits: see [granted terms](../join-groups.md).
+**Status.** Fixed. In the joined node an offer of a checkpoint carries the ends of its terms, and is checked against the known commits: see [granted terms](../granted-terms.md).
 
 **Found by.** Not recorded.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed. An empty disk is filled, and one that lags catches up, even with a gap in its log, and however many elections it has missed.
 
-**In the joined node.** [Written again](../join-files.md#history-that-every-replica-has-lost). The lineage there reaches back 64 terms.
+**In the joined node.** [Written again](../repair-and-room.md#history-that-every-replica-has-lost). The lineage there reaches back 64 terms.
 
 **Found by.** A reader of the storage code who had written none of it.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed. It needed a grace shorter than a witness's lease of 6 s. Only the simulator had one: a real cluster's is at least 15 s.
 
-**In the joined node.** Fixed again: see [its dates](../join-dates.md).
+**In the joined node.** Fixed again: see [its dates](../dating-requests.md).
 
 **Found by.** The simulator.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** No machine takes over a node any more: see [its peers and ways](../join-peers.md).
+**In the joined node.** No machine takes over a node any more: see [its peers and ways](../replacing-nodes-and-choosing-routes.md).
 
 **Found by.** A tester of the operator's tools.
 

@@ -1,6 +1,6 @@
 # An old disk passed for current by restarting before the directory had answered
 
-**Status.** Closed by [granted terms](../join-groups.md). No replica has a landmark of its own any more, so none can pass for current.
+**Status.** Closed by [granted terms](../granted-terms.md). No replica has a landmark of its own any more, so none can pass for current.
 
 **Found by.** The developer who was writing [the storms of forgetful disks](../storms-of-forgetful-disks.md).
 

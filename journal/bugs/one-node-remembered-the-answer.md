@@ -2,7 +2,7 @@
 
 **Status.** Fixed. What is lost if every node that remembers is absent belongs to [the limits of landmarks](old-disk-beside-an-empty-one.md).
 
-**In the joined node.** It cannot arise: [the directory](../join-directory.md) answers only what three machines have on disk.
+**In the joined node.** It cannot arise: [the directory](../the-directory.md) answers only what three machines have on disk.
 
 **Found by.** A tester of the fix for [an old disk beside an empty one](old-disk-beside-an-empty-one.md).
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The developers of [the rebuild](../the-rebuild.md).
+**Found by.** The developers of [the rebuild](../history/the-rebuild.md).
 
 **How it showed.** In the tests of consensus, under steady load, on a link twice as fast as the log grew. With a large checkpoint, an empty follower
 installed 16 snapshots in 200 s, and never caught up. Its group had no spare for as long as the load lasted.

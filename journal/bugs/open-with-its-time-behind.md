@@ -2,7 +2,7 @@
 
 **Status.** Fixed from the moment when most wall clocks show the gap. Before that no fix is possible.
 
-**Found by.** The developers of [the closed cold start](../join-backup.md#the-closed-cold-start).
+**Found by.** The developers of [the closed cold start](../frozen-rules-and-cold-starts.md#the-closed-cold-start).
 
 **How it showed.** Most wall clocks stood still through an outage of an hour, or every machine was paused with its clock. The wall clocks were put right, and the cluster went on serving an hour behind.
 Expired tokens worked, and `hopwire leap` then fired at once every timer that had been set for under an hour.

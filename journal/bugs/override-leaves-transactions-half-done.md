@@ -1,6 +1,6 @@
 # The operator's two flags could leave transactions half done
 
-**Status.** Closed. `--accept-loss-of-commits` gave way to [a restore](../backups.md#what-was-retired), and the override to `--gone`, which trusts no disk: see [granted terms](../join-groups.md).
+**Status.** Closed. `--accept-loss-of-commits` gave way to [a restore](../backups.md#what-was-retired), and the override to `--gone`, which trusts no disk: see [granted terms](../granted-terms.md).
 
 A tester suspected that a controller which had lost a vote through the override would call it `Unopposed`, and so let a seal elsewhere commit a half. Neither the override nor that answer exists now.
 `so_are_two_beside_a_third_that_is_declared_gone`, in the simulator, plays the same scene with `--gone`, at ten moments of a commit. Each time the group stops, or both halves agree.

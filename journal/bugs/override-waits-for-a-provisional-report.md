@@ -1,6 +1,6 @@
 # The override did nothing for replicas that had started before the directory
 
-**Status.** Fixed. The override and provisional reports are gone with [granted terms](../join-groups.md).
+**Status.** Fixed. The override and provisional reports are gone with [granted terms](../granted-terms.md).
 
 **Found by.** The simulator, in a test for [the limits of landmarks](old-disk-beside-an-empty-one.md).
 

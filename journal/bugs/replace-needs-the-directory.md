@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** It needs the directory again, which `node --gone` gets going: see [its peers and ways](../join-peers.md).
+**In the joined node.** It needs the directory again, which `node --gone` gets going: see [its peers and ways](../replacing-nodes-and-choosing-routes.md).
 
 **Found by.** A reader of the storage code who had written none of it.
 

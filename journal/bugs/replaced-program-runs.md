@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again: see [its dates](../join-dates.md).
+**In the joined node.** Fixed again: see [its dates](../dating-requests.md).
 
 **Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.
 A reader of the code for time who had written none of it showed it on real processes.

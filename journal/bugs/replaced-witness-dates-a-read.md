@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed in another way: see [its dates](../join-dates.md).
+**In the joined node.** Fixed in another way: see [its dates](../dating-requests.md).
 
 **Found by.** A reviewer of the fix for [stale reads](stale-reads-by-clocks.md).
 

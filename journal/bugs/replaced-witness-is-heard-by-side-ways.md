@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed in another way: see [its dates](../join-dates.md).
+**In the joined node.** Fixed in another way: see [its dates](../dating-requests.md).
 
 **Found by.** Readers of the fixes for [a replaced witness](replaced-witness-is-let-back-in.md) and [a voided move](voided-move-lets-machines-back-in.md).
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed in another way: see [its dates](../join-dates.md).
+**In the joined node.** Fixed in another way: see [its dates](../dating-requests.md).
 
 **Found by.** A tester of the fix for [an old catalog that turned the directory away](old-catalog-turns-the-directory-away.md).
 

@@ -1,6 +1,6 @@
 # A restart beside a dead replica stops its controller
 
-**Status.** Closed by [granted terms](../join-groups.md): a controller's replica asks nobody at its start.
+**Status.** Closed by [granted terms](../granted-terms.md): a controller's replica asks nobody at its start.
 
 **Found by.** The developers, who admitted it in [Disks that lie](../disks-that-lie.md).
 

@@ -1,6 +1,6 @@
 # A restart inside the process trusted a log with a hole
 
-**Status.** Fixed. In the joined node a controller trusts no disk, even inside the process: see [granted terms](../join-groups.md).
+**Status.** Fixed. In the joined node a controller trusts no disk, even inside the process: see [granted terms](../granted-terms.md).
 
 **Found by.** [The second hostile review](../a-second-hostile-review.md), by people who had written none of the code.
 

@@ -1,6 +1,6 @@
 # The last copy of a commit was overwritten, or taken for something else, when its disk came back
 
-**Status.** Fixed. In the joined node a leader introduces its log first, and a replica whose commits it lacks takes nothing: see [granted terms](../join-groups.md).
+**Status.** Fixed. In the joined node a leader introduces its log first, and a replica whose commits it lacks takes nothing: see [granted terms](../granted-terms.md).
 
 **Found by.** A reviewer of the fix for [a replica that vouched for a forgotten log](vouching-for-a-forgotten-log.md).
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again, in another way: see [its files](../join-files.md).
+**In the joined node.** Fixed again, in another way: see [its files](../repair-and-room.md).
 
 **Found by.** The developers, who admitted it in [Damage costs what is damaged](../damage.md).
 

@@ -3,7 +3,7 @@
 **Status.** Open. It breaks [promise F11a](../../lab/outside/promise-list.md), that the cluster carries on for about 5 s. It is a cost of
 [the fix for stale reads](stale-reads-by-clocks.md), which is kept because those were wrong answers.
 
-**In the joined node.** Still open, but it takes [three of five replicas](../join-dates.md).
+**In the joined node.** Still open, but it takes [three of five replicas](../dating-requests.md).
 
 **Found by.** A tester of that fix. The check of the promises from outside shows it too.
 

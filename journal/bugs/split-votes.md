@@ -2,9 +2,9 @@
 
 **Status.** Fixed.
 
-**Found by.** The developers of [the rebuild](../the-rebuild.md).
+**Found by.** The developers of [the rebuild](../history/the-rebuild.md).
 
-**How it showed.** [The rebuild](../the-rebuild.md) had met it. Here one replica was dead, and the leader started again. Of 100 seeds
+**How it showed.** [The rebuild](../history/the-rebuild.md) had met it. Here one replica was dead, and the leader started again. Of 100 seeds
 the worst had no leader for 7.7 s over 30 ms links, for 42 s over 60 ms, and for 91 s over 100 ms. Over 200 ms one had none after two minutes.
 
 **Cause.** Replicas stand in turn, and the lost leader goes last. One that has started again does not know who led, so it and its peer

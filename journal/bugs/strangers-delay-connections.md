@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again, once for the node: see [its peers and ways](../join-peers.md).
+**In the joined node.** Fixed again, once for the node: see [its peers and ways](../replacing-nodes-and-choosing-routes.md).
 
 **Found by.** [The second hostile review](../a-second-hostile-review.md), by people who had written none of the code.
 

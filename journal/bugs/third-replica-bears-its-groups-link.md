@@ -6,7 +6,7 @@
 if a follower of the directory falls silent during a cut or within about 10 s of it. The likely cause is that their gateway still reached another
 directory replica through that one. And the third replica still bears if the first search for a bearer has had no answer within 300 ms. Its loss then costs what it did.
 
-**In the joined node.** A link that was cut once is used again as soon as it is back, and the test that was expected to fail passes: see [its peers and ways](../join-peers.md).
+**In the joined node.** A link that was cut once is used again as soon as it is back, and the test that was expected to fail passes: see [its peers and ways](../replacing-nodes-and-choosing-routes.md).
 
 **Found by.** A tester of the fix for [flapping links](long-link-is-not-kept-avoided.md).
 

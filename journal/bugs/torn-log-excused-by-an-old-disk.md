@@ -1,6 +1,6 @@
 # A log that had lost its end was excused by an old disk of the directory
 
-**Status.** Fixed. In the joined node a claim by votes needs an intact voter that has the landmark: see [granted terms](../join-groups.md).
+**Status.** Fixed. In the joined node a claim by votes needs an intact voter that has the landmark: see [granted terms](../granted-terms.md).
 
 **Found by.** The simulator, in a storm of forgetful disks.
 

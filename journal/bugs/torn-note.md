@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed again, once for the node: see [its log and data directory](../join-log.md).
+**In the joined node.** Fixed again, once for the node: see [its log and data directory](../the-data-directory.md).
 
 **Found by.** A reviewer of the fix for [a replica that vouched for a forgotten log](vouching-for-a-forgotten-log.md).
 

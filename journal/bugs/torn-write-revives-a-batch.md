@@ -4,9 +4,9 @@
 
 **In the joined node.** The shared log and sealed segments had this fix already.
 
-**Found by.** The tests of [the rebuild](../the-rebuild.md).
+**Found by.** The tests of [the rebuild](../history/the-rebuild.md).
 
-**How it showed.** In the tests of [the rebuild](../the-rebuild.md), whose log had the same layout. Here a test wrote batches of one
+**How it showed.** In the tests of [the rebuild](../history/the-rebuild.md), whose log had the same layout. Here a test wrote batches of one
 size, and let only the first eight bytes of the next write reach the disk. After entry 15 the log opened with an entry from its file's
 last use at its end, and the true one behind a gap.
 

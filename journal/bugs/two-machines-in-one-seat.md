@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** No machine takes over a node any more: see [its peers and ways](../join-peers.md).
+**In the joined node.** No machine takes over a node any more: see [its peers and ways](../replacing-nodes-and-choosing-routes.md).
 
 **Found by.** The developers had written it into the documents as an exception.
 A reader who looked for security holes showed it on real processes, and the check of the promises from outside lost payments by it.

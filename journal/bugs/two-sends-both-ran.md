@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**In the joined node.** Fixed in another way: see [its dates](../join-dates.md).
+**In the joined node.** Fixed in another way: see [its dates](../dating-requests.md).
 
 **Found by.** [The second hostile review](../a-second-hostile-review.md), by people who had written none of the code.
 

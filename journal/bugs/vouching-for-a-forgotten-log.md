@@ -1,6 +1,6 @@
 # A replica that had forgotten entries vouched for its log
 
-**Status.** Fixed. In the joined node a controller's replica vouches for nobody, and reach is gone: see [granted terms](../join-groups.md).
+**Status.** Fixed. In the joined node a controller's replica vouches for nobody, and reach is gone: see [granted terms](../granted-terms.md).
 
 **Found by.** The developers admitted one way in [Disks that lie](../disks-that-lie.md).
 A reader of the storage code who had written none of it showed that and the others.

@@ -1,6 +1,6 @@
 # Waiting programs are not bounded in bytes
 
-**Status.** Fixed. A program counts against its payer wherever it waits, in [one count for a whole node](../join-shares.md). So do its result, and
+**Status.** Fixed. A program counts against its payer wherever it waits, in [one count for a whole node](../fair-shares.md). So do its result, and
 every large message of its own that is in transit.
 
 **Found by.** [The first hostile review](../a-hostile-review.md).

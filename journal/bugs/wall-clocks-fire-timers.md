@@ -1,6 +1,6 @@
 # Wrong wall clocks fired timers
 
-**Status.** Fixed. A cold start after over a minute now [starts closed](../join-backup.md#the-closed-cold-start), unless the cluster is set to trust its clocks.
+**Status.** Fixed. A cold start after over a minute now [starts closed](../frozen-rules-and-cold-starts.md#the-closed-cold-start), unless the cluster is set to trust its clocks.
 A running one [closes too](open-with-its-time-behind.md), once it is that far behind. The rest of this entry is the first fix, and why that left the cold start open.
 
 **Found by.** The developers had written it into the documents as an exception, and who met it first is not recorded.

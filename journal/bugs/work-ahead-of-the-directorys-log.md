@@ -3,7 +3,7 @@
 **Status.** Partly fixed. A group that is short of a replica, as this one was, no longer runs ahead at all. A whole one can, by two seconds at most,
 which matters only if all three of its disks forget, or two do and get the override. [Never running ahead was tried](old-disk-beside-an-empty-one.md#what-is-left), and failed fault tests.
 
-**In the joined node.** As before, by [witnesses that fall silent](../join-dates.md).
+**In the joined node.** As before, by [witnesses that fall silent](../dating-requests.md).
 
 **Found by.** The check of the promises from outside.
 

@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     regions: Option<u8>,
     // Gains faults that strike one replica and no other; there is no figure to measure. Off because
-    // it takes many processes, and hides what sharing a node breaks. See journal/join-tests.md.
+    // it takes many processes, and hides what sharing a node breaks. See journal/history/join-tests.md.
     /// Give every replica a node to itself, named for it as c0-a or dir-a, and move none unasked
     #[arg(long, conflicts_with_all = ["nodes", "regions"])]
     apart: bool,

@@ -82,7 +82,7 @@ pub struct Args {
     #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
     dated_id_window: Option<Duration>,
     // Gains faults that strike one replica and no other; there is no figure to measure. Off because
-    // it takes many processes, and hides what sharing a node breaks. See journal/join-tests.md.
+    // it takes many processes, and hides what sharing a node breaks. See journal/history/join-tests.md.
     /// Give every replica a node to itself, as `dev --apart` does
     #[arg(long, conflicts_with_all = ["hosts", "hosts_file", "nodes", "regions"])]
     apart: bool,

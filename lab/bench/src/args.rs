@@ -133,7 +133,7 @@ pub struct Args {
     pub region: Option<String>,
     // This and --skip-load gain one loading for many runs; the time saved was not measured. Off
     // because a lone run must both load and send. Turn them on for several runs or generators on
-    // one cluster. See journal/sixty-controllers.md.
+    // one cluster. See journal/history/sixty-controllers.md.
     /// Load the objects, and stop
     #[arg(long, conflicts_with = "skip_load", help_heading = RUNNING)]
     pub load_only: bool,
@@ -150,7 +150,7 @@ pub struct Args {
     pub fault: Option<FaultKind>,
     // Gains how long a fault of yours left transactions in doubt. Off because it polls every node;
     // neither gain nor cost was measured. Turn it on before --fault-at. See
-    // journal/faults-on-real-machines.md.
+    // journal/history/faults-on-real-machines.md.
     /// Ask every node ten times a second what is in doubt, for --fault-at to report later
     #[arg(long, help_heading = FAULTS)]
     pub watch_doubt: bool,
@@ -203,7 +203,7 @@ pub struct Args {
     #[arg(long, help_heading = TUNING)]
     pub accept_overloaded: bool,
     // Gains the worst clients: after 120,000 a second the cluster had not recovered within 8 s,
-    // against 1 to 5 s without it (journal/results-overload.md). Off because the project's clients
+    // against 1 to 5 s without it (journal/history/results-overload.md). Off because the project's clients
     // obey Retry-After. Turn it on to test overload. See journal/overload.md.
     /// Resend such a request after 0.2 to 0.6 s, with no regard for Retry-After or for a budget
     #[arg(long, conflicts_with = "accept_overloaded", help_heading = TUNING)]
@@ -212,7 +212,7 @@ pub struct Args {
     #[arg(long, value_name = "RATE", value_parser = between(1.0, 1e7), help_heading = TUNING)]
     pub flood: Option<f64>,
     // Gains a check that nobody starves: the worst of the five waited 1,196 ms
-    // (journal/results-one-machine.md). Off because they disturb the traffic that is measured. Turn it
+    // (journal/history/results-one-machine.md). Off because they disturb the traffic that is measured. Turn it
     // on after a change to locks or tallies. See journal/adds-share-an-object.md.
     /// Beside the traffic, keep sending five transactions that it could starve, and time them
     #[arg(long, help_heading = TUNING)]

@@ -116,7 +116,7 @@ fn a_seat_that_has_moved_still_needs_the_keeper_whose_word_it_waits_for() {
     assert!(stage.state.roster.nodes_needed().contains(&revoked));
 }
 
-/// Open: see journal/join-dates.md. The living cannot tell this from the pause in the first test.
+/// Open: see journal/dating-requests.md. The living cannot tell this from the pause in the first test.
 #[test]
 #[should_panic(expected = "time has stopped")]
 fn time_goes_on_by_itself_when_three_keepers_are_dead() {

@@ -24,7 +24,7 @@ pub struct Options {
     ///
     /// It keeps a disk to two periods of history, however old the cluster is. It is off because the archive
     /// then holds the only copy, and nothing scrubs or repairs that. Turn it on for an archive that keeps
-    /// redundant copies of its own. See journal/join-files.md.
+    /// redundant copies of its own. See journal/repair-and-room.md.
     pub drops_archived: bool,
     /// About how long receipts are kept, which shapes their runs. The replica says when they expire.
     pub receipt_retention: Duration,

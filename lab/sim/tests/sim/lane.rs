@@ -66,7 +66,7 @@ fn two_that_each_need_what_the_other_changes_settle_at_once() {
     cross_two(stage);
 }
 
-/// Open: see journal/join-stalls.md. About a third of all seeds show it.
+/// Open: see journal/stalls-that-seeds-found.md. About a third of all seeds show it.
 #[test]
 #[should_panic(expected = "one is late")]
 fn so_they_do_on_any_seed() {
