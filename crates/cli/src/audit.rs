@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use hopwire_audit::{Audit, Error, Finding, KeptDigest, Report, Reuse, Reuses, Sum, Total};
+use hopwire_machine::config::RECEIPT_RETENTION_DEFAULT;
 use hopwire_model::{Eras, GivenCut};
-use hopwire_server::config::RECEIPT_RETENTION_DEFAULT;
 use rustix::time::{ClockId, clock_gettime};
 use serde::Serialize;
 

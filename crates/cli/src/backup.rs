@@ -1,23 +1,12 @@
 //! `hopwire backup`: copies a running cluster to a folder or S3, once or for as long as it runs.
 
-mod copier;
-mod fetch;
-mod inspector;
-mod location;
-mod progress;
-mod reporter;
-mod source;
-mod watchdog;
-
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use hopwire_copier::{Copier, Location, Progress};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::copier::Copier;
-pub use self::location::Location;
-use self::progress::Progress;
 use crate::connection::Connection;
 use crate::interrupt::unless_interrupted;
 
@@ -48,8 +37,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         .worker_threads(FETCHING_THREADS)
         .enable_all()
         .build()?;
-    let place = args.to.open(hopwire_server::Downloads::tried_once("S3"))?;
-    let progress = Progress::new(place.path(), args.json);
+    let place = args.to.open(hopwire_machine::Downloads::tried_once("S3"))?;
+    let progress = Progress::new(place.path(), args.json, crate::output::say_line);
     let finished = runtime.block_on(unless_interrupted(async {
         // With a handler, a write beyond the limit on file size fails as on a full disk.
         drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use hopwire_client::{Client, Trust};
 use hopwire_local::ClusterFolder;
-use hopwire_server::config::ClusterConfig;
+use hopwire_machine::config::ClusterConfig;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Finding the cluster")]

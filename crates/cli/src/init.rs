@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hopwire_local::ClusterFolder;
+use hopwire_machine::config::{ArchiveConfig, ArchiveUrl};
+use hopwire_machine::config::{ClusterConfig, NodeAddress, NodeConfig};
+use hopwire_machine::tls::dns_name;
 use hopwire_model::{GroupId, Layout, NodeId, Placement, REPLICAS};
-use hopwire_server::config::{ArchiveConfig, ArchiveUrl};
-use hopwire_server::config::{ClusterConfig, NodeAddress, NodeConfig};
-use hopwire_server::tls::dns_name;
 use serde_json::{Value, json};
 
 pub use self::hosts::parse_address;

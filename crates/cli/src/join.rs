@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use hopwire_local::Machine;
-use hopwire_server::config::{ClusterConfig, NodeAddress};
-use hopwire_server::joining::JoinToken;
+use hopwire_machine::config::{ClusterConfig, NodeAddress};
+use hopwire_machine::joining::JoinToken;
 
 use crate::node::NodeArgs;
 

@@ -7,9 +7,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use hopwire_server::config::ClusterConfig;
+use hopwire_machine::config::ClusterConfig;
+use hopwire_machine::tls::{self, KeyFolder};
 use hopwire_server::stderr::{self, Stderr};
-use hopwire_server::tls::{self, KeyFolder};
 use hopwire_server::{NodeOptions, OtlpEndpoint, TraceOptions};
 use tracing_subscriber::EnvFilter;
 

@@ -5,13 +5,14 @@ use std::os::unix::fs::PermissionsExt;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
+use hopwire_copier::Location;
+use hopwire_machine::Downloads;
+use hopwire_machine::config::ArchiveUrl;
 use hopwire_model::GivenCut;
 use hopwire_restore::{Preparation, Sources, Standing};
-use hopwire_server::config::ArchiveUrl;
-use hopwire_server::{Downloads, allow_many_open_files};
+use hopwire_server::allow_many_open_files;
 use serde_json::json;
 
-use crate::backup::Location;
 use crate::output::say_json;
 use crate::restore::{cut_at, parse_at, time_of, watcher};
 

@@ -6,7 +6,7 @@
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use hopwire_server::config::ClusterConfig;
+use hopwire_machine::config::ClusterConfig;
 
 use crate::join::Arrival;
 
@@ -25,7 +25,7 @@ pub struct Args {
 pub fn run(Args { token, url, arrival }: Args) -> Result<ExitCode> {
     let (machine, node) = (arrival.machine()?, &arrival.node);
     // Found out before anything is revoked: a new node does not start on another's data.
-    if hopwire_server::holds_data(&node.data_dir) {
+    if hopwire_machine::holds_data(&node.data_dir) {
         let config = ClusterConfig::load(&node.config)?;
         let id = config.node_named(&node.name)?;
         let has_replaced_it = config.joined.iter().any(|it| it.id == id)

@@ -10,16 +10,17 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use hopwire_copier::Location;
 use hopwire_local::{ClusterFolder, Shape};
+use hopwire_machine::Downloads;
 use hopwire_model::{GivenCut, InvalidCut, Layout};
 use hopwire_restore::{Cut, Destination, Prepared, Progress, Sources};
-use hopwire_server::{Downloads, allow_many_open_files};
+use hopwire_server::allow_many_open_files;
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
 use self::report::Report;
 pub use self::report::time_of;
-use crate::backup::Location;
 use crate::init::{self, Machines};
 use crate::interrupt;
 

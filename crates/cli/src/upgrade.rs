@@ -66,7 +66,7 @@ fn row(Node { name, build, revoked, .. }: &Node) -> [String; 3] {
     let Some(Build { version, oldest_protocol, newest_protocol }) = build else {
         return [name.clone(), if *revoked { "REVOKED" } else { "DOWN" }.into(), String::new()];
     };
-    let speaks = hopwire_server::Protocols { oldest: *oldest_protocol, newest: *newest_protocol };
+    let speaks = hopwire_machine::Protocols { oldest: *oldest_protocol, newest: *newest_protocol };
     [name.clone(), version.clone(), speaks.to_string()]
 }
 

@@ -6,8 +6,8 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use hopwire_client::Client;
+use hopwire_machine::config::{ArchiveConfig, ClusterConfig, NodeConfig};
 use hopwire_model::NodeId;
-use hopwire_server::config::{ArchiveConfig, ClusterConfig, NodeConfig};
 use rustix::process::Signal;
 
 use crate::ports::HOST;
@@ -201,7 +201,7 @@ impl LocalCluster {
         for (name, status) in processes.reap() {
             let log = self.folder.log_path(&name);
             let last_words = last_words(&log);
-            if status.success() && last_words.contains(hopwire_server::RETIRED) {
+            if status.success() && last_words.contains(hopwire_machine::RETIRED) {
                 manifest.nodes.retain(|node| node.name != name);
                 let path = self.folder.manifest_path();
                 // Scripts take that file for a sign that the cluster is ready.

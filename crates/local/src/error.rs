@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::ExitStatus;
 use std::time::Duration;
 
+use hopwire_machine::NodeError;
+use hopwire_machine::config::{ArchiveUrl, ConfigError};
 use hopwire_model::PlacementError;
-use hopwire_server::NodeError;
-use hopwire_server::config::{ArchiveUrl, ConfigError};
 
 use crate::Shape;
 
@@ -16,7 +16,7 @@ pub enum LocalError {
     #[error("cannot use {path} ({cause})")]
     File { path: PathBuf, cause: io::Error },
     #[error(transparent)]
-    Keys(#[from] hopwire_server::tls::KeyError),
+    Keys(#[from] hopwire_machine::tls::KeyError),
     #[error(transparent)]
     Config(#[from] ConfigError),
     #[error(transparent)]
@@ -39,7 +39,7 @@ pub enum LocalError {
     )]
     DirectoryStopped(String),
     #[error(transparent)]
-    Token(#[from] hopwire_server::joining::NotAToken),
+    Token(#[from] hopwire_machine::joining::NotAToken),
     #[error("this cluster was founded with {0}; ask for the same, or choose another folder")]
     OtherShape(Shape),
     #[error("this cluster archives to {0}; to move that, copy it and then edit cluster.toml")]

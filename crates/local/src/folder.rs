@@ -16,8 +16,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use hopwire_server::config::{ArchiveUrl, ClusterConfig};
-use hopwire_server::tls::{self, KeyFolder};
+use hopwire_machine::config::{ArchiveUrl, ClusterConfig};
+use hopwire_machine::tls::{self, KeyFolder};
 
 use crate::LocalError;
 
@@ -77,7 +77,7 @@ impl ClusterFolder {
     pub fn found(&self, config: &mut ClusterConfig, token: &str) -> Result<(), LocalError> {
         self.begin_founding(config)?;
         for node in &config.nodes {
-            hopwire_server::found(&self.data_dir(&node.name), config, node.id)?;
+            hopwire_machine::found(&self.data_dir(&node.name), config, node.id)?;
         }
         self.finish_founding(config, token)
     }

@@ -7,10 +7,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use hopwire_client::{Client, Cluster, Method, Trust};
-use hopwire_server::PROTOCOL;
-use hopwire_server::config::{ClusterConfig, NodeAddress, NodeConfig};
-use hopwire_server::joining::{Enrolment, JoinToken, Newcomer, Welcome, save_first_catalog};
-use hopwire_server::tls::{KeyFolder, PrivateKey};
+use hopwire_machine::PROTOCOL;
+use hopwire_machine::config::{ClusterConfig, NodeAddress, NodeConfig};
+use hopwire_machine::joining::{Enrolment, JoinToken, Newcomer, Welcome, save_first_catalog};
+use hopwire_machine::tls::{KeyFolder, PrivateKey};
 
 use crate::LocalError;
 

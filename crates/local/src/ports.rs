@@ -9,7 +9,7 @@ use std::fs;
 use std::net::{Ipv4Addr, UdpSocket};
 use std::ops::RangeInclusive;
 
-use hopwire_server::config::NodeAddress;
+use hopwire_machine::config::NodeAddress;
 use tokio::net::TcpSocket;
 
 use crate::LocalError;

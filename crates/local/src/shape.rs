@@ -4,8 +4,8 @@ use std::fmt;
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
+use hopwire_machine::config::ClusterConfig;
 use hopwire_model::{DATED_ID_WINDOW_DEFAULT, Layout, Placement, PlacementError, REPLICAS};
-use hopwire_server::config::ClusterConfig;
 
 use crate::apart;
 

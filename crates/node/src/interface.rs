@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_balancer::Rules;
-use hopwire_consensus::{Tenure, Tuning};
+use hopwire_consensus::Tuning;
 use hopwire_directory::{Catalog, CatalogVersion, Command, Landmark};
 use hopwire_gateway::NamedCall;
 use hopwire_model::{
@@ -43,15 +43,6 @@ pub struct Settings {
     pub balancing: Rules,
     /// The operator's word that these nodes' machines will never run again.
     pub gone: Vec<NodeId>,
-}
-
-/// What a disk has of one group when the node starts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Found {
-    /// A term, at least. Only a founding log that has never run does not say whose it is.
-    Log(Option<Tenure>),
-    /// A store, or what a crash left of one.
-    FilesAlone,
 }
 
 /// What one replica finds on the disk.
@@ -147,12 +138,6 @@ pub enum Output {
         /// Its log then holds all that it ever acknowledged.
         has_forgotten_nothing: bool,
     },
-}
-
-impl Found {
-    pub fn of(log: &SavedLog) -> Self {
-        if log.term_and_vote.is_some() { Self::Log(Tenure::of(log)) } else { Self::FilesAlone }
-    }
 }
 
 impl Settings {

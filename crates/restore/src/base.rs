@@ -18,11 +18,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_backup::{Backup, Expiry, Hash, Id};
+use hopwire_machine::ObjectArchive;
+use hopwire_machine::config::ArchiveUrl;
 use hopwire_model::encoding::{FORMAT, decode, encode};
 use hopwire_model::letter::Letter;
 use hopwire_model::{HistoryId, KeyRange, ObjectId};
-use hopwire_server::ObjectArchive;
-use hopwire_server::config::ArchiveUrl;
 use hopwire_storage::{Bucket, Image};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};

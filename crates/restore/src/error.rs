@@ -2,8 +2,8 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use hopwire_backup::{ClusterId, Hash, Id};
+use hopwire_machine::NodeError;
 use hopwire_model::{PublicId, StoreError};
-use hopwire_server::NodeError;
 
 pub type Result<T> = std::result::Result<T, Error>;
 

@@ -6,8 +6,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use hopwire_local::Shape;
+use hopwire_machine::config::ArchiveUrl;
 use hopwire_model::{ControllerId, DATED_ID_WINDOW_DEFAULT, PublicId};
-use hopwire_server::config::ArchiveUrl;
 use hopwire_storage::{Image, Options, folder_name};
 
 use crate::base::{Base, Bases, ControllerBase, last_transactions};

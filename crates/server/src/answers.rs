@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::batching::{Deadline, Interval, Throttle};
-use crate::clock;
+use hopwire_machine::clock;
 
 /// A ticket's high bits say which thread waits for it.
 const THREAD_SHIFT: u32 = 56;

@@ -1,56 +1,20 @@
 //! The HTTP API. Handlers check what a client asks, put it to the node, and render the answer.
 
 mod access;
-mod activity;
 mod backend;
-mod backup;
-mod catalog;
-mod closing;
-mod cluster;
-mod connections;
-mod draining;
-mod enquiries;
-mod feed;
-mod founding;
-mod index;
-mod inflow;
 mod input;
-mod inspector;
-mod listening;
-mod machines;
-mod memory;
+mod limits;
 mod naming;
-mod nodes;
+mod objects;
 mod openapi;
-mod pages;
-mod placement;
+mod operator;
 mod privacy;
 mod problem;
-mod query;
-mod queue;
-mod quotas;
-mod read;
-mod read_budget;
-mod reading;
-mod renderers;
-mod revoking;
 mod routes;
-mod scan;
-mod scans;
 mod security_log;
-mod send;
-mod sends;
-mod server;
-mod splitting;
-mod stall;
-mod switches;
 #[cfg(test)]
 mod tests;
-mod tokens;
-mod unread;
-mod unsent;
-mod upgrading;
-mod watch;
+mod transport;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -64,22 +28,22 @@ use http::{HeaderValue, StatusCode, header};
 use serde::Serialize;
 
 use self::backend::Backend;
-use self::enquiries::Enquiries;
-pub use self::founding::keep_listed;
-use self::inspector::Inspector;
-pub use self::machines::log_own_address;
-use self::memory::{RequestMemory, Reservation};
+use self::limits::enquiries::Enquiries;
+use self::limits::memory::{RequestMemory, Reservation};
+use self::limits::queue::{AdmissionQueue, SlowStart};
+use self::limits::renderers::Renderers;
+use self::limits::scans::Scans;
+pub use self::operator::founding::keep_listed;
+use self::operator::inspector::Inspector;
+pub use self::operator::machines::log_own_address;
 use self::privacy::Searches;
 pub use self::problem::error_codes;
 use self::problem::{Limit, Problem};
-use self::queue::{AdmissionQueue, SlowStart};
-use self::renderers::Renderers;
-use self::scans::Scans;
 use self::security_log::FailedLogins;
-pub use self::server::serve;
-use crate::config::{ClusterConfig, NodeAddress};
+pub use self::transport::server::serve;
 use crate::metrics::Metrics;
-use crate::tls::KeyFolder;
+use hopwire_machine::config::{ClusterConfig, NodeAddress};
+use hopwire_machine::tls::KeyFolder;
 
 /// The part of a node's memory that open requests may take, and again that connections may.
 const MEMORY_PART: u64 = 16;
@@ -101,8 +65,8 @@ pub struct Api {
     renderers: Renderers,
     inspector: Inspector,
     searches: Searches,
-    watchers: watch::Hub,
-    backup: backup::Reported,
+    watchers: objects::watch::Hub,
+    backup: operator::backup::Reported,
 }
 
 /// What the whole node has to work with. The API's limits grow with it.
@@ -147,8 +111,8 @@ impl Api {
             inspector: Inspector::default(),
             renderers: Renderers::new(capacity.threads),
             searches: Searches::default(),
-            watchers: watch::Hub::default(),
-            backup: backup::Reported::default(),
+            watchers: objects::watch::Hub::default(),
+            backup: operator::backup::Reported::default(),
         })
     }
 
@@ -179,7 +143,7 @@ fn json(status: StatusCode, body: &impl Serialize) -> Response {
 fn render(body: &impl Serialize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
     serde_json::to_writer(&mut bytes, body).expect("answers are plain data");
-    if bytes.len() > memory::BLOCK_BYTES {
+    if bytes.len() > limits::memory::BLOCK_BYTES {
         // Only its length is counted.
         bytes.shrink_to_fit();
     }

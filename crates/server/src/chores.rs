@@ -12,15 +12,15 @@ use hopwire_storage::{Storage, Usage};
 use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 
-use crate::data_dir::{DataDir, SetAside};
 use crate::disk_space::DiskSpace;
 use crate::handle::{NodeHandle, Touch};
 use crate::host::Host;
 use crate::metrics::Metrics;
-use crate::notes::NotesWriter;
 use crate::progress::Progress;
 use crate::replica_sizes::ReplicaSizes;
-use crate::{NodeError, clock};
+use hopwire_machine::data_dir::{DataDir, SetAside};
+use hopwire_machine::notes::NotesWriter;
+use hopwire_machine::{NodeError, clock};
 
 const EVERY: Duration = Duration::from_millis(100);
 const CHECK_STAMPS_EVERY: Duration = Duration::from_secs(1);

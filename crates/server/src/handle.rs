@@ -12,12 +12,12 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 
 use crate::answers::Holdings;
-use crate::clock;
 use crate::host::Host;
 use crate::indexing::Indexers;
 use crate::observe::{Glance, Parent, Wanted};
 use crate::peer::{Channel, Outbox, Peers, Rehearsal};
 use crate::wire::{Console, Wire};
+use hopwire_machine::clock;
 
 const LOOK_FOR_TOUCH_EVERY: Duration = Duration::from_millis(10);
 

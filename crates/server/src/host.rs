@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 
 use crate::answers::Answers;
 use crate::batching::Cadence;
-use crate::clock;
 use crate::handle::Touch;
 use crate::indexing::IndexMail;
 use crate::log_thread::LogQueue;
@@ -22,6 +21,7 @@ use crate::readiness::Readiness;
 use crate::renewal::Renewal;
 use crate::replicas::{Order, Orders, Stopped};
 use crate::wire::{Console, Wire};
+use hopwire_machine::clock;
 
 /// What all of a node's threads share.
 pub struct Host {

@@ -13,9 +13,9 @@ use tokio::net::TcpStream;
 use tokio::runtime::{Builder, Handle};
 
 use crate::batching::Cadence;
-use crate::clock;
 use crate::host::Host;
 use crate::pool::Pool;
+use hopwire_machine::clock;
 
 /// How long all the workers may be stuck before clients are left to notice.
 const STALL: Duration = Duration::from_millis(250);

@@ -24,9 +24,9 @@ use tokio::sync::{mpsc, oneshot};
 
 pub use self::asking::{Indexers, Uncovered};
 pub use self::keeper::start;
-use crate::clock;
 use crate::host::Host;
 use crate::peer::Outbox;
+use hopwire_machine::clock;
 
 /// One more is dropped, and its node asks another.
 const QUESTIONS_WAITING_MAX: usize = 4096;

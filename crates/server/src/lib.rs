@@ -11,32 +11,23 @@
 //! | The main one | Dials and accepts peers, and waits for a signal |
 //! | `replicas`, `chores`, `progress`, `renewal` | Start replicas, watch the disk, tell the operator, and renew the certificate |
 //!
-//! Follow a payment through `api::send`, `handle`, `pool` and `host`, from there to `peer` and
+//! Follow a payment through `api::objects::send`, `handle`, `pool` and `host`, from there to `peer` and
 //! `log_thread`, and back through `answers`. Every hand-off on that way obeys `batching`.
 
 mod answers;
 mod api;
-mod archive;
 mod batching;
 mod chores;
-mod clock;
-pub mod config;
 pub mod console;
-mod data_dir;
 mod descriptors;
 mod disk_space;
-mod downloads;
-mod error;
-mod frame;
 mod handle;
 mod host;
 mod http_threads;
 mod indexing;
-pub mod joining;
 mod listener;
 mod log_thread;
 mod metrics;
-mod notes;
 mod observe;
 mod peer;
 mod pool;
@@ -47,17 +38,9 @@ mod renewal;
 mod replica_sizes;
 mod replicas;
 pub mod stderr;
-pub mod tls;
 mod wire;
 
-pub use hopwire_directory::{Protocols, SPOKEN, WallOffset};
-
 pub use api::error_codes;
-pub use archive::{ObjectArchive, open_s3};
-pub use data_dir::{Copies, DataDir, StoppedDir, found, holds_data};
 pub use descriptors::raise_limit as allow_many_open_files;
-pub use downloads::Downloads;
-pub use error::NodeError;
 pub use observe::{OtlpEndpoint, TraceOptions};
-pub use peer::PROTOCOL;
-pub use process::{NodeOptions, RETIRED, run};
+pub use process::{NodeOptions, run};

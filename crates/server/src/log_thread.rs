@@ -12,8 +12,8 @@ use hopwire_model::{GroupId, LogWrite, SavedLog, StoreResult};
 use hopwire_storage::{EndNote, Wal};
 use parking_lot::{Condvar, Mutex};
 
-use crate::clock;
 use crate::host::Host;
+use hopwire_machine::clock;
 
 /// How long no write must have come before the log tidies itself.
 const LULL: Duration = Duration::from_millis(10);

@@ -16,7 +16,7 @@ use prometheus_client::registry::Registry;
 
 use self::sends::Sends;
 pub use self::sends::{Ending, SendCounts, send_buckets};
-use crate::clock;
+use hopwire_machine::clock;
 
 type LabelledHistogram = Family<[(&'static str, &'static str); 1], Histogram, fn() -> Histogram>;
 

@@ -25,9 +25,9 @@ pub use self::glance::{Gatherings, Glance, Hot, Wanted};
 pub use self::otlp::OtlpEndpoint;
 pub use self::spans::Trace;
 pub use self::traceparent::Parent;
-use crate::clock;
-use crate::config::ClusterConfig;
 use crate::metrics::Metrics;
+use hopwire_machine::clock;
+use hopwire_machine::config::ClusterConfig;
 
 /// Any caller can ask to be traced, so that too is limited.
 const ASKED_PER_SECOND_MAX: f64 = 100.0;

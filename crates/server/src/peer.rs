@@ -44,7 +44,6 @@ use tokio::sync::{RwLock, mpsc, watch};
 use tracing::{info, warn};
 
 use self::connection::Connection;
-pub use self::handshake::PROTOCOL;
 use self::handshake::ProcessId;
 pub use self::inquiry::INQUIRY_TIMEOUT;
 use self::link::{Flushed, Link};
@@ -53,12 +52,12 @@ use self::membership::{Peer, Table};
 pub use self::outbox::Outbox;
 pub use self::rehearsal::Rehearsal;
 use crate::batching::{Cadence, Deadline};
-use crate::clock;
-use crate::config::{ClusterConfig, Edits};
 use crate::listener::Listener;
 use crate::metrics::Metrics;
 use crate::pool::{Poller, SocketId};
-use crate::tls::{self, Stream, Tls};
+use hopwire_machine::clock;
+use hopwire_machine::config::{ClusterConfig, Edits};
+use hopwire_machine::tls::{self, Stream, Tls};
 
 /// Connections that have not yet proved that they belong to the cluster.
 pub const HANDSHAKES_MAX: usize = 1024;

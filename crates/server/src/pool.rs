@@ -21,7 +21,7 @@ use prometheus_client::metrics::counter::Counter;
 
 pub use self::poller::{Poller, SocketId};
 use crate::batching::{Cadence, Throttle};
-use crate::clock;
+use hopwire_machine::clock;
 
 /// How long a worker runs turns before it writes what is due, and calls for help if work is still
 /// waiting. Waking a thread costs about a tenth of this.

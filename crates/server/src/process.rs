@@ -23,8 +23,6 @@ use tracing::{info, warn};
 
 use crate::answers::Answers;
 use crate::batching::Cadence;
-use crate::config::{ClusterConfig, Edits};
-use crate::data_dir::{DataDir, check_not_outdated, open_archive};
 use crate::descriptors::{self, Shares};
 use crate::disk_space::DiskSpace;
 use crate::handle::NodeHandle;
@@ -32,17 +30,19 @@ use crate::host::Host;
 use crate::http_threads::HttpThreads;
 use crate::listener::Listener;
 use crate::metrics::Metrics;
-use crate::notes::{self, Notes, NotesWriter};
 use crate::observe::{Observer, TraceOptions};
 use crate::peer::{Downs, INQUIRY_TIMEOUT, Peers};
 use crate::pool::{Poller, Pool};
 use crate::renewal::Renewal;
 use crate::replicas::Replicas;
-use crate::tls::{KeyFolder, Tls};
-use crate::{NodeError, api, chores, clock, indexing, joining, log_thread};
+use crate::{api, chores, indexing, log_thread};
+use hopwire_machine::RETIRED;
+use hopwire_machine::config::{ClusterConfig, Edits};
+use hopwire_machine::data_dir::{DataDir, check_not_outdated, open_archive};
+use hopwire_machine::notes::{self, Notes, NotesWriter};
+use hopwire_machine::tls::{KeyFolder, Tls};
+use hopwire_machine::{NodeError, clock, joining};
 
-/// The last words of a node that is not to be started again.
-pub const RETIRED: &str = "this node has been retired, and has set its copies of the data aside";
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(100);
 const START_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const THREADS_END_WITHIN: Duration = Duration::from_secs(3);
@@ -492,8 +492,8 @@ fn stop_signal() -> io::Result<impl Future<Output = ()>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::config::NodeAddress;
-    use crate::config::tests::example;
+    use hopwire_machine::config::NodeAddress;
+    use hopwire_machine::config::example;
 
     fn lone_node(folder: &tempfile::TempDir) -> NodeOptions {
         let mut config = example();
@@ -526,7 +526,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let mut options = lone_node(&folder);
         let valid = ClusterConfig { nodes: example().nodes, ..options.config.clone() };
-        crate::data_dir::found(folder.path(), &valid, options.node).unwrap();
+        hopwire_machine::data_dir::found(folder.path(), &valid, options.node).unwrap();
         options.gone.push(options.config.name(NodeId(1)).into());
         std::fs::create_dir(folder.path().join("gone.new")).unwrap();
         assert!(matches!(Running::start(&options).await, Err(NodeError::Directory { .. })));

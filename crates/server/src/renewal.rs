@@ -14,13 +14,13 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 
-use crate::clock;
-use crate::config::{ClusterConfig, NodeAddress};
-use crate::data_dir::DataDir;
 use crate::host::Host;
 use crate::peer::Channel;
-use crate::tls::{Authority, Identity, KeyError, KeyFolder};
 use crate::wire::Wire;
+use hopwire_machine::clock;
+use hopwire_machine::config::{ClusterConfig, NodeAddress};
+use hopwire_machine::data_dir::DataDir;
+use hopwire_machine::tls::{Authority, Identity, KeyError, KeyFolder};
 
 const EVERY: Duration = Duration::from_millis(250);
 /// About once a minute.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use hopwire_balancer::DiskUse;
 use hopwire_model::{ControllerId, Placement};
 
-use crate::data_dir::DataDir;
+use hopwire_machine::data_dir::DataDir;
 
 /// It looks at every file.
 const MEASURE_EVERY: Duration = Duration::from_secs(3);

@@ -14,9 +14,9 @@ use hopwire_node::Saved;
 use hopwire_storage::Storage;
 use tracing::{debug, error, info, warn};
 
-use crate::clock;
-use crate::data_dir::DataDir;
 use crate::host::Host;
+use hopwire_machine::clock;
+use hopwire_machine::data_dir::DataDir;
 
 /// Damage that comes back in one place this often within the window is not being repaired.
 const REPAIRS_MAX: usize = 5;

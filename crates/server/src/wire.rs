@@ -38,9 +38,11 @@ impl Wire {
 
 #[cfg(test)]
 mod tests {
+    use hopwire_machine::frame::{FrameError, decode_first};
     use hopwire_model::Role;
     use hopwire_model::encoding::encode;
     use hopwire_protocol::ToGateway;
+    use proptest::prelude::*;
 
     use super::*;
 
@@ -52,5 +54,16 @@ mod tests {
             Message::Gateway(0, ToGateway::Misrouted { read: 0 }),
         ));
         assert_eq!(Wire::payer_in(&bytes[..bytes.len() - 1]), payer);
+    }
+
+    proptest! {
+        #[test]
+        fn garbage_never_panics_even_behind_a_valid_header(garbage: Vec<u8>) {
+            let _ = decode_first::<Wire>(&garbage);
+            let length = (garbage.len() as u32).to_le_bytes();
+            let frame = [&length, &crc32fast::hash(&garbage).to_le_bytes(), &garbage[..]].concat();
+            let decoded = decode_first::<Wire>(&frame);
+            prop_assert!(matches!(decoded, Ok(Some(_)) | Err(FrameError::Malformed(_))));
+        }
     }
 }

@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use hopwire_machine::config::{ClusterConfig, ClusterId, NodeAddress};
+use hopwire_machine::tls::{KeyFolder, certify_all};
 use hopwire_model::{Layout, NodeId, Placement};
 use hopwire_server::NodeOptions;
-use hopwire_server::config::{ClusterConfig, ClusterId, NodeAddress};
-use hopwire_server::tls::{KeyFolder, certify_all};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -60,7 +60,7 @@ impl Cluster {
         }
         let start = |node: NodeId| {
             let (config, data_dir) = (config.clone(), folder.path().join(config.name(node)));
-            hopwire_server::found(&data_dir, &config, node).unwrap();
+            hopwire_machine::found(&data_dir, &config, node).unwrap();
             let options = NodeOptions {
                 build: String::new(),
                 config_folder: Default::default(),

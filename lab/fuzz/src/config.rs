@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use hopwire_server::config::ClusterConfig;
+use hopwire_machine::config::ClusterConfig;
 use tempfile::TempDir;
 
 use crate::{Target, cluster};

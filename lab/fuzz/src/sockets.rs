@@ -4,10 +4,10 @@ use std::thread;
 use std::time::Duration;
 
 use hopwire_check::probe;
+use hopwire_machine::config::ClusterConfig;
+use hopwire_machine::{PROTOCOL, SPOKEN};
 use hopwire_model::encoding::encode;
 use hopwire_model::{HistoryId, NodeId, Time};
-use hopwire_server::config::ClusterConfig;
-use hopwire_server::{PROTOCOL, SPOKEN};
 
 use crate::Target;
 use crate::cluster::Cluster;

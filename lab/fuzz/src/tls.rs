@@ -8,8 +8,8 @@ use std::net::{Shutdown, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
+use hopwire_machine::tls::dns_name;
 use hopwire_model::NodeId;
-use hopwire_server::tls::dns_name;
 use rustls::crypto::ring;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};

@@ -7,8 +7,8 @@ use std::path::Path;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+use hopwire_machine::config::NodeAddress;
 use hopwire_model::{Layout, Placement, text};
-use hopwire_server::config::NodeAddress;
 
 pub const DEFAULT_PORT: u16 = 7400;
 

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use hopwire_client::{
     Balancer, BlockedLetter, Cluster, Detour, Move, Node, ReplicaStatus, ShortOfStorage,
 };
-use hopwire_server::WallOffset;
+use hopwire_machine::WallOffset;
 
 use super::group_name;
 use crate::output::Table;

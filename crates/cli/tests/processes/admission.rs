@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use hopwire_client::Client;
 use hopwire_local::{ClusterFolder, PortPair, Shape};
-use hopwire_server::config::{ClusterConfig, NodeAddress, NodeConfig};
+use hopwire_machine::config::{ClusterConfig, NodeAddress, NodeConfig};
 
 use crate::harness::{
     Background, TestCluster, apart, committed, copy_dir, eventually, hopwire, packed, run,

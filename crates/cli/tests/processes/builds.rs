@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use hopwire_server::PROTOCOL;
+use hopwire_machine::PROTOCOL;
 use serde_json::Value;
 
 use crate::harness::{TestCluster, eventually, hopwire, run};

@@ -22,7 +22,7 @@ async fn cluster_with_one_signer() -> (TestCluster, std::path::PathBuf) {
     let (folder, keys) = (cluster.folder(), cluster.folder().keys());
     let mut config = folder.config().unwrap().unwrap();
     config.certificate_lifetime = LIFETIME;
-    hopwire_server::tls::certify_all(&keys, &mut config).unwrap();
+    hopwire_machine::tls::certify_all(&keys, &mut config).unwrap();
     config.save(&folder.config_path()).unwrap();
     let signers = folder.path().join("signer");
     copy_dir(&keys.0, &signers);
@@ -101,7 +101,7 @@ fn certify_as_localhost_for_less_long(cluster: &TestCluster) {
     let mut config = cluster.folder().config().unwrap().unwrap();
     config.shared_hosts.push("localhost".into());
     config.certificate_lifetime = config.certificate_lifetime * 9 / 10;
-    hopwire_server::tls::certify_all(&cluster.folder().keys(), &mut config).unwrap();
+    hopwire_machine::tls::certify_all(&cluster.folder().keys(), &mut config).unwrap();
 }
 
 #[tokio::test]

@@ -67,7 +67,7 @@ async fn a_retired_node_exits_with_success_and_again_whenever_it_is_started() {
     assert!(!machine.folder.join("disk/data").exists());
     // With no disk, only its peers can tell it.
     fs::remove_dir_all(machine.folder.join("disk")).unwrap();
-    run(&mut machine.command("node")).expect_code(0).expect_text(hopwire_server::RETIRED);
+    run(&mut machine.command("node")).expect_code(0).expect_text(hopwire_machine::RETIRED);
     run(machine.join(&token).arg("--no-run")).expect_text("start from an empty folder");
     assert_eq!(cluster.client.nodes().await.unwrap().nodes.len(), 6);
 }

@@ -20,8 +20,8 @@ use std::{fs, thread};
 
 use hopwire_client::{Client, Committed, Method, Node, Outcome};
 use hopwire_local::{ArchiveConfig, ClusterFolder, LocalCluster, Shape};
+use hopwire_machine::config::NodeAddress;
 use hopwire_model::{ControllerId, GroupId};
-use hopwire_server::config::NodeAddress;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::sync::{Semaphore, SemaphorePermit};

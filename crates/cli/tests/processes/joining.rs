@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use hopwire_client::{Client, Method};
 use hopwire_local::{ArchiveConfig, ArchiveUrl, PortPair, Shape};
-use hopwire_server::config::ClusterConfig;
-use hopwire_server::joining::JoinToken;
+use hopwire_machine::config::ClusterConfig;
+use hopwire_machine::joining::JoinToken;
 use serde_json::{Value, json};
 
 use crate::harness::{
@@ -163,7 +163,7 @@ async fn a_token_is_not_shown_to_a_cluster_of_another_authority() {
     let cluster = secure_cluster().await;
     let other = tempfile::tempdir().unwrap();
     run(hopwire(["init", "--tls", "--dir"]).arg(other.path())).expect_code(0);
-    let authorities = hopwire_server::tls::KeyFolder(other.path().join("tls")).authorities();
+    let authorities = hopwire_machine::tls::KeyFolder(other.path().join("tls")).authorities();
     let token =
         JoinToken { authorities: authorities.unwrap(), ..invite(&cluster, "5m").parse().unwrap() };
     let mut join = NewMachine::new(&cluster, "south-1").join(&token.to_string());

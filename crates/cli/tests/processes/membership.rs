@@ -4,9 +4,9 @@ use std::fs;
 
 use hopwire_client::{Client, Method};
 use hopwire_local::{PortPair, Shape};
-use hopwire_server::PROTOCOL;
-use hopwire_server::joining::Newcomer;
-use hopwire_server::tls::PrivateKey;
+use hopwire_machine::PROTOCOL;
+use hopwire_machine::joining::Newcomer;
+use hopwire_machine::tls::PrivateKey;
 use serde_json::{Value, json};
 
 use crate::harness::{Background, TestCluster, apart, committed, eventually, packed, run};

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use hopwire_client::Method;
 use hopwire_local::Shape;
+use hopwire_machine::config::ClusterConfig;
 use hopwire_model::Digest;
-use hopwire_server::config::ClusterConfig;
 use serde_json::json;
 
 use crate::audits::audit;

@@ -5,7 +5,7 @@ use std::process::Command;
 
 use hopwire_client::{Client, Method};
 use hopwire_local::PortPair;
-use hopwire_server::joining::Newcomer;
+use hopwire_machine::joining::Newcomer;
 use serde_json::Value;
 
 use crate::harness::{
@@ -110,9 +110,9 @@ async fn a_replace_that_wakes_late_does_not_take_the_seat_from_a_later_one() {
     let (late, ports) =
         (cluster.client.as_of_now().await.unwrap(), PortPair::reserve_any().unwrap());
     let _process = replace_until_ready(&cluster, "west-2", &ports).await;
-    let key = hopwire_server::tls::PrivateKey::generate().unwrap().public();
+    let key = hopwire_machine::tls::PrivateKey::generate().unwrap().public();
     let address = PortPair::reserve_any().unwrap().address();
-    let machine = Newcomer { protocol: hopwire_server::PROTOCOL, address, key };
+    let machine = Newcomer { protocol: hopwire_machine::PROTOCOL, address, key };
     let held_up = late.command::<Value>(Method::PUT, "/v1/members/west-2/machine", &machine).await;
     assert!(held_up.unwrap_err().to_string().contains("overtaken"));
     let listed = cluster.survey().await.into_iter().find(|node| node.name == "west-2").unwrap();

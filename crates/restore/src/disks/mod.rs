@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use hopwire_backup::{Expiry, Hash, Id, Identity, KeyRange};
 use hopwire_format12::Listed;
+use hopwire_machine::StoppedDir;
 use hopwire_model::{
     Archive, Entry, Item, Layout, ObjectId, Record, Retentions, Revision, StoreResult,
 };
-use hopwire_server::StoppedDir;
 
 use crate::{Error, Result};
 

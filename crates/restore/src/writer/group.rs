@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_consensus::restored_log;
+use hopwire_machine::DataDir;
 use hopwire_model::{Checkpoint, Checkpoints, GroupId, NodeId, Placement, Repairs, ReplicaId};
-use hopwire_server::DataDir;
 use hopwire_storage::fs::OsFileSystem;
 use hopwire_storage::{Bucket, FileStore, Options, Storage};
 

@@ -16,8 +16,8 @@ use std::time::SystemTime;
 use hopwire_consensus::restored_log;
 use hopwire_format12::Listed;
 use hopwire_local::ClusterFolder;
+use hopwire_machine::config::ClusterConfig;
 use hopwire_model::{ControllerId, Eras, GroupId, HistoryId, Time};
-use hopwire_server::config::ClusterConfig;
 use hopwire_storage::{Bucket, Room};
 
 pub use self::directory::{Outdated, program_name};

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value as Json;
 
 use super::Api;
-use super::memory::Reservation;
+use super::limits::memory::Reservation;
 use super::problem::{Code, Problem};
 
 pub const JSON_BYTES_MAX: usize = json::BODY_BYTES_MAX;

@@ -12,9 +12,10 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, Modify, OpenApi};
 
 use super::input::{DoubtAfter, Seen, SentAfter, Timeout};
-use super::{
-    activity, backup, catalog, closing, cluster, draining, feed, machines, nodes, placement, query,
-    quotas, read, scan, send, sends, splitting, switches, tokens, upgrading, watch,
+use super::objects::{feed, query, read, scan, send, sends, watch};
+use super::operator::{
+    activity, backup, catalog, closing, cluster, draining, machines, nodes, placement, quotas,
+    splitting, switches, tokens, upgrading,
 };
 
 #[derive(OpenApi)]

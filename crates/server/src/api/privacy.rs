@@ -14,10 +14,10 @@ use hopwire_directory::Catalog;
 use hopwire_model::{Caller, Entry, HistoryId, ObjectId, Role, Seq};
 use hopwire_protocol::{Failure, Query};
 
-use super::catalog;
+use super::limits::reading::Reading;
+use super::objects::read::{self, ENTRIES_MAX, catalog_for};
+use super::operator::catalog;
 use super::problem::{Code, Problem};
-use super::read::{self, ENTRIES_MAX, catalog_for};
-use super::reading::Reading;
 
 const SEARCHES_PER_MEMBER: usize = 8;
 

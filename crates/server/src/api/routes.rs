@@ -15,12 +15,13 @@ use tracing::Instrument;
 use super::access::{self, Authorized, Rule};
 use super::input::InPath;
 use super::naming::Addressed;
-use super::problem::{Code, Limit, Problem};
-use super::{
-    Api, Reply, Shared, activity, backup, catalog, closing, cluster, draining, feed, index,
-    machines, nodes, openapi, placement, query, quotas, read, scan, security_log, send, sends,
-    splitting, switches, tokens, upgrading, watch,
+use super::objects::{feed, index, query, read, scan, send, sends, watch};
+use super::operator::{
+    activity, backup, catalog, closing, cluster, draining, machines, nodes, placement, quotas,
+    splitting, switches, tokens, upgrading,
 };
+use super::problem::{Code, Limit, Problem};
+use super::{Api, Reply, Shared, openapi, security_log};
 use crate::console;
 
 pub struct Route {

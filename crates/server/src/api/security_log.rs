@@ -11,10 +11,11 @@ use hopwire_model::{Moment, Standing, Time};
 use http::request::Parts;
 use tracing::{Span, info, info_span, warn};
 
-use super::connections::ClientConnection;
+use super::operator::tokens;
 use super::problem::Problem;
-use super::{Api, access, tokens};
-use crate::clock;
+use super::transport::connections::ClientConnection;
+use super::{Api, access};
+use hopwire_machine::clock;
 
 const FAILURES_PER_WINDOW: u32 = 10;
 const WINDOW: Duration = Duration::from_secs(5);

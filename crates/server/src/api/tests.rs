@@ -28,10 +28,10 @@ use tokio::sync::mpsc;
 
 use super::*;
 use crate::answers::Holdings;
-use crate::config::tests::example;
 use crate::handle::Touch;
 use crate::observe::{Glance, Parent, Wanted};
 use crate::peer::Rehearsal;
+use hopwire_machine::config::example;
 
 const TOKEN: (&str, &str) = ("authorization", "Bearer sesame");
 const KEY: (&str, &str) = ("idempotency-key", "k1");
@@ -91,7 +91,7 @@ fn api_on(node: impl Backend, rehearsal: bool) -> Arc<Api> {
     let config =
         ClusterConfig { operator_token_hash: Digest::of(b"sesame"), rehearsal, ..example() };
     let capacity = Capacity { threads: 1, memory_bytes: 0 };
-    let folders = Folders { config: "".into(), keys: crate::tls::KeyFolder("".into()) };
+    let folders = Folders { config: "".into(), keys: hopwire_machine::tls::KeyFolder("".into()) };
     Api::new(NodeId(3), (Arc::new(config), folders), node, Arc::default(), capacity)
 }
 
@@ -350,7 +350,7 @@ async fn the_founding_token_is_curtailed_where_none_can_be_issued() {
     let credentials = vec![Credential { hash, caller, issued, expires, revoked: false }];
     let full = Answer::Directory(Err(Rejection::TooManyTokens.into()));
     let node = TestNode { credentials, ..TestNode::new(full) };
-    let revoke = format!("DELETE /v1/tokens/{}", tokens::id_of(&Digest::of(b"sesame")));
+    let revoke = format!("DELETE /v1/tokens/{}", operator::tokens::id_of(&Digest::of(b"sesame")));
     let told = node.ask(&revoke, &[("authorization", "Bearer olga")], "").await;
     assert_eq!((told.status, &told.body["state"]), (200, &json!("revoked")));
 }

@@ -14,8 +14,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::answering::PATIENCE;
 use super::{Indexing, send};
-use crate::clock;
 use crate::host::Host;
+use hopwire_machine::clock;
 
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 /// On shorter links a date comes too soon for a guess at it to pay.

@@ -20,8 +20,8 @@ use super::following::Follower;
 use super::replay::Replays;
 use super::source::Source;
 use super::{Indexing, Questions, plan, send};
-use crate::clock;
 use crate::host::Host;
+use hopwire_machine::clock;
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 /// While nothing is indexed or watched. A question brings the review forward.

@@ -13,9 +13,9 @@ use hopwire_model::{
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Failure, Found, Query, Reader, SCAN_PAGE_BYTES, Scan};
 
-use crate::clock;
 use crate::handle::NodeHandle;
 use crate::host::Host;
+use hopwire_machine::clock;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 const FORMER_STATES_AT_ONCE: usize = 64;

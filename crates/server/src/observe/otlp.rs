@@ -20,8 +20,8 @@ use tracing::{info, warn};
 
 use super::Trace;
 use super::spans::Span;
-use crate::config::ClusterId;
 use crate::metrics::Metrics;
+use hopwire_machine::config::ClusterId;
 
 const QUEUE_TRACES: usize = 1024;
 /// A batch is rendered on a thread that serves sockets, so it is kept short.

@@ -108,7 +108,7 @@ fn a_traceparent_is_taken_only_in_the_standard_form() {
 #[test]
 fn sampling_is_limited_and_obeys_the_callers_choice() {
     let sampled_in_ten_seconds = |per_second, header: &str| {
-        let config = Arc::new(crate::config::tests::example());
+        let config = Arc::new(hopwire_machine::config::example());
         let options = TraceOptions { per_second, endpoint: None };
         let observer = Observer::start(NodeId(3), config, &options, Arc::default());
         let samples = |n: u64| {

@@ -20,8 +20,8 @@ use hopwire_model::{NodeId, Standing};
 use serde::{Deserialize, Serialize};
 
 use super::handshake::{Refusal, Verdict};
-use crate::config::{ClusterConfig, ClusterId, Edits};
-use crate::tls::Sponsors;
+use hopwire_machine::config::{ClusterConfig, ClusterId, Edits};
+use hopwire_machine::tls::Sponsors;
 
 /// The machine that may speak for a node.
 #[derive(Clone, Debug, PartialEq)]
@@ -151,7 +151,7 @@ impl Lender {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::tls::PrivateKey;
+    use hopwire_machine::tls::PrivateKey;
 
     const CLUSTER: ClusterId = ClusterId([1; 16]);
 

@@ -19,8 +19,8 @@ use super::admission::Machine;
 use super::frames::Frames;
 use super::handshake::{ProcessId, Verdict};
 use super::{Counted, Route};
-use crate::clock;
-use crate::tls::Detached;
+use hopwire_machine::clock;
+use hopwire_machine::tls::Detached;
 
 /// A reader takes about this much at a time, and then lets other connections have their turn.
 pub const READ_BYTES: usize = 256 << 10;

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use super::Counted;
 use super::connection::READ_BYTES;
 use super::queue::SMALL_BYTES_MAX;
-use crate::frame::{self, FrameError, HEADER_BYTES, PAYLOAD_BYTES_MAX};
+use hopwire_machine::frame::{self, FrameError, HEADER_BYTES, PAYLOAD_BYTES_MAX};
 
 #[derive(Default)]
 pub struct Frames {

@@ -19,11 +19,10 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use super::Channel;
-use crate::config::{ClusterConfig, ClusterId};
-use crate::frame;
+use hopwire_machine::PROTOCOL;
+use hopwire_machine::config::{ClusterConfig, ClusterId};
+use hopwire_machine::frame;
 
-/// It covers all of [`crate::wire::Wire`].
-pub const PROTOCOL: u32 = hopwire_protocol::VERSION;
 /// All that a stranger can make a node hold.
 const FRAME_BYTES_MAX: usize = 1024;
 /// Room for the addresses or the key of every node that there can be, and as many sponsors.
@@ -255,8 +254,8 @@ pub async fn read_within<T: DeserializeOwned>(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::config::Secret;
-    use crate::config::tests::example;
+    use hopwire_machine::config::Secret;
+    use hopwire_machine::config::example;
 
     const CALLER: (NodeId, ProcessId) = (NodeId(3), ProcessId { serial: 3, speaks: SPOKEN });
     const CALLED: (NodeId, ProcessId) = (NodeId(4), ProcessId { serial: 4, speaks: SPOKEN });

@@ -16,7 +16,7 @@ use tracing::warn;
 use super::admission::Roll;
 use super::handshake::{self, LIST_BYTES_MAX, Purpose};
 use super::{Peers, opening};
-use crate::tls::Stream;
+use hopwire_machine::tls::Stream;
 
 /// A lender waits for this within its handshake.
 pub const INQUIRY_TIMEOUT: Duration = Duration::from_secs(2);

@@ -18,9 +18,9 @@ use super::admission::{Lender, Roll};
 use super::handshake::{self, LIST_BYTES_MAX, Purpose, Refusal, Verdict};
 use super::inquiry::{self, INQUIRY_TIMEOUT};
 use super::opening::{self, HANDSHAKE_TIMEOUT};
-use crate::config::NodeConfig;
-use crate::frame;
-use crate::tls::{self, Stream};
+use hopwire_machine::config::NodeConfig;
+use hopwire_machine::frame;
+use hopwire_machine::tls::{self, Stream};
 
 const OFFER_EVERY: Duration = Duration::from_secs(1);
 

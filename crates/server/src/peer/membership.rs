@@ -18,9 +18,9 @@ use super::admission::{Machine, Whereabouts};
 use super::handshake::{Hello, ProcessId, Purpose, Refusal, Verdict};
 use super::link::Link;
 use super::{Channel, Peers, Route};
-use crate::config::{Edits, FileAddresses};
 use crate::wire::Wire;
-use crate::{clock, tls};
+use hopwire_machine::config::{Edits, FileAddresses};
+use hopwire_machine::{clock, tls};
 
 pub struct Peer {
     pub name: String,

@@ -17,7 +17,7 @@ use super::handshake::{self, Hello, ProcessId, Purpose, Refusal, Verdict};
 use super::unproven::Unproven;
 use super::{Peers, Route, inquiry, lending, probe};
 use crate::listener::Listener;
-use crate::tls::Stream;
+use hopwire_machine::tls::Stream;
 
 const DIAL_TIMEOUT: Duration = Duration::from_millis(1500);
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);

@@ -9,7 +9,7 @@ use tracing::error;
 
 use super::queue::SMALL_BYTES_MAX;
 use super::{Channel, Counted, Peers, Route};
-use crate::{clock, frame};
+use hopwire_machine::{clock, frame};
 
 /// So much is handed over at once, and the buffers stay in the cache.
 const PARCEL_BYTES: usize = 32 << 10;

@@ -14,8 +14,8 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::handshake::Purpose;
 use super::{Peer, Peers, opening, queue};
-use crate::clock::{self, Alarm};
-use crate::tls::{self, Stream};
+use hopwire_machine::clock::{self, Alarm};
+use hopwire_machine::tls::{self, Stream};
 
 const PROBE_EVERY: Duration = Duration::from_millis(100);
 const REDIAL_AFTER: Duration = Duration::from_secs(1);

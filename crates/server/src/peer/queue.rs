@@ -11,7 +11,7 @@ use hopwire_model::Moment;
 use hopwire_protocol::Portion;
 
 use crate::batching::{Interval, Throttle};
-use crate::frame;
+use hopwire_machine::frame;
 
 /// A message is taken while less than this waits in messages of its own sort, whatever its size.
 pub const BYTES_MAX: usize = 32 << 20;

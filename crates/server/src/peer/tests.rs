@@ -13,7 +13,7 @@ use super::admission::Machine;
 use super::handshake::Refusal;
 use super::*;
 use crate::pool::{Job, Pool};
-use crate::tls::tests::TestAuthority;
+use hopwire_machine::tls::TestAuthority;
 
 /// In different regions.
 const A: NodeId = NodeId(0);
@@ -84,7 +84,7 @@ impl End {
     }
 
     fn start_with(config: &ClusterConfig, me: NodeId, tls: Option<Tls>, port: Listener) -> Self {
-        Self::start_build(config, (me, crate::SPOKEN), tls, port)
+        Self::start_build(config, (me, hopwire_machine::SPOKEN), tls, port)
     }
 
     fn start_build(
@@ -160,7 +160,7 @@ impl Drop for End {
 
 /// Nothing can listen where its nodes are, until a test opens their ports.
 fn example() -> ClusterConfig {
-    let mut config = crate::config::tests::example();
+    let mut config = hopwire_machine::config::example();
     config.listed_mut().for_each(|it| it.address.peer = "127.0.0.1:0".into());
     config
 }

@@ -16,7 +16,7 @@ use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::event::{EventfdFlags, Timespec, eventfd};
 use rustix::io::Errno;
 
-use crate::clock::Timer;
+use hopwire_machine::clock::Timer;
 
 const ALARM: u64 = u64::MAX;
 const BELL: u64 = u64::MAX - 1;

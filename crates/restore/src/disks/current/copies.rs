@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use hopwire_consensus::Remains;
 use hopwire_format12::Error::{self as DiskError, Damaged, Forked};
+use hopwire_machine::{Copies, StoppedDir};
 use hopwire_model::{GroupId, Health, LogPosition, REPLICAS, ReplicaSet, SavedLog, StoreError};
-use hopwire_server::{Copies, StoppedDir};
 use hopwire_storage::{Options, Storage, Wal, WalOptions, folder_name};
 
 use super::overlay::Overlay;

@@ -16,9 +16,9 @@ use hopwire_backup::{ClusterId, Hash, Id, Identity, KeySpace};
 use hopwire_consensus::Remains;
 use hopwire_directory::{Catalog, StoppedDirectory};
 use hopwire_format12::Error::{self as DiskError, Damaged, OtherCluster};
+use hopwire_machine::config::ClusterConfig;
+use hopwire_machine::{ObjectArchive, StoppedDir};
 use hopwire_model::{ControllerId, GroupId, Placement};
-use hopwire_server::config::ClusterConfig;
-use hopwire_server::{ObjectArchive, StoppedDir};
 use hopwire_storage::Options;
 use rayon::prelude::*;
 
@@ -193,8 +193,8 @@ fn founding_catalog<K>(
 
 #[cfg(test)]
 mod tests {
+    use hopwire_machine::config::NodeAddress;
     use hopwire_model::{Layout, Placement};
-    use hopwire_server::config::NodeAddress;
 
     use super::*;
 

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopwire_backup::{Id, KeyRange};
 use hopwire_controller::{Command, Stance, StateMachine, Vote};
+use hopwire_machine::StoppedDir;
 use hopwire_model::{AttemptId, ControllerId, HistoryId, StoreResult, Time};
 use hopwire_protocol::{AttemptStatus, Origin};
-use hopwire_server::StoppedDir;
 
 use super::controller::{Controller, Replayed, closed, complete_through, least_id};
 use crate::disks::{Settled, Votes};

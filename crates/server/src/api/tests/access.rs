@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::*;
-use crate::clock;
+use hopwire_machine::clock;
 
 const EVERYONE: &[&str] = &["operator", "auditor", "member"];
 const SENDERS: &[&str] = &["operator", "member"];

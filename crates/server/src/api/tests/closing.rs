@@ -27,7 +27,7 @@ async fn halt(timeout_ms: u32, is_opened_again: bool) -> (usize, Duration) {
         .header("hopwire-timeout-ms", timeout_ms);
     let (head, body) = request.body(Body::from(r#"{"closed": true}"#)).unwrap().into_parts();
     let began = Instant::now();
-    let reply = crate::api::closing::set(axum::extract::State(api), head, body).await;
+    let reply = crate::api::operator::closing::set(axum::extract::State(api), head, body).await;
     let body = reply.ok().unwrap().into_body().collect().await.unwrap().to_bytes();
     let answer: Value = serde_json::from_slice(&body).unwrap();
     (answer["unsettled"].as_array().map_or(0, Vec::len), began.elapsed())

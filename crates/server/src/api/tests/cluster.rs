@@ -5,7 +5,7 @@ use hopwire_model::{Damage, GroupId, Layout, Part, Placement, Repair, ReplicaId}
 use hopwire_protocol::ReplicaStatus;
 
 use super::*;
-use crate::api::cluster::outages::OutageView;
+use crate::api::operator::cluster::outages::OutageView;
 
 fn replica(group: impl Into<GroupId>, leader: Option<u16>, term: u64) -> ReplicaStatus {
     ReplicaStatus {
@@ -104,7 +104,7 @@ fn a_send_is_counted_in_the_first_bucket_that_holds_it() {
 #[test]
 fn a_copy_that_was_set_aside_is_needed_until_three_sound_replicas_are_as_far() {
     let group = GroupId::Directory;
-    let copy = crate::data_dir::SetAside { path: Default::default(), group, index: 7 };
+    let copy = hopwire_machine::data_dir::SetAside { path: Default::default(), group, index: 7 };
     let is_superseded_after = |spoil: fn(&mut ReplicaStatus)| {
         let mut replicas = [(); 3].map(|()| replica(group, Some(0), 1));
         replicas.iter_mut().for_each(|it| it.consensus.applied = copy.index);
@@ -125,7 +125,7 @@ fn a_copy_that_was_set_aside_is_needed_until_three_sound_replicas_are_as_far() {
 #[test]
 fn a_transfer_that_was_abandoned_is_not_kept_for_want_of_a_third_replica() {
     let group = GroupId::Directory;
-    let copy = crate::data_dir::SetAside { path: Default::default(), group, index: 0 };
+    let copy = hopwire_machine::data_dir::SetAside { path: Default::default(), group, index: 0 };
     let statuses = [0, 1].map(|node| holding(node, [replica(group, Some(0), 1)]));
     assert!(copy.is_superseded(&statuses) && !copy.is_superseded(&statuses[..1]));
 }
@@ -182,7 +182,8 @@ fn directory_on(up: &[u16], voters: &[u16], seats_need: [u16; 5]) -> Vec<Status>
 /// Why it is refused, or nothing.
 async fn objection_to_revoking(node: u16, statuses: Vec<Status>) -> String {
     let api = TestNode::new(Answer::Survey(statuses)).start();
-    let checked = crate::api::revoking::check(&api, &api.node.catalog(), NodeId(node)).await;
+    let checked =
+        crate::api::operator::revoking::check(&api, &api.node.catalog(), NodeId(node)).await;
     checked.err().map(|problem| json!(problem).to_string()).unwrap_or_default()
 }
 
@@ -243,7 +244,8 @@ async fn the_directory_is_told_which_order_it_has_carried_out_but_not_on_the_lea
         let mut statuses = directory_on(&[0, 1, 2, 3, 4], &[0, 1, 2, 3, 4], [0, 1, 2, 3, 4]);
         statuses[leader].replicas[0].consensus.reached = Some(7);
         let api = TestNode::new(Answer::Survey(statuses)).start();
-        let checked = crate::api::revoking::check(&api, &api.node.catalog(), NodeId(0)).await;
+        let checked =
+            crate::api::operator::revoking::check(&api, &api.node.catalog(), NodeId(0)).await;
         assert_eq!(checked.ok(), Some(expected));
     }
 }
@@ -254,7 +256,8 @@ async fn the_directory_is_told_of_no_order_while_time_needs_a_silent_leaver() {
         let mut statuses = directory_on(&[2, 3], &[0, 2, 3], seats_need);
         statuses[0].replicas[0].consensus.reached = Some(7);
         let api = TestNode::new(Answer::Survey(statuses)).start();
-        let checked = crate::api::revoking::check(&api, &api.node.catalog(), NodeId(0)).await;
+        let checked =
+            crate::api::operator::revoking::check(&api, &api.node.catalog(), NodeId(0)).await;
         assert_eq!(checked.ok(), Some(expected));
     }
 }

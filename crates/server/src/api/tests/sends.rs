@@ -196,7 +196,7 @@ async fn the_sends_of_a_client_that_has_gone_count_until_the_node_has_answered()
     let asked = node.all_asked().await;
     drop(response);
     assert!(node.asked().await.is_none());
-    assert_eq!(node.api.memory.bytes_held(), 100 * memory::BLOCK_BYTES);
+    assert_eq!(node.api.memory.bytes_held(), 100 * limits::memory::BLOCK_BYTES);
     assert!(node.has_a_request_inside("member").await);
     drop(asked);
     assert_eq!(node.api.memory.bytes_held(), 0);

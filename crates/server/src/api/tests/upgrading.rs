@@ -4,7 +4,7 @@ use hopwire_protocol::Build;
 
 use super::scripted::{self, Script};
 use super::*;
-use crate::{PROTOCOL, Protocols};
+use hopwire_machine::{PROTOCOL, Protocols};
 
 const NEXT: u32 = PROTOCOL + 1;
 
@@ -28,8 +28,11 @@ async fn finish(surveys: &[Answer]) -> (u16, String, Vec<Command>) {
     let (api, Script { mut requests, .. }) = scripted::start();
     let headers = HeaderMap::from_iter([(http::header::AUTHORIZATION, TOKEN.1.parse().unwrap())]);
     let body = Body::from(json!({ "protocol": NEXT }).to_string());
-    let mut finishing =
-        std::pin::pin!(crate::api::upgrading::finish(axum::extract::State(api), headers, body));
+    let mut finishing = std::pin::pin!(crate::api::operator::upgrading::finish(
+        axum::extract::State(api),
+        headers,
+        body
+    ));
     let mut surveys = surveys.iter().chain(surveys.last().into_iter().cycle());
     let mut commands = Vec::new();
     loop {

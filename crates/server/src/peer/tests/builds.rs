@@ -1,5 +1,7 @@
 //! Transports of different builds.
 
+use hopwire_machine::PROTOCOL;
+
 use super::*;
 
 const NEXT: u32 = PROTOCOL + 1;

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::peer::admission::Lender;
-use crate::tls::{PrivateKey, Sponsors};
+use hopwire_machine::tls::{PrivateKey, Sponsors};
 
 fn three(authority: &TestAuthority) -> [End; 3] {
     let mut config = authority.config.clone();

@@ -1,0 +1,375 @@
+//! The copying. Each range of keys is fetched by itself, so one that is down holds up no other.
+//!
+//! A range is read up to a fresh cut, which its node chooses, and then again. At every tick the
+//! catalog is brought up to date, and only then are the pages committed. So the backup has the
+//! program of every transaction in it.
+//!
+//! Any node serves any keys, so a split or a move ends no request. The next ones go by the new ranges.
+
+use std::cell::LazyCell;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::Receiver;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use hopwire_backup::{
+    Backup, Catalog, Delivery, Holder, Identity, KeyRange, Offer, Page, Place, Report, Writer,
+};
+use hopwire_client::{Client, Error};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::fetch::{Check, FRESH_CUT_EVERY, Fetch, Fetched};
+use crate::inspector::{self, News};
+use crate::progress::{Progress, Subject};
+use crate::reporter::Reporter;
+use crate::source::{Source, may_pass};
+
+const TICK: Duration = Duration::from_millis(250);
+
+pub struct Copier {
+    given: Source,
+    writer: Writer,
+    follows: bool,
+    progress: Progress,
+    reporter: Reporter,
+    /// From a follower's inspector, once there is a backup to inspect.
+    news: Option<Receiver<News>>,
+    /// Whether its modules were read back since the start, or the last failure.
+    has_checked_modules: bool,
+}
+
+/// The requests since the start, or the last failure. No key is in two fetches.
+#[derive(Default)]
+struct Requests {
+    /// The cluster's, at the last tick.
+    ranges: Vec<Holder>,
+    running: JoinSet<Fetched>,
+    /// They begin at the next tick, so that the halves of a split share one.
+    checks: BTreeMap<KeyRange, Check>,
+    /// The ranges that a single backup does without, and why it first did.
+    given_up: usize,
+    failure: Option<Error>,
+}
+
+impl Requests {
+    /// Today's ranges, cut to `keys`. They are wider if the node that offered them has yet to hear of
+    /// a split, or the cluster has gone back to before one.
+    fn parts_of(&self, keys: KeyRange) -> Vec<Holder> {
+        let clip = |Holder { keys: it, urls }: &Holder| Holder {
+            keys: KeyRange { first: it.first.max(keys.first), last: it.last.min(keys.last) },
+            urls: urls.clone(),
+        };
+        self.ranges.iter().filter(|range| range.keys.overlaps(keys)).map(clip).collect()
+    }
+
+    fn has_outdated(&self, fetch: &Fetch) -> bool {
+        !matches!(&self.parts_of(fetch.keys)[..], [only] if only.urls == fetch.urls)
+    }
+}
+
+impl Copier {
+    pub async fn open(
+        client: Client,
+        place: &Place,
+        follows: bool,
+        patience: Duration,
+        mut progress: Progress,
+    ) -> Result<Self> {
+        let mut given = Source::new(&client, patience);
+        if follows {
+            progress.warn_when_behind();
+        }
+        // A follower that resumes waits for its cluster. A new one may have been given a wrong URL.
+        let resumes = LazyCell::new(|| follows && Backup::open_at(place).is_ok());
+        let offer = loop {
+            match offer_of(&mut given).await {
+                Err(error) if may_pass(&error) && *resumes => progress.failed(Subject::All, &error),
+                offer => break offer?,
+            }
+        };
+        let writer = Writer::open_at(place, offer.identity)?;
+        Ok(Self {
+            given,
+            writer,
+            follows,
+            progress,
+            reporter: Reporter::new(client),
+            news: None,
+            has_checked_modules: false,
+        })
+    }
+
+    pub async fn run(mut self) -> Result<()> {
+        let (mut nodes, mut has_failed) = (self.given.clone(), false);
+        loop {
+            match self.copy(&mut nodes, has_failed).await {
+                Err(error) if self.follows && is_passing(&error) => {
+                    has_failed = true;
+                    self.progress.failed(Subject::All, &error);
+                    sleep(TICK).await;
+                }
+                copied => return copied,
+            }
+        }
+    }
+
+    /// Goes on from what is committed.
+    async fn copy(&mut self, nodes: &mut Source, after_failure: bool) -> Result<()> {
+        if after_failure {
+            self.has_checked_modules = false;
+            self.writer.roll_back()?;
+        }
+        let offer = offer_of(nodes).await?;
+        *nodes = self.holders_of(&offer)?;
+        self.copy_catalog(&offer, nodes, true).await?;
+        self.writer.commit()?;
+        if self.follows && self.news.is_none() {
+            self.news = Some(inspector::start(self.writer.place().clone()));
+        }
+        let mut requests = Requests { ranges: offer.ranges, ..Requests::default() };
+        for keys in self.narrowest_ranges() {
+            for part in requests.parts_of(keys) {
+                requests.running.spawn(self.first_fetch(part)?.run());
+            }
+        }
+        loop {
+            // A page that waits for a check would else miss this commit, and a bucket's takes seconds.
+            if self.gather(&mut requests).await? {
+                self.gather(&mut requests).await?;
+            }
+            let latest = offer_of(nodes).await?;
+            self.copy_catalog(&latest, nodes, false).await?;
+            if self.follows { self.writer.keep_up() } else { self.writer.commit() }?;
+            self.progress.recovered(Subject::All);
+            while let Some(news) = self.news.as_ref().and_then(|it| it.try_recv().ok()) {
+                match news {
+                    News::Verdict(verdict) => self.heed(verdict)?,
+                    News::Scrubbed(position) => self.writer.note_scrubbed(position),
+                }
+            }
+            if requests.running.is_empty() {
+                self.heed(inspector::inspect(self.writer.place(), self.given.patience))?;
+                return self.finish(requests);
+            }
+            self.progress.advanced(&self.writer, self.follows)?;
+            if let Some(cut) = self.writer.cut().filter(|_| self.follows) {
+                let report = Report { cluster: latest.identity.cluster, cut };
+                self.reporter.report(report, &latest.nodes)?;
+            }
+            if latest.ranges != requests.ranges {
+                *nodes = self.holders_of(&latest)?;
+                requests.ranges = latest.ranges;
+            }
+        }
+    }
+
+    /// Handles answers for one tick. Says whether it then began any checks.
+    async fn gather(&mut self, requests: &mut Requests) -> Result<bool> {
+        let tick = Instant::now() + TICK;
+        while let Ok(Some(fetched)) = timeout_at(tick, requests.running.join_next()).await {
+            self.handle(fetched?, requests)?;
+            if Instant::now() >= tick {
+                break;
+            }
+        }
+        let has_checks = !requests.checks.is_empty();
+        for check in std::mem::take(&mut requests.checks).into_values() {
+            requests.running.spawn(check.run());
+        }
+        Ok(has_checks)
+    }
+
+    fn holders_of(&self, offer: &Offer) -> Result<Source, Error> {
+        self.given.preferring(offer.ranges.iter().flat_map(|range| &range.urls))
+    }
+
+    /// All keys, divided wherever the backup has divided them. A page can never span such a place again.
+    fn narrowest_ranges(&self) -> Vec<KeyRange> {
+        let ranges = self.writer.ranges().iter().map(|it| it.keys).chain([KeyRange::ALL]);
+        let firsts = BTreeSet::from_iter(ranges.flat_map(|it| [it.first, it.last.wrapping_add(1)]));
+        let lasts = firsts.iter().cycle().skip(1).map(|next| next.wrapping_sub(1));
+        firsts.iter().zip(lasts).map(|(&first, last)| KeyRange { first, last }).collect()
+    }
+
+    fn first_fetch(&self, Holder { keys, urls }: Holder) -> Result<Fetch> {
+        Ok(Fetch {
+            keys,
+            source: self.given.preferring(&urls)?,
+            urls,
+            reach: self.writer.reach(keys),
+            after: self.writer.resume_after(keys),
+            cut: None,
+            fresh_cut_at: Instant::now(),
+            is_far_from_last: false,
+            has_begun: false,
+        })
+    }
+
+    /// Starts the fetch, or one for each of its parts if its keys have been split or moved.
+    fn go_on(&self, fetch: Fetch, requests: &mut Requests) -> Result<()> {
+        if !requests.has_outdated(&fetch) {
+            requests.running.spawn(fetch.run());
+            return Ok(());
+        }
+        let Fetch { keys, cut, fresh_cut_at, has_begun, .. } = fetch;
+        for part in requests.parts_of(keys) {
+            let mut next = Fetch { cut, fresh_cut_at, has_begun, ..self.first_fetch(part)? };
+            if next.keys == keys {
+                (next.after, next.is_far_from_last) = (fetch.after, fetch.is_far_from_last);
+            }
+            requests.running.spawn(next.run());
+        }
+        Ok(())
+    }
+
+    /// A backup that cannot be restored reports no more cuts.
+    fn heed(&mut self, verdict: hopwire_backup::Result<()>) -> Result<()> {
+        match verdict {
+            Ok(()) => self.progress.recovered(Subject::Inspection),
+            Err(error) if self.follows && self.writer.place().is_outage(&error) => {
+                self.progress.failed(Subject::Inspection, &error);
+            }
+            Err(error) => {
+                use hopwire_backup::Error::{Damaged, Io};
+                if matches!(error, Damaged { .. } | Io { .. })
+                    && !self.writer.place().is_outage(&error)
+                {
+                    // If this fails, the next run finds the damage as this one did.
+                    let _ = self.writer.mark_as_suspect();
+                }
+                return Err(error.into());
+            }
+        }
+        Ok(())
+    }
+
+    fn handle(&mut self, fetched: Fetched, requests: &mut Requests) -> Result<()> {
+        let (failed, error) = match fetched {
+            Fetched::Page(fetch, Ok(delivery)) => {
+                self.writer.check_is_of(delivery.identity)?;
+                let needs_check = !fetch.has_begun || delivery.page.bytes() > 0;
+                let Some((keys, span)) =
+                    self.writer.past_to_check(&delivery.page).filter(|_| needs_check)
+                else {
+                    return self.take(*fetch, delivery, requests);
+                };
+                let parts = requests.parts_of(keys).into_iter();
+                let check = match requests.checks.entry(keys) {
+                    Entry::Occupied(check) => check.into_mut(),
+                    Entry::Vacant(place) => {
+                        let parts = parts.map(|it| Ok((it.keys, self.given.preferring(&it.urls)?)));
+                        let parts = parts.collect::<Result<_>>()?;
+                        place.insert(Check { keys, span, parts, waiting: Vec::new() })
+                    }
+                };
+                check.waiting.push((*fetch, delivery));
+                return Ok(());
+            }
+            Fetched::Past(Check { keys, span: (after, _), waiting, .. }, Ok(parts)) => {
+                if let Some(parts) = parts {
+                    parts.iter().try_for_each(|it| self.writer.check_is_of(it.identity))?;
+                    let pages = Vec::from_iter(parts.into_iter().map(|it| it.page));
+                    self.writer.check_past(&Page::join(keys, after, &pages))?;
+                }
+                return waiting
+                    .into_iter()
+                    .try_for_each(|(fetch, it)| self.take(fetch, it, requests));
+            }
+            Fetched::Page(fetch, Err(error)) => (vec![*fetch], error),
+            Fetched::Past(check, Err(error)) => {
+                (check.waiting.into_iter().map(|(fetch, _)| fetch).collect(), error)
+            }
+        };
+        if !may_pass(&error) {
+            return Err(error.into());
+        }
+        let mut given_up = 0;
+        for fetch in failed {
+            if self.follows {
+                self.progress.failed(Subject::Keys(fetch.keys), &error);
+            } else if !requests.has_outdated(&fetch) {
+                given_up += 1;
+                continue;
+            }
+            self.go_on(Fetch { has_begun: false, ..fetch }, requests)?;
+        }
+        if given_up > 0 {
+            requests.given_up += given_up;
+            requests.failure.get_or_insert(error);
+        }
+        Ok(())
+    }
+
+    /// Makes the range's next request, unless it is done.
+    fn take(&mut self, fetch: Fetch, delivery: Delivery, requests: &mut Requests) -> Result<()> {
+        let Delivery { cut, expiry, retentions, page, .. } = delivery;
+        let repeating_after = self.writer.append(&page, expiry)?;
+        self.writer.note_retentions(retentions);
+        self.progress.fetched(fetch.keys, cut, (fetch.fresh_cut_at - FRESH_CUT_EVERY).into_std());
+        // Rows of other keys fill a page too, so to begin there again might give this one for ever.
+        let is_stuck = page.through < cut && repeating_after < page.through;
+        let is_far_from_last =
+            (fetch.is_far_from_last || is_stuck) && page.rows().all(|row| row.id <= fetch.reach);
+        let reach = self.writer.reach(fetch.keys);
+        let after = if is_far_from_last { reach } else { repeating_after };
+        let cut = Some(cut).filter(|&cut| reach < cut);
+        if self.follows || cut.is_some() {
+            let next = Fetch { reach, after, cut, is_far_from_last, has_begun: true, ..fetch };
+            self.go_on(next, requests)?;
+        }
+        Ok(())
+    }
+
+    /// `afresh` fetches it even if its version is the backup's. The first call mends a damaged module.
+    async fn copy_catalog(
+        &mut self,
+        offer: &Offer,
+        nodes: &mut Source,
+        afresh: bool,
+    ) -> Result<()> {
+        self.writer.check_is_of(offer.identity)?;
+        let is_offered =
+            |it: &Catalog| (it.version, &it.settings) == (offer.catalog_version, &offer.settings);
+        if !afresh && self.writer.catalog().is_some_and(is_offered) {
+            return Ok(());
+        }
+        let (identity, catalog): (Identity, Catalog) =
+            nodes.ask(|client| async move { client.backup_part("/catalog").await?.json() }).await?;
+        self.writer.check_is_of(identity)?;
+        let (listed, mut lacking): (Vec<_>, Vec<_>) =
+            catalog.programs.iter().map(|it| it.hash).partition(|&it| self.writer.lists_module(it));
+        if !std::mem::replace(&mut self.has_checked_modules, true) {
+            lacking.extend(self.writer.lacking_modules(&listed));
+        }
+        for hash in lacking {
+            let hash = &hash.to_string();
+            let module = nodes.ask(|client| async move { client.module(hash).await }).await?;
+            self.writer.add_module(&module)?;
+        }
+        if self.writer.catalog() != Some(&catalog) {
+            self.writer.set_catalog(catalog)?;
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, Requests { given_up: count, failure, .. }: Requests) -> Result<()> {
+        let Some(error) = failure else {
+            return self.progress.finished(&self.writer);
+        };
+        Err(anyhow!(error).context(format!(
+            "the catalog and all but {count} of the ranges of keys are copied, so the backup's cut is not up to date"
+        )))
+    }
+}
+
+async fn offer_of(nodes: &mut Source) -> Result<Offer, Error> {
+    nodes.ask(|client| async move { client.backup_part("").await?.json() }).await
+}
+
+/// An outage of the cluster, or of the backup's disk or bucket.
+fn is_passing(error: &anyhow::Error) -> bool {
+    error.downcast_ref().is_some_and(may_pass)
+        || matches!(error.downcast_ref(), Some(hopwire_backup::Error::Io { .. }))
+}

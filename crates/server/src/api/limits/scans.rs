@@ -1,0 +1,77 @@
+//! Shares out the permits to scan. A scan holds megabytes, and asks something of every controller.
+//!
+//! No auditor holds more permits than it leaves free, so the last is always left for an operator.
+//! A scan waits for one within its timeout, since an audit begins one for each controller at once.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use hopwire_model::{Caller, Role};
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout_at};
+
+use crate::api::problem::{Code, Problem};
+
+const PERMITS: usize = 8;
+/// It leaves an auditor one, and one to leave free.
+const PERMITS_OF_OPERATOR: usize = PERMITS - 2;
+
+#[derive(Default)]
+pub struct Scans {
+    /// Entries stay: there are no more of them than tokens.
+    lines: Mutex<HashMap<Caller, Arc<tokio::sync::Mutex<()>>>>,
+    permits: Arc<Permits>,
+}
+
+#[derive(Default)]
+struct Permits {
+    holders: Mutex<Vec<Caller>>,
+    given_back: Notify,
+}
+
+pub struct ScanPermit {
+    permits: Arc<Permits>,
+    holder: Caller,
+}
+
+impl Scans {
+    pub async fn wait(&self, caller: &Caller, deadline: Instant) -> Result<ScanPermit, Problem> {
+        let line = self.lines.lock().entry(caller.clone()).or_default().clone();
+        let permit = async {
+            let _front = line.lock().await;
+            loop {
+                let given_back = self.permits.given_back.notified();
+                match self.take(caller) {
+                    Some(permit) => return permit,
+                    None => given_back.await,
+                }
+            }
+        };
+        timeout_at(deadline, permit).await.map_err(|_| {
+            Code::Overloaded
+                .because("this scan's turn did not come in time; keep fewer open on this node")
+        })
+    }
+
+    fn take(&self, caller: &Caller) -> Option<ScanPermit> {
+        let mut holders = self.permits.holders.lock();
+        let left_free = PERMITS.checked_sub(holders.len() + 1)?;
+        let most = if caller.role == Role::Operator { PERMITS_OF_OPERATOR } else { left_free };
+        (holders.iter().filter(|holder| *holder == caller).count() < most).then(|| {
+            holders.push(caller.clone());
+            ScanPermit { permits: self.permits.clone(), holder: caller.clone() }
+        })
+    }
+}
+
+impl Drop for ScanPermit {
+    fn drop(&mut self) {
+        let mut holders = self.permits.holders.lock();
+        if let Some(own) = holders.iter().position(|holder| *holder == self.holder) {
+            holders.swap_remove(own);
+        }
+        self.permits.given_back.notify_waiters();
+    }
+}
