@@ -9,8 +9,8 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
-    Archive, Checkpoint, Checkpoints, Digest, Entry, HistoryId, LogPosition, ObjectId, RequestKey,
-    Seq, Transaction,
+    Checkpoint, Checkpoints, Digest, Entry, HistoryId, HistoryStore, LogPosition, ObjectId,
+    RequestKey, Seq, Transaction,
 };
 use hopwire_storage::fs::OsFileSystem;
 use hopwire_storage::{FileStore, Options, Storage};

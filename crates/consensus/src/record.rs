@@ -42,7 +42,7 @@ pub struct Landmark {
 
 /// A replica's request to lead a term. It has saved that term, and accepts no earlier leader.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claim {
+pub struct TermRequest {
     pub term: u64,
     pub by: Claimant,
     /// The end of its log.
@@ -72,7 +72,7 @@ pub enum GroupRequest {
     /// A trial claim: the replica judges the reply itself, before it raises its term. It is not
     /// logged, and is answered only by a replica of the directory that could log a claim.
     Inquiry,
-    Claim(Claim),
+    Claim(TermRequest),
     /// Unless it `is_awaited`, no commit waits for it, and it may wait for the next batch.
     Landmark {
         landmark: Landmark,
@@ -190,7 +190,7 @@ impl GroupRecord {
         }
     }
 
-    pub(crate) fn judge_claim(&self, claim: &Claim, hosts: &Hosts) -> Result<(), Refusal> {
+    pub(crate) fn judge_claim(&self, claim: &TermRequest, hosts: &Hosts) -> Result<(), Refusal> {
         let Landmark { position, members } = &self.landmark;
         let Claimant { replica, incarnation } = claim.by;
         require(claim.last.term < claim.term && claim.term < TERM_MAX, Refusal::Malformed)?;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::catalog::INVITATIONS_MAX;
 use crate::credentials::CREDENTIALS_MAX;
-use crate::reminders::Need;
+use crate::rollback::save::Need;
 use crate::{
     Address, Catalog, Credential, MachineChange, Move, Program, QuotaSettings, SPOKEN, Switch,
 };

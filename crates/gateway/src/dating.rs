@@ -8,7 +8,7 @@ use hopwire_task::View;
 use hopwire_task::timing::FUTURE_SLACK;
 use hopwire_vm::Invocation;
 
-use crate::leads::{LEAD_MAX, Leads};
+use crate::time_ahead::{LEAD_MAX, Leads};
 
 /// Each miss tells what the next run needs. So these are run again at once, however long they took.
 const MISSES_EXCUSED: u16 = 3;

@@ -9,7 +9,7 @@ use crate::arrival::GuessLead;
 use crate::blame::Blame;
 use crate::coordinator::Reminders;
 use crate::hand_over::LaneHints;
-use crate::leads::Leads;
+use crate::time_ahead::Leads;
 use crate::transaction::Pauses;
 use crate::trips::Trips;
 use crate::witnesses::Witnesses;

@@ -81,12 +81,12 @@ impl EncodedRecord<'_> {
 
 /// A store's heads, for threads other than its replica's.
 pub trait SharedHeads: Send + Sync {
-    /// What [`Archive::version`] would say, if that needs no disk and no waiting.
+    /// What [`HistoryStore::version`] would say, if that needs no disk and no waiting.
     fn version(&self, object: &ObjectId) -> Option<Version>;
 }
 
 /// The histories and records of one controller.
-pub trait Archive {
+pub trait HistoryStore {
     /// The last entry of an object's history. Only that of an absent object may be pending.
     fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>>;
 
@@ -247,6 +247,6 @@ pub trait Checkpoints {
     fn finish_import(&mut self) -> StoreResult<Checkpoint>;
 }
 
-pub trait Store: Archive + Archiving + Checkpoints + Repairs + Splitting {}
+pub trait Store: HistoryStore + Archiving + Checkpoints + Repairs + Splitting {}
 
-impl<T: Archive + Archiving + Checkpoints + Repairs + Splitting> Store for T {}
+impl<T: HistoryStore + Archiving + Checkpoints + Repairs + Splitting> Store for T {}

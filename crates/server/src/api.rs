@@ -32,7 +32,7 @@ use self::limits::enquiries::Enquiries;
 use self::limits::memory::{RequestMemory, Reservation};
 use self::limits::queue::{AdmissionQueue, SlowStart};
 use self::limits::renderers::Renderers;
-use self::limits::scans::Scans;
+use self::limits::scan_permits::Scans;
 pub use self::operator::founding::keep_listed;
 use self::operator::inspector::Inspector;
 pub use self::operator::machines::log_own_address;

@@ -26,21 +26,21 @@
 //! | Module | Runs | Does |
 //! |---|---|---|
 //! | `store` | on the replica's turn | heads, appends, and asking for cold reads |
-//! | `keeper` | as jobs | every change to a store's files: blocks, runs, merges, repairs |
+//! | `maintainer` | as jobs | every change to a store's files: blocks, runs, merges, repairs |
 //! | `files`, `format` | in both | checked reads, the manifest, and what the bytes mean |
 //! | `node` | for all stores | the memory budget, the block cache, the queue of jobs |
 
+mod corrected_frame;
 mod fault;
 mod files;
 mod format;
 mod frame;
 pub mod fs;
-mod keeper;
+mod maintenance;
 mod node;
 mod owner;
 mod room;
 mod scrubber;
-mod sealed;
 mod sectors;
 mod storage;
 mod store;

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use hopwire_model::Moment;
 
-use crate::keeper::shared::Shared;
+use crate::maintenance::shared::Shared;
 use crate::node::jobs::Pool;
 use crate::node::lock;
 

@@ -9,9 +9,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use hopwire_model::{
-    Archive, AttemptId, Call, Checkpoint, Checkpoints, Chunk, Claim, Digest, Gathering, HistoryId,
-    LogPosition, NodeId, ObjectId, Record, Repairs, ReplicaId, Revision, Seq, StoreResult, Time,
-    Upkeep, Verdict, Write,
+    AttemptId, Call, Checkpoint, Checkpoints, Chunk, Claim, Digest, Gathering, HistoryId,
+    HistoryStore, LogPosition, NodeId, ObjectId, Record, Repairs, ReplicaId, Revision, Seq,
+    StoreResult, Time, Upkeep, Verdict, Write,
 };
 use hopwire_storage::fs::OsFileSystem;
 use hopwire_storage::{FileStore, Options, Storage};

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use hopwire_audit::{Export, Exporter, Programs, Source};
 use hopwire_model::encoding::decode;
 use hopwire_model::{
-    Archive, Checkpoint, Checkpoints, ControllerId, Digest, Entry, Gathering, HistoryId, Item,
+    Checkpoint, Checkpoints, ControllerId, Digest, Entry, Gathering, HistoryId, HistoryStore, Item,
     ObjectId, Placement, Record, Seq, Time, Transaction,
 };
 use hopwire_storage::fs::OsFileSystem;

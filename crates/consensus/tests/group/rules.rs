@@ -1,8 +1,8 @@
 //! Rules that other stories pass without, since something else usually gets there first.
 
 use hopwire_consensus::{
-    Claim, Claimant, Configuration, GroupRecord, GroupRequest, Hosts, Incarnation, Landmark,
-    Members, Refusal, Stage,
+    Claimant, Configuration, GroupRecord, GroupRequest, Hosts, Incarnation, Landmark, Members,
+    Refusal, Stage, TermRequest,
 };
 use hopwire_model::{LogPosition, ReplicaSet};
 
@@ -15,7 +15,7 @@ fn set(nodes: &[u8]) -> ReplicaSet {
 fn claim(term: u64, node: u8) -> GroupRequest {
     let by = Claimant { replica: founder(node), incarnation: Incarnation(node.into()) };
     let last = LogPosition { term: 1, index: 1 };
-    GroupRequest::Claim(Claim { term, by, last, votes: Vec::new() })
+    GroupRequest::Claim(TermRequest { term, by, last, votes: Vec::new() })
 }
 
 fn landmark(index: u64, nodes: &[u8]) -> GroupRequest {

@@ -12,8 +12,8 @@ use hopwire_controller::Replica;
 use hopwire_directory::{Catalog, CatalogVersion, Freshness, SettledMark};
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
-    Archive, Claim, ControllerId, HistoryId, Layout, Moment, NodeId, Placement, Repairs, Revision,
-    SavedLog, StoreResult, TallyClaim, Time, Write,
+    Claim, ControllerId, HistoryId, HistoryStore, Layout, Moment, NodeId, Placement, Repairs,
+    Revision, SavedLog, StoreResult, TallyClaim, Time, Write,
 };
 use hopwire_protocol::{Message, Report, ToGateway, ToReplica};
 use hopwire_storage::fs::OsFileSystem;

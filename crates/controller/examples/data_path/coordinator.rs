@@ -7,8 +7,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use foldhash::HashMap;
 use hopwire_controller::Halt;
 use hopwire_model::{
-    Archive, AttemptId, Call, Charge, Claim, ControllerId, Digest, NodeId, ObjectId, ReceiptKey,
-    Record, Revision, SendId, Sent, TallyClaim, Time, Verdict, Write,
+    AttemptId, Call, Charge, Claim, ControllerId, Digest, HistoryStore, NodeId, ObjectId,
+    ReceiptKey, Record, Revision, SendId, Sent, TallyClaim, Time, Verdict, Write,
 };
 use hopwire_protocol::{
     Address, AttemptStatus, LeaderRequest, NewReceipt, Origin, Outcome, Part, Participants, Payer,

@@ -1,7 +1,7 @@
 //! Prefetches all that judging some requests will touch, a link of each chain of loads at a time, as
 //! the state machine does for commands.
 
-use hopwire_model::Archive;
+use hopwire_model::HistoryStore;
 use hopwire_protocol::LeaderRequest;
 use hopwire_slots::{Hash, prefetch};
 
@@ -13,7 +13,7 @@ impl LockManager {
         &self,
         requests: impl Iterator<Item = &'a LeaderRequest>,
         state: &StateMachine,
-        archive: &impl Archive,
+        archive: &impl HistoryStore,
     ) {
         let (rows, votes) = (&self.table.rows, state.pending());
         let (mut prepares, mut seals, mut outcomes) = (Batch::new(), Batch::new(), Batch::new());

@@ -7,7 +7,7 @@
 //! A store forgets a dated id only once the closed timestamp has passed its window, so whoever votes
 //! Yes on its being unused still knows.
 
-use hopwire_model::{Archive, AttemptId, HistoryId, StoreResult, Time};
+use hopwire_model::{AttemptId, HistoryId, HistoryStore, StoreResult, Time};
 use hopwire_protocol::{Counter, Prepare};
 use hopwire_task::timing::DATED_AHEAD_MAX;
 use hopwire_task::{Outputs, View};
@@ -55,7 +55,7 @@ impl LockManager {
     pub fn commit_passed(
         &mut self,
         passed: Time,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
     ) -> StoreResult<()> {
         while let Some(&(id, attempt)) = self.early.first().filter(|(id, _)| id.time <= passed) {
             self.early.pop_first();

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use hopwire_directory::Switch;
-use hopwire_model::{Archive, Moment, ObjectId, RequestKey, Seq, StoreResult, Time};
+use hopwire_model::{HistoryStore, Moment, ObjectId, RequestKey, Seq, StoreResult, Time};
 use hopwire_protocol::{Counter, LeaseTable, Objection, Prepare, Reason, Recall, Standing};
 use hopwire_slots::Table;
 use hopwire_task::{Footprint, Outputs, View};
@@ -199,7 +199,7 @@ impl LockManager {
     /// writer wait longer.
     pub fn tend_leases(
         &mut self,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
         view: &View,
         out: &mut Outputs,
     ) -> StoreResult<()> {
@@ -234,7 +234,7 @@ impl LockManager {
         &mut self,
         object: ObjectId,
         passed: Time,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
         view: &View,
         out: &mut Outputs,
     ) -> StoreResult<()> {
@@ -281,7 +281,7 @@ impl LockManager {
         object: ObjectId,
         reads_per_second: f64,
         passed: Time,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
         view: &View,
         out: &mut Outputs,
     ) -> StoreResult<()> {
@@ -309,7 +309,7 @@ impl LockManager {
         object: &ObjectId,
         since: Time,
         reads_per_second: f64,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
         view: &View,
     ) -> StoreResult<bool> {
         let Some(state) = self.table.latest(object, committed)?.state else { return Ok(false) };

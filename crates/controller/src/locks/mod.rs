@@ -26,8 +26,8 @@ use std::collections::BTreeSet;
 use foldhash::HashSet;
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{
-    Archive, AttemptId, ControllerId, HistoryId, Moment, ObjectId, ReceiptKey, Record, StoreResult,
-    Time, Upkeep,
+    AttemptId, ControllerId, HistoryId, HistoryStore, Moment, ObjectId, ReceiptKey, Record,
+    StoreResult, Time, Upkeep,
 };
 use hopwire_protocol::{Counter, NewReceipt, Objection, Outcome, Part, Prepare, Reason, ReplyTo};
 use hopwire_slots::Table as Slots;
@@ -176,7 +176,7 @@ impl LockManager {
     pub fn handle_prepare(
         &mut self,
         prepare: &Prepare,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
         view: &View,
         out: &mut Outputs,
     ) -> StoreResult<()> {
@@ -229,7 +229,7 @@ impl LockManager {
         &mut self,
         prepare: &Prepare,
         uses: &Uses,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
         view: &View,
         out: &mut Outputs,
     ) -> StoreResult<Vec<Objection>> {
@@ -267,7 +267,7 @@ impl LockManager {
         &mut self,
         used: Use,
         prepare: &Prepare,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
         view: &View,
     ) -> StoreResult<bool> {
         let promised = self.table.promised(used.row());
@@ -289,7 +289,7 @@ impl LockManager {
         part: &Part,
         is_twin: bool,
         prepare: &Prepare,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
         view: &View,
         out: &mut Outputs,
     ) -> StoreResult<Option<Reason>> {
@@ -408,7 +408,7 @@ impl LockManager {
         attempt: AttemptId,
         id: HistoryId,
         closing: Option<(Box<Record>, ReplyTo)>,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
     ) -> StoreResult<()> {
         let Some(held) = self.pending.remove(&attempt) else { return Ok(()) };
         self.closed_timestamp = self.closed_timestamp.max(id.time);
@@ -447,7 +447,7 @@ impl LockManager {
         &mut self,
         attempt: AttemptId,
         outcome: Outcome,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
         view: &View,
         out: &mut Outputs,
     ) -> StoreResult<()> {
@@ -471,7 +471,7 @@ impl LockManager {
         attempt: AttemptId,
         record: Box<Record>,
         asker: ReplyTo,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
     ) -> StoreResult<()> {
         let Some(vote) = self.vote(attempt) else { return Ok(()) };
         self.commit(attempt, attempt.committed_at(vote.proposal), Some((record, asker)), committed)

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeSet;
 
-use hopwire_model::{Archive, HistoryId, RecentRead, StoreError, StoreResult, Time, Version};
+use hopwire_model::{HistoryId, HistoryStore, RecentRead, StoreError, StoreResult, Time, Version};
 use hopwire_protocol::Prepare;
 
 use super::LockManager;
@@ -38,7 +38,7 @@ impl LockManager {
         &self,
         read: &RecentRead,
         prepare: &Prepare,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
     ) -> StoreResult<bool> {
         let is_dated_above = prepare.now_ms.is_some_and(|now| read.at.millisecond() < now);
         let wanted = self.reservations.wanted_by_another(&read.object, prepare.lane());
@@ -54,7 +54,7 @@ impl LockManager {
     fn version_at_cut_of(
         &self,
         &RecentRead { ref object, at, saw_tallies, .. }: &RecentRead,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
     ) -> StoreResult<Option<Version>> {
         let mut is_history_behind = committed.state.appends().has_backlog(object);
         if let Some(row) = self.table.find(object).map(|id| &self.table[id]) {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use foldhash::HashMap;
 use hopwire_lane::{Allowance, Ask, Grant, Grants, LaneId, Reservation, Reserve};
 use hopwire_model::{
-    Archive, AttemptId, Claim, Moment, ObjectId, ReceiptKey, StoreResult, Subject, Version,
+    AttemptId, Claim, HistoryStore, Moment, ObjectId, ReceiptKey, StoreResult, Subject, Version,
 };
 use hopwire_protocol::{Counter, Message, ToLane};
 use hopwire_task::{Footprint, Outputs, View};
@@ -246,7 +246,7 @@ impl LockManager {
     /// Grants whatever nobody is in the way of any more.
     pub fn grant(
         &mut self,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
         out: &mut Outputs,
     ) -> StoreResult<()> {
         let mut messages = BTreeMap::<LaneId, (Grants, usize)>::new();
@@ -308,7 +308,7 @@ impl LockManager {
         &mut self,
         lane: LaneId,
         object: ObjectId,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
     ) -> StoreResult<Option<Grant>> {
         let version = self.table.latest(&object, committed)?;
         let (row, nobody) = (self.table.find(&object), Holds::default());

@@ -5,7 +5,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use hopwire_model::{Archive, ObjectId, StoreResult, Time, Version};
+use hopwire_model::{HistoryStore, ObjectId, StoreResult, Time, Version};
 
 use super::holds::Holds;
 use super::recent_reads::RecentReaders;
@@ -111,7 +111,7 @@ impl Table {
     pub fn latest(
         &self,
         object: &ObjectId,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
     ) -> StoreResult<Version> {
         match self.find(object).and_then(|id| self[id].latest.as_ref()) {
             Some(version) => Ok(version.clone()),
@@ -124,7 +124,7 @@ impl Table {
     pub fn load(
         &mut self,
         id: RowId,
-        committed: &mut Committed<impl Archive>,
+        committed: &mut Committed<impl HistoryStore>,
     ) -> StoreResult<(&mut Holds, &mut Version)> {
         let (object, row) = self.rows.key_and_value(id);
         let latest = match &mut row.latest {

@@ -3,8 +3,8 @@
 //! stretch is gathered by the store, in the background.
 
 use hopwire_model::{
-    Archive, Entry, Expired, Gathering, HistoryId, KeyRange, NodeId, ObjectId, Retentions, Store,
-    StoreError, StoreResult,
+    Entry, Expired, Gathering, HistoryId, HistoryStore, KeyRange, NodeId, ObjectId, Retentions,
+    Store, StoreError, StoreResult,
 };
 use hopwire_protocol::{Counter, Found, Message, Query, Read, SCAN_PAGE_BYTES, Scan, ToGateway};
 use hopwire_task::{Footprint, Obstacle, Outputs, View};
@@ -39,7 +39,7 @@ impl ScanPages {
         read: &Read,
         (after, bytes): (HistoryId, u32),
         state: &StateMachine,
-        archive: &mut impl Archive,
+        archive: &mut impl HistoryStore,
     ) {
         let (keys, asker) = (read.query.keys(), (read.node, read.gateway, read.serial));
         let is_new = self.0.iter().all(|it| (it.keys, it.asker) != (keys, asker));
@@ -115,7 +115,7 @@ pub fn list(
     after: Option<&ObjectId>,
     limit: u32,
     cut: HistoryId,
-    archive: &mut impl Archive,
+    archive: &mut impl HistoryStore,
 ) -> StoreResult<Found> {
     let (prefix, limit) = (format!("{kind}:"), limit.clamp(1, OBJECTS_MAX) as usize);
     let after = after.map_or("", ObjectId::as_str).max(&prefix);

@@ -4,7 +4,7 @@
 //! head's cell, the head. Every pass here starts one link for the whole batch, so the batch waits for
 //! memory once for each link, and not once for each link of each command.
 
-use hopwire_model::Archive;
+use hopwire_model::HistoryStore;
 use hopwire_slots::{Hash, prefetch};
 use smallvec::SmallVec;
 
@@ -22,7 +22,7 @@ pub struct Ending {
 }
 
 impl StateMachine {
-    pub fn anticipate(&self, commands: &[Command], archive: &impl Archive) -> Ending {
+    pub fn anticipate(&self, commands: &[Command], archive: &impl HistoryStore) -> Ending {
         let proposals = &self.appends.proposals;
         let (mut seals, mut commits) = (Batch::new(), Batch::new());
         for command in commands {

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use hopwire_model::{
-    Archive, Claim, HistoryId, ObjectId, RequestKey, SharedHeads, StoreResult, Time, Version,
+    Claim, HistoryId, HistoryStore, ObjectId, RequestKey, SharedHeads, StoreResult, Time, Version,
 };
 use hopwire_slots::{Published, Slot, Table, Viewer};
 use hopwire_task::Footprint;
@@ -131,7 +131,7 @@ impl Appends {
         (slot, claim): (Slot, &Claim),
         id: HistoryId,
         request: &str,
-        archive: &mut impl Archive,
+        archive: &mut impl HistoryStore,
     ) -> StoreResult<u64> {
         let object = &claim.object;
         if !self.proposals[slot].may_change(id.time) && !self.backlogs.contains_key(object) {
@@ -154,7 +154,7 @@ impl Appends {
 
     /// Appends the backlog's adds that nothing can come before any more. A vote yet to be cast
     /// cannot: their commits raised the closed timestamp.
-    pub fn sequence(&mut self, slot: Slot, archive: &mut impl Archive) -> StoreResult<()> {
+    pub fn sequence(&mut self, slot: Slot, archive: &mut impl HistoryStore) -> StoreResult<()> {
         self.drain_backlog(slot, archive)?;
         let mut all = self.proposals.change();
         all[slot].users -= 1;
@@ -164,7 +164,7 @@ impl Appends {
         Ok(())
     }
 
-    fn drain_backlog(&mut self, slot: Slot, archive: &mut impl Archive) -> StoreResult<()> {
+    fn drain_backlog(&mut self, slot: Slot, archive: &mut impl HistoryStore) -> StoreResult<()> {
         let object = self.proposals.key(slot);
         let Some(found) = self.backlogs.find(object) else { return Ok(()) };
         let mut backlogs = self.backlogs.change();
@@ -184,7 +184,11 @@ impl Appends {
     }
 
     /// The object after everything that has committed.
-    pub fn latest(&self, object: &ObjectId, archive: &mut impl Archive) -> StoreResult<Version> {
+    pub fn latest(
+        &self,
+        object: &ObjectId,
+        archive: &mut impl HistoryStore,
+    ) -> StoreResult<Version> {
         match self.backlogs.get(object) {
             Some(backlog) => Ok(backlog.latest.clone()),
             None => archive.version(object),

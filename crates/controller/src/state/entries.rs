@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use hopwire_model::encoding::encode_into;
-use hopwire_model::{Archive, KeyRange, Moment, StoreResult};
+use hopwire_model::{HistoryStore, KeyRange, Moment, StoreResult};
 use hopwire_protocol::Positions;
 
 use super::effects::{take, undecodable};
@@ -61,7 +61,7 @@ pub fn positions_in(mut entry: &[u8]) -> Option<Positions> {
 /// The checkpoint that a log leads to, with no replica around it. This is for the fuzzer.
 pub fn replay<'a>(
     log: impl IntoIterator<Item = &'a [u8]>,
-    archive: &mut impl Archive,
+    archive: &mut impl HistoryStore,
 ) -> StoreResult<Bytes> {
     let (mut state, now) = (StateMachine::new(Some(KeyRange::ALL)), Moment::default());
     for entry in log {

@@ -1,6 +1,6 @@
 //! A controller's leases, as its committed log has them.
 
-use hopwire_model::{Archive, Entry, KeyRange, ObjectId, StoreResult, Time};
+use hopwire_model::{Entry, HistoryStore, KeyRange, ObjectId, StoreResult, Time};
 use hopwire_protocol::{Lease, LeaseTable, Standing};
 use serde::{Deserialize, Serialize};
 
@@ -33,7 +33,7 @@ impl StateMachine {
     pub(super) fn apply_to_leases(
         &mut self,
         command: &LeaseCommand,
-        archive: &mut impl Archive,
+        archive: &mut impl HistoryStore,
     ) -> StoreResult<()> {
         let table = &mut self.leases;
         let mut stop_renewing = |object, standing: fn(Time) -> Standing| {

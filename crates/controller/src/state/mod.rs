@@ -14,18 +14,18 @@ mod leases;
 mod lineage;
 pub mod outbox;
 mod outcomes;
+mod peer_positions;
 mod restored;
 mod retention;
 mod usage;
 mod vote;
-mod witnessed;
 
 use bytes::Bytes;
 use hopwire_directory::{CatalogVersion, SettledMark};
 use hopwire_model::encoding::encode_into;
 use hopwire_model::{
-    Archive, AttemptId, Charge, ControllerId, HistoryId, KeyRange, Moment, ObjectId, ReceiptKey,
-    Record, StoreResult, Subject, Time, Version, decode_stored,
+    AttemptId, Charge, ControllerId, HistoryId, HistoryStore, KeyRange, Moment, ObjectId,
+    ReceiptKey, Record, StoreResult, Subject, Time, Version, decode_stored,
 };
 use hopwire_protocol::{AttemptStatus, LeaseTable, Participants};
 use hopwire_slots::Table;
@@ -43,11 +43,11 @@ pub use self::leases::LeaseCommand;
 pub use self::lineage::{Lineage, SplitCommand};
 use self::outbox::{Outbox, Waiting};
 use self::outcomes::{Decided, Outcomes};
+pub use self::peer_positions::Witnessed;
 use self::retention::Retention;
 pub use self::retention::{Aging, Stopwatch};
 pub use self::usage::BytesByMember;
 pub use self::vote::{Pending, Stance, Vote};
-pub use self::witnessed::Witnessed;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct StateMachine {
@@ -83,7 +83,7 @@ pub struct Committed<'a, A> {
     pub archive: &'a mut A,
 }
 
-impl<A: Archive> Committed<'_, A> {
+impl<A: HistoryStore> Committed<'_, A> {
     pub fn latest(&mut self, object: &ObjectId) -> StoreResult<Version> {
         self.state.appends.latest(object, self.archive)
     }
@@ -117,7 +117,7 @@ impl StateMachine {
     pub fn apply(
         &mut self,
         command: &Command,
-        archive: &mut impl Archive,
+        archive: &mut impl HistoryStore,
         now: Moment,
     ) -> StoreResult<Option<Vote>> {
         match command {
@@ -169,7 +169,7 @@ impl StateMachine {
         Pending { vote, objects, .. }: &Pending,
         first: HistoryId,
         closing: Option<&Record>,
-        archive: &mut impl Archive,
+        archive: &mut impl HistoryStore,
     ) -> StoreResult<()> {
         self.closed_timestamp = self.closed_timestamp.max(first.time);
         self.decided.insert(
@@ -200,7 +200,7 @@ impl StateMachine {
         receipt: LoggedReceipt,
         id: HistoryId,
         closing: Option<&Record>,
-        archive: &mut impl Archive,
+        archive: &mut impl HistoryStore,
     ) -> StoreResult<u64> {
         match closing {
             Some(record) => archive.record(receipt.key, id, record)?,
@@ -218,7 +218,7 @@ impl StateMachine {
     fn sequence(
         &mut self,
         ended: Pending,
-        archive: &mut impl Archive,
+        archive: &mut impl HistoryStore,
     ) -> StoreResult<Option<Vote>> {
         ended.objects.iter().try_for_each(|&slot| self.appends.sequence(slot, archive))?;
         Ok(Some(ended.vote))

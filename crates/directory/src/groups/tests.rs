@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use hopwire_consensus::{Claim, Claimant, Incarnation, Landmark, Members};
+use hopwire_consensus::{Claimant, Incarnation, Landmark, Members, TermRequest};
 use hopwire_model::{LogPosition, Moment, Reason, ReplicaSet};
 
 use super::*;
@@ -37,7 +37,7 @@ impl Stage {
         let replicas = stage.replicas().hosted;
         let by = Claimant { replica: replicas[0], incarnation: full(1, replicas).named[0] };
         let last = stage.records.get(CONTROLLER).unwrap().landmark.position;
-        stage.submit(GroupRequest::Claim(Claim { term: 10, by, last, votes: Vec::new() }));
+        stage.submit(GroupRequest::Claim(TermRequest { term: 10, by, last, votes: Vec::new() }));
         stage
     }
 

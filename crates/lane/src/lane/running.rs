@@ -29,11 +29,6 @@ impl Lane {
         if self.votes.is_closed(&self.limits) { 0 } else { self.ready.len() }
     }
 
-    /// How many have yet to join a batch, those that wait for their turn included.
-    pub fn unbatched(&self) -> usize {
-        self.waiting.len()
-    }
-
     /// `time` is the cluster's, or a little later.
     pub fn run(&mut self, runner: &mut impl Runner, time: Time, now: Moment) {
         let look_up = |ticket| {

@@ -11,7 +11,7 @@ use hopwire_backup::{Expiry, Hash, Id, Identity, KeyRange};
 use hopwire_format12::Listed;
 use hopwire_machine::StoppedDir;
 use hopwire_model::{
-    Archive, Entry, Item, Layout, ObjectId, Record, Retentions, Revision, StoreResult,
+    Entry, HistoryStore, Item, Layout, ObjectId, Record, Retentions, Revision, StoreResult,
 };
 
 use crate::{Error, Result};
@@ -135,7 +135,7 @@ impl Disks {
 }
 
 /// For the head of a dated id that never lived, a store might search its whole past.
-pub fn head(object: &ObjectId, store: &mut impl Archive) -> StoreResult<Option<Entry>> {
+pub fn head(object: &ObjectId, store: &mut impl HistoryStore) -> StoreResult<Option<Entry>> {
     let is_unborn = store.version(object)?.revision == Revision::UNBORN;
     if is_unborn { Ok(None) } else { store.head(object) }
 }

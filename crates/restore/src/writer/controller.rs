@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::thread::{self, JoinHandle};
 
-use hopwire_model::{Archive, Entry, HistoryId, Item, ObjectId, Seq};
+use hopwire_model::{Entry, HistoryId, HistoryStore, Item, ObjectId, Seq};
 
 use super::group::NewStore;
 use crate::disks::head;
@@ -121,7 +121,7 @@ fn append(
     object: &ObjectId,
     entry: Entry,
     format12_through: HistoryId,
-    archive: &mut impl Archive,
+    archive: &mut impl HistoryStore,
 ) -> Result<()> {
     let head = head(object, archive)?;
     let (Seq(length), previous) = head.map_or((Seq(0), None), |head| (head.seq, Some(head.hash)));

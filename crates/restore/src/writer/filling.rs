@@ -8,7 +8,7 @@ use hopwire_backup::Expiry;
 use hopwire_controller::{StateMachine, outbox_key};
 use hopwire_model::letter::Letter;
 use hopwire_model::{
-    Archive, Caller, Charge, ControllerId, Entry, HistoryId, Moment, ObjectId, Placement, Time,
+    Caller, Charge, ControllerId, Entry, HistoryId, HistoryStore, Moment, ObjectId, Placement, Time,
 };
 
 use super::controller::ControllerWriter;

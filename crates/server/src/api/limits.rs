@@ -6,4 +6,4 @@ pub mod pages;
 pub mod queue;
 pub mod reading;
 pub mod renderers;
-pub mod scans;
+pub mod scan_permits;

@@ -12,7 +12,7 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, Modify, OpenApi};
 
 use super::input::{DoubtAfter, Seen, SentAfter, Timeout};
-use super::objects::{feed, query, read, scan, send, sends, watch};
+use super::objects::{bulk, feed, query, read, scan, send, watch};
 use super::operator::{
     activity, backup, catalog, closing, cluster, draining, machines, nodes, placement, quotas,
     splitting, switches, tokens, upgrading,
@@ -22,7 +22,7 @@ use super::operator::{
 #[openapi(
     info(title = "Hopwire", description = "Send messages to objects, and read their histories."),
     paths(
-        document, send::send, sends::sends, query::query,
+        document, send::send, bulk::sends, query::query,
         read::object, read::history, read::receipt, read::owner, read::now, watch::watch,
         catalog::programs, catalog::deploy, catalog::roll_back, catalog::version,
         machines::invite, machines::join, machines::relocate, machines::replace, machines::revoke_machine,

@@ -15,7 +15,7 @@ use tracing::Instrument;
 use super::access::{self, Authorized, Rule};
 use super::input::InPath;
 use super::naming::Addressed;
-use super::objects::{feed, index, query, read, scan, send, sends, watch};
+use super::objects::{bulk, feed, index, query, read, scan, send, watch};
 use super::operator::{
     activity, backup, catalog, closing, cluster, draining, machines, nodes, placement, quotas,
     splitting, switches, tokens, upgrading,
@@ -38,7 +38,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::POST, "/v1/objects/{id}/{message}", Senders, send::send),
         route(Method::POST, "/v1/objects/{id}/history", Senders, send_to_reserved_name),
         route(Method::POST, "/v1/objects/{id}/owner", Senders, send_to_reserved_name),
-        route(Method::POST, "/v1/sends", Senders, sends::sends),
+        route(Method::POST, "/v1/sends", Senders, bulk::sends),
         route(Method::POST, "/v1/objects/{id}/queries/{name}", Callers, query::query),
         route(Method::GET, "/v1/objects/{id}", Callers, read::object),
         route(Method::GET, "/v1/objects/{id}/history", Callers, read::history),

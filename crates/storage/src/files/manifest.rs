@@ -23,7 +23,7 @@ use crate::format::filter::Filter;
 use crate::format::mend::splices;
 use crate::fs::File;
 use crate::sectors::read_around;
-use crate::{Owner, frame, sealed};
+use crate::{Owner, corrected_frame, frame};
 
 /// They are read in this order and written in the other, so the second is never the older.
 const COPIES: [&str; 2] = ["manifest", "manifest.copy"];
@@ -119,7 +119,7 @@ impl Snapshot {
 /// taken the store's place, it comes back. Returns whether it did.
 fn take_back(folder: &Folder) -> StoreResult<bool> {
     let aside = Folder::new(folder.node.clone(), folder_beside(&folder.path));
-    if !salvage_copies(&aside)?.iter().flatten().any(|it| sealed::get(it, 0).is_some()) {
+    if !salvage_copies(&aside)?.iter().flatten().any(|it| corrected_frame::get(it, 0).is_some()) {
         return Ok(false);
     }
     folder.delete(&folder.path)?;
@@ -174,7 +174,7 @@ impl Manifest {
     /// Replaces the manifest, atomically and durably.
     pub fn save(&self, folder: &Folder) -> StoreResult<()> {
         let (draft, mut bytes) = (folder.path.join("manifest.new"), Vec::new());
-        sealed::put(&(FORMAT, folder.owner(), self), 0, &mut bytes);
+        corrected_frame::put(&(FORMAT, folder.owner(), self), 0, &mut bytes);
         for name in COPIES.iter().rev() {
             let file = folder.create(&draft)?;
             folder.write(&*file, &bytes, 0)?;
@@ -210,10 +210,12 @@ impl Manifest {
     fn decode(copies: &Copies, folder: &Folder) -> StoreResult<Option<Self>> {
         check_origins(copies, folder)?;
         let present: Vec<_> = copies.iter().flatten().map(Vec::as_slice).collect();
-        let whole = present.iter().filter_map(|copy| Some(sealed::get(copy, 0)?.body.into_owned()));
+        let whole = present
+            .iter()
+            .filter_map(|copy| Some(corrected_frame::get(copy, 0)?.body.into_owned()));
         // So many are tried that one may pass the CRC by chance, so the seal must confirm it.
         let blends = splices(&present, 0).filter_map(|blend| {
-            Some(sealed::get(&blend, 0).filter(|frame| frame.is_intact)?.body.into_owned())
+            Some(corrected_frame::get(&blend, 0).filter(|frame| frame.is_intact)?.body.into_owned())
         });
         let Some(body) = whole.chain(blends).next() else { return Ok(None) };
         check_origin(&body, folder)?;
@@ -254,7 +256,8 @@ fn salvage_copies(folder: &Folder) -> StoreResult<Copies> {
 }
 
 fn first_damage(copies: &Copies, folder: &Folder) -> Option<Damage> {
-    let is_intact = |copy: &[u8]| sealed::get(copy, 0).is_some_and(|frame| frame.is_intact);
+    let is_intact =
+        |copy: &[u8]| corrected_frame::get(copy, 0).is_some_and(|frame| frame.is_intact);
     let (name, _) =
         COPIES.iter().zip(copies).find(|(_, it)| !it.as_deref().is_some_and(is_intact))?;
     let what = format!("{}: it is not as it was written", folder.path.join(name).display());

@@ -6,8 +6,8 @@ use std::mem::replace;
 use hopwire_model::Extent;
 
 use super::contents::fills;
+use crate::corrected_frame::flipped_bit;
 use crate::fs::SECTOR_BYTES;
-use crate::sealed::flipped_bit;
 
 const SPLICES_MAX: usize = 16;
 

@@ -19,7 +19,7 @@ use super::past::Past;
 use crate::files::stored::Reach;
 use crate::format::index::Tombstone;
 use crate::format::row::Address;
-use crate::keeper::shared::Shared;
+use crate::maintenance::shared::Shared;
 use crate::node::budget::{Budget, Charge, Use};
 use crate::node::jobs::{Asker, Pool};
 use crate::node::lock;

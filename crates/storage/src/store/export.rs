@@ -12,7 +12,7 @@ use super::transfer::{Label, Stream, stream_of};
 use crate::files::catalog::Catalog;
 use crate::files::manifest::Snapshot;
 use crate::files::stored::Stored;
-use crate::keeper::shared::Shared;
+use crate::maintenance::shared::Shared;
 use crate::node::jobs::Pool;
 use crate::node::lock;
 use crate::node::options::Options;

@@ -5,9 +5,9 @@ use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use hopwire_model::{
-    Archive, Caller, Claim, EncodedRecord, Entry, FileId, FileKind, Gathering, HistoryId, KeyRange,
-    Moment, ObjectId, ReceiptKey, Record, RequestKey, Seq, SharedHeads, StoreError, StoreResult,
-    Stretch, Time, Upkeep, Version, decode_stored,
+    Caller, Claim, EncodedRecord, Entry, FileId, FileKind, Gathering, HistoryId, HistoryStore,
+    KeyRange, Moment, ObjectId, ReceiptKey, Record, RequestKey, Seq, SharedHeads, StoreError,
+    StoreResult, Stretch, Time, Upkeep, Version, decode_stored,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,7 +21,7 @@ use crate::files::table::find_in;
 use crate::format::filter::Probe;
 use crate::format::index::{Head, HeadRow, Receipt, Tombstone, short_hash};
 use crate::format::row::{self, Address, Row};
-use crate::keeper::Task;
+use crate::maintenance::Task;
 use crate::node::lock;
 
 /// A longer page is left to a job, even if all of it is in memory.
@@ -263,7 +263,7 @@ impl FileStore {
     }
 }
 
-impl Archive for FileStore {
+impl HistoryStore for FileStore {
     fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>> {
         self.entry_at(object, END_OF_TIME)
     }

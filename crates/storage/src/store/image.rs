@@ -18,7 +18,7 @@ use crate::files::manifest::{Manifest, OnDisk, STAGED};
 use crate::files::remote;
 use crate::files::stored::{Reach, Stored};
 use crate::format::contents::Description;
-use crate::keeper::Source;
+use crate::maintenance::Source;
 
 const FILES_AT_ONCE: usize = 256;
 

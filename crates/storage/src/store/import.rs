@@ -13,8 +13,8 @@ use super::transfer::{Label, Payload, Stream, refused, stream_of};
 use crate::files::catalog::Catalog;
 use crate::files::manifest::{Manifest, STAGED};
 use crate::format::contents::Description;
-use crate::keeper::shared::Shared;
-use crate::keeper::{Source, Task};
+use crate::maintenance::shared::Shared;
+use crate::maintenance::{Source, Task};
 
 pub struct Import {
     label: Label,
@@ -168,7 +168,7 @@ impl Plan {
 
     fn has_lost_a_file(&self, shared: &Arc<Shared>) -> bool {
         shared.finish_tasks();
-        // A keeper that has failed has staged nothing since, and the adoption reports why.
+        // A maintainer that has failed has staged nothing since, and the adoption reports why.
         !shared.is_stopped() && self.sources.iter().any(|source| match source {
             Source::Staged { path, .. } if !shared.folder.node.fs.exists(path).unwrap_or(true) => {
                 warn!(file = %path.display(), "a file of a transfer is gone, and will be taken again");

@@ -1,5 +1,5 @@
 //! A store as its replica uses it. Calls here fill memory, and at most read one page of a file that
-//! is on this disk. The keeper does the writing, and jobs do the cold reads.
+//! is on this disk. The maintainer does the writing, and jobs do the cold reads.
 
 mod archiving;
 pub mod cold;
@@ -40,8 +40,8 @@ use crate::files::catalog::Catalog;
 use crate::files::leftovers;
 use crate::files::manifest::{Manifest, Snapshot};
 use crate::format::row::Address;
-use crate::keeper::shared::Shared;
-use crate::keeper::{Source, Task};
+use crate::maintenance::shared::Shared;
+use crate::maintenance::{Source, Task};
 use crate::node::budget::{Charge, Use};
 use crate::node::jobs::Asker;
 use crate::node::options::Options;
@@ -113,7 +113,7 @@ impl FileStore {
 
     /// Reads every file now, on this thread, and begins to repair whatever is damaged.
     pub fn scrub(&self) {
-        let step = || self.shared.with_keeper(|keeper| keeper.scrub(&self.shared));
+        let step = || self.shared.with_keeper(|maintainer| maintainer.scrub(&self.shared));
         // The first round only finishes the pass that is under way.
         for _ in 0..2 {
             while step().is_some_and(|(_, has_ended)| !has_ended) {}
@@ -136,8 +136,8 @@ impl FileStore {
     }
 
     fn adopt(&mut self, manifest: Manifest, sources: Vec<Source>) -> StoreResult<()> {
-        self.shared.with_keeper(|keeper| {
-            keeper.adopt(manifest, sources, self.recent.tail(), &self.shared)
+        self.shared.with_keeper(|maintainer| {
+            maintainer.adopt(manifest, sources, self.recent.tail(), &self.shared)
         });
         if let Some((catalog, durable)) = self.shared.take_news()? {
             (*self.catalog.change(), self.durable) = (catalog, durable);

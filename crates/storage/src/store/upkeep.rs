@@ -5,7 +5,7 @@ use std::time::Duration;
 use hopwire_model::{Digest, FileKind, Moment, StoreResult, Upkeep};
 
 use super::FileStore;
-use crate::keeper::Task;
+use crate::maintenance::Task;
 
 /// A command that has not come back through the log by then was lost.
 const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(1);

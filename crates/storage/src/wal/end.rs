@@ -22,7 +22,7 @@ use crate::fault::{At, check_format, damaged};
 use crate::fs::{File, FileSystem, PAGE_BYTES};
 use crate::node::lock;
 use crate::sectors::{is_refusal, read_around};
-use crate::{Owner, Room, sealed};
+use crate::{Owner, Room, corrected_frame};
 
 const PAGES: u64 = 3;
 
@@ -45,7 +45,7 @@ pub(super) fn read(fs: &dyn FileSystem, log: &Path) -> StoreResult<Option<End>> 
         file => read_around(&*file.at(&path)?, 0..PAGES * PAGE_BYTES).at(&path)?.bytes,
     };
     let mut ends = Vec::new();
-    for page in bytes.chunks(PAGE_BYTES as usize).filter_map(|page| sealed::get(page, 0)) {
+    for page in bytes.chunks(PAGE_BYTES as usize).filter_map(|page| corrected_frame::get(page, 0)) {
         check_format(&page.body, &path)?;
         ends.push(decode_stored::<(u32, End)>(&page.body, "the note of the log's end")?.1);
     }
@@ -124,7 +124,7 @@ impl EndNote {
         let is_unlinked = self.is_unlinked();
         let mut pages = lock(pages);
         let mut bytes = vec![0; (PAGES * PAGE_BYTES) as usize];
-        let is_intact = |page| sealed::get(page, 0).is_some_and(|frame| frame.is_intact);
+        let is_intact = |page| corrected_frame::get(page, 0).is_some_and(|frame| frame.is_intact);
         let is_sound = match fs.open(path).and_then(|it| it.read_from_device(&mut bytes, 0)) {
             Err(error)
                 if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) =>
@@ -150,7 +150,7 @@ impl EndNote {
 /// As a whole page, which the system writes without reading it first.
 fn encode(end: End, page: &mut Vec<u8>) {
     page.clear();
-    sealed::put(&(FORMAT, end), 0, page);
+    corrected_frame::put(&(FORMAT, end), 0, page);
     page.resize(PAGE_BYTES as usize, 0);
 }
 

@@ -19,7 +19,7 @@ use hopwire_model::{GroupId, LogEntry, LogWrite, WriteNumber};
 use serde::{Deserialize, Serialize};
 
 use crate::fs::PAGE_BYTES;
-use crate::{frame, sealed};
+use crate::{corrected_frame, frame};
 
 /// No count gets near this, so one that does is none of ours.
 pub(super) const COUNT_MAX: u64 = 1 << 62;
@@ -87,7 +87,7 @@ impl Frame {
         if flipped & flipped.wrapping_sub(1) != 0 {
             return None;
         }
-        let sealed = sealed::get(rest, place(offset, salt))?;
+        let sealed = corrected_frame::get(rest, place(offset, salt))?;
         let (batch, body) = decode(&sealed.body).ok().filter(is_plausible)?;
         let extent = offset..offset + (SALT_BYTES + sealed.size()) as u64;
         Some(Self { batch, body, extent, is_intact: sealed.is_intact && flipped == 0 })
@@ -135,7 +135,7 @@ fn place(offset: u64, salt: u64) -> u64 {
 
 pub(super) fn claimed_size(head: &[u8; HEAD_BYTES]) -> u64 {
     let framed = frame::claimed_size(&head[SALT_BYTES..]).expect("the head holds the length");
-    (SALT_BYTES + framed + sealed::SEAL_BYTES) as u64
+    (SALT_BYTES + framed + corrected_frame::SEAL_BYTES) as u64
 }
 
 /// A batch that is being put together, for a known place.
@@ -167,7 +167,7 @@ impl Batch {
     fn put(&mut self, body: &Body) -> Range<u64> {
         let start = self.end();
         self.bytes.extend(self.salt.to_le_bytes());
-        sealed::put(&(self.number, body), place(start, self.salt), &mut self.bytes);
+        corrected_frame::put(&(self.number, body), place(start, self.salt), &mut self.bytes);
         start..self.end()
     }
 }

@@ -14,8 +14,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopwire_model::encoding::encode;
 use hopwire_model::{
-    Archive, Archived, Archiving, Birth, Checkpoint, Checkpoints, Chunk, Claim, Damage,
-    EncodedRecord, Entry, FileId, Gathering, Health, HistoryId, KeyRange, LogEntry, LogPosition,
+    Archived, Archiving, Birth, Checkpoint, Checkpoints, Chunk, Claim, Damage, EncodedRecord,
+    Entry, FileId, Gathering, Health, HistoryId, HistoryStore, KeyRange, LogEntry, LogPosition,
     Moment, ObjectId, Piece, ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, SharedHeads,
     Split, Splitting, StoreError, StoreResult, Stretch, Time, Upkeep, Version,
 };
@@ -165,7 +165,7 @@ impl Expected {
     }
 }
 
-impl Archive for CheckedStore {
+impl HistoryStore for CheckedStore {
     fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>> {
         self.check(self.real().head(object), |chronicle, it| it.head(chronicle, object).cloned())
     }

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::group::Group;
 use crate::group::scheme::Rules;
 use crate::message::Body;
-use crate::{Claim, Claimant, GroupReply, GroupRequest, Members, Refusal, Vote};
+use crate::{Claimant, GroupReply, GroupRequest, Members, Refusal, TermRequest, Vote};
 
 /// For how many election timeouts a replica that has stood, or has been granted a term, is left in
 /// peace.
@@ -346,12 +346,12 @@ impl Group {
             && claim.is_some_and(|claim| self.judge(&claim).is_ok())
     }
 
-    fn claim(&self, term: u64, mut votes: Vec<Vote>) -> Claim {
+    fn claim(&self, term: u64, mut votes: Vec<Vote>) -> TermRequest {
         votes.push(Vote { by: self.settings.me, intact_to: self.intact_to() });
-        Claim { term, by: self.claimant(), last: self.last(), votes }
+        TermRequest { term, by: self.claimant(), last: self.last(), votes }
     }
 
-    fn judge(&self, claim: &Claim) -> Result<(), Refusal> {
+    fn judge(&self, claim: &TermRequest) -> Result<(), Refusal> {
         let reply = self.granted().reply.as_ref().expect("a trial ends only with a reply");
         reply.record.judge_claim(claim, &reply.hosts)
     }

@@ -11,7 +11,7 @@ mod claiming;
 mod committing;
 mod listing;
 mod listings;
-mod witnesses;
+mod peer_positions;
 
 use hopwire_model::{LogPosition, Moment, ReplicaId};
 
@@ -20,7 +20,7 @@ pub(crate) use self::claiming::Canvass;
 use self::committing::Landmarks;
 use self::listing::Watch;
 use self::listings::Listings;
-use self::witnesses::Witnessed;
+use self::peer_positions::Witnessed;
 use super::scheme::Rules;
 use super::{Group, Peers};
 use crate::change::Change;

@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use hopwire_backup::Id;
 use hopwire_model::encoding::decode;
 use hopwire_model::{
-    Archive, Claim, EncodedRecord, Entry, Gathering, HistoryId, Item, KeyRange, Moment, ObjectId,
-    ReceiptKey, Record, RequestKey, Seq, StoreResult, Stretch, Time, Upkeep,
+    Claim, EncodedRecord, Entry, Gathering, HistoryId, HistoryStore, Item, KeyRange, Moment,
+    ObjectId, ReceiptKey, Record, RequestKey, Seq, StoreResult, Stretch, Time, Upkeep,
 };
 
 use super::store::Store;
@@ -94,7 +94,7 @@ impl History for Part {
 }
 
 /// Only what the state machine asks for when it applies a command.
-impl Archive for Extended {
+impl HistoryStore for Extended {
     fn head(&mut self, object: &ObjectId) -> StoreResult<Option<Entry>> {
         if let Some(head) = self.heads.get(object) {
             return Ok(Some(head.clone()));

@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::memory::{BLOCK_BYTES, Reservation};
 use super::queue::{Admitted, OpenRequest};
-use super::scans::ScanPermit;
+use super::scan_permits::ScanPermit;
 use crate::api::operator::catalog;
 use crate::api::problem::{Code, Problem};
 use crate::api::{Api, input};

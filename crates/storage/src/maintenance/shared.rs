@@ -8,14 +8,14 @@ use std::sync::{Arc, Mutex};
 use hopwire_model::{Birth, Damage, Health, Part, Piece, Repair, StoreError, StoreResult};
 use tracing::{error, info, warn};
 
-use super::{Keeper, Task};
+use super::{Maintainer, Task};
 use crate::files::catalog::Catalog;
 use crate::files::folder::Folder;
 use crate::files::manifest::Snapshot;
 use crate::node::jobs::Pool;
 use crate::node::lock;
 
-/// Beyond this, whoever adds to the keeper's work does it too. That bounds memory on a slow disk.
+/// Beyond this, whoever adds to the maintainer's work does it too. That bounds memory on a slow disk.
 const BACKLOG_BYTES_MAX: usize = 64 << 20;
 
 pub struct Shared {
@@ -31,7 +31,7 @@ pub struct Shared {
     wake: Box<dyn Fn() + Send + Sync>,
     inbox: Mutex<Inbox>,
     /// `None` once the store has failed or been dropped.
-    keeper: Mutex<Option<Keeper>>,
+    maintainer: Mutex<Option<Maintainer>>,
     is_stopped: AtomicBool,
     news: Mutex<News>,
     has_news: AtomicBool,
@@ -53,16 +53,16 @@ struct News {
 }
 
 impl Shared {
-    pub fn new(keeper: Keeper, wake: Box<dyn Fn() + Send + Sync>) -> Arc<Self> {
+    pub fn new(maintainer: Maintainer, wake: Box<dyn Fn() + Send + Sync>) -> Arc<Self> {
         Arc::new(Self {
-            folder: keeper.folder.clone(),
+            folder: maintainer.folder.clone(),
             heads_bytes: AtomicUsize::new(0),
             fetching: Mutex::default(),
             wants_tick: AtomicBool::new(false),
             drop_failure: Mutex::default(),
             wake,
             inbox: Mutex::default(),
-            keeper: Mutex::new(Some(keeper)),
+            maintainer: Mutex::new(Some(maintainer)),
             is_stopped: AtomicBool::new(false),
             news: Mutex::default(),
             has_news: AtomicBool::new(false),
@@ -99,7 +99,7 @@ impl Shared {
         lock(&self.inbox).bytes > BACKLOG_BYTES_MAX
     }
 
-    /// Whether the keeper would, to do its tasks and write `more_bytes`. A replica must then neither help
+    /// Whether the maintainer would, to do its tasks and write `more_bytes`. A replica must then neither help
     /// it nor wait for it, since its thread serves the whole node. It is woken when there may be room.
     pub fn would_wait_for_room(&self, more_bytes: u64) -> bool {
         let (room, backlog) = (&self.folder.node.options.room, lock(&self.inbox).bytes as u64);
@@ -112,7 +112,7 @@ impl Shared {
     /// Does all that has been posted, on this thread. Only its store posts much, so this ends.
     pub fn finish_tasks(self: &Arc<Self>) {
         while self.step().is_some() && !lock(&self.inbox).tasks.is_empty() {}
-        // The last may have been taken by a job, which has the keeper until it is done.
+        // The last may have been taken by a job, which has the maintainer until it is done.
         self.with_keeper(|_| Ok(()));
     }
 
@@ -135,7 +135,7 @@ impl Shared {
     }
 
     fn step(self: &Arc<Self>) -> Option<bool> {
-        self.with_keeper(|keeper| keeper.step(self.next_task(), self))
+        self.with_keeper(|maintainer| maintainer.step(self.next_task(), self))
     }
 
     pub(super) fn next_task(&self) -> Option<Task> {
@@ -143,15 +143,18 @@ impl Shared {
         inbox.tasks.pop_front().inspect(|task| inbox.bytes -= task.bytes())
     }
 
-    /// Waits for the keeper's step to end. `None` if it has stopped, or if `work` fails, which
+    /// Waits for the maintainer's step to end. `None` if it has stopped, or if `work` fails, which
     /// stops it: after a failed write or sync, nothing says what is on the disk.
-    pub fn with_keeper<T>(&self, work: impl FnOnce(&mut Keeper) -> StoreResult<T>) -> Option<T> {
-        let mut keeper = lock(&self.keeper);
-        let result = work(keeper.as_mut()?);
+    pub fn with_keeper<T>(
+        &self,
+        work: impl FnOnce(&mut Maintainer) -> StoreResult<T>,
+    ) -> Option<T> {
+        let mut maintainer = lock(&self.maintainer);
+        let result = work(maintainer.as_mut()?);
         result
             .map_err(|error| {
                 self.folder.close();
-                *keeper = None;
+                *maintainer = None;
                 lock(&self.news).failure = Some(error);
                 self.has_news.store(true, Release);
                 self.wake();
@@ -164,7 +167,7 @@ impl Shared {
     pub fn stop(&self) {
         self.is_stopped.store(true, Relaxed);
         self.folder.close();
-        *lock(&self.keeper) = None;
+        *lock(&self.maintainer) = None;
         lock(&self.inbox).tasks.clear();
     }
 

@@ -16,7 +16,7 @@ use hopwire_model::{LogPosition, Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Catalog;
-use crate::outsiders::{Absence, Missing, admitted, outsiders};
+use crate::rollback::quorum::{Absence, Missing, admitted, outsiders};
 
 /// A node that runs polls many times in this.
 const ABSENT_AFTER: Duration = Duration::from_secs(3);

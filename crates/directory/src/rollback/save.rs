@@ -9,7 +9,7 @@ use std::time::Duration;
 use hopwire_model::{GroupId, Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::outsiders::{Missing, admitted, outsiders};
+use crate::rollback::quorum::{Missing, admitted, outsiders};
 use crate::{Catalog, Landmark};
 
 /// How long an answer waits for nodes that it may do without.

@@ -1,4 +1,4 @@
-//! The keeper's part in taking a peer's checkpoint: it stages the files, and then adopts them all
+//! The maintainer's part in taking a peer's checkpoint: it stages the files, and then adopts them all
 //! with one manifest.
 
 use std::io::ErrorKind;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use hopwire_model::{FileId, Part, StoreError, StoreResult};
 
 use super::shared::Shared;
-use super::{Keeper, Task};
+use super::{Maintainer, Task};
 use crate::files::catalog::Catalog;
 use crate::files::manifest::Manifest;
 use crate::files::stored::{Local, Reach};
@@ -21,7 +21,7 @@ pub enum Source {
     Archive,
 }
 
-impl Keeper {
+impl Maintainer {
     /// Each chunk is synced before the next is written, so only a file's last can be torn.
     pub(super) fn stage(
         &mut self,

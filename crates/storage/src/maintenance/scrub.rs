@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use hopwire_model::{FileId, StoreError, StoreResult};
 
-use super::Keeper;
+use super::Maintainer;
 use super::shared::Shared;
 use crate::files::catalog::Catalog;
 use crate::files::manifest::Manifest;
@@ -45,7 +45,7 @@ impl Scrub {
     }
 }
 
-impl Keeper {
+impl Maintainer {
     /// Reads at most one file, or one step of it. Returns how much, and whether a pass has ended.
     pub fn scrub(&mut self, shared: &Arc<Shared>) -> StoreResult<(u64, bool)> {
         let Some(stored) = self.scrub.next(&self.catalog) else {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hopwire_model::{Archived, FileId, FileKind, StoreResult, Upkeep};
 
-use super::Keeper;
+use super::Maintainer;
 use super::shared::Shared;
 use crate::files::catalog::{Catalog, Closing, SEGMENTS_HELD};
 use crate::files::stored::{Local, Reach, Resident, Stored, cache_block};
@@ -13,7 +13,7 @@ use crate::format::contents::{Block, Contents, Description, Span, extent_of};
 use crate::format::filter::Filter;
 use crate::node::descriptors::Held;
 
-impl Keeper {
+impl Maintainer {
     pub(super) fn write_block(&mut self, rows: Bytes, span: Span) -> StoreResult<()> {
         self.is_at_checkpoint = false;
         let mut open = match &self.catalog.open {

@@ -10,7 +10,7 @@ use hopwire_model::{Archived, FileKind, StoreResult};
 use tracing::warn;
 
 use super::shared::Shared;
-use super::{Keeper, Task};
+use super::{Maintainer, Task};
 use crate::files::catalog::Catalog;
 use crate::files::copies::{fetch, upload};
 use crate::files::stored::Stored;
@@ -34,7 +34,7 @@ impl Dropping {
     }
 }
 
-impl Keeper {
+impl Maintainer {
     pub(super) fn start_drop_check(&mut self, shared: &Arc<Shared>) {
         if !self.folder.node.options.drops_archived || self.dropping.is_checking {
             return;

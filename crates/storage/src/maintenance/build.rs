@@ -91,7 +91,7 @@ impl Build {
                 Some(files) => {
                     let Self { goal, generation, .. } = self;
                     drop(self);
-                    // The keeper would delete what was written, but it may be waiting for that room.
+                    // The maintainer would delete what was written, but it may be waiting for that room.
                     let files = match files {
                         Err(full @ StoreError::Full(_)) => folder.delete_unwanted().and(Err(full)),
                         other => other,

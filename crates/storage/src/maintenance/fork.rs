@@ -10,14 +10,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use hopwire_model::{Birth, Checkpoint, Key, KeyRange, Split, StoreResult};
 
-use super::Keeper;
+use super::Maintainer;
 use super::shared::Shared;
 use crate::fault::At;
 use crate::files::folder::{Folder, folder_name};
 use crate::files::manifest::Snapshot;
 use crate::node::lock;
 
-impl Keeper {
+impl Maintainer {
     /// The open segment has just been sealed, so neither store adds to a file that is shared.
     pub(super) fn split(
         &mut self,

@@ -7,7 +7,7 @@ use hopwire_model::{Damage, FileId, FileKind, Part, Piece, StoreError, StoreResu
 
 use super::mending::{FORMER, Mending};
 use super::shared::Shared;
-use super::{Keeper, Task};
+use super::{Maintainer, Task};
 use crate::files::catalog::SEGMENTS_HELD;
 use crate::files::leftovers;
 use crate::files::stored::{Local, Reach, Resident, Stored};
@@ -17,7 +17,7 @@ use crate::node::jobs::Pool;
 /// As the source of a copy, beside the peers' seats.
 pub const ARCHIVE: u8 = u8::MAX;
 
-impl Keeper {
+impl Maintainer {
     pub(super) fn begin_mending(&mut self, part: Part, shared: &Shared) -> StoreResult<()> {
         match part {
             Part::File(id) if self.mendings.contains_key(&id) => return Ok(()),

@@ -1,4 +1,4 @@
-//! The keeper makes every change to a store's files, one at a time and in the order asked.
+//! The maintainer makes every change to a store's files, one at a time and in the order asked.
 //!
 //! It is not a thread. Whenever it has tasks, one job for it is in the node's queue. What takes long
 //! is a [`build`] with jobs of its own, so blocks and checkpoints never wait behind a merge.
@@ -82,7 +82,7 @@ impl Task {
     }
 }
 
-pub struct Keeper {
+pub struct Maintainer {
     folder: Arc<Folder>,
     catalog: Catalog,
     /// `None` until there is a manifest. An idle replica never writes one.
@@ -100,7 +100,7 @@ pub struct Keeper {
     scrub: Scrub,
 }
 
-impl Keeper {
+impl Maintainer {
     pub fn new(folder: Arc<Folder>, durable: Option<Arc<Snapshot>>) -> Self {
         let catalog: Catalog = durable.as_ref().map(|it| it.catalog.clone()).unwrap_or_default();
         durable.iter().for_each(|it| folder.offer_as_twins(it));

@@ -12,7 +12,7 @@ use tracing::warn;
 use super::build::{self, Build, Built, FAN_IN, Goal};
 use super::mending::Mending;
 use super::shared::Shared;
-use super::{Keeper, lacks_runs};
+use super::{Maintainer, lacks_runs};
 use crate::files::stored::Stored;
 
 /// Bounds a merge's memory, and a table of contents, which must fit a message to a peer.
@@ -54,7 +54,7 @@ impl Builds {
     }
 }
 
-impl Keeper {
+impl Maintainer {
     pub(super) fn start_builds(&mut self, shared: &Arc<Shared>) {
         if self.builds.lacks_room {
             return;

@@ -1,0 +1,5 @@
+//! Noticing that the directory's disks have gone back in time, by what the other nodes remember.
+
+pub(crate) mod detect;
+pub(crate) mod quorum;
+pub(crate) mod save;
