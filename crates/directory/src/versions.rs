@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// This build's. A release that adds to the protocol raises `newest` by one, and its `oldest` is the
 /// `newest` of the release before it.
-pub const SPOKEN: Protocols = Protocols { oldest: 26, newest: 26 };
+pub const SPOKEN: Protocols = Protocols { oldest: 26, newest: 27 };
 
 /// The versions that a build speaks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
