@@ -530,7 +530,7 @@ and the restore from it lost those seconds. Three clusters shared four cores of 
 | P8d, F13 | With links of 100 ms, letters were late for up to 13 s into a partial cut. While two wall clocks were wrong, 4% of probes were slow or undecided |
 | F11a | The cluster stops at once without the directory's quorum, as its successor F11c says |
 
-Each is `lab/outside/check --hopwire FILE --seed SEED`, with these options. `NEW` is the same commit with [the next protocol](../lab/outside/next-protocol.patch), and small indexes are `HOPWIRE_INDEX_MEMORY=40KiB`.
+Each is `lab/outside/check --hopwire FILE --seed SEED`, with these options. `NEW` is the same commit with the next protocol (`lab/outside/next-protocol.patch` at `c4310433`), and small indexes are `HOPWIRE_INDEX_MEMORY=40KiB`.
 `--reshape` sets `drop_local_copies`.
 
 | Seed | Options | Faults | Transactions | Rows broken |

@@ -61,7 +61,7 @@ Just after a finish, another node's `/v1/cluster` often still showed it half fin
 
 ## What is left
 
-- The second build is this source with [a patch](../lab/outside/next-protocol.patch). No released build has the mechanism, so no upgrade between releases has been made.
+- The second build is this source with a patch (`lab/outside/next-protocol.patch` at `c4310433`). No released build has the mechanism, so no upgrade between releases has been made.
 - CI has only one build. It would miss a bug like the one above, and does not notice if the patch stops applying.
 - No test pins the encoding of every message. Only the controllers' log and the checkpoints are pinned.
 - `scripts/test-upgrade` as a whole, and `--upgrade-to` with `--reshape`, have not been run.

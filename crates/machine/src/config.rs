@@ -74,7 +74,7 @@ pub struct ClusterConfig {
     // Gains a start with no operator after an outage of up to three days; there is no figure to
     // measure. Off because wall clocks that are all wrong would then fire timers and end tokens for
     // good. Turn it on where nobody can be called and the clocks have sources of their own, or for
-    // development. See journal/bug-wall-clocks-fire-timers.md.
+    // development. See journal/bugs/wall-clocks-fire-timers.md.
     /// After an outage of over a minute, follow the wall clocks instead of starting closed.
     pub trust_wall_clocks: Option<bool>,
     /// How long an idempotency key is remembered.

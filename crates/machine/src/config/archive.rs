@@ -22,7 +22,7 @@ pub struct ArchiveConfig {
     pub close_index_every: Duration,
     /// Keeps the nodes' disks small however old the cluster is. It is off because the archive then has the
     /// only copy of old history, which nothing scrubs or repairs. Turn it on for an archive that keeps
-    /// redundant copies of its own. See journal/join-files.md.
+    /// redundant copies of its own. See journal/repair-and-room.md.
     #[serde(default)]
     pub drop_local_copies: bool,
 }

@@ -173,7 +173,7 @@ fn a_companys_own_authority_signs_whatever_its_name_and_its_place_in_the_file() 
     }
 }
 
-/// Open: see journal/bug-revoked-signer-still-signs.md. Clients check only this much, and no revocation changes `ca.pem`.
+/// Open: see journal/bugs/revoked-signer-still-signs.md. Clients check only this much, and no revocation changes `ca.pem`.
 #[test]
 #[should_panic(expected = "clients would believe it")]
 fn a_signers_files_cannot_certify_a_key_that_the_cluster_does_not_list() {

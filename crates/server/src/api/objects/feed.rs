@@ -55,7 +55,7 @@ pub struct Wanted {
     limit: Option<u32>,
     // Gains a feed that goes on past an accepted loss; there is no figure to measure. Off because a
     // reader that ignores the list would miss money that moved. Turn it on to settle what such a
-    // loss left. See journal/bug-feed-ends-at-an-accepted-loss.md.
+    // loss left. See journal/bugs/feed-ends-at-an-accepted-loss.md.
     /// Whether to list what is left of transactions that are not whole, instead of stopping at them.
     #[serde(default)]
     broken: bool,
