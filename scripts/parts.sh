@@ -10,25 +10,41 @@ failed_parts=()
 # begin NAME COMMAND...
 begin() {
   (
-    SECONDS=0
+    part=$1 began=$SECONDS verdict=failed
+    trap 'echo "$verdict in $((SECONDS - began)) s, from $began s to $SECONDS s: $part"' EXIT
     "${@:2}"
-    echo "passed in $SECONDS s: $1"
+    verdict=passed
   ) </dev/null &
   running_parts[$1]=$!
 }
 
+# await_parts [NAME...] waits for the parts that are named, or for all.
 await_parts() {
   local name
-  for name in "${!running_parts[@]}"; do
+  (($# > 0)) || set -- "${!running_parts[@]}"
+  for name; do
     wait "${running_parts[$name]}" || failed_parts+=("$name")
+    unset 'running_parts[$name]'
   done
-  running_parts=()
 }
 
-# Waits for them all, and fails if any has.
+# run_part NAME COMMAND... begins a part, and waits for that part alone.
+run_part() {
+  begin "$@"
+  await_parts "$1"
+}
+
+# Waits for all the parts, and fails if any has.
 report_parts() {
   await_parts
   ((${#failed_parts[@]} == 0)) && return
   printf 'FAILED: %s\n' "${failed_parts[@]}" >&2
   return 1
+}
+
+# require_parts NAME... waits for parts that the rest of the script needs, and fails if any has.
+require_parts() {
+  local failed_before=${#failed_parts[@]}
+  await_parts "$@"
+  ((${#failed_parts[@]} == failed_before)) || report_parts
 }
