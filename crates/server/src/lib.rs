@@ -3,7 +3,7 @@
 //! | Threads | What they do |
 //! |---|---|
 //! | `worker`, one for each core and one more | Read peers' sockets, run the node's turns, write to peers |
-//! | `http`, one for every four cores | Serve clients |
+//! | `http`, one for every three cores, and eight at most | Serve clients |
 //! | `log` | Writes and syncs the log that all the replicas share |
 //! | `storage`, `archive` | Checkpoints, cold reads and uploads, at a lower priority |
 //! | `indexer` | Keeps indexes and watched changes, if any program declares them |
