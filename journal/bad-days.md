@@ -1,7 +1,7 @@
 # Bad days on one machine
 
 **Decision.** Only the absence of one of its own nodes, or a region's loss and return, puts off a full controller's split. The balancer tires sooner, and a stall does not refresh it. A repair has twice a move's pace.
-The rule that shares a disk stays as it was released. [The results](../docs/results.md#bad-days-on-one-machine) have the runs.
+The rule that shares a disk stays as it was released. [The results](history/results-of-the-join.md#bad-days-on-one-machine) have the runs.
 
 ## The changes
 

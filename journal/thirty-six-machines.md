@@ -1,7 +1,7 @@
 # On thirty-six machines
 
 **Decision.** A node that lags or is catching up is worked round, before admission refuses anybody on its account. Programs keep away from it at once,
-and the balancer then gives it less. [The results](../docs/results.md#on-separate-machines) have the last runs, with their misses.
+and the balancer then gives it less. [The results](history/results-of-the-join.md#on-separate-machines) have the last runs, with their misses.
 
 | Change | What showed the need | What it gained |
 |---|---|---|

@@ -29,4 +29,4 @@ before, it waited for a resend that successes pay for, and at a file's end there
 | Close | 5,000 a second, and 130,742 in files | All settled after 6.5 s. 99.5% of the other cold trades were in time, and 98.7% of the hot. The netting of 40 firms took 634 ms, with none of 30,190 late beside it |
 | Stampede | 10,000 a second | 11,543 were resent, and 483,867 of 497,890 receipts served. Waits were in time again 3 s after the loss |
 
-At 46,000 a second on 32 cores [the giant and the stampede miss](../docs/results.md#bad-days-on-one-machine).
+At 46,000 a second on 32 cores [the giant and the stampede miss](history/results-of-the-join.md#bad-days-on-one-machine).

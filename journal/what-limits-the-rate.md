@@ -80,7 +80,7 @@ That may be how [an offer of 50,000 collapses](a-cheaper-replica.md#on-a-cluster
 | In bulk | 73,945 | 326 | 358 / 827 | 67,808 |
 | Singly | 69,040 | 348 | 410 / 782 | 62,136 |
 
-We expected more of `0da2b0b0`, and [got 62,525 to 65,714](../docs/results.md#the-headline), on a machine where `383fbcbf` did better than before. **A regression is not ruled out,** and the second thread for clients is among the changes.
+We expected more of `0da2b0b0`, and [got 62,525 to 65,714](history/results-of-the-join.md#the-headline), on a machine where `383fbcbf` did better than before. **A regression is not ruled out,** and the second thread for clients is among the changes.
 The two commits were not run in turn. CPU a trade is the same, and the searches differ:
 
 - `lab/measure/steps` ends at one failure, where `--find-rate` needs two.

@@ -36,6 +36,8 @@ These entries describe designs that were replaced, and runs of code that has sin
 | [Faults on real machines](faults-on-real-machines.md) | Cut power, step clocks and fill disks on 18 machines | Admission control turned failovers into overloads |
 | [Past the limit, and against an earlier version](results-wide.md) | Single short runs | At three times a rate that it keeps up with, it settles 88 to 91% of that |
 
+The benchmark, just after the join: [the headline, bad days and 36 machines](results-of-the-join.md).
+
 The benchmark, before the join: [one machine](results-one-machine.md), [contention](results-contention.md), [24 machines](results-twenty-four-machines.md),
 [183 small ones](results-sixty-controllers.md), [long runs](results-long-runs.md), [overload](results-overload.md) and [against PostgreSQL](results-against-postgresql.md).
 Also [the check from outside](results-from-outside.md).
