@@ -72,6 +72,30 @@ pub fn await_last_move(world: &mut World, round: Duration) {
     );
 }
 
+/// Runs until the directory is spread over the regions as well as it can be, and has stopped moving.
+///
+/// An order may have crowded it into one region. The balancer undoes that only after the order has
+/// been carried out, so the cluster looks healed for a moment between the two moves. The second
+/// move takes a lease for every two seats of time, which is longer than draining may take.
+pub fn await_directory_spread(world: &mut World) {
+    if unsettled_directory(world).is_some() {
+        await_no_complaint(world, SERVICE_WITHIN, |_, _| {}, |world| unsettled_directory(world));
+    }
+}
+
+fn unsettled_directory(world: &World) -> Option<String> {
+    let (map, group) = (world.placement(), GroupId::Directory);
+    let (replicas, nodes) = (map.replicas(group), world.members(group));
+    let is_better = |from: NodeId, to: NodeId| {
+        let swapped = Vec::from_iter(nodes.iter().map(|&it| if it == from { to } else { it }));
+        map.fitness(group, &swapped) > map.fitness(group, &nodes)
+    };
+    let is_crowded =
+        world.others(&nodes).into_iter().any(|to| nodes.iter().any(|&from| is_better(from, to)));
+    first([(replicas.is_moving(), "has not finished a move"), (is_crowded, "is crowded")])
+        .map(|fault| format!("the directory {fault}: {replicas:?}"))
+}
+
 /// Runs until every sealed file is in the archive, if there is one.
 pub fn await_archived(world: &mut World) {
     let lags = |_: &World, status: &Status| {

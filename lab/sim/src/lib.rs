@@ -35,7 +35,7 @@ pub use cluster::Cluster;
 pub use coverage::Coverage;
 pub use deployments::deployment_of;
 pub use disk::{Ailment, CheckedStore, StoragePlan};
-pub use healing::{await_drained, await_service};
+pub use healing::{await_directory_spread, await_drained, await_service};
 pub use plan::Plan;
 pub use simulation::rate::{Figures, Throughput, simulate_at_rate};
 pub use simulation::{Summary, simulate};

@@ -21,7 +21,9 @@ use crate::clients::Clients;
 use crate::coverage::Coverage;
 use crate::deployments::Deployments;
 use crate::faults::{Storm, pause_balancer};
-use crate::healing::{await_archived, await_drained, await_end_of_deliveries, await_service};
+use crate::healing::{
+    await_archived, await_directory_spread, await_drained, await_end_of_deliveries, await_service,
+};
 use crate::leases::Switcher;
 use crate::memory::Census;
 use crate::plan::{Plan, Stream};
@@ -346,6 +348,7 @@ impl Simulation {
         self.audit();
         let report = hopwire_check::check(self.clients.record());
         assert!(report.is_clean(), "{report}");
+        await_directory_spread(&mut self.world);
         await_drained(&mut self.world);
         await_archived(&mut self.world);
         self.world.demand_a_whole_record();

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use hopwire_balancer::Rules;
 use hopwire_check::probe;
+use hopwire_clock::LEASE;
 use hopwire_directory::{Command, Switch};
 use hopwire_model::{ControllerId, GroupId, Layout, NodeId, Placement, Reason, Standing, Step};
 use hopwire_node::Request;
 use hopwire_protocol::{Answer, Counter};
 use hopwire_sim::world::{Cut, Death, FOUNDER, World};
-use hopwire_sim::{Cluster, Plan, await_drained};
+use hopwire_sim::{Cluster, Plan, await_directory_spread, await_drained, await_service};
 
 use crate::stage::*;
 
@@ -274,4 +275,39 @@ fn a_program_is_not_passed_back_and_forth_between_nodes_whose_maps_differ() {
     let hops = world.status(new).unwrap().counters[&Counter::Hopped];
     assert!((1..=2).contains(&hops), "it was sent back {hops} times");
     settled(answer);
+}
+
+/// An operator's order puts the directory's three replicas in one region. Returns at the first
+/// moment after that move at which every node looks well.
+fn crowd_the_directory(balancing: Rules) -> World {
+    let mut world = stage_planned(Plan { balancing, ..Plan::ordinary(1, 2) });
+    let (group, nodes) = (GroupId::Directory, region(&world, 1));
+    let (after, leader) = (world.placement().replicas(group).epoch, GATEWAY);
+    let order = Step::Order { group, after, nodes: nodes.clone(), leader, reason: Reason::Load };
+    command(&mut world, Command::Place(order));
+    await_service(&mut world, |_, _| {});
+    assert!(world.members(group).iter().all(|node| nodes.contains(node)), "it is spread again");
+    world
+}
+
+/// Two replicas leave with three of the five seats of time. Only two seats may be silent at once,
+/// and each is silent for a lease. See journal/bugs/judge-looks-between-two-moves.md.
+#[test]
+fn a_directory_that_was_crowded_into_one_region_is_spread_again_in_two_leases() {
+    let mut world = crowd_the_directory(Rules::default());
+    let began = world.now();
+    await_directory_spread(&mut world);
+    let took = world.now() - began;
+    assert!((2 * LEASE..3 * LEASE).contains(&took), "{took:?}");
+    await_drained(&mut world);
+    let mut regions = world.replicas(GroupId::Directory).map(|node| region_of(&world, node));
+    regions.sort_unstable();
+    assert_eq!(regions, [0, 1, 2]);
+}
+
+#[test]
+#[should_panic(expected = "the directory is crowded")]
+fn the_judge_notices_a_balancer_that_leaves_the_directory_crowded() {
+    let mut world = crowd_the_directory(Rules { round: FOR_GOOD, ..Rules::default() });
+    await_directory_spread(&mut world);
 }
