@@ -311,6 +311,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A program was lost on one idle broken link after another](programs-lost-on-idle-links.md) | Fixed |
 | [Two one-way cuts left no bearer](ring-of-one-way-links.md) | Fixed |
 | [Time stops for a lease if a seat moves just after two keepers are lost](seat-moves-just-after-a-loss.md) | Fixed |
+| [The simulator's judge looked between two moves of the directory](judge-looks-between-two-moves.md) | The test was wrong |
 | [A gateway did not get past lanes' hosts that had no leader](search-for-a-lane.md) | Fixed |
 | [A second slow leader could not resign](second-slow-leader.md) | Fixed |
 | [A follower was sent one snapshot after another](one-snapshot-after-another.md) | Fixed |
@@ -329,7 +330,8 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [No page arrives over a modest link](no-page-over-a-modest-link.md) | Fixed |
 | [`hopwire list` took a name for a number](list-takes-a-name-for-a-number.md) | Fixed |
 | [A replacement that starts late gets no replica](late-replacement-gets-no-replica.md) | Fixed |
-| [A split was called overload](split-is-called-overload.md) | Partly fixed |
+| [A split was called overload](split-is-called-overload.md) | Fixed |
+| [A gateway waited by its own clock for a deadline that a leap had passed](waits-that-outlast-a-leap.md) | Fixed |
 | [A vanished reader kept its streams](vanished-reader-keeps-its-streams.md) | Fixed, at a cost |
 | [Two losses during a split stop a controller](two-losses-during-a-split.md) | Fixed |
 | [Two losses during a move stop a controller](two-losses-during-a-move.md) | Fixed |

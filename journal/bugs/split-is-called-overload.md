@@ -15,14 +15,17 @@ The witness takes `split` only for a controller whose split was ordered then. It
 
 **Cost.** One more value of `limit`. A blocked send holds its place for longer.
 
-## What is left
+## Sends to busy objects
 
 A tester of this fix found that 13% of sends to busy objects get `contended` during a block of 2 s, as they did before it. Without the split none of 1,645 did. Nothing is applied.
 
 Their guess was that the wait for the split uses up the patience for rivals. Renewing it at each `Splitting` was tried in the simulator: 21 of 200 sends failed either way, and only later.
-So it was not kept. The likelier cause is that a lane which gets no grant from the barred controller says `Blocked`, and never hears of the split. Left to try: have the controller tell it, which changes the protocol.
+So it was not kept. The likelier cause is that a lane which gets no grant from the barred controller says `Blocked`, and never hears of the split.
 
-`splits::votes::a_send_to_a_busy_object_waits_out_the_longest_block_of_a_split` is expected to fail.
+That was the cause, and it needed no change of protocol. The gateway's map shows the order to split. So the gateway now takes `Blocked` for `Splitting` if the object's owner has such an order, and the object is among the keys that will leave.
+The first try ignored the key, and so also called true contention in the other half a split. That still happens while an order that names no key lasts, since only the controller knows where it will cut.
+
+`splits::votes::a_send_to_a_busy_object_waits_out_the_longest_block_of_a_split` failed before the fix. `a_blocked_send_is_told_of_the_split_only_if_its_object_is_in_the_barred_half` pins the two halves.
 
 ## A wrong guess
 

@@ -46,8 +46,10 @@ impl Barrier {
         if self.is_recalled { left } else { left.min(view.timing.resend_after) }
     }
 
+    /// No lease has more than a term left. One seems to if its owner has made a leap of time that
+    /// this node has yet to hear of.
     pub fn left(&self, view: &View) -> Duration {
-        self.end.next().since(view.attempt_time().unwrap_or(self.end))
+        self.end.next().since(view.attempt_time().unwrap_or(self.end)).min(view.timing.lease.term)
     }
 }
 

@@ -7,6 +7,7 @@ use hopwire_lane::{HandOverId, LaneId, Reply, Return};
 use hopwire_model::{Claim, ControllerId, Moment, ObjectId};
 use hopwire_protocol::trace::Event;
 use hopwire_protocol::{Counter, Failure};
+use hopwire_task::View;
 
 use super::{Phase, Request, Turn, Voting};
 use crate::commit::{Commit, Plan};
@@ -71,8 +72,13 @@ impl InLane {
         self.hand_over == reply_to
     }
 
-    pub fn tick(self, request: &mut Request, turn: &mut Turn) -> Phase {
+    pub fn tick(mut self, request: &mut Request, turn: &mut Turn) -> Phase {
         let view = turn.view;
+        // A leap of time passes the deadline early, and a lane ignores a hand-over that comes after
+        // its deadline. A lane that had already taken it gets the time of one vote to answer.
+        if view.passed_time() >= Some(self.hand_over.deadline) {
+            self.until = self.until.min(view.now + view.vote_patience());
+        }
         if view.peers.is_suspect(self.lane.node) {
             // Finding a lane's node lost is no try. Another lane has yet to be asked.
             request.patience.renew(view.now, view);
@@ -126,7 +132,7 @@ impl InLane {
             Return::DiskFull(controller) => request.fail(Failure::DiskFull(Some(controller))),
             Return::OverMemoryShare => request.fail(Failure::OverMemoryShare(None)),
             Return::Splitting(controller) => request.rest(Failure::Splitting(controller), turn),
-            Return::Blocked(object) => request.rest(Failure::Contended(object), turn),
+            Return::Blocked(object) => request.rest(obstacle_at(object, view), turn),
             Return::Leased(object, end) => {
                 request.await_leases(vec![Barrier::recalled((object, end))], turn)
             }
@@ -155,6 +161,17 @@ impl InLane {
                 request.rest(obstacle, turn)
             }
         }
+    }
+}
+
+/// Why a lane could not have `object`. A controller that is about to split grants nothing on the
+/// keys that will leave it, and the lane cannot tell that from a rival.
+fn obstacle_at(object: ObjectId, view: &View) -> Failure {
+    let owner = view.placement().owner(&object);
+    match view.placement().split_order(owner) {
+        // Unless the order names the first of those keys, only the controller knows it.
+        Some(order) if order.at.is_none_or(|at| object.key() >= at) => Failure::Splitting(owner),
+        _ => Failure::Contended(object),
     }
 }
 

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use hopwire_check::probe;
-use hopwire_model::ControllerId;
+use hopwire_lane::{HandOverId, Return};
+use hopwire_model::{ControllerId, NodeId};
 use hopwire_node::Request;
-use hopwire_protocol::{Answer, Failure};
+use hopwire_protocol::{Answer, Counter, Failure};
 use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, Notice, Sign, World};
 
@@ -298,4 +299,48 @@ fn a_leap_that_is_only_due_does_not_hide_a_lost_directory() {
         });
         assert!(matches!(answer, Some(Answer::Failed(Failure::NoClock))), "{answer:?}");
     }
+}
+
+fn lose_the_hand_over_of_one_of_two_rivals(
+    world: &mut World,
+    cell: &String,
+) -> (NodeId, HandOverId) {
+    for key in ["one", "other"] {
+        world.request(GATEWAY, append(&[cell], key));
+    }
+    lose_next_hand_over(world)
+}
+
+/// A lane ignores a hand-over that reaches it after its deadline, which to the gateway is the same
+/// as if it were lost. See journal/bugs/waits-that-outlast-a-leap.md.
+#[test]
+fn a_gateway_stops_waiting_for_a_hand_over_whose_deadline_a_leap_has_passed() {
+    let mut plan = Plan::ordinary(1, 3);
+    // A detour and a vague clock stretch the usual wait to this.
+    plan.timing.lane_timeout = ms(6_800);
+    let mut world = stage_planned(plan);
+    let [cell, ..] = open_cells(&mut world);
+    world.placement().nodes().for_each(|node| world.set_wall_error(node, 21_000_000_000));
+    world.run_for(ms(19_000));
+    let before = world.cluster_time();
+    lose_the_hand_over_of_one_of_two_rivals(&mut world, &cell);
+    let notices = world.run_for(ms(5_000));
+    assert!(world.cluster_time() > before + ms(21_000), "time did not leap meanwhile");
+    assert_eq!(world.coverage().times(Counter::HandOverUnanswered), 1);
+    let is_done = |notice: &Notice| matches!(notice, Notice::Answered(_, it) if is_committed(it));
+    assert!(!notices.is_empty() && notices.iter().all(is_done), "{notices:?}");
+    assert_eq!(history(&mut world, &cell).len(), 3);
+}
+
+/// The lane's answer is that of a node which has made a leap that the gateway has yet to hear of.
+#[test]
+fn a_writer_waits_no_longer_than_a_term_for_a_lease_that_is_dated_after_a_leap() {
+    let mut world = stage();
+    let [cell, ..] = open_cells(&mut world);
+    let hand_over = lose_the_hand_over_of_one_of_two_rivals(&mut world, &cell);
+    let leased = Return::Leased(cell.parse().unwrap(), world.cluster_time() + ms(22_000));
+    forge_return(&mut world, hand_over, leased);
+    world.run_for(ms(2_500));
+    assert_eq!(world.coverage().times(Counter::WriterAwaitedLease), 1);
+    assert_eq!(history(&mut world, &cell).len(), 3, "the writer still waits");
 }

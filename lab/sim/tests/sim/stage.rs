@@ -6,12 +6,13 @@ use std::time::Duration;
 use hopwire_check::{Call, probe};
 use hopwire_consensus::Tuning;
 use hopwire_directory::Command;
+use hopwire_lane::{HandOverId, Reply, Return};
 use hopwire_model::encoding::encode;
 use hopwire_model::{Caller, ControllerId, HistoryId, NodeId, RegionId, Role, Verdict};
 use hopwire_node::{NamedCall, Priority, Request};
 use hopwire_protocol::{
     Address, Answer, Counter, Found, LeaderRequest, Message, Prepare, Receipt, ReplicaStatus, Task,
-    ToGateway, ToReplica,
+    ToGateway, ToLane, ToReplica,
 };
 use hopwire_sim::interface::JUST_SENT;
 use hopwire_sim::world::{Cut, Death, FOUNDER, Notice, Sign, World, request_in};
@@ -289,4 +290,19 @@ pub fn gateway_on(node: NodeId) -> Address {
 pub fn set_closed(world: &mut World, is_closed: bool) {
     let answer = world.ask(GATEWAY, Request::Command(Command::SetClosed(is_closed), FOUNDER));
     assert!(matches!(answer, Answer::Directory(Ok(()))), "{answer:?}");
+}
+
+/// Drops all that is in flight as soon as a hand-over is. Returns that, with its lane's node.
+pub fn lose_next_hand_over(world: &mut World) -> (NodeId, HandOverId) {
+    run_until_sent(world, Sign::HandOver);
+    let (_, lane, message) = in_flight(world, |it| Sign::of(it) == Some(Sign::HandOver));
+    let Message::Lane(_, ToLane::HandOver(hand_over)) = message else { panic!("{message:?}") };
+    world.drop_in_flight();
+    (lane, hand_over.id)
+}
+
+/// Hands a gateway an answer that the lane never gave.
+pub fn forge_return(world: &mut World, (lane, id): (NodeId, HandOverId), reason: Return) {
+    let reply = ToGateway::LaneReply(id, Reply::Returned(reason));
+    world.forge(lane, id.gateway, &encode(&Message::Gateway(id.gateway_index, reply)));
 }

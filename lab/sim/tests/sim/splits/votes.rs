@@ -333,7 +333,6 @@ fn a_patient_send_waits_out_the_longest_block_of_a_split() {
 
 /// See journal/bugs/split-is-called-overload.md.
 #[test]
-#[should_panic(expected = "Contended")]
 fn a_send_to_a_busy_object_waits_out_the_longest_block_of_a_split() {
     use hopwire_protocol::Answer;
     use hopwire_sim::world::Notice;
@@ -354,4 +353,29 @@ fn a_send_to_a_busy_object_waits_out_the_longest_block_of_a_split() {
     notices.extend(world.run_for(ms(5_100)));
     notices.retain(|notice| matches!(notice, Notice::Answered(_, Answer::Failed(_))));
     assert!(notices.is_empty(), "{notices:?}");
+}
+
+/// The lane's answer is forged, and comes when the send has no time left for another try.
+#[test]
+fn a_blocked_send_is_told_of_the_split_only_if_its_object_is_in_the_barred_half() {
+    use hopwire_lane::Return;
+    use hopwire_protocol::Failure;
+    for is_barred in [false, true] {
+        let (mut world, Cells { lower, upper, other }) = stage_with_halves();
+        leave_in_doubt(&mut world, append(&[&other, &upper], "stuck"));
+        keep_in_doubt(&mut world);
+        order_split(&mut world);
+        run_until(&mut world, |world| map_of(world, OTHER_GATEWAY).split_order(PARENT).is_some());
+        let give_up_at = world.now() + ms(1_300);
+        for key in ["one", "other"] {
+            world.request(OTHER_GATEWAY, within(ms(1_600), append(&[&lower], key)));
+        }
+        let hand_over = lose_next_hand_over(&mut world);
+        world.run_for(give_up_at - world.now());
+        let object: ObjectId = if is_barred { upper } else { lower }.parse().unwrap();
+        forge_return(&mut world, hand_over, Return::Blocked(object.clone()));
+        let due = if is_barred { Failure::Splitting(PARENT) } else { Failure::Contended(object) };
+        let answers = sends(world.run_for(ms(100)));
+        assert!(matches!(&answers[..], [Answer::Failed(it)] if *it == due), "{answers:?}");
+    }
 }
