@@ -1,6 +1,6 @@
 # A backup stopped at the re-reading of an old transaction
 
-**A range whose last transaction is far back is now read from where it is complete. That transaction is fetched apart, at a start and before new rows count, from all of today's ranges at once.**
+**Fixed by [a landmark](../a-backup-checks-a-landmark.md), which replaced the check that this entry describes.** The first fix read a range whose last transaction was far back from where it was complete, and fetched that transaction apart.
 
 ## How it showed
 
@@ -39,12 +39,12 @@ If the cluster answers that the transaction is in an archive which is away, the 
 
 The cases `copies/quiet_half_keeps_a_backup_from_ending`, `archive/archive_outage_freezes_a_follower` and `copies/many_splits_keep_a_backup_from_going_on`. Each showed its bug before.
 
-## What is left
+## What the first fix left
 
 A tester of the fix found that an archive which is slow, and not away, still holds up the cut. The check reads from the last transaction to where its range was complete, which after a split is up to a page of the other half's rows.
 With 40 MB of those and cold caches, new rows were copied after 9.9 s at 0.5 s a request and 256 MiB a node. At 128 MiB they were not within 60 s, and with no delay they were in 0.7 s.
 
-No fix was built. These were only thought through:
+These fixes were only thought through:
 
 | Option | Verdict |
 |---|---|
@@ -52,4 +52,4 @@ No fix was built. These were only thought through:
 | Skip the check once it has taken too long | No. A slow node looks the same, so a join of two pasts would rest on a timeout |
 | Have a node say, without reading it, that a span is only in the archive | It needs a change to the API, and gives up the check for all archived history |
 
-The case `archive/slow_archive_freezes_a_follower` is expected to fail.
+The case `archive/slow_archive_freezes_a_follower` showed this, and passes with the landmark.

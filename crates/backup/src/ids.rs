@@ -17,6 +17,10 @@ pub struct ClusterId(#[serde(with = "hex")] pub [u8; 16]);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Hash(#[serde(with = "hex")] pub [u8; 32]);
 
+/// A position in the cluster's own log, as a node spells it. A backup only keeps it and shows it again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Landmark(pub String);
+
 #[derive(Debug, thiserror::Error)]
 #[error("not a string of hexadecimal digits of the right length")]
 pub struct InvalidId;

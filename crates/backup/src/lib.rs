@@ -40,7 +40,7 @@ mod writer;
 pub use catalog::{Catalog, Era, Program, Quota, Role, Settings, Token};
 pub use error::{Error, Result};
 pub use history::Pages;
-pub use ids::{ClusterId, Hash, Id, InvalidId, KeyRange, KeySpace};
+pub use ids::{ClusterId, Hash, Id, InvalidId, KeyRange, KeySpace, Landmark};
 pub use manifest::{Expiry, Identity, Range, Retentions};
 pub use page::{Page, Row};
 pub use place::{Bucket, Condition, ETag, Place, Put};

@@ -13,7 +13,8 @@ use crate::inline::Inline;
 use crate::place::if_found;
 use crate::uploader::Claim;
 use crate::{
-    ClusterId, Error, Hash, Id, KeyRange, KeySpace, Place, Result, ScrubPosition, document, files,
+    ClusterId, Error, Hash, Id, KeyRange, KeySpace, Landmark, Place, Result, ScrubPosition,
+    document, files,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,9 @@ pub(crate) struct Manifest {
     pub ranges: Vec<Range>,
     #[serde(default)]
     pub retentions: Retentions,
+    /// `None` until the cluster has given a landmark.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub witnessed: Option<Witnessed>,
     /// Only a backup that was written to a bucket has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub claim: Option<Claim>,
@@ -38,6 +42,15 @@ pub(crate) struct Manifest {
     pub scrubbed: ScrubPosition,
     #[serde(default, skip_serializing_if = "Inline::is_empty")]
     pub inline: Inline,
+}
+
+/// What shows whether the cluster still has the past that the backup has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Witnessed {
+    /// It was given after every committed page was fetched.
+    pub landmark: Landmark,
+    /// How far the backup had come before its first landmark, which proves nothing about that part.
+    pub after: Id,
 }
 
 /// Whose backup it is.
@@ -119,6 +132,7 @@ impl Manifest {
             catalog_version,
             ranges,
             retentions,
+            witnessed: None,
             claim,
             sequence: 0,
             is_suspect,

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Expiry, Id, Identity, KeyRange, Page, Retentions, Settings};
+use crate::{ClusterId, Expiry, Id, Identity, KeyRange, Landmark, Page, Retentions, Settings};
 
 /// What there is to copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,12 @@ pub struct Offer {
     /// Every node's URL, for the [`Report`].
     #[serde(default)]
     pub nodes: Vec<String>,
+    /// A cluster that goes back to before the request will lack this. `None` before protocol 27.
+    #[serde(default)]
+    pub landmark: Option<Landmark>,
+    /// Whether the cluster lacks the landmark that the request showed.
+    #[serde(default)]
+    pub went_back: bool,
 }
 
 /// What a follower tells each node, so that the nodes can show its lag even once it has died.

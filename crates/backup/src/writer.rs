@@ -5,16 +5,19 @@ use std::time::Duration;
 
 use crate::error::At;
 use crate::folder::Folder;
-use crate::manifest::{End, Manifest};
+use crate::manifest::{End, Manifest, Witnessed};
 use crate::reader::read_catalog;
 use crate::uploader::Uploader;
 use crate::{
-    Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Page, Place, Range, Result, Retentions,
-    Scrub, ScrubPosition, document, files, history, inventory,
+    Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Landmark, Offer, Page, Place, Range,
+    Result, Retentions, Scrub, ScrubPosition, document, files, history, inventory,
 };
 
 /// A file that has reached this size is never written again.
 const FILE_BYTES: u64 = 64 << 20;
+/// The directory learns how far a controller has come only a few times a second. So a controller whose
+/// disks all go back by a moment can lose a transaction of about this age, and contradict no landmark.
+const UNWITNESSED_FOR: Duration = Duration::from_secs(5);
 /// For each page of a suspect backup, so that one refusal does not undo hours of reading.
 const SCRUB_PATIENCE: Duration = Duration::from_secs(300);
 
@@ -115,6 +118,10 @@ impl Writer {
         &self.place
     }
 
+    pub fn identity(&self) -> Identity {
+        self.draft.identity
+    }
+
     /// Fails unless this is a backup of that cluster.
     pub fn check_is_of(&self, offered: Identity) -> Result<()> {
         check_identity(self.place.path(), self.draft.identity, offered)
@@ -161,7 +168,7 @@ impl Writer {
     /// Its modules come first. It must be no older than any row that is then committed.
     pub fn set_catalog(&mut self, catalog: Catalog) -> Result<()> {
         if let Some(what) = self.catalog.as_ref().and_then(|kept| catalog.first_lost_of(kept)) {
-            return Err(Error::WentBack { path: self.place.path().into(), what });
+            return Err(self.went_back(what));
         }
         for program in &catalog.programs {
             let path = files::module(self.place.path(), program.hash);
@@ -179,13 +186,45 @@ impl Writer {
         Ok(())
     }
 
-    /// Where the next page of `keys` should begin. That is just before their last transaction, so
-    /// that the page shows whether the cluster still has the past that is kept here.
+    /// The landmark to show in the next request for an [`Offer`].
+    pub fn landmark(&self) -> Option<&Landmark> {
+        self.draft.witnessed.as_ref().map(|it| &it.landmark)
+    }
+
+    /// Fails unless the offer is of this backup's cluster, and that still has [`Self::landmark`]. Commit
+    /// a page only once an offer that was asked for after it has passed this check.
+    pub fn accept(&mut self, offer: &Offer) -> Result<()> {
+        self.check_is_of(offer.identity)?;
+        // An upgrade is never undone, so a cluster that has given one landmark always gives one.
+        if offer.went_back || (self.landmark().is_some() && offer.landmark.is_none()) {
+            return Err(self.went_back("the latest history".into()));
+        }
+        let known = self.draft.witnessed.as_ref().map(|it| it.after);
+        let after = known.unwrap_or_else(|| self.draft.reach(KeyRange::ALL).1);
+        self.draft.witnessed = offer.landmark.clone().map(|landmark| Witnessed { landmark, after });
+        Ok(())
+    }
+
+    fn went_back(&self, what: String) -> Error {
+        Error::WentBack { path: self.place.path().into(), what }
+    }
+
+    /// Where the next page of `keys` should begin. That is where they are complete, unless no landmark
+    /// covers their last transaction yet. The page then repeats it, to show that the cluster still has it.
     pub fn resume_after(&self, keys: KeyRange) -> Id {
-        let (reach, _) = self.draft.reach(keys);
-        let range = self.draft.ranges.iter().find(|it| it.keys == keys);
-        let end = range.filter(|it| it.complete_through == reach).and_then(|it| it.end);
-        end.map_or(reach, |end| end.last.previous())
+        let reach = self.reach(keys);
+        let is_witnessed = |last: Id| {
+            Duration::from_nanos(reach.time() - last.time()) >= UNWITNESSED_FOR
+                && self.draft.witnessed.as_ref().is_some_and(|it| it.after < reach)
+        };
+        let unwitnessed = self.last_transaction(keys, reach).filter(|&last| !is_witnessed(last));
+        unwitnessed.map_or(reach, Id::previous)
+    }
+
+    /// Of the range that has exactly `keys`, if it is complete through `reach`.
+    fn last_transaction(&self, keys: KeyRange, reach: Id) -> Option<Id> {
+        let range = self.draft.ranges.iter().find(|it| it.keys == keys)?;
+        Some(range.end.filter(|_| range.complete_through == reach)?.last)
     }
 
     /// How far all of `keys` are complete, committed or not.
@@ -193,37 +232,28 @@ impl Writer {
         self.draft.reach(keys).0
     }
 
-    /// Unless the page repeats the last transaction that is kept here for its keys: the range that has
-    /// that one, which may since have been split, and the span of the page that [`Self::check_past`] needs.
-    pub fn past_to_check(&self, page: &Page) -> Option<(KeyRange, (Id, Id))> {
-        let ranges = self.draft.ranges.iter().filter(|it| it.keys.overlaps(page.keys));
-        let (last, holder, through) =
-            ranges.filter_map(|it| Some((it.end?.last, it.keys, it.complete_through))).max()?;
-        (holder != page.keys || page.after >= last).then_some((holder, (last.previous(), through)))
-    }
-
     /// Fails unless the page has the last transaction that is kept here for its keys, and no other
     /// between that and where those are complete.
-    pub fn check_past(&self, page: &Page) -> Result<()> {
+    fn check_past(&self, page: &Page) -> Result<()> {
         let range = self.draft.ranges.iter().find(|it| it.keys == page.keys);
         let Some(&Range { keys, complete_through: reach, end, .. }) = range else { return Ok(()) };
         let kept = end.map(|end| (end.last, end.fingerprint));
         let expected = kept.filter(|&(last, _)| page.after < last && last <= page.through);
         if page.split_at(reach).0.last_transaction() != expected {
-            let what = format!("the history of keys {keys} up to {reach}");
-            return Err(Error::WentBack { path: self.place.path().into(), what });
+            return Err(self.went_back(format!("the history of keys {keys} up to {reach}")));
         }
         Ok(())
     }
 
-    /// Takes a page that begins where its keys are complete, or anywhere from
-    /// [`Self::resume_after`] to there. Returns where the next should begin.
+    /// Takes a page that begins where its keys are complete, or anywhere from just before their last
+    /// transaction to there. Returns where the next should begin.
     pub fn append(&mut self, page: &Page, expiry: Expiry) -> Result<Id> {
         let (keys, after) = (page.keys, page.after);
         let (reach, furthest) = self.draft.reach(keys);
         let place = self.draft.ranges.iter().position(|it| it.keys == keys);
         let has_ended = place.is_some_and(|it| self.draft.ranges[it].complete_through != reach);
-        let continues = (self.resume_after(keys)..=reach).contains(&after);
+        let earliest = self.last_transaction(keys, reach).map_or(reach, Id::previous);
+        let continues = (earliest..=reach).contains(&after);
         if reach != furthest || has_ended || !continues || !page.is_sound() {
             return Err(Error::Misplaced { keys, after });
         }

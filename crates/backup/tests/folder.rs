@@ -2,6 +2,8 @@
 
 #[path = "folder/bucket.rs"]
 mod bucket;
+#[path = "folder/landmarks.rs"]
+mod landmarks;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -1,26 +1,26 @@
 //! The copying. Each range of keys is fetched by itself, so one that is down holds up no other.
 //!
 //! A range is read up to a fresh cut, which its node chooses, and then again. At every tick the
-//! catalog is brought up to date, and only then are the pages committed. So the backup has the
-//! program of every transaction in it.
+//! backup's landmark is checked and its catalog is brought up to date, and only then are the pages
+//! committed. So the backup has one past, and the program of every transaction in it.
 //!
 //! Any node serves any keys, so a split or a move ends no request. The next ones go by the new ranges.
 
 use std::cell::LazyCell;
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
+use hopwire_backup::Error::WentBack;
 use hopwire_backup::{
-    Backup, Catalog, Delivery, Holder, Identity, KeyRange, Offer, Page, Place, Report, Writer,
+    Backup, Catalog, Delivery, Holder, Identity, KeyRange, Landmark, Offer, Place, Report, Writer,
 };
 use hopwire_client::{Client, Error};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::fetch::{Check, FRESH_CUT_EVERY, Fetch, Fetched};
+use crate::fetch::{FRESH_CUT_EVERY, Fetch, Fetched};
 use crate::inspector::{self, News};
 use crate::progress::{Progress, Subject};
 use crate::reporter::Reporter;
@@ -31,6 +31,8 @@ const TICK: Duration = Duration::from_millis(250);
 pub struct Copier {
     given: Source,
     writer: Writer,
+    /// The latest that the cluster has made.
+    offer: Offer,
     follows: bool,
     progress: Progress,
     reporter: Reporter,
@@ -46,8 +48,6 @@ struct Requests {
     /// The cluster's, at the last tick.
     ranges: Vec<Holder>,
     running: JoinSet<Fetched>,
-    /// They begin at the next tick, so that the halves of a split share one.
-    checks: BTreeMap<KeyRange, Check>,
     /// The ranges that a single backup does without, and why it first did.
     given_up: usize,
     failure: Option<Error>,
@@ -84,7 +84,7 @@ impl Copier {
         // A follower that resumes waits for its cluster. A new one may have been given a wrong URL.
         let resumes = LazyCell::new(|| follows && Backup::open_at(place).is_ok());
         let offer = loop {
-            match offer_of(&mut given).await {
+            match offer_at(&mut given, "").await {
                 Err(error) if may_pass(&error) && *resumes => progress.failed(Subject::All, &error),
                 offer => break offer?,
             }
@@ -93,6 +93,7 @@ impl Copier {
         Ok(Self {
             given,
             writer,
+            offer,
             follows,
             progress,
             reporter: Reporter::new(client),
@@ -110,6 +111,10 @@ impl Copier {
                     self.progress.failed(Subject::All, &error);
                     sleep(TICK).await;
                 }
+                Err(error) if matches!(error.downcast_ref(), Some(WentBack { .. })) => {
+                    self.reporter.show_to_all(&self.path_of_offer(), &self.offer.nodes).await;
+                    return Err(error);
+                }
                 copied => return copied,
             }
         }
@@ -121,26 +126,23 @@ impl Copier {
             self.has_checked_modules = false;
             self.writer.roll_back()?;
         }
-        let offer = offer_of(nodes).await?;
-        *nodes = self.holders_of(&offer)?;
-        self.copy_catalog(&offer, nodes, true).await?;
+        self.renew_offer(nodes).await?;
+        *nodes = self.holders()?;
+        self.copy_catalog(nodes, true).await?;
         self.writer.commit()?;
         if self.follows && self.news.is_none() {
             self.news = Some(inspector::start(self.writer.place().clone()));
         }
-        let mut requests = Requests { ranges: offer.ranges, ..Requests::default() };
+        let mut requests = Requests { ranges: self.offer.ranges.clone(), ..Requests::default() };
         for keys in self.narrowest_ranges() {
             for part in requests.parts_of(keys) {
                 requests.running.spawn(self.first_fetch(part)?.run());
             }
         }
         loop {
-            // A page that waits for a check would else miss this commit, and a bucket's takes seconds.
-            if self.gather(&mut requests).await? {
-                self.gather(&mut requests).await?;
-            }
-            let latest = offer_of(nodes).await?;
-            self.copy_catalog(&latest, nodes, false).await?;
+            self.gather(&mut requests).await?;
+            self.renew_offer(nodes).await?;
+            self.copy_catalog(nodes, false).await?;
             if self.follows { self.writer.keep_up() } else { self.writer.commit() }?;
             self.progress.recovered(Subject::All);
             while let Some(news) = self.news.as_ref().and_then(|it| it.try_recv().ok()) {
@@ -155,18 +157,18 @@ impl Copier {
             }
             self.progress.advanced(&self.writer, self.follows)?;
             if let Some(cut) = self.writer.cut().filter(|_| self.follows) {
-                let report = Report { cluster: latest.identity.cluster, cut };
-                self.reporter.report(report, &latest.nodes)?;
+                let report = Report { cluster: self.offer.identity.cluster, cut };
+                self.reporter.report(report, &self.offer.nodes)?;
             }
-            if latest.ranges != requests.ranges {
-                *nodes = self.holders_of(&latest)?;
-                requests.ranges = latest.ranges;
+            if self.offer.ranges != requests.ranges {
+                *nodes = self.holders()?;
+                requests.ranges = self.offer.ranges.clone();
             }
         }
     }
 
-    /// Handles answers for one tick. Says whether it then began any checks.
-    async fn gather(&mut self, requests: &mut Requests) -> Result<bool> {
+    /// Handles answers for one tick.
+    async fn gather(&mut self, requests: &mut Requests) -> Result<()> {
         let tick = Instant::now() + TICK;
         while let Ok(Some(fetched)) = timeout_at(tick, requests.running.join_next()).await {
             self.handle(fetched?, requests)?;
@@ -174,15 +176,23 @@ impl Copier {
                 break;
             }
         }
-        let has_checks = !requests.checks.is_empty();
-        for check in std::mem::take(&mut requests.checks).into_values() {
-            requests.running.spawn(check.run());
-        }
-        Ok(has_checks)
+        Ok(())
     }
 
-    fn holders_of(&self, offer: &Offer) -> Result<Source, Error> {
-        self.given.preferring(offer.ranges.iter().flat_map(|range| &range.urls))
+    /// Fails if the cluster has gone back in time since the last offer that the backup accepted.
+    async fn renew_offer(&mut self, nodes: &mut Source) -> Result<()> {
+        self.offer = offer_at(nodes, &self.path_of_offer()).await?;
+        Ok(self.writer.accept(&self.offer)?)
+    }
+
+    fn path_of_offer(&self) -> String {
+        let cluster = self.writer.identity().cluster;
+        let query = |Landmark(it): &Landmark| format!("?cluster={cluster}&landmark={it}");
+        self.writer.landmark().map(query).unwrap_or_default()
+    }
+
+    fn holders(&self) -> Result<Source, Error> {
+        self.given.preferring(self.offer.ranges.iter().flat_map(|range| &range.urls))
     }
 
     /// All keys, divided wherever the backup has divided them. A page can never span such a place again.
@@ -203,7 +213,6 @@ impl Copier {
             cut: None,
             fresh_cut_at: Instant::now(),
             is_far_from_last: false,
-            has_begun: false,
         })
     }
 
@@ -213,9 +222,9 @@ impl Copier {
             requests.running.spawn(fetch.run());
             return Ok(());
         }
-        let Fetch { keys, cut, fresh_cut_at, has_begun, .. } = fetch;
+        let Fetch { keys, cut, fresh_cut_at, .. } = fetch;
         for part in requests.parts_of(keys) {
-            let mut next = Fetch { cut, fresh_cut_at, has_begun, ..self.first_fetch(part)? };
+            let mut next = Fetch { cut, fresh_cut_at, ..self.first_fetch(part)? };
             if next.keys == keys {
                 (next.after, next.is_far_from_last) = (fetch.after, fetch.is_far_from_last);
             }
@@ -245,66 +254,25 @@ impl Copier {
         Ok(())
     }
 
-    fn handle(&mut self, fetched: Fetched, requests: &mut Requests) -> Result<()> {
-        let (failed, error) = match fetched {
-            Fetched::Page(fetch, Ok(delivery)) => {
-                self.writer.check_is_of(delivery.identity)?;
-                let needs_check = !fetch.has_begun || delivery.page.bytes() > 0;
-                let Some((keys, span)) =
-                    self.writer.past_to_check(&delivery.page).filter(|_| needs_check)
-                else {
-                    return self.take(*fetch, delivery, requests);
-                };
-                let parts = requests.parts_of(keys).into_iter();
-                let check = match requests.checks.entry(keys) {
-                    Entry::Occupied(check) => check.into_mut(),
-                    Entry::Vacant(place) => {
-                        let parts = parts.map(|it| Ok((it.keys, self.given.preferring(&it.urls)?)));
-                        let parts = parts.collect::<Result<_>>()?;
-                        place.insert(Check { keys, span, parts, waiting: Vec::new() })
-                    }
-                };
-                check.waiting.push((*fetch, delivery));
+    fn handle(&mut self, (fetch, answer): Fetched, requests: &mut Requests) -> Result<()> {
+        match answer {
+            Ok(delivery) => return self.take(fetch, delivery, requests),
+            Err(error) if !may_pass(&error) => return Err(error.into()),
+            Err(error) if self.follows => self.progress.failed(Subject::Keys(fetch.keys), &error),
+            Err(_) if requests.has_outdated(&fetch) => {}
+            Err(error) => {
+                requests.given_up += 1;
+                requests.failure.get_or_insert(error);
                 return Ok(());
             }
-            Fetched::Past(Check { keys, span: (after, _), waiting, .. }, Ok(parts)) => {
-                if let Some(parts) = parts {
-                    parts.iter().try_for_each(|it| self.writer.check_is_of(it.identity))?;
-                    let pages = Vec::from_iter(parts.into_iter().map(|it| it.page));
-                    self.writer.check_past(&Page::join(keys, after, &pages))?;
-                }
-                return waiting
-                    .into_iter()
-                    .try_for_each(|(fetch, it)| self.take(fetch, it, requests));
-            }
-            Fetched::Page(fetch, Err(error)) => (vec![*fetch], error),
-            Fetched::Past(check, Err(error)) => {
-                (check.waiting.into_iter().map(|(fetch, _)| fetch).collect(), error)
-            }
-        };
-        if !may_pass(&error) {
-            return Err(error.into());
         }
-        let mut given_up = 0;
-        for fetch in failed {
-            if self.follows {
-                self.progress.failed(Subject::Keys(fetch.keys), &error);
-            } else if !requests.has_outdated(&fetch) {
-                given_up += 1;
-                continue;
-            }
-            self.go_on(Fetch { has_begun: false, ..fetch }, requests)?;
-        }
-        if given_up > 0 {
-            requests.given_up += given_up;
-            requests.failure.get_or_insert(error);
-        }
-        Ok(())
+        self.go_on(fetch, requests)
     }
 
     /// Makes the range's next request, unless it is done.
     fn take(&mut self, fetch: Fetch, delivery: Delivery, requests: &mut Requests) -> Result<()> {
-        let Delivery { cut, expiry, retentions, page, .. } = delivery;
+        let Delivery { identity, cut, expiry, retentions, page } = delivery;
+        self.writer.check_is_of(identity)?;
         let repeating_after = self.writer.append(&page, expiry)?;
         self.writer.note_retentions(retentions);
         self.progress.fetched(fetch.keys, cut, (fetch.fresh_cut_at - FRESH_CUT_EVERY).into_std());
@@ -316,20 +284,15 @@ impl Copier {
         let after = if is_far_from_last { reach } else { repeating_after };
         let cut = Some(cut).filter(|&cut| reach < cut);
         if self.follows || cut.is_some() {
-            let next = Fetch { reach, after, cut, is_far_from_last, has_begun: true, ..fetch };
+            let next = Fetch { reach, after, cut, is_far_from_last, ..fetch };
             self.go_on(next, requests)?;
         }
         Ok(())
     }
 
     /// `afresh` fetches it even if its version is the backup's. The first call mends a damaged module.
-    async fn copy_catalog(
-        &mut self,
-        offer: &Offer,
-        nodes: &mut Source,
-        afresh: bool,
-    ) -> Result<()> {
-        self.writer.check_is_of(offer.identity)?;
+    async fn copy_catalog(&mut self, nodes: &mut Source, afresh: bool) -> Result<()> {
+        let offer = &self.offer;
         let is_offered =
             |it: &Catalog| (it.version, &it.settings) == (offer.catalog_version, &offer.settings);
         if !afresh && self.writer.catalog().is_some_and(is_offered) {
@@ -364,8 +327,8 @@ impl Copier {
     }
 }
 
-async fn offer_of(nodes: &mut Source) -> Result<Offer, Error> {
-    nodes.ask(|client| async move { client.backup_part("").await?.json() }).await
+async fn offer_at(nodes: &mut Source, path: &str) -> Result<Offer, Error> {
+    nodes.ask(|client| async move { client.backup_part(path).await?.json() }).await
 }
 
 /// An outage of the cluster, or of the backup's disk or bucket.

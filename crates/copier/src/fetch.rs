@@ -1,12 +1,7 @@
 //! The requests for history.
-//!
-//! A range's pages show whether the cluster has gone back in time, by repeating its last transaction.
-//! Some cannot: half of a split has none of its own at first, and a quiet range's may be far back. Such a
-//! page waits for a [`Check`] of that transaction, if it is the first or has rows.
 
 use std::time::Duration;
 
-use futures_util::future::try_join_all;
 use hopwire_backup::{Delivery, Id, KeyRange};
 use hopwire_client::{Client, Error};
 use tokio::time::{Instant, sleep_until};
@@ -32,24 +27,9 @@ pub struct Fetch {
     pub fresh_cut_at: Instant,
     /// Whether its last transaction is a whole page back, or in an archive that does not answer.
     pub is_far_from_last: bool,
-    /// Whether a page has been taken since the start, or the last failure.
-    pub has_begun: bool,
 }
 
-/// Fetches a range's last transaction again, for all the pages that wait for it.
-pub struct Check {
-    pub keys: KeyRange,
-    pub span: (Id, Id),
-    /// Today's ranges within `keys`. They are asked side by side, where a node would ask one after another.
-    pub parts: Vec<(KeyRange, Source)>,
-    pub waiting: Vec<(Fetch, Delivery)>,
-}
-
-pub enum Fetched {
-    Page(Box<Fetch>, Result<Delivery, Error>),
-    /// `None` if that transaction is in an archive that does not answer.
-    Past(Check, Result<Option<Vec<Delivery>>, Error>),
-}
+pub type Fetched = (Fetch, Result<Delivery, Error>);
 
 impl Fetch {
     pub async fn run(mut self) -> Fetched {
@@ -60,23 +40,13 @@ impl Fetch {
         let (keys, after, cut) = (self.keys, self.after, self.cut);
         if after < self.reach {
             if let Some(answer) = old_page(&mut self.source, keys, after, cut).await.transpose() {
-                return Fetched::Page(self.into(), answer);
+                return (self, answer);
             }
             (self.after, self.is_far_from_last) = (self.reach, true);
         }
         let after = self.after;
         let answer = self.source.ask(|client| page(client, keys, after, cut)).await;
-        Fetched::Page(self.into(), answer)
-    }
-}
-
-impl Check {
-    pub async fn run(mut self) -> Fetched {
-        let (after, through) = self.span;
-        let parts = self.parts.iter_mut();
-        let pages = try_join_all(parts.map(|(keys, it)| old_page(it, *keys, after, Some(through))));
-        let answer = pages.await.map(|pages| pages.into_iter().collect());
-        Fetched::Past(self, answer)
+        (self, answer)
     }
 }
 

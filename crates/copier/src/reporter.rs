@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use hopwire_backup::Report;
 use hopwire_client::{Client, Error, Method};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 const EVERY: Duration = Duration::from_millis(500);
+const SHOWING_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Reporter {
     given: Client,
@@ -19,6 +22,14 @@ pub struct Reporter {
 impl Reporter {
     pub fn new(given: Client) -> Self {
         Self { given, nodes: Vec::new(), latest: watch::Sender::new(None), tasks: JoinSet::new() }
+    }
+
+    /// Makes the request for an offer at `path` to each of `nodes`. Each thus learns from its landmark
+    /// that the cluster has gone back, since the operator may ask any of them to open it.
+    pub async fn show_to_all(&self, path: &str, nodes: &[String]) {
+        let named = nodes.iter().filter_map(|url| self.given.with_nodes([url]).ok());
+        let show = async |node: Client| timeout(SHOWING_PATIENCE, node.backup_part(path)).await;
+        join_all(named.chain([self.given.clone()]).map(show)).await;
     }
 
     pub fn report(&mut self, report: Report, nodes: &[String]) -> Result<(), Error> {

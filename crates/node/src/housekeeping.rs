@@ -201,6 +201,10 @@ impl Housekeeping {
                     self.submit_for_client(ticket, (command, token), Some(seen), view)
                 }
                 Request::Refresh => self.refresh(Petitioner::Client(ticket), view),
+                Request::Compare(shown) => {
+                    let own = self.enrol(Petitioner::Client(ticket), view);
+                    self.subscriber.compare(own, shown, view.now)
+                }
                 Request::Survey => self.surveys.begin(ticket),
                 _ => unreachable!("it is for a gateway"),
             },
@@ -427,6 +431,11 @@ impl Housekeeping {
                     out.tell(Local::Decided { to, decisions })
                 }
                 SubscriberEvent::Record(of, reply) => out.tell(Local::FromDirectory(of, reply)),
+                SubscriberEvent::Compared { ticket, comparison } => {
+                    if let Some(Petitioner::Client(ticket)) = self.petitioners.remove(&ticket) {
+                        out.answer(ticket, Answer::Compared(comparison), None)
+                    }
+                }
                 SubscriberEvent::Done { ticket, result } => {
                     match self.petitioners.remove(&ticket).expect("it is answered once") {
                         Petitioner::Deployer(ticket) if result.is_ok() => {

@@ -81,6 +81,8 @@ pub enum Request {
     Replace { command: Command, token: Digest, seen: CatalogVersion },
     /// Brings this node's catalog up to date.
     Refresh,
+    /// Asks whether the directory's log has this landmark, and for the latest. From protocol 27.
+    Compare(Landmark),
     /// Asks every node for its status.
     Survey,
 }

@@ -196,9 +196,11 @@ impl<S: Store> Node<S> {
 
     fn task_for(&self, ticket: Ticket, request: &Request) -> TaskId {
         match request {
-            Request::Command(..) | Request::Replace { .. } | Request::Refresh | Request::Survey => {
-                HOUSEKEEPING
-            }
+            Request::Command(..)
+            | Request::Replace { .. }
+            | Request::Refresh
+            | Request::Compare(_)
+            | Request::Survey => HOUSEKEEPING,
             _ => self.tasks.gateway_for(ticket.0),
         }
     }

@@ -345,7 +345,11 @@ fn begin_request(
         Request::Now { timeout } => ((None, None), timeout),
         // A cut that is long past, for which there is nothing to wait but a date.
         Request::Confirm { timeout } => ((None, Some(HistoryId::default())), timeout),
-        Request::Command(..) | Request::Replace { .. } | Request::Refresh | Request::Survey => {
+        Request::Command(..)
+        | Request::Replace { .. }
+        | Request::Refresh
+        | Request::Compare(_)
+        | Request::Survey => {
             unreachable!("for housekeeping")
         }
     };

@@ -25,6 +25,8 @@ pub enum Answer {
     Now(HistoryId),
     /// To `Command` and `Refresh`.
     Directory(Result<(), DirectoryError>),
+    /// To `Compare`, which fails as a `Command` does.
+    Compared(hopwire_directory::Comparison),
     /// To `Survey`: the nodes that replied in time.
     Survey(Vec<Status>),
     /// To `Send`, `Read`, `Query` or `Now`.

@@ -67,6 +67,7 @@ pub struct Api {
     searches: Searches,
     watchers: objects::watch::Hub,
     backup: operator::backup::Reported,
+    went_back: operator::backup_landmark::WentBack,
 }
 
 /// What the whole node has to work with. The API's limits grow with it.
@@ -113,6 +114,7 @@ impl Api {
             searches: Searches::default(),
             watchers: objects::watch::Hub::default(),
             backup: operator::backup::Reported::default(),
+            went_back: Default::default(),
         })
     }
 

@@ -214,7 +214,12 @@ fn explain_wall_offset(cluster: &Cluster) {
 }
 
 fn describe_backup(cluster: &Cluster) {
-    if let Some(backup) = cluster.rest.get("backup")
+    if cluster.rest.contains_key("went_back") {
+        say!(
+            "\nThe cluster has gone back in time: a backup has history that the cluster no longer has.\n\
+             Run `hopwire halt`, keep that backup, and make a new cluster from it with `hopwire restore`."
+        );
+    } else if let Some(backup) = cluster.rest.get("backup")
         && let (Some(time), Some(lag_ms)) = (backup["time"].as_str(), backup["lag_ms"].as_f64())
     {
         say!("\nThe backup is complete through {time}, {:.1} s ago.", lag_ms / 1e3);

@@ -46,7 +46,7 @@ impl Relay {
                 return (StatusCode::BAD_GATEWAY, Vec::new());
             };
             let mut body = reply.body.to_vec();
-            if path == "/v1/backup" && reply.status == 200 {
+            if uri.path() == "/v1/backup" && reply.status == 200 {
                 let mut offer = reply.json().unwrap();
                 shared.send_modify(|state| state.alter(&mut offer, &own_url));
                 body = serde_json::to_vec(&offer).unwrap();

@@ -19,6 +19,7 @@ mod archive;
 mod as_typed;
 mod audits;
 mod authors;
+mod backup_landmarks;
 mod backups;
 mod backups_in_s3;
 mod bad_input;

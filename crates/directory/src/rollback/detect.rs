@@ -9,6 +9,8 @@
 //! 3. stops, if what it has applied contradicts a landmark.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
 
 use hopwire_consensus::{Group, Remains};
@@ -63,6 +65,26 @@ impl Landmark {
     }
 }
 
+/// The form in which it is kept outside the cluster. That leaves out who was absent.
+impl fmt::Display for Landmark {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}", self.position.term, self.position.index, self.mark)
+    }
+}
+
+impl FromStr for Landmark {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match Vec::from_iter(text.split('-').map(str::parse))[..] {
+            [Ok(term), Ok(index), Ok(mark)] => {
+                Ok(Self { position: LogPosition { term, index }, mark, absence: None })
+            }
+            _ => Err("a landmark is three numbers with hyphens between them"),
+        }
+    }
+}
+
 impl Lineage {
     pub fn note(&mut self, term: u64, mark: u64) {
         if self.0.back().is_none_or(|&(last, _)| last < term) {
@@ -85,7 +107,7 @@ impl Lineage {
     }
 
     /// Whether `group` has applied it. `None` if it may yet.
-    fn has(&self, landmark: Landmark, group: &Group) -> Option<bool> {
+    pub fn has(&self, landmark: Landmark, group: &Group) -> Option<bool> {
         let Landmark { position, mark, .. } = landmark;
         let is_forgotten = self.0.len() == TERMS_KEPT && position.term < self.0[0].0;
         let is_passed = group.applied() >= position;

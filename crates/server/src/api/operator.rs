@@ -2,6 +2,7 @@
 
 pub mod activity;
 pub mod backup;
+pub mod backup_landmark;
 pub mod catalog;
 pub mod closing;
 pub mod cluster;

@@ -9,7 +9,7 @@ use hopwire_backup::{
     ClusterId, Delivery, Era, Expiry, Hash, Holder, Id, Identity, KeyRange, KeySpace, Offer, Page,
     Program, Quota, Report, Role, Settings, Token,
 };
-use hopwire_directory::{Catalog, Credential, QuotaSettings};
+use hopwire_directory::{Catalog, Credential, Landmark, QuotaSettings};
 use hopwire_model::{self as model, ControllerId, HistoryId, Key, Layout, Moment, Rfc3339, Time};
 use hopwire_protocol::{Found, Query, Scan};
 use http::header;
@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::catalog;
+use super::{backup_landmark, catalog};
 use crate::api::input::{self, InQuery, Timeout};
 use crate::api::limits::reading::Reading;
 use crate::api::objects::feed;
@@ -27,6 +27,17 @@ use hopwire_machine::clock;
 
 /// Entries and records have been encoded in the same way since this `FORMAT`.
 const ITEM_ENCODING: u32 = 17;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Kept {
+    /// The cluster that the backup is of. The landmark of another cluster is not compared.
+    #[param(value_type = Option<String>)]
+    cluster: Option<ClusterId>,
+    /// The `landmark` of an earlier answer. If the cluster no longer has it, this answer has `went_back`.
+    landmark: Option<String>,
+}
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -69,11 +80,17 @@ impl BackupView {
 
 /// What a backup has to copy: the cluster's identity, its ranges of keys, and the catalog's version.
 #[utoipa::path(
-    get, path = "/v1/backup", tag = "backup",
+    get, path = "/v1/backup", tag = "backup", params(Kept),
     responses((status = 200, body = Object, description = "For `hopwire backup`")),
 )]
-pub async fn offer(State(api): Shared) -> Reply {
-    let catalog = catalog::refreshed(&api).await?;
+pub async fn offer(State(api): Shared, InQuery(kept): InQuery<Kept>) -> Reply {
+    let shown = kept.landmark.filter(|_| kept.cluster == Some(identity(&api).cluster));
+    let shown = shown.map_or(Ok(Landmark::default()), |text| text.parse());
+    let shown = shown.map_err(|why| Code::InvalidParameter.because(why))?;
+    let compare = || backup_landmark::compare(&api, shown);
+    let (catalog, comparison) = tokio::try_join!(catalog::refreshed(&api), compare())?;
+    // The refresh may have brought the news that an upgrade is finished.
+    let comparison = if comparison.is_some() { comparison } else { compare().await? };
     let placement = catalog.placement();
     let holder = |controller: ControllerId| {
         let (keys, replicas) = (placement.range(controller), placement.replicas(controller));
@@ -88,6 +105,8 @@ pub async fn offer(State(api): Shared) -> Reply {
         settings: settings(&api, &catalog),
         ranges: placement.controllers().map(holder).collect(),
         nodes: placement.nodes().map(|node| api.address(&catalog, node).url).collect(),
+        landmark: comparison.map(|it| hopwire_backup::Landmark(it.latest.to_string())),
+        went_back: comparison.is_some_and(|it| it.is_lacking),
     })
 }
 

@@ -84,6 +84,7 @@ pub async fn set(State(api): Shared, head: Parts, body: Body) -> Reply {
     let deadline = Instant::now() + input::timeout(&head.headers)?;
     let wanted: Closed = input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     if !wanted.closed {
+        api.went_back.check_may_open()?;
         check_is_safe_to_open(&api, &wanted).await?;
     }
     catalog::replace(&api, &head.headers, Command::SetClosed(wanted.closed)).await?;

@@ -38,6 +38,9 @@ pub struct ClusterView<'a> {
     archive: Option<String>,
     /// Null if no follower has reported to this node since the node started.
     backup: Option<BackupView>,
+    /// Whether a backup has shown this node that the cluster has gone back in time. It then refuses to open.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    went_back: bool,
     nodes: Vec<NodeView<'a>>,
     balancer: BalancerView<'a>,
     /// The groups that are stopped until a node returns or is replaced.
@@ -210,6 +213,7 @@ impl<'a> ClusterView<'a> {
             protocol_required: catalog.protocol().required,
             archive: api.config.archive.as_ref().map(|archive| archive.url.to_string()),
             backup: BackupView::of(api),
+            went_back: api.went_back.is_known(),
             nodes: placement.nodes().map(view).collect(),
             short_of_storage: ShortOfStorage::all(catalog, &api.node.stored()),
             balancer: BalancerView::new(catalog, statuses),
