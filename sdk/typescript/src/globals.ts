@@ -1,7 +1,10 @@
 // What a program has beyond the language itself. The build runs this before any package.
 
+import "./bundled.js";
+import "./dates.js";
 import { engine } from "./engine.js";
 import { inspect } from "./inspect.js";
+import { lack } from "./lacking.js";
 import { Utf8Decoder, Utf8Encoder } from "./utf8.js";
 
 declare global {
@@ -25,6 +28,18 @@ function log(...values: unknown[]): void {
 }
 
 globalThis.console = { log, debug: log, info: log, warn: log, error: log };
+// A package may call the rest of these inside a `try`. They only show things, so no answer depends on them.
+const assert = (holds: unknown, ...values: unknown[]): void => {
+  if (!holds) log("Assertion failed", ...values);
+};
+Object.assign(console, { assert, dir: log, dirxml: log, table: log, trace: log });
+Object.assign(console, { group: log, groupCollapsed: log });
+for (const [object, names] of [
+  [console, "clear count countReset groupEnd profile profileEnd time timeEnd timeLog timeStamp"],
+  [Reflect.get(globalThis, "performance"), "mark measure clearMarks clearMeasures"],
+]) {
+  for (const name of names.split(" ")) object[name] = (): void => {};
+}
 globalThis.TextEncoder = Utf8Encoder;
 globalThis.TextDecoder = Utf8Decoder;
 
@@ -36,11 +51,18 @@ for (const [prototype, names] of [
   [Date.prototype, ["toLocaleString", "toLocaleDateString", "toLocaleTimeString"]],
 ] as const) {
   for (const name of names) {
-    const value = (): never => {
-      throw new TypeError(`${name} depends on a locale, and a program has none`);
-    };
+    const value = (): never =>
+      lack(new TypeError(`${name} depends on a locale, and a program has none`));
     Object.defineProperty(prototype, name, { value, writable: true, configurable: true });
   }
+}
+
+// The engine does not keep the last match, so these would in silence be undefined.
+const LAST_MATCH = "input lastMatch lastParen leftContext rightContext".split(" ");
+for (const name of [...LAST_MATCH, ...Array.from("123456789_&+`'", (mark) => `$${mark}`)]) {
+  const get = (): never =>
+    lack(new TypeError(`a program has no RegExp.${name}, so use the result of exec or match`));
+  Object.defineProperty(RegExp, name, { get, configurable: true });
 }
 
 // The engine keeps the shape of an object only while one has it. These are made in most transactions.

@@ -2,6 +2,7 @@
 
 import { engine } from "./engine.js";
 import { type Index, schemaOfIndexes } from "./indexes.js";
+import { finishLoading } from "./lacking.js";
 import { declared, membersOf, record, schemaOf } from "./types.js";
 import type {
   AnyType,
@@ -231,4 +232,5 @@ export function declareProgram(name: string): void {
     .flatMap(({ messages, queries }) => [...messages, ...queries])
     .map((handler) => handler.number);
   engine.declareProgram(JSON.stringify({ name, kinds: described }), numbers);
+  finishLoading();
 }

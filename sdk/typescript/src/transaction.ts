@@ -1,5 +1,6 @@
 // What a handler can ask and do, besides using objects.
 
+import { EngineDate } from "./dates.js";
 import { engine } from "./engine.js";
 import { DeclaredMessage, type Message } from "./kinds.js";
 import type { Id } from "./types.js";
@@ -26,7 +27,7 @@ export function caller(): Caller {
 
 /** The time of the transaction's history identifier, or of the query's cut. `new Date()` gives the same. */
 export function now(): Date {
-  return new Date(engine.now());
+  return new EngineDate(engine.now());
 }
 
 /** `kind:~MILLISECONDS-name`, for an object that will be destroyed and can then be forgotten. */

@@ -1,5 +1,7 @@
 // `TextEncoder` and `TextDecoder`, which packages for hashes and signatures expect.
 
+import { lack } from "./lacking.js";
+
 /** A whole character, or else the longest start of one, or else one byte. Each byte is one character here. */
 const SEQUENCE =
   // oxlint-disable-next-line no-control-regex
@@ -20,6 +22,16 @@ export class Utf8Encoder {
     const bytes = unescape(encodeURIComponent(String(text).toWellFormed()));
     return Uint8Array.from(bytes, (byte) => byte.charCodeAt(0));
   }
+
+  /** Writes as many whole characters as fit. */
+  encodeInto(text: string, into: Uint8Array): { read: number; written: number } {
+    const bytes = this.encode(text);
+    let written = Math.min(bytes.length, into.length);
+    while ((bytes[written] & 0xc0) === 0x80) written--;
+    const fitting = bytes.subarray(0, written);
+    into.set(fitting);
+    return { read: new Utf8Decoder("utf-8", { ignoreBOM: true }).decode(fitting).length, written };
+  }
 }
 
 export class Utf8Decoder {
@@ -28,7 +40,7 @@ export class Utf8Decoder {
   readonly ignoreBOM: boolean;
 
   constructor(label: "utf-8" | "utf8" = "utf-8", { fatal = false, ignoreBOM = false } = {}) {
-    if (!/^utf-?8$/i.test(label)) throw new RangeError("a program can decode only UTF-8");
+    if (!/^utf-?8$/i.test(label)) lack(new RangeError("a program can decode only UTF-8"));
     this.fatal = fatal;
     this.ignoreBOM = ignoreBOM;
   }
@@ -37,7 +49,7 @@ export class Utf8Decoder {
     input: ArrayBuffer | ArrayBufferView = new ArrayBuffer(0),
     options?: { stream?: false },
   ): string {
-    if (options?.stream) throw new TypeError("a program can decode only a whole text");
+    if (options?.stream) lack(new TypeError("a program can decode only a whole text"));
     const view = ArrayBuffer.isView(input)
       ? new Uint8Array(input.buffer, input.byteOffset, input.byteLength)
       : new Uint8Array(input);

@@ -1,0 +1,23 @@
+// Makes a bundle mean what its files mean under Node.js.
+
+import { shortenDates } from "./mend/dates.js";
+import { guardWhatIsLacking } from "./mend/lacking.js";
+import { findDirectEvals, keepDeadZones, keepNamespaces, keepSloppyMode } from "./mend/modules.js";
+import { keepNames } from "./mend/names.js";
+import { encloseNestedNew } from "./mend/nested-new.js";
+
+/**
+ * @param {import("./syntax.js").Bundle} bundle
+ * @param {string} folder
+ * @returns {string[]} Warnings about what may still differ.
+ */
+export function mend(bundle, folder) {
+  keepNames(bundle);
+  keepDeadZones(bundle, folder);
+  keepNamespaces(bundle);
+  shortenDates(bundle);
+  encloseNestedNew(bundle);
+  const warnings = guardWhatIsLacking(bundle, folder);
+  keepSloppyMode(bundle);
+  return [...warnings, ...findDirectEvals(bundle)];
+}

@@ -1,0 +1,221 @@
+// Finds where a bundle uses what Node.js has and a program lacks, and has each such use end the
+// transaction. A getter on the global object could not do it, since it would also end every test.
+
+import { isBuiltin } from "node:module";
+import { isSdks, userOf } from "../sources.js";
+import { asNode } from "../syntax.js";
+
+/**
+ * @typedef {import("../syntax.js").Bundle} Bundle
+ * @typedef {import("../syntax.js").Node} Node
+ */
+
+/** Those of Node.js 20 to 24. A list keeps a module the same, whichever version builds it. */
+export const LACKING = new Set(
+  `AbortController AbortSignal Atomics Blob BroadcastChannel Buffer ByteLengthQueuingStrategy
+  CloseEvent CompressionStream CountQueuingStrategy Crypto CryptoKey CustomEvent DecompressionStream
+  Event EventTarget File FormData Headers Intl MessageChannel MessageEvent MessagePort Navigator
+  Performance PerformanceEntry PerformanceMark PerformanceMeasure PerformanceObserver
+  PerformanceObserverEntryList PerformanceResourceTiming ReadableByteStreamController ReadableStream
+  ReadableStreamBYOBReader ReadableStreamBYOBRequest ReadableStreamDefaultController
+  ReadableStreamDefaultReader Request Response SubtleCrypto TextDecoderStream TextEncoderStream
+  TransformStream TransformStreamDefaultController URL URLPattern URLSearchParams WebAssembly
+  WebSocket WritableStream WritableStreamDefaultController WritableStreamDefaultWriter __dirname
+  __filename clearImmediate clearInterval clearTimeout crypto fetch navigator process setImmediate
+  setInterval setTimeout structuredClone`.split(/\s+/),
+);
+const LACKING_IN_META = new Set(["url", "dirname", "filename", "resolve"]);
+/** Stands for the global object among the names of globals. */
+const GLOBAL = "globalThis";
+
+/**
+ * @param {Bundle} bundle
+ * @param {string} folder
+ * @returns {string[]} Warnings about what can be seen but not guarded.
+ */
+export function guardWhatIsLacking(bundle, folder) {
+  const flow = new Flow(bundle);
+  const requires = new Set(bundle.helper("__require").calls);
+  const warnings = new Set();
+  for (const node of bundle.nodes) {
+    /** @type {(name: string) => string} */
+    const missing = (name) => {
+      const given = [name, userOf(bundle.fileOf(node))].map((text) => JSON.stringify(text));
+      return `__hopwireBundle.missing(${given})`;
+    };
+    const reference = bundle.references.get(node);
+    if (reference?.resolved === null) {
+      if (LACKING.has(node.name) && !reference.isWrite() && node.parent.operator !== "typeof")
+        guardName(bundle, node, missing(node.name));
+    } else if (requires.has(node) || node.type === "ImportExpression") {
+      // Node.js would not find a package that is not installed either.
+      const { value } = node.source ?? node.arguments[0] ?? {};
+      if (typeof value === "string" && !isBuiltin(value)) continue;
+      const name = value ? `the module "${value}"` : "a module whose name is computed";
+      bundle.wrap(node, `(${missing(name)},`, ")");
+    } else if (node.object?.meta?.name === "import" && LACKING_IN_META.has(keyOf(node))) {
+      if (node.parent.operator !== "typeof")
+        bundle.wrap(node, `(${missing(`import.meta.${keyOf(node)}`)},`, ")");
+    } else if (failsIfUndefined(node)) {
+      const name = [...flow.globalsIn(node)].find((it) => it !== GLOBAL);
+      if (name && !isSdks(folder, bundle.fileOf(node))) guardUse(bundle, node, missing(name));
+    }
+    for (const name of namesInEvaluatedText(bundle, node)) {
+      const user = userOf(bundle.fileOf(node));
+      warnings.add(`${user} evaluates code that uses ${name}, which a program does not have`);
+    }
+  }
+  return [...warnings];
+}
+
+/**
+ * The global is still looked for, since the program may have given itself one.
+ *
+ * @param {Bundle} bundle
+ * @param {Node} node
+ * @param {string} missing
+ */
+function guardName(bundle, node, missing) {
+  const key = node.parent.shorthand ? `${node.name}:` : "";
+  bundle.wrap(node, `${key}(globalThis.`, `??${missing})`);
+}
+
+/**
+ * @param {Bundle} bundle
+ * @param {Node} node
+ * @param {string} missing
+ */
+function guardUse(bundle, node, missing) {
+  if (node.type === "MemberExpression" && node.parent.callee === node) {
+    // The call must keep its `this`.
+    if (node.object.type === "Identifier" && !node.optional)
+      bundle.wrap(node.object, `(${node.object.name}.${keyOf(node)}??${missing},`, ")");
+  } else if (!isInOptionalChain(node)) {
+    bundle.wrap(node, "((", `)??${missing})`);
+  }
+}
+
+/**
+ * @param {Node} node
+ * @returns {boolean} Whether its value is used in a way that throws for `undefined`, and so is no test.
+ */
+function failsIfUndefined(node) {
+  const { parent } = node;
+  if (!parent || parent.optional) return false;
+  return (
+    parent.callee === node ||
+    parent.object === node ||
+    parent.superClass === node ||
+    (parent.right === node && (parent.operator === "instanceof" || parent.operator === "in")) ||
+    (parent.init === node && parent.id?.type === "ObjectPattern")
+  );
+}
+
+/**
+ * @param {Node | undefined} node
+ * @returns {boolean} Whether parentheses round it would change what a `?.` skips.
+ */
+function isInOptionalChain(node) {
+  return Boolean(node && (node.optional || isInOptionalChain(node.object ?? node.callee)));
+}
+
+/**
+ * @param {Node} node A member, or a property in a pattern.
+ * @returns {string} Its name, which is empty if it is computed.
+ */
+function keyOf(node) {
+  const key = node.property ?? node.key ?? {};
+  return String((node.computed ? key.value : (key.name ?? key.value)) ?? "");
+}
+
+/**
+ * @param {Bundle} bundle
+ * @param {Node} node
+ * @returns {string[]}
+ */
+function namesInEvaluatedText(bundle, node) {
+  const callee = node.callee?.expressions?.at(-1) ?? node.callee;
+  if (!bundle.isGlobal(callee, "eval") && !bundle.isGlobal(callee, "Function")) return [];
+  const words = bundle.code.slice(callee.end, node.end).matchAll(/(?<=["'`][^]*)(typeof )?[\w$]+/g);
+  return Array.from(words, ([word]) => word).filter((it) => LACKING.has(it) || it === "require");
+}
+
+/** Follows globals through variables, as in `const root = globalThis, { URL: Link } = root`. */
+class Flow {
+  /** @type {Map<unknown, Set<string>>} */
+  #held = new Map();
+
+  /** @param {Bundle} bundle */
+  constructor(bundle) {
+    this.bundle = bundle;
+  }
+
+  /**
+   * @param {Node | null | undefined} node
+   * @returns {Set<string>} Which of `GLOBAL` and `LACKING` its value may be.
+   */
+  globalsIn(node) {
+    switch (node?.type) {
+      case "Identifier": {
+        const variable = this.bundle.references.get(node)?.resolved;
+        if (variable) return this.#heldBy(variable);
+        return new Set(node.name === GLOBAL || LACKING.has(node.name) ? [node.name] : []);
+      }
+      case "MemberExpression":
+        return this.#member(node, () => this.globalsIn(node.object));
+      case "ConditionalExpression":
+        return new Set([...this.globalsIn(node.consequent), ...this.globalsIn(node.alternate)]);
+      case "LogicalExpression":
+        return new Set([...this.globalsIn(node.left), ...this.globalsIn(node.right)]);
+      case "ChainExpression":
+        return this.globalsIn(node.expression);
+      case "SequenceExpression":
+        return this.globalsIn(node.expressions.at(-1));
+      case "CallExpression":
+        // `Function("return this")()` is the old way to the global object.
+        return new Set(this.bundle.isGlobal(node.callee.callee, "Function") ? [GLOBAL] : []);
+      default:
+        return new Set();
+    }
+  }
+
+  /**
+   * @param {Node} node A member, or a property in a pattern.
+   * @param {() => Set<string>} ofObject
+   * @returns {Set<string>}
+   */
+  #member(node, ofObject) {
+    const key = keyOf(node);
+    return new Set(LACKING.has(key) && ofObject().has(GLOBAL) ? [key] : []);
+  }
+
+  /**
+   * @param {import("eslint-scope").Variable} variable
+   * @returns {Set<string>}
+   */
+  #heldBy(variable) {
+    const known = this.#held.get(variable);
+    if (known) return known;
+    const held = new Set();
+    this.#held.set(variable, held);
+    const writes = variable.references.filter((it) => it.isWrite()).map((it) => it.identifier);
+    for (const target of [...variable.identifiers, ...writes])
+      for (const name of this.#givenTo(asNode(target))) held.add(name);
+    return held;
+  }
+
+  /**
+   * @param {Node} target A name or a pattern that is given a value.
+   * @returns {Set<string>}
+   */
+  #givenTo(target) {
+    const { parent } = target;
+    if (parent.id === target) return this.globalsIn(parent.init);
+    if (parent.left === target) return this.globalsIn(parent.right);
+    if (parent.parent?.type === "ObjectPattern")
+      return this.#member(parent, () => this.#givenTo(parent.parent));
+    // A parameter of a function that is called where it is written.
+    const place = parent.params?.indexOf(target);
+    return this.globalsIn(parent.parent?.callee === parent ? parent.parent.arguments[place] : null);
+  }
+}

@@ -1,0 +1,36 @@
+// The functions that the build's own changes to a bundle call. Those changes are in lib/mend.
+
+import { CheckedDate, EngineDate } from "./dates.js";
+import { lack, whileImporting } from "./lacking.js";
+
+type Namespace = Record<string, unknown>;
+
+/** `user` is the package or the file that needs it. */
+function missing(name: string, user: string): never {
+  const reason = `${user} needs it, and a program does not have all that Node.js has`;
+  lack(new ReferenceError(`${name} is not defined: ${reason}`));
+}
+
+/**
+ * Imports a CommonJS file with esbuild's `toNamespace`. That follows later changes to `exports`,
+ * but Node.js keeps the values that the file's top level left.
+ */
+function imported(
+  toNamespace: (exports: unknown, isAsInNode?: 1) => Namespace,
+  require: () => unknown,
+  isAsInNode?: 1,
+): Namespace {
+  const exports = whileImporting(require);
+  const live = toNamespace(exports, isAsInNode);
+  if (!isAsInNode) return live;
+  const kept = Object.getOwnPropertyDescriptors(live);
+  for (const [name, { get, enumerable = false }] of Object.entries(kept)) {
+    const exported = get && Object.getOwnPropertyDescriptor(exports, name);
+    if (exported && "value" in exported) kept[name] = { value: exported.value, enumerable };
+  }
+  return Object.create(Object.getPrototypeOf(live), kept);
+}
+
+Object.defineProperty(globalThis, "__hopwireBundle", {
+  value: { missing, imported, CheckedDate, EngineDate },
+});

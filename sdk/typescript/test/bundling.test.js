@@ -1,0 +1,158 @@
+// A program and its packages mean the same after bundling as they do under Node.js.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { agreesWithNode, hopwireTest, packageOf, passes, programOfCases } from "./programs.js";
+
+/** Every way to name a function. Each file has it, so that the names clash. */
+const NAMED = `
+  const early = [helper.name];
+  function helper() {}
+  function* turns() {}
+  async function later() {}
+  class Payment { static none = new Payment(); static seen = this.name; pay = () => {}; #own = () => {}; own() { return this.#own; } }
+  class LimitError extends Error { constructor() { super(); this.name = new.target.name; } }
+  class Titled { static name = "its own"; }
+  class Spoken { static name() {} }
+  const arrow = () => {}, plain = function () {}, anonymous = class {}, record = class Inner { static self = Inner; };
+  function nested() {
+    const before = helper.name;
+    function helper() {}
+    function fresh() {}
+    const arrow = () => {}, unique = () => {};
+    class Payment {}
+    let assigned, turns;
+    assigned = () => {};
+    turns ??= class {};
+    const { plain = () => {} } = {};
+    const object = { key: () => {}, "a b": function () {}, 7: class {}, ["com" + "puted"]: () => {}, method() {} };
+    return [before, ...[helper, fresh, arrow, unique, Payment, assigned, turns, plain, ...Object.values(object)].map((it) => it.name)];
+  }
+  const names = () => [
+    early, nested(), Payment.seen, Payment.none.constructor.name, Payment.none.pay.name, Payment.none.own().name,
+    String(new LimitError()), typeof Spoken.name, Object.getOwnPropertyDescriptor(Payment, "name"),
+    [helper, turns, later, Titled, arrow, plain, anonymous, record].map((it) => it.name),
+  ];`;
+
+test("classes and functions keep their names", () => {
+  agreesWithNode({
+    ...packageOf("sloppy", `${NAMED} exports.names = names;`),
+    ...packageOf("strict", `"use strict"; ${NAMED} exports.names = names;`),
+    ...packageOf("modern", `${NAMED} export { names };`, { type: "module" }),
+    "src/one.js": `${NAMED} export { names }; export default function () {}`,
+    "src/two.js": `${NAMED} export { names }; export default class {}`,
+    "src/lazy.js": `${NAMED} export { names };`,
+    "src/cases.js": `
+      import { names as sloppy } from "sloppy";
+      import { names as strict } from "strict";
+      import { names as modern } from "modern";
+      import first, { names as one } from "./one.js";
+      import second, { names as two } from "./two.js";
+      const { names: lazy } = await import("./lazy.js");
+      export const cases = { sloppy, strict, modern, one, two, lazy, defaults: () => [first.name, second.name] };`,
+  });
+});
+
+test("a closure whose name has not changed is made without setting its name", () => {
+  const count = (make) => `() => { for (let n = 0; n < 70_000; n++) { ${make} } }`;
+  const closures = count("const closure = () => n; closure();");
+  // Setting the name each time would run out of fuel.
+  passes(
+    programOfCases({ "src/cases.js": `export const cases = { closures: ${closures} };` }, [
+      "test it fits\nsend jar:a run name=closures",
+    ]),
+  );
+});
+
+const MODES = `
+  const outcome = (work) => { try { return work(); } catch (error) { return error.name; } };
+  const top = this === exports;
+  exports.modes = () => [
+    top,
+    (function () { return this === globalThis; })(),
+    (function () { return typeof this; }).call(5),
+    (function (a) { a = 2; return arguments[0]; })(1),
+    outcome(() => { const rates = Object.freeze({ fee: 1 }); rates.fee = 2; return rates.fee; }),
+    outcome(() => { "text".mark = 1; return delete Object.prototype; }),
+    outcome(() => { for (undeclared = 0; undeclared < 3; undeclared++); return delete globalThis.undeclared; }),
+    outcome(function self() { return arguments.callee === self; }),
+    outcome(() => { { function inBlock() {} } return inBlock.name; }),
+    outcome(() => { eval("var made = 4"); return made; }),
+    (function () { "use strict"; return this === undefined; })(),
+    require("helper").twice(2),
+  ];`;
+
+test("CommonJS is sloppy unless it says that it is strict", () => {
+  agreesWithNode({
+    ...packageOf("sloppy", `/* "use strict" */ ${MODES}`),
+    ...packageOf("strict", `#!/bin/node\n// A licence.\n'use client'; 'use strict'\n${MODES}`),
+    ...packageOf("helper", "this.twice = (n) => require('./more').two * n; this.one = 1; return;"),
+    "src/node_modules/helper/more.js": "exports.two = require('./index').one + 1; // é\u2028",
+    ...packageOf("script", "installed = (function () { return typeof this; })();"),
+    ...packageOf("bare", "globalThis.inModule = (function () { return typeof this; })();", {
+      type: "module",
+    }),
+    ...packageOf(
+      "wrapped",
+      "(function (root, make) { root.Money = make(); })(this, function () { return [typeof this, `${1}\\n`]; });",
+    ),
+    "src/own.cjs": MODES,
+    "src/cases.js": `
+      import sloppy from "sloppy";
+      import strict from "strict";
+      import own from "./own.cjs";
+      import wrapped from "wrapped";
+      import "script";
+      import "bare";
+      const top = typeof this;
+      export const cases = {
+        sloppy: sloppy.modes, strict: strict.modes, own: own.modes,
+        others: () => [top, installed, inModule, wrapped, typeof Money, typeof module, typeof exports],
+      };`,
+  });
+});
+
+test("imports run in order, and give what they do in Node.js", () => {
+  const runs = (name) => `(globalThis.order ??= []).push("${name}");`;
+  agreesWithNode({
+    ...packageOf(
+      "counter",
+      `${runs("counter")} exports.count = 0; exports.bump = () => ++exports.count;`,
+    ),
+    ...packageOf(
+      "babel",
+      `${runs("babel")} Object.defineProperty(exports, "__esModule", { value: true }); exports.default = 1;`,
+    ),
+    "src/rates.js": `${runs("rates")} import { early } from "./fees.js";
+      export const RATE = 5, SPREAD = 1; export let last = 2; export class Rate {} export var old = 3;
+      export default 4; export const seen = early; export const move = () => ++last;`,
+    "src/fees.js": `${runs("fees")} import four, { RATE, SPREAD, last, Rate, old } from "./rates.js";
+      const outcome = (work) => { try { return String(work()); } catch (error) { return error.name; } };
+      export const early = [() => RATE * 2, () => SPREAD, () => last, () => Rate, () => old, () => four, () => own].map(outcome);
+      const own = 1;`,
+    "src/cases.js": `
+      import counter, { bump, count } from "counter";
+      import * as rates from "./rates.js";
+      import babel from "babel";
+      export const cases = {
+        order: () => order,
+        early: () => rates.seen,
+        copied: () => [bump(), count, counter.count, babel],
+        live: () => [rates.move(), rates.last],
+        namespace: () => [Object.keys(rates), rates[Symbol.toStringTag], ["constructor", "toString"].map((it) => it in rates)],
+      };`,
+  });
+});
+
+test("the build says where a file cannot mean what it does in Node.js", () => {
+  for (const [code, status, told] of [
+    ["with (Math) exports.pi = PI;", 1, "old/index.js:1"],
+    ["\nexports.f = function () { arguments = []; };", 1, "old/index.js:2"],
+    ["export const f = (name) => eval(name); f('1');", 0, "the package old calls eval"],
+  ]) {
+    const files = { ...packageOf("old", code), "src/cases.js": 'import "old"; export let cases;' };
+    const ran = hopwireTest(programOfCases(files, ["test it builds"]));
+    assert.equal(ran.status, status, ran.printed);
+    assert.ok(ran.printed.includes(told), ran.printed);
+  }
+});

@@ -1,0 +1,146 @@
+// No `catch` can hide that a program lacks something that Node.js has.
+
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { test } from "node:test";
+import { agreesWithNode, hopwireTest, packageOf, passes, programOfCases } from "./programs.js";
+
+const swallowed = (use) => `() => { try { ${use}; return "valid"; } catch { return "invalid"; } }`;
+
+/**
+ * Runs each use inside a `try`, in CommonJS, in a package's ES module and in the author's own file.
+ *
+ * @param {[use: string, told: string][]} uses
+ * @param {string} head Comes before them in each file.
+ */
+function eachTraps(uses, head = "") {
+  const all = `${head}; const all = [${uses.map(([use]) => swallowed(use))}];`;
+  const files = {
+    ...packageOf("old", `${all} exports.all = all;`),
+    ...packageOf("modern", `${all} export { all };`, { type: "module" }),
+    "src/cases.js": `import old from "old"; import { all as modern } from "modern"; ${all}
+      export const cases = { ...[...old.all, ...modern, ...all] };`,
+  };
+  const steps = [...uses, ...uses, ...uses].map(
+    ([use, told], n) =>
+      `test ${n}: ${use}\nsend jar:a run name="${n}" => refused trapped ${JSON.stringify(told)}`,
+  );
+  passes(programOfCases(files, steps));
+}
+
+test("every global of this Node.js is there, or ends the transaction when it is used", () => {
+  const list = "console.log(Object.getOwnPropertyNames(globalThis).join())";
+  const listed = spawnSync(process.execPath, ["--input-type=module"], { input: list });
+  const names = [...String(listed.stdout).trim().split(","), "__dirname", "__filename"];
+  assert.ok(names.includes("structuredClone"));
+  const uses = names.map((name) => `${name}: ${swallowed(`globalThis.used = ${name}`)}`);
+  const steps = names.map((name) => `test ${name}\nsend jar:a run name="${name}" => "\\"valid\\""`);
+  const files = { "src/cases.js": `export const cases = { ${uses} };` };
+  const { printed } = hopwireTest(programOfCases(files, steps));
+  const unexplained = names.filter(
+    (name) =>
+      !new RegExp(`^ok +${name}\\b|ReferenceError: ${name} is not defined`, "m").test(printed),
+  );
+  assert.deepEqual(unexplained, [], printed);
+});
+
+test("a missing global ends the transaction, however it is reached and caught", () => {
+  eachTraps(
+    [
+      ['new URL("https://a.example")', "URL is not defined"],
+      ['URL.canParse("a:b")', "URL is not defined"],
+      ["typeof Buffer.from", "Buffer is not defined"],
+      ["globalThis.kept = { structuredClone }", "structuredClone is not defined"],
+      ["process.env.HOME?.length", "process is not defined"],
+      ["1 instanceof Blob", "Blob is not defined"],
+      ['new globalThis.URL("a:b")', "URL is not defined"],
+      ['global["Buffer"].from("a")', "Buffer is not defined"],
+      ["root.structuredClone(1)", "structuredClone is not defined"],
+      ['new Link("a:b")', "URL is not defined"],
+      ["new Query()", "URLSearchParams is not defined"],
+      ["clone(1)", "structuredClone is not defined"],
+      ["const { randomUUID } = web", "crypto is not defined"],
+      ["(function (scope) { new scope.Intl.NumberFormat(); })(root)", "Intl is not defined"],
+      ["new (class extends root.EventTarget {})()", "EventTarget is not defined"],
+      ['(async () => new URL("a:b"))().catch(() => {})', "URL is not defined"],
+      ['(() => { try { new URL("a:b"); } finally { return; } })()', "URL is not defined"],
+      ['import("node:url").catch(() => {})', 'the module "node:url"'],
+      ['require("url").parse("a:b")', 'the module "url"'],
+      ['"a".localeCompare("b")', "localeCompare depends on a locale"],
+      ["[1].toLocaleString()", "toLocaleString depends on a locale"],
+      ['new TextDecoder("latin1")', "only UTF-8"],
+      ["new TextDecoder().decode(undefined, { stream: true })", "only a whole text"],
+      ['/(a)/.test("a") && RegExp.$1.length', "no RegExp.$1"],
+    ],
+    `const root = typeof self === "object" ? self : Function("return this")();
+     const { URL: Link } = root, web = globalThis?.crypto, clone = root.structuredClone;
+     const Query = typeof URLSearchParams === "undefined" ? null : URLSearchParams`,
+  );
+});
+
+test("the message names the package, and the author's line that called it", () => {
+  const files = {
+    "src/cases.js": `import * as z from "zod";
+      export const cases = { url: () => z.url().safeParse("https://a.example").success,
+        own: ${swallowed("import.meta.url.length")} };`,
+  };
+  passes(
+    programOfCases(files, [
+      `test zod\nsend jar:a run name=url => refused trapped "src/cases.js:2: ReferenceError: URL is not defined: the package zod needs it"`,
+      `test own\nsend jar:a run name=own => refused trapped "src/cases.js:3: ReferenceError: import.meta.url is not defined"`,
+    ]),
+  );
+});
+
+test("a test for a global still says that it is absent, and a program may supply one", () => {
+  const tests = `[typeof URL, typeof globalThis.URL, "URL" in globalThis, globalThis.Buffer?.from("a") ?? 1,
+    typeof process === "object" && process.versions.node, !globalThis.crypto, typeof (Intl),
+    ((web) => (web ? web.subtle : 2))(globalThis.crypto), ((URL) => URL.length)("abc"), globalThis.process?.env.HOME ?? 3]`;
+  const absent = ["undefined", "undefined", false, 1, false, true, "undefined", 2, 3, 3];
+  const files = {
+    ...packageOf("tester", `exports.tests = () => ${tests};`),
+    ...packageOf("filler", "structuredClone = (value) => [value]; globalThis.Blob ??= class {};"),
+    "src/cases.js": `import { tests } from "tester"; import "filler";
+      export const cases = { tests, given: () => [structuredClone(1), globalThis.structuredClone(2), new Blob()] };`,
+  };
+  passes(
+    programOfCases(files, [
+      `test tests\nsend jar:a run name=tests => ${JSON.stringify(JSON.stringify(absent))}`,
+      'test given\nsend jar:a run name=given => "[[1],[2],{}]"',
+    ]),
+  );
+});
+
+test("at the top level only a package that is loading may catch it, and the build says so", () => {
+  const probe = `const check = ${swallowed("new WebAssembly.Memory({})")};`;
+  const named = "WebAssembly is not defined: the package prober";
+  for (const [code, type, top, status, told] of [
+    [`${probe} check();`, "commonjs", "", 0, named],
+    [`${probe} check();`, "module", "", 0, named],
+    [`${probe} globalThis.check = check;`, "commonjs", "check();", 1, named],
+    [`${probe} globalThis.check = check;`, "module", "check();", 1, named],
+    ['globalThis.check = Function("new URL(0)");', "module", "", 0, "evaluates code that uses URL"],
+  ]) {
+    const files = {
+      ...packageOf("prober", code, { type }),
+      "src/cases.js": `import "prober"; export let cases; ${top}`,
+    };
+    const ran = hopwireTest(programOfCases(files, ["test it builds"]));
+    assert.equal(ran.status, status, ran.printed);
+    assert.ok(ran.printed.includes(told), ran.printed);
+  }
+});
+
+test("the lesser methods of the globals that a program has work as in Node.js", () => {
+  const shows = "dir table trace assert count countReset group groupEnd time timeLog timeEnd";
+  agreesWithNode({
+    "src/cases.js": `export const cases = {
+      console: ${swallowed(`for (const name of "${shows}".split(" ")) console[name]("a")`)},
+      performance: ${swallowed('performance.mark("a"); performance.measure("a"); performance.clearMarks()')},
+      encodeInto: () => Array.from({ length: 16 }, (_, room) => {
+        const bytes = new Uint8Array(room);
+        return [new TextEncoder().encodeInto("\\ufeffaé🏦\\ud800", bytes), [...bytes]];
+      }),
+    };`,
+  });
+});
