@@ -53,6 +53,14 @@ def test_a_send_bears_the_time_last_told_and_is_dated_again_if_that_is_too_old()
     assert dates == ["0", "1", "2"]
 
 
+@pytest.mark.parametrize("header", ["Hopwire-Sent-After", "Hopwire-Doubt-After"])
+def test_a_client_that_keeps_its_keys_dates_no_try(header: str) -> None:
+    node = serve(UNKNOWN, TOO_OLD, COMMITTED, header=header)
+    with node as (url, dates), Client(url, "t", keep_keys=True) as client:
+        client.send("a:b", "m")
+    assert dates == ["", "", ""]
+
+
 def test_too_old_does_not_outweigh_an_unknown() -> None:
     node = serve(UNKNOWN, TOO_OLD)
     with node as (url, _), Client(url, "t", patience=0.5) as client, pytest.raises(Unknown):

@@ -29,7 +29,7 @@ def commits(sends: list[Any]) -> list[str]:
 
 @asynccontextmanager
 async def serve(
-    script: Script, patience: float = 0
+    script: Script, patience: float = 0, *, keep_keys: bool = False
 ) -> AsyncIterator[tuple[AsyncClient, list[Any]]]:
     """Lone sends commit. Yields the size of each request of many, and each lone key and doubt."""
     seen: list[Any] = []
@@ -37,7 +37,8 @@ async def serve(
 
     async def many(request: web.Request) -> web.StreamResponse:
         sends = (await request.json())["sends"]
-        if request.headers["Hopwire-Sent-After"] == "0":
+        assert ("Hopwire-Sent-After" in request.headers) != keep_keys
+        if request.headers.get("Hopwire-Sent-After") == "0":
             too_old = {"outcome": "aborted", "code": "too_old"}
             return web.json_response(too_old, status=429, headers=time)
         seen.append(len(sends))
@@ -60,7 +61,9 @@ async def serve(
     app.add_routes([web.post("/v1/sends", many), web.post("/v1/objects/a:b/m", lone)])
     async with (
         Server(app) as server,
-        AsyncClient(str(server.make_url("/")), "t", patience=patience, timeout=60) as client,
+        AsyncClient(
+            str(server.make_url("/")), "t", patience=patience, timeout=60, keep_keys=keep_keys
+        ) as client,
     ):
         try:
             yield client, seen
@@ -150,3 +153,13 @@ def test_sends_go_alone_and_in_no_doubt_when_a_node_refuses_their_request() -> N
 def test_what_is_not_a_nodes_answer_to_that_send_leaves_it_unknown(stray: Script) -> None:
     endings, _ = send_at_once(2, stray)
     assert [(type(each), each.key) for each in endings] == [(Unknown, "0"), (Unknown, "1")]
+
+
+def test_sends_whose_keys_are_kept_share_a_request_with_no_date() -> None:
+    async def main() -> list[Any]:
+        node = serve(lambda sends: (200, "".join(commits(sends))), keep_keys=True)
+        async with node as (client, seen):
+            await asyncio.gather(*(client.send("a:b", "m", key=key) for key in "abc"))
+            return seen
+
+    assert asyncio.run(main()) == [3]

@@ -52,7 +52,9 @@ export class Client {
    * Runs a transaction at most once, resending it as needed.
    *
    * Throws `Refused`, `Rejected`, `Aborted` or `Unknown` unless it is saved. To be able to ask
-   * again after a crash of your own, choose the `key` yourself and keep it.
+   * again after a crash of your own, choose the `key` yourself and keep it. The cluster forgets a
+   * key after its retention, 24 hours by default, unless the client has `keepKeys`. A send with a
+   * forgotten key runs as a new one.
    */
   async send<Result = Value>(
     object: string,

@@ -37,6 +37,8 @@ export class Cluster {
   readonly #patienceMs: number;
   readonly #budget = new ResendBudget();
   readonly #dates = new Dates();
+  /** The key of a send with no date is remembered for good. */
+  readonly #isDating: boolean;
   #isClosed = false;
 
   constructor(options: Options) {
@@ -52,6 +54,7 @@ export class Cluster {
     this.#nodes = this.#given = urls.map(this.#newNode);
     this.#timeoutMs = options.timeoutMs ?? 5_000;
     this.#patienceMs = options.patienceMs ?? 30_000;
+    this.#isDating = !options.keepKeys;
     const token = options.token ?? variable("HOPWIRE_TOKEN");
     this.#headers = {
       authorization: `Bearer ${headerText("token", token.trim())}`,
@@ -106,7 +109,7 @@ export class Cluster {
     try {
       if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
       if (this.#nodes.length > 1 || this.#following) this.#probe();
-      const dates = request.message !== undefined && this.#dates.headers(tries);
+      const dates = this.#isDating && request.message !== undefined && this.#dates.headers(tries);
       const signed = { ...request, headers: { ...this.#headers, ...request.headers, ...dates } };
       const node = this.#bestNode();
       const response = await node.gatherer.exchange(signed, this.#timeoutMs + GRACE_MS);

@@ -20,7 +20,7 @@ export class HopwireError extends Error {
   }
 }
 
-/** The program said no, or trapped. It changed nothing, and is final for this key. */
+/** The program said no, or trapped. It changed nothing, and a resend gets this answer. */
 export class Refused extends HopwireError {
   override readonly name = "Refused";
   /** The place in the serial order at which the refusal is right. */

@@ -122,10 +122,11 @@ export class Gatherer {
 
   #request({ passengers, date }: Batch, unanswered: Map<number, Passenger>): Request {
     const { "idempotency-key": _, ...headers } = passengers[0]!.send.headers ?? {};
+    if (DATE in headers) headers[DATE] = String(date);
     return {
       method: "POST",
       path: "/v1/sends",
-      headers: { ...headers, [DATE]: String(date), accept: "application/x-ndjson" },
+      headers: { ...headers, accept: "application/x-ndjson" },
       body: `{"sends":[${passengers.map(({ text }) => text).join(",")}]}`,
       onLine: (body, toldAtFirst) => {
         const answer = JSON.parse(body.join(""));

@@ -9,6 +9,12 @@ export interface Options {
    * back on `urls`. Off by default, since it must be able to reach the nodes' own addresses.
    */
   followNodes?: boolean | undefined;
+  /**
+   * Have the cluster remember each send's key for good, and not only for its retention. Off by
+   * default, since each such key takes storage for ever. Use it for keys that may be sent again
+   * days later. See journal/bugs/file-sent-again-pays-twice.md.
+   */
+  keepKeys?: boolean | undefined;
   /** `HOPWIRE_TOKEN` by default. */
   token?: string | undefined;
   /** The path of the cluster's `ca.pem`. `HOPWIRE_CA` by default, or else Node's authorities. */

@@ -46,6 +46,17 @@ test("a send bears the time last told, and is dated again if that is too old", a
   assert.deepEqual(dates, ["0", "1", "2"]);
 });
 
+test("a client that keeps its keys dates no try, alone or among many", async () => {
+  for (const header of ["hopwire-sent-after", "hopwire-doubt-after"]) {
+    const { urls, dates } = await serve([UNKNOWN, TOO_OLD, COMMITTED], { header });
+    await new Client({ urls, token: "t", keepKeys: true }).send("a:b", "m");
+    // This server cannot answer many sends, so only their request is judged.
+    const client = new Client({ urls, token: "t", keepKeys: true, patienceMs: 0 });
+    await Promise.allSettled([client.send("a:b", "m"), client.send("a:b", "m")]);
+    assert.deepEqual(dates, Array(4).fill(undefined));
+  }
+});
+
 test("a program's refusal is final, though its code is too_old", async () => {
   const refused: Answer = [422, { outcome: "refused", code: "too_old", history_id: ID }];
   const { urls } = await serve([refused, TOO_OLD]);

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use hopwire_client::{Cursor, Listed, Outcome, fresh_key};
+use hopwire_client::{Cursor, Listed, Outcome};
 use hopwire_model::letter::{DISCARD, RETRY};
 use hopwire_model::schema::spell_time;
 use serde_json::json;
@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::connection::Reporting;
 use crate::exit;
 use crate::output::{Table, say_json};
-use crate::send::describe;
+use crate::send::{describe, with_key};
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -38,7 +38,8 @@ struct Decision {
     /// Its id, as `hopwire letters` lists it
     #[arg(value_parser = parse_letter)]
     letter: String,
-    /// The idempotency key. With the same key, this applies at most once [default: random]
+    /// The idempotency key, which the cluster then remembers for good. With the same key and
+    /// caller, this applies at most once [default: random]
     #[arg(long)]
     key: Option<String>,
     #[command(flatten)]
@@ -67,8 +68,8 @@ async fn decide(
     message: &str,
     done: &str,
 ) -> Result<ExitCode> {
-    let key = key.unwrap_or_else(fresh_key);
-    let outcome = reporting.client()?.send_with_key(&letter, message, &json!({}), &key).await;
+    let (client, key) = with_key(reporting.client()?, key);
+    let outcome = client.send_with_key(&letter, message, &json!({}), &key).await;
     match outcome {
         _ if reporting.json => say_json(&outcome)?,
         Outcome::Committed(_) => say!("{done}"),

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use hopwire_client::{Outcome, fresh_key};
+use hopwire_client::{Client, Outcome, fresh_key};
 
 use crate::arguments::Arguments;
 use crate::connection::Connection;
@@ -24,11 +24,13 @@ pub struct Args {
     message: Option<String>,
     #[command(flatten)]
     arguments: Arguments,
-    /// The idempotency key. With the same key, a message applies at most once [default: random]
+    /// The idempotency key, which the cluster then remembers for good. With the same key, caller
+    /// and object, a message applies at most once [default: random]
     #[arg(long)]
     key: Option<String>,
     /// Send all that this file lists, in no particular order; - is standard input. Each line is
-    /// {"object", "message", "arguments", "key"}. It is safe to send a file again
+    /// {"object", "message", "arguments", "key"}. Its keys are remembered for good, so the same caller
+    /// can safely send a file again at any time
     #[arg(long, conflicts_with_all = ["object", "key"])]
     file: Option<PathBuf>,
     /// Print each answer as one JSON object, with the id and the key
@@ -40,12 +42,11 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     if let Some(path) = &args.file {
-        return many::run(&args.connection.client()?, path, args.json).await;
+        return many::run(&args.connection.client()?.keeping_keys(), path, args.json).await;
     }
     let (object, message) = args.object.zip(args.message).expect("they are required");
     let arguments = args.arguments.by_name()?;
-    let key = args.key.unwrap_or_else(fresh_key);
-    let client = args.connection.client()?;
+    let (client, key) = with_key(args.connection.client()?, args.key);
     let outcome = client.send_with_key(&object, &message, &arguments, &key).await;
     if args.json {
         let mut answer = serde_json::to_value(&outcome)?;
@@ -56,6 +57,15 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         describe(&outcome, &key);
     }
     Ok(exit::for_outcome(&outcome))
+}
+
+/// A person may give the same key again at any time, so a chosen key must never expire. A random
+/// one can, since it comes again only through `--key`, and then finds its receipt or is `too_old`.
+pub fn with_key(client: Client, chosen: Option<String>) -> (Client, String) {
+    match chosen {
+        Some(key) => (client.keeping_keys(), key),
+        None => (client, fresh_key()),
+    }
 }
 
 pub fn describe(outcome: &Outcome, key: &str) {

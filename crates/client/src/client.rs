@@ -47,6 +47,7 @@ pub struct Client {
     pub(crate) patience: Duration,
     pub(crate) silence: Duration,
     pub(crate) gathers: bool,
+    pub(crate) keeps_keys: bool,
     pub(crate) prefers_nearest: bool,
     pub(crate) follows_nodes: bool,
 }
@@ -88,6 +89,7 @@ impl Client {
             timeout_header: HeaderValue::from_static("5000"),
             patience: Duration::from_secs(30),
             gathers: true,
+            keeps_keys: false,
             prefers_nearest: false,
             follows_nodes: false,
         })
@@ -106,6 +108,15 @@ impl Client {
     #[must_use]
     pub fn sending_singly(mut self) -> Self {
         self.gathers = false;
+        self
+    }
+
+    /// Has the cluster remember the key of each send for good, and not only for its retention, by
+    /// sending no date. Use it for keys that may be sent again days later. It is not the default,
+    /// because each such key takes storage for ever. See `journal/bugs/file-sent-again-pays-twice.md`.
+    #[must_use]
+    pub fn keeping_keys(mut self) -> Self {
+        self.keeps_keys = true;
         self
     }
 
@@ -180,7 +191,7 @@ impl Client {
         body: impl Into<Bytes>,
     ) -> Result<Response, Error> {
         // The date 0 would only ask for the time, and there is no second try.
-        let key = key.map(|key| (key, self.dates.told().max(1)));
+        let key = key.map(|key| (key, (!self.keeps_keys).then(|| self.dates.told().max(1))));
         self.send_probes();
         let response = self.ask(&self.best_endpoint(), method, path, key, body.into()).await;
         response.inspect(|response| self.earn_by(response))
@@ -197,17 +208,17 @@ impl Client {
         self.timeout.saturating_add(GRACE)
     }
 
-    /// A key comes with the date of its send.
+    /// A key comes with the date of its send, unless the key is to be kept for good.
     pub(crate) async fn ask(
         &self,
         endpoint: &Endpoint,
         method: Method,
         path: &str,
-        key: Option<(&str, u64)>,
+        key: Option<(&str, Option<u64>)>,
         body: Bytes,
     ) -> Result<Response, Error> {
         let (key, date) = key.unzip();
-        let mut request = self.compose(endpoint, method, path, date, body)?;
+        let mut request = self.compose(endpoint, method, path, date.flatten(), body)?;
         if let Some(key) = key {
             let mut key = HeaderValue::try_from(key).map_err(|_| Error::InvalidText("key"))?;
             // Keeps a value that never repeats out of HTTP/2's table of those that do.

@@ -46,15 +46,22 @@ pub(crate) struct Written {
 #[derive(Default)]
 pub(crate) struct Gathering {
     /// The request that has yet to leave. It closes the channel when it does.
-    boarding: Option<(Duration, mpsc::UnboundedSender<Passenger>)>,
+    boarding: Option<(Terms, mpsc::UnboundedSender<Passenger>)>,
     /// How long the latest request waited for its first answer.
     answered_after: Duration,
+}
+
+/// What the head of a request says of every send in it, so that only sends which agree can share one.
+#[derive(PartialEq, Eq)]
+struct Terms {
+    timeout: Duration,
+    is_dated: bool,
 }
 
 struct Passenger {
     text: Bytes,
     authorization: HeaderValue,
-    date: u64,
+    date: Option<u64>,
     reply: Reply,
 }
 
@@ -111,9 +118,9 @@ impl Client {
         &self,
         endpoint: &Arc<Endpoint>,
         send: &Written,
-        date: u64,
+        date: Option<u64>,
     ) -> Option<Result<Response, Error>> {
-        if !self.gathers || !send.may_share || date == 0 || self.doubt_after.is_some() {
+        if !self.gathers || !send.may_share || date == Some(0) || self.doubt_after.is_some() {
             return None;
         }
         let (reply, answer) = oneshot::channel();
@@ -126,14 +133,15 @@ impl Client {
 
     fn board(&self, endpoint: &Arc<Endpoint>, mut passenger: Passenger) {
         let mut gathering = lock(&endpoint.gathering);
-        if let Some((timeout, boarding)) = &gathering.boarding
-            && *timeout == self.timeout
+        let terms = Terms { timeout: self.timeout, is_dated: passenger.date.is_some() };
+        if let Some((shared, boarding)) = &gathering.boarding
+            && *shared == terms
         {
             let Err(too_late) = boarding.send(passenger) else { return };
             passenger = too_late.0;
         }
         let (boarding, mut boarded) = mpsc::unbounded_channel();
-        gathering.boarding = Some((self.timeout, boarding));
+        gathering.boarding = Some((terms, boarding));
         let linger = gathering.linger(OPEN_MAX - endpoint.places.available_permits());
         let (client, endpoint) = (self.clone(), endpoint.clone());
         tokio::spawn(async move {
@@ -162,7 +170,7 @@ impl Client {
 
     /// Makes one request, and replies to each of its sends.
     async fn carry(self, endpoint: Arc<Endpoint>, load: Vec<Passenger>) {
-        let date = load.iter().map(|passenger| passenger.date).min();
+        let date = load.iter().filter_map(|passenger| passenger.date).min();
         let body = (load.len() > 1).then(|| self.body_of(&load));
         let mut replies = Vec::from_iter(load.into_iter().map(|passenger| Some(passenger.reply)));
         let failure = match body {

@@ -15,7 +15,7 @@ use crate::{Error, Response};
 pub enum Outcome {
     /// Saved. A resend with the same key gets the same identifier and result.
     Committed(Committed),
-    /// The program said no, or trapped. Final for this key.
+    /// The program said no, or trapped. A resend gets this answer while its key is remembered.
     Refused(Refused),
     /// Nothing was applied. It may succeed if sent again.
     Aborted(Problem),

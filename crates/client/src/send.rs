@@ -30,7 +30,8 @@ impl Client {
     }
 
     /// Sends until the request is settled or rejected, or patience runs out, moving to other nodes
-    /// as needed. The key makes it apply at most once.
+    /// as needed. It applies at most once for as long as the cluster remembers the key: 24 hours by
+    /// default, or for good with [`keeping_keys`](Self::keeping_keys). After that it is a new request.
     ///
     /// `Aborted` and `Rejected` here mean that *none* of these sends applied anything.
     pub async fn send_with_key(
@@ -41,7 +42,7 @@ impl Client {
         key: &str,
     ) -> Outcome {
         let mut backoff = Backoff::new(self);
-        let (mut doubt, mut doubted) = (None, None);
+        let (mut doubt, mut doubted, mut was_too_old) = (None, None, false);
         loop {
             let outcome = self.try_send(object, message, arguments, key, &mut doubted).await;
             let problem = match &outcome {
@@ -53,7 +54,10 @@ impl Client {
                     problem
                 }
             };
-            if !backoff.pause(Some(problem)).await {
+            // A send with no date is told that for good if a dated one has used up its key.
+            let is_used_up = self.keeps_keys && was_too_old && is_too_old(&outcome);
+            was_too_old = is_too_old(&outcome);
+            if is_used_up || !backoff.pause(Some(problem)).await {
                 // A later abort says nothing about an earlier send that may still commit.
                 return doubt.unwrap_or(outcome);
             }
@@ -84,16 +88,19 @@ impl Client {
         key: &str,
         doubted: &mut Option<u64>,
     ) -> Outcome {
+        if self.keeps_keys {
+            return Box::pin(self.send_dated(object, message, arguments, key, None)).await;
+        }
         let mut date = self.dates.date(doubted, Instant::now());
         if let Some(doubted) = *doubted {
             let mut client = self.clone();
             client.doubt_after = (doubted > 0).then_some(doubted);
-            return Box::pin(client.send_dated(object, message, arguments, key, date)).await;
+            return Box::pin(client.send_dated(object, message, arguments, key, Some(date))).await;
         }
-        let mut outcome = self.send_dated(object, message, arguments, key, date).await;
-        if matches!(&outcome, Outcome::Aborted(problem) if problem.code == "too_old") {
+        let mut outcome = self.send_dated(object, message, arguments, key, Some(date)).await;
+        if is_too_old(&outcome) {
             date = self.dates.date(doubted, Instant::now());
-            outcome = Box::pin(self.send_dated(object, message, arguments, key, date)).await;
+            outcome = Box::pin(self.send_dated(object, message, arguments, key, Some(date))).await;
         }
         *doubted = matches!(outcome, Outcome::Unknown(_)).then_some(date);
         outcome
@@ -105,7 +112,7 @@ impl Client {
         message: &str,
         arguments: &impl Serialize,
         key: &str,
-        date: u64,
+        date: Option<u64>,
     ) -> Outcome {
         for (what, text) in [("object's id", object), ("message's name", message), ("key", key)] {
             if text.len() > NAME_BYTES_MAX {
@@ -139,4 +146,8 @@ impl Client {
             Err(error) => Outcome::from_error(error),
         }
     }
+}
+
+fn is_too_old(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Aborted(problem) if problem.code == "too_old")
 }

@@ -159,3 +159,12 @@ async fn an_abort_keeps_its_status_and_its_wait() {
     let [Outcome::Committed(_), Outcome::Aborted(problem)] = &outcomes[..] else { panic!() };
     assert_eq!((problem.status, problem.retry_after), (Some(429), Some(Duration::from_secs(3))));
 }
+
+/// One date holds for a whole request, and would let the undated sends' keys expire.
+#[tokio::test]
+async fn sends_whose_keys_are_kept_share_no_request_with_dated_ones() {
+    let (client, seen) = serve(backwards).await;
+    let keeping = client.clone().keeping_keys();
+    drop(join_all([send(&client, 1), send(&client, 2), send(&keeping, 3), send(&keeping, 4)]).await);
+    assert_eq!(sizes(&seen), [Some(2), Some(2)]);
+}

@@ -113,3 +113,20 @@ async fn the_time_that_a_client_was_idle_is_no_part_of_the_date_of_a_doubt() {
     }
     assert_eq!(*dates.lock().unwrap(), ["", "", &DAY_MS.to_string()]);
 }
+
+#[tokio::test]
+async fn a_client_that_keeps_its_keys_dates_no_try() {
+    for header in ["hopwire-sent-after", "hopwire-doubt-after"] {
+        let (client, dates) = serve(header, &[UNKNOWN, TOO_OLD, COMMITTED]).await;
+        assert!(client.keeping_keys().send("a:b", "m", &json!({})).await.is_settled());
+        assert_eq!(*dates.lock().unwrap(), [""; 3]);
+    }
+}
+
+#[tokio::test]
+async fn it_does_not_spend_its_patience_on_a_key_that_is_used_up() {
+    let (client, dates) = serve("hopwire-sent-after", &[TOO_OLD]).await;
+    let outcome = client.keeping_keys().send("a:b", "m", &json!({})).await;
+    assert!(matches!(outcome, Outcome::Aborted(problem) if problem.code == "too_old"));
+    assert_eq!(dates.lock().unwrap().len(), 2);
+}

@@ -25,7 +25,9 @@ with dev("--nodes", "3", apart=False) as cluster:
         assert cluster.send(account, "open", {"balance": 2})[0] == 200
 
     def has_paid_twice() -> bool:
-        cluster.command("send", "account:a", "pay", "to=account:b", "amount=1", "--key", "k")
+        # Only the key of a dated send expires.
+        date = {"Hopwire-Sent-After": str(cluster.ask("GET", "/v1/now")[1]["milliseconds"])}
+        cluster.fetch(cluster.nodes[0], "POST", "/v1/objects/account:a/pay", {"to": "account:b", "amount": 1}, "k", headers=date)
         return bool(cluster.get("account:a")[1]["fields"]["balance"] == 0)
 
     assert until(has_paid_twice, 300, every=2)

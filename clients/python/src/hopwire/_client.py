@@ -48,6 +48,8 @@ class Client:
 
         Raises `Refused`, `Rejected`, `Aborted` or `Unknown` unless it is saved. To be able to ask
         again after a crash or an interrupt of your own, choose the `key` yourself and keep it.
+        The cluster forgets a key after its retention, 24 hours by default, unless the client has
+        `keep_keys`. A send with a forgotten key runs as a new one.
         """
         return self._run(self._client.send(object, message, arguments, key=key))
 

@@ -51,6 +51,10 @@ class Options(TypedDict, total=False):
     #: Ask the cluster for its nodes every 5 s, use a near one of this client's own choosing, and
     #: fall back on the URLs. Off by default, since it must reach the nodes' own addresses.
     follow_nodes: bool
+    #: Have the cluster remember each send's key for good, and not only for its retention. Off by
+    #: default, since each such key takes storage for ever. Use it for keys that may be sent again
+    #: days later. See journal/bugs/file-sent-again-pays-twice.md.
+    keep_keys: bool
 
 
 class Cluster:
@@ -92,7 +96,7 @@ class Cluster:
         self._session: aiohttp.ClientSession | None = None
         #: The process that opened the session. Its children share its sockets.
         self._process: int | None = None
-        self._dates = Dates()
+        self._dates = Dates(keeps_keys=options.get("keep_keys", False))
         self._window = Window()
         self._gatherer = Gatherer(self._post_batch)
         self._is_closed = False

@@ -20,7 +20,8 @@ class Tries:
 class Dates:
     """Nothing is ever added to a time that was told: cluster time may have stood still since."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, keeps_keys: bool = False) -> None:
+        self._keeps_keys = keeps_keys
         #: Cluster time in milliseconds, as the latest answer told it, and when that was.
         self._told, self._told_at = 0, 0.0
 
@@ -31,6 +32,9 @@ class Dates:
 
     def headers(self, tries: Tries) -> dict[str, str]:
         """Dates the next try. One with the date 0 only asks for the time, and never runs."""
+        if self._keeps_keys:
+            # The key of a send with no date is remembered for good.
+            return {}
         is_fresh = monotonic() - self._told_at < _FRESH_SECONDS
         tries.latest = self._told if is_fresh or tries.doubt else 0
         if tries.doubt == 0:

@@ -25,7 +25,7 @@ class HopwireError(Exception):
 
 
 class Refused(HopwireError):
-    """The program said no, or trapped. It changed nothing, and is final for this key."""
+    """The program said no, or trapped. It changed nothing, and a resend gets this answer."""
 
     #: The place in the serial order at which the refusal is right.
     history_id: str

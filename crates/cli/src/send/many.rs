@@ -24,6 +24,8 @@ struct Counts {
     rejected: usize,
     aborted: usize,
     unknown: usize,
+    /// Those of the aborted that were `too_old`.
+    too_old: usize,
 }
 
 #[derive(Serialize)]
@@ -49,7 +51,7 @@ pub async fn run(client: &Client, path: &Path, as_json: bool) -> Result<ExitCode
             return Ok(exit::REJECTED.into());
         }
     };
-    let Counts { committed, refused, rejected, aborted, unknown } = counts;
+    let Counts { committed, refused, rejected, aborted, unknown, too_old } = counts;
     let summary = format!(
         "{committed} committed, {refused} refused, {rejected} rejected, {aborted} aborted, \
          {unknown} unknown"
@@ -59,7 +61,13 @@ pub async fn run(client: &Client, path: &Path, as_json: bool) -> Result<ExitCode
     } else {
         say!("{summary}")
     }
-    if aborted + unknown > 0 {
+    if too_old > 0 {
+        eprintln!(
+            "{too_old} ended too_old. Where that says that the key was used before, an earlier send \
+             has settled and its answer has expired, so look in the object's history."
+        );
+    }
+    if aborted + unknown > too_old {
         eprintln!("Send the same file again to finish. What has settled will not run twice.");
     }
     Ok(counts.exit_code())
@@ -98,6 +106,7 @@ async fn send_all(client: &Client, sends: &[Listed<'_>], as_json: bool) -> Resul
 
 impl Counts {
     fn add(&mut self, outcome: &Outcome) {
+        self.too_old += usize::from(matches!(outcome, Outcome::Aborted(it) if it.code == "too_old"));
         *match outcome {
             Outcome::Committed(_) => &mut self.committed,
             Outcome::Refused(_) => &mut self.refused,

@@ -4,7 +4,8 @@ use std::fs;
 
 use serde_json::{Value, json};
 
-use crate::harness::{TestCluster, run};
+use crate::harness::{TestCluster, committed, run};
+use crate::resends::{await_expiry, shorten_the_retention};
 
 fn payment(key: impl ToString, amount: i64) -> String {
     let arguments = json!({"to": "account:b", "amount": amount});
@@ -37,4 +38,33 @@ async fn a_file_is_applied_once_however_often_it_is_sent_and_not_at_all_if_it_is
     let mixed = payment("good", 1) + &payment("bad", 1).replace("pay", "pey");
     send(&mixed, &[]).expect_code(1).expect_text("line 2, account:a, key \"bad\": rejected");
     assert_eq!(cluster.field("account:b", "balance").await, 1_201);
+}
+
+#[tokio::test]
+async fn a_file_or_a_chosen_key_that_is_sent_again_after_the_retention_pays_nothing() {
+    let cluster = TestCluster::start_small().await;
+    shorten_the_retention(&cluster).await;
+    cluster.commit("account:a", "open", json!({"balance": 1_000})).await;
+    cluster.commit("account:b", "open", json!({"balance": 0})).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let send_file = |text: &str| {
+        fs::write(&file, text).unwrap();
+        run(cluster.hopwire(["send", "--patience=90s", "--file"]).arg(file.path()))
+    };
+    let send_all = || {
+        // Several lines share a request, and a single line goes alone.
+        send_file(&String::from_iter((0..5).map(|key| payment(key, 10)))).expect_code(0);
+        send_file(&payment("alone", 5)).expect_code(0);
+        let pay = ["send", "account:a", "pay", "to=account:b", "amount=2", "--key=chosen"];
+        run(cluster.hopwire(pay).arg("--patience=90s")).expect_code(0);
+    };
+    send_all();
+    // Once this later, dated key has expired, the earlier ones would have expired too.
+    let arguments = json!({"to": "account:b", "amount": 1});
+    committed(cluster.client.send_with_key("account:a", "pay", &arguments, "dated").await);
+    await_expiry(&cluster.client, "account:a", "dated").await;
+
+    send_all();
+    send_file(&payment("dated", 1)).expect_code(4).expect_text("this key was used before");
+    assert_eq!(cluster.field("account:b", "balance").await, 58);
 }

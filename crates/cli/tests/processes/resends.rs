@@ -168,7 +168,7 @@ async fn a_key_is_the_same_in_either_http_and_in_a_path() {
 
 const RETENTION: Duration = Duration::from_secs(60);
 
-async fn shorten_the_retention(cluster: &TestCluster) {
+pub async fn shorten_the_retention(cluster: &TestCluster) {
     cluster.kill_all();
     let mut config = cluster.folder().config().unwrap().unwrap();
     config.receipt_retention = RETENTION;
@@ -178,7 +178,7 @@ async fn shorten_the_retention(cluster: &TestCluster) {
 }
 
 /// `eventually` alone has not the patience.
-async fn await_expiry(client: &Client, object: &str, key: &str) {
+pub async fn await_expiry(client: &Client, object: &str, key: &str) {
     tokio::time::sleep(RETENTION / 2).await;
     let is_gone = async || client.receipt(object, key).await.unwrap().is_none().then_some(());
     eventually("its expiry", is_gone).await;

@@ -103,7 +103,10 @@ pub struct Settled {
     pub memory: Reservation,
 }
 
-/// Runs a transaction, exactly once for each key.
+/// Runs a transaction, exactly once for each key that the cluster remembers.
+///
+/// With `Hopwire-Sent-After`, a key is remembered for the retention, which is 24 hours by default.
+/// Without that header it is remembered for good.
 #[utoipa::path(
     post, path = "/v1/objects/{id}/{message}", tag = "objects",
     params(
