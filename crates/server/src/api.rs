@@ -40,7 +40,7 @@ use self::privacy::Searches;
 pub use self::problem::error_codes;
 use self::problem::{Limit, Problem};
 use self::security_log::FailedLogins;
-pub use self::transport::server::serve;
+pub use self::transport::server::{forbid_caching, serve};
 use crate::metrics::Metrics;
 use hopwire_machine::config::{ClusterConfig, NodeAddress};
 use hopwire_machine::tls::KeyFolder;

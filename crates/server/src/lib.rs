@@ -40,7 +40,7 @@ mod replicas;
 pub mod stderr;
 mod wire;
 
-pub use api::error_codes;
+pub use api::{error_codes, forbid_caching};
 pub use descriptors::raise_limit as allow_many_open_files;
 pub use observe::{OtlpEndpoint, TraceOptions};
 pub use process::{NodeOptions, run};

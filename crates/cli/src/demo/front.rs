@@ -8,14 +8,14 @@ use std::sync::Arc;
 use anyhow::Result;
 use axum::extract::{Path, Request, State};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{Next, from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
 use axum::{Json, Router};
 use hopwire_client::Method;
 use hopwire_local::LocalError;
 use hopwire_model::Digest;
-use hopwire_server::console;
+use hopwire_server::{console, forbid_caching};
 use serde_json::json;
 use tokio::net::TcpListener;
 
@@ -33,7 +33,11 @@ pub async fn serve(listener: TcpListener, faults: Arc<Faults>) -> Result<()> {
         .route("/console/{file}", get(console::file))
         .route("/openapi.json", get(relay))
         .route("/metrics", get(relay))
-        .route("/v1/{*rest}", get(relay));
+        .route("/v1/{*rest}", get(relay))
+        .layer(map_response(async |mut answer: Response| {
+            forbid_caching(&mut answer);
+            answer
+        }));
     Ok(axum::serve(listener, router.with_state(faults)).await?)
 }
 

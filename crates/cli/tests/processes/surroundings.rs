@@ -138,3 +138,29 @@ async fn commands_streams_and_many_sends_pass_through_nginx_on_its_defaults() {
     let refusal = client.deploy(vec![0; (1 << 20) + 1]).await.unwrap_err();
     assert!(refusal.to_string().contains("413, and not from a Hopwire node"), "{refusal}");
 }
+
+/// With its cache on, nginx gives any other answer to the next caller, whatever that one's token.
+#[tokio::test]
+async fn no_answer_may_be_kept_by_a_cache() {
+    let cluster = TestCluster::start_small().await;
+    cluster.commit("account:a", "open", json!({"balance": 1})).await;
+    let (operator, member) = (cluster.folder().token().unwrap(), cluster.token_for("acme").await);
+    for (line, token, body, status) in [
+        ("GET /v1/objects/account:a", &*operator, "", 200),
+        ("GET /v1/objects/account:a", &member, "", 404),
+        ("GET /v1/objects/account:a", "wrong", "", 401),
+        ("HEAD /v1/objects/account:a/history", &operator, "", 200),
+        ("GET /v1/tokens", &member, "", 403),
+        ("GET /v1/misspelt", &operator, "", 404),
+        ("PATCH /v1/now", &operator, "", 404),
+        ("POST /v1/sends", &operator, r#"{"sends": []}"#, 200),
+        ("POST /v1/sends", &operator, "{", 400),
+        ("GET /metrics", &operator, "", 200),
+        ("GET /healthz", "", "", 200),
+        ("GET /console/missing", "", "", 404),
+    ] {
+        let head = head(&ask(&cluster, &request(line, token, body)));
+        assert!(head[0].starts_with(&format!("HTTP/1.1 {status}")), "{line}: {head:?}");
+        assert!(head.contains(&"cache-control: no-store".into()), "{line}: {head:?}");
+    }
+}

@@ -93,7 +93,6 @@ pub async fn watch(
     let watcher = Watcher::start(&reading, access::token_hash(&headers)?, interest, (place, now))?;
     let headers = [
         (header::CONTENT_TYPE, "text/event-stream"),
-        (header::CACHE_CONTROL, "no-store"),
         unbuffered(),
     ];
     let events = Body::from_stream(stream::unfold(Some(watcher), Watcher::next));

@@ -101,7 +101,7 @@ async fn serve_connection(
             async move {
                 let Ok(answer) = answer.await;
                 connection.count_answer();
-                Ok::<_, Infallible>(counted(answer, exchange, &connection))
+                Ok::<_, Infallible>(sent_out(answer, exchange, &connection))
             }
         });
         http2::Builder::new(TokioExecutor::new())
@@ -131,7 +131,7 @@ async fn serve_connection(
                     let close = HeaderValue::from_static("close");
                     answer.headers_mut().insert(header::CONNECTION, close);
                 }
-                Ok::<_, Infallible>(counted(answer, exchange, &connection))
+                Ok::<_, Infallible>(sent_out(answer, exchange, &connection))
             }
         });
         http1::Builder::new()
@@ -148,13 +148,20 @@ async fn serve_connection(
     served.map_err(io::Error::other)
 }
 
-fn counted(
-    answer: Response,
+/// Every answer leaves through here, whichever layer made it.
+fn sent_out(
+    mut answer: Response,
     exchange: Exchange,
     connection: &ClientConnection,
 ) -> Response<CountedBody> {
+    forbid_caching(&mut answer);
     connection.make_room_for_answer();
     answer.map(|body| exchange.answer_with(body))
+}
+
+/// An answer is for one caller at one moment, but nginx's cache would give it to any other caller.
+pub fn forbid_caching(answer: &mut Response) {
+    answer.headers_mut().insert(header::CACHE_CONTROL, HeaderValue::from_static("no-store"));
 }
 
 /// Hyper can tell the versions apart itself, but would wait for ever on a silent client.
