@@ -45,6 +45,8 @@ def test_a_payment_is_exact_in_every_way_of_reading_it(client: Client) -> None:
     assert [each and each.fields["balance"] for each in (now, then)] == [FORTUNE - AMOUNT, FORTUNE]
     assert [entry.request for entry in client.history("account:poor", after=1)] == ["a/b ?"]
     assert client.receipt("account:rich", "a/b ?") == paid
+    assert client.receipt("account:rich", "a/b ?", caller="operator", role="operator") == paid
+    assert client.receipt("account:rich", "a/b ?", caller="acme") is None
     [fed] = client.feed(after=before)
     assert (fed.history_id, fed.arguments["amount"]) == (paid.history_id, AMOUNT)
     assert {entry.object for entry in fed.entries} == {"account:rich", "account:poor"}

@@ -108,10 +108,19 @@ export class Client {
     return { ...returned(answer), at: answer.at, time: answer.time };
   }
 
-  /** The stored answer to a send; a refusal is thrown. Null if it has not settled so far. */
-  async receipt<Result = Value>(object: string, key: string): Promise<Committed<Result> | null> {
+  /**
+   * The stored answer to a send; a refusal is thrown.
+   *
+   * Null if it has not settled so far, or its key is forgotten. Keys belong to their caller, so an
+   * operator or auditor names the sender as `caller`, whose `role` is "member" unless given.
+   */
+  async receipt<Result = Value>(
+    object: string,
+    key: string,
+    { caller, role }: { caller?: string | undefined; role?: string | undefined } = {},
+  ): Promise<Committed<Result> | null> {
     const body = await this.#fetchUnlessAbsent<object>(
-      path(["objects", object, "requests", key]),
+      path(["objects", object, "requests", key], { caller, role }),
       COMMITTED,
       { id: object, key },
     );

@@ -48,6 +48,9 @@ test("on a healthy cluster", async (t) => {
       [[2, key]],
     );
     assert.deepEqual(await client.receipt("account:rich", key), paid);
+    const sender = { caller: "operator", role: "operator" };
+    assert.deepEqual(await client.receipt("account:rich", key, sender), paid);
+    assert.equal(await client.receipt("account:rich", key, { caller: "acme" }), null);
     const fed = await all(client.feed({ after: before }));
     assert.deepEqual(
       fed.map((each) => [each.historyId, each.arguments]),

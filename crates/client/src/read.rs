@@ -73,9 +73,32 @@ impl Client {
         }
     }
 
-    /// The stored answer to this caller's request with `key`: committed or refused.
+    /// The stored answer to this caller's request with `key`: committed or refused. `None` if it has
+    /// not settled so far, or its key is forgotten. For another caller's, use [`Self::receipt_of`].
     pub async fn receipt(&self, object: &str, key: &str) -> Result<Option<Outcome>, Error> {
-        let path = format!("/v1/objects/{}/requests/{}", escaped(object), escaped(key));
+        self.look_up_receipt(object, key, "").await
+    }
+
+    /// The same for a request of the caller with this role, such as `member`, and this name. Only
+    /// operators and auditors may name another caller than themselves.
+    pub async fn receipt_of(
+        &self,
+        role: &str,
+        caller: &str,
+        object: &str,
+        key: &str,
+    ) -> Result<Option<Outcome>, Error> {
+        let query = format!("?role={}&caller={}", escaped(role), escaped(caller));
+        self.look_up_receipt(object, key, &query).await
+    }
+
+    async fn look_up_receipt(
+        &self,
+        object: &str,
+        key: &str,
+        query: &str,
+    ) -> Result<Option<Outcome>, Error> {
+        let path = format!("/v1/objects/{}/requests/{}{query}", escaped(object), escaped(key));
         match self.fetch(&path).await?.about(Some(object), Some(key))? {
             refusal @ Response { status: 422, .. } => refusal.json().map(Some),
             response => unless_absent(response),

@@ -109,9 +109,15 @@ class AsyncClient:
         answer = await self._cluster.ask(Request("POST", target, headers, body, _QUERIED, object))
         return build(Queried, answer)
 
-    async def receipt(self, object: str, key: str) -> Committed | None:
-        """The stored answer to a send; a refusal is raised. None if it has not settled so far."""
-        wanted = path("objects", object, "requests", key)
+    async def receipt(
+        self, object: str, key: str, *, caller: str | None = None, role: str | None = None
+    ) -> Committed | None:
+        """The stored answer to a send; a refusal is raised.
+
+        None if it has not settled so far, or its key is forgotten. Keys belong to their caller, so
+        an operator or auditor names the sender as `caller`, whose `role` is "member" unless given.
+        """
+        wanted = path("objects", object, "requests", key, caller=caller, role=role)
         body = await self._fetch_unless_absent(wanted, *_COMMITTED, object=object, key=key)
         return None if body is None else build(Committed, body, key=key)
 

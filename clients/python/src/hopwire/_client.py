@@ -67,9 +67,15 @@ class Client:
         """
         return self._run(self._client.query(object, query, arguments, at=at))
 
-    def receipt(self, object: str, key: str) -> Committed | None:
-        """The stored answer to a send; a refusal is raised. None if it has not settled so far."""
-        return self._run(self._client.receipt(object, key))
+    def receipt(
+        self, object: str, key: str, *, caller: str | None = None, role: str | None = None
+    ) -> Committed | None:
+        """The stored answer to a send; a refusal is raised.
+
+        None if it has not settled so far, or its key is forgotten. Keys belong to their caller, so
+        an operator or auditor names the sender as `caller`, whose `role` is "member" unless given.
+        """
+        return self._run(self._client.receipt(object, key, caller=caller, role=role))
 
     def get(self, object: str, *, at: Cut | None = None) -> Object | None:
         """An object at the cut `at`, or else now. None if it does not exist there."""

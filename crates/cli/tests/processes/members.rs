@@ -228,3 +228,35 @@ async fn a_firm_is_told_that_an_answer_is_from_a_receipt_only_when_it_is() {
     assert!(!first.contains("receipt") && !first.contains("ran at"), "{first}");
     run(&mut send).expect_code(0).expect_text("answered from its receipt");
 }
+
+#[tokio::test]
+async fn operators_and_auditors_find_a_firms_receipt_by_its_name_and_a_rival_cannot() {
+    let cluster = TestCluster::start().await;
+    let acme = firm_with_account(&cluster, "acme").await;
+    let bolt = firm_with_account(&cluster, "bolt").await;
+    // Callers of different roles may have one name.
+    let (auditor, operator) =
+        (client_for(&cluster, "auditor", "acme").await, client_for(&cluster, "operator", "acme").await);
+    let payment = json!({"to": BOLT, "amount": 1});
+    let paid = committed(acme.send_with_key(ACME, "pay", &payment, "k").await).history_id;
+    let found = async |asker: &Client, role| {
+        let receipt = asker.receipt_of(role, "acme", ACME, "k").await.unwrap();
+        receipt.map(|it| committed(it).history_id)
+    };
+    for asker in [&acme, &auditor, &operator] {
+        assert_eq!(found(asker, "member").await.as_ref(), Some(&paid));
+    }
+    let ask = async |asker, rest| told(asker, Method::GET, ACME, rest).await;
+    assert_eq!(ask(&auditor, "/requests/k?caller=acme").await.0, 200);
+    let (status, own) = ask(&operator, "/requests/k").await;
+    assert!(status == 404 && own["message"].as_str().unwrap().contains("?caller="), "{own}");
+    for mistake in ["/requests/k?calle=acme", "/requests/k?caller=", "/requests/k?role=member"] {
+        assert_eq!(ask(&operator, mistake).await.0, 400, "{mistake}");
+    }
+
+    let again = committed(operator.send_with_key(ACME, "pay", &payment, "k").await).history_id;
+    assert_eq!(found(&auditor, "operator").await, Some(again));
+    assert_eq!(ask(&acme, "/requests/k?caller=acme&role=operator").await.0, 403);
+    let refusal = ask(&bolt, "/requests/k?caller=acme").await;
+    assert_eq!((refusal.0, &refusal), (403, &ask(&bolt, "/requests/k?caller=nobody").await));
+}

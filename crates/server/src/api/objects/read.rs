@@ -7,7 +7,7 @@ use std::sync::Arc;
 use hopwire_directory::Catalog;
 use hopwire_model::request_key::other_spelling;
 use hopwire_model::schema::Named;
-use hopwire_model::{Change, Entry, HistoryId, ObjectId, ReceiptKey, Rfc3339, Role, Seq};
+use hopwire_model::{Caller, Change, Entry, HistoryId, ObjectId, ReceiptKey, Rfc3339, Role, Seq};
 use hopwire_protocol::{Found, Query, entry_bytes};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -49,6 +49,18 @@ pub struct Page {
     limit: Option<u32>,
     /// A history identifier, a date or a time: the cut to read at.
     at: Option<String>,
+}
+
+/// A misspelt `caller` must not pass for a look among the asker's own keys.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct KeyOwner {
+    /// The name of whoever sent the request. Only operators and auditors may name another caller.
+    caller: Option<String>,
+    /// That caller's role, such as `operator`. It is `member` unless given.
+    #[param(value_type = Option<String>)]
+    role: Option<Role>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -233,20 +245,52 @@ async fn span_of(reading: &Reading, object: &ObjectId, page: &Page) -> Result<Sp
     Ok(Span { after: first_entry(before).map_or(after, |entry| entry.seq.max(after)), ..span })
 }
 
-/// The stored answer to one of the caller's requests.
+impl KeyOwner {
+    /// A refusal rests on the asker alone, so it tells a member nothing about a rival.
+    fn as_asked_by(self, asker: &Caller) -> Result<Caller, Problem> {
+        let owner = match (self.caller, self.role) {
+            (None, None) => return Ok(asker.clone()),
+            (Some(name), role) if !name.trim().is_empty() => {
+                Caller { role: role.unwrap_or(Role::Member), name: name.trim().into() }
+            }
+            _ => return Err(Code::InvalidParameter.because("give the sender's name as `caller`")),
+        };
+        if owner == *asker || matches!(asker.role, Role::Operator | Role::Auditor) {
+            return Ok(owner);
+        }
+        Err(Code::Forbidden.because("only operators and auditors read another caller's receipts"))
+    }
+}
+
+fn no_receipt(Caller { role, name }: &Caller, asker: Role) -> Problem {
+    let role = format!("{role:?}").to_lowercase();
+    let advice = match asker {
+        Role::Operator | Role::Auditor => {
+            ". Keys belong to their caller, so give `?caller=NAME` for a member's receipt"
+        }
+        _ => "",
+    };
+    Code::NotFound.because(format_args!(
+        "the {role} {name:.128} has no receipt for this key and object. A request that ended \
+         `unknown` may still settle, and an old one's receipt may have expired{advice}"
+    ))
+}
+
+/// The stored answer to a request. Keys belong to their caller, so it is one of the asker's own
+/// unless `caller` is given.
 #[utoipa::path(
     get, path = "/v1/objects/{id}/requests/{key}", tag = "objects",
-    params(("id" = String, Path), ("key" = String, Path), Timeout),
+    params(("id" = String, Path), ("key" = String, Path), KeyOwner, Timeout),
     responses(
         (status = 200, body = Committed, description = "It was committed"),
         (status = 422, body = Refused, description = "It was refused"),
-        (status = 404, body = Problem, description = "Not settled so far, or forgotten"),
+        (status = 404, body = Problem, description = "That caller has not used the key, or it has not settled so far, or it is forgotten"),
     ),
 )]
-pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, String)>) -> Reply {
+pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, String)>, InQuery(owner): InQuery<KeyOwner>) -> Reply {
     let object = input::object_id(&id)?;
     let Key { bare, spelled } = input::key(&key)?;
-    let caller = reading.caller.clone();
+    let (caller, asker) = (owner.as_asked_by(&reading.caller)?, reading.caller.role);
     let mut look_under = async |key: &str, at| {
         let key = ReceiptKey::new(&object, &caller, key);
         let (at, found) = reading.read(Query::Receipt { key, object: object.clone() }, at).await?;
@@ -258,8 +302,7 @@ pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, St
         ((_, found), _) => found,
     };
     let receipt = receipt.filter(|found| found.record.call.is_under_key(&object, &caller, &bare));
-    let unsettled = "no request with this key has settled; one that ended `unknown` still may";
-    let found = receipt.ok_or_else(|| Code::NotFound.because(unsettled))?;
+    let found = receipt.ok_or_else(|| no_receipt(&caller, asker))?;
     let (memory, mut catalog) = (reading.reservation(), reading.api.node.catalog());
     if catalog.program(found.record.program).is_none() {
         // Its result is shown by the types of the version that returned it.
@@ -267,7 +310,7 @@ pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, St
     }
     reading
         .render(found.bytes(), move || {
-            send::settled(&catalog, &found, &spelled, &[], caller.role, memory)?.reply()
+            send::settled(&catalog, &found, &spelled, &[], asker, memory)?.reply()
         })
         .await
 }
