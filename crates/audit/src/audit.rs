@@ -8,6 +8,7 @@ use hopwire_model::{Eras, HistoryId, PublicId, Record, Transaction};
 use rayon::prelude::*;
 
 use crate::digest::Fingerprint;
+use crate::sums::message_of;
 use crate::past::{Before, Past, Reach};
 use crate::replay::Case;
 use crate::source::Pass;
@@ -162,6 +163,8 @@ impl Audit {
         let names = |totals: &[Total]| totals.iter().map(|t| t.sum.clone()).collect::<Vec<_>>();
         let reason = if saved.from != self.from || names(&saved.totals) != names(&self.zeros()) {
             "it was begun with another start or other sums"
+        } else if saved.totals.iter().any(Total::lumps_letters) {
+            "an earlier release has summed all its letters as one message"
         } else if saved.reuses.count > 0
             && (saved.receipt_retention, saved.believes_shorter_retentions)
                 != (self.receipt_retention, self.believes_shorter_retentions)
@@ -294,7 +297,7 @@ impl Audit {
         }
         let changes = (self.sums.iter().map(|sum| sum.change(transaction, before)).enumerate())
             .filter(|(_, amount)| *amount != 0)
-            .map(|(place, amount)| (place, message_of(transaction), amount))
+            .map(|(place, amount)| (place, message_of(transaction, before), amount))
             .collect();
         Ok(Examined {
             fingerprint: Fingerprint::of(transaction, programs.migration),
@@ -383,9 +386,3 @@ fn note(findings: &mut Vec<Finding>, new: Finding) {
     }
 }
 
-fn message_of(transaction: &Transaction) -> String {
-    match transaction.records.first().map(|record| &record.call) {
-        Some(call) => format!("{}.{}", call.object.kind(), call.message),
-        None => "(no record)".into(),
-    }
-}

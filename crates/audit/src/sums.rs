@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use hopwire_model::letter::Letter;
 use hopwire_model::schema::{Kind, Type};
 use hopwire_model::{Record, Transaction, Version};
 use serde::{Deserialize, Serialize};
@@ -32,7 +33,7 @@ struct Term {
 pub struct Total {
     pub sum: String,
     pub total: i128,
-    /// The transactions that did not leave the total as it was, by `kind.message`.
+    /// The transactions that did not leave the total as it was, by the `kind.message` that ran.
     pub changed_by: BTreeMap<String, Changes>,
 }
 
@@ -92,6 +93,22 @@ impl Sum {
     }
 }
 
+/// The handler that ran, as `kind.message`. A delivery's record is addressed to its letter, and only
+/// the letter, as it was before the delivery, names the handler.
+pub(crate) fn message_of(transaction: &Transaction, before: &[Before]) -> String {
+    let Some(Record { call, .. }) = transaction.records.first() else {
+        return "(no record)".into();
+    };
+    let delivered = || {
+        let place = transaction.entries.iter().position(|(object, _)| *object == call.object)?;
+        Letter::decode(&before[place].get()?.version.state.as_ref()?.plain)
+    };
+    match call.is_delivery().then(delivered).flatten() {
+        Some(letter) => format!("{}.{}", letter.target.kind(), letter.message),
+        None => format!("{}.{}", call.object.kind(), call.message),
+    }
+}
+
 fn tally(term: &str, programs: &Programs) -> Option<Term> {
     let (kind, name) = term.split_once('.')?;
     let declared = programs.kind(kind)?;
@@ -107,6 +124,11 @@ fn tally_names(kind: &Kind) -> impl Iterator<Item = &str> {
 }
 
 impl Total {
+    /// A work folder of `c4310433` has every delivery under this one name.
+    pub(crate) fn lumps_letters(&self) -> bool {
+        self.changed_by.contains_key("letter.deliver")
+    }
+
     pub(crate) fn add(&mut self, message: String, amount: i128) {
         self.total += amount;
         let changes = self.changed_by.entry(message).or_default();

@@ -153,3 +153,28 @@ async fn a_slow_letter_shows_in_status_and_metrics_until_it_arrives() {
     assert_eq!(cluster.field(&staff[1], "cents").await, 2);
     assert_eq!(cluster.field(&staff[120], "cents").await, 1);
 }
+
+#[tokio::test]
+async fn the_audits_sum_names_the_message_that_a_letter_delivered() {
+    let cluster = TestCluster::start_small().await;
+    let module = compile(
+        "@object class Purse {
+          cents: Tally = new Tally();
+          @create open(): void {}
+          @message interest(): void { this.cents.add(5); }
+          @message leak(): void { this.cents.add(7); }
+        }
+        @object class Bank {
+          @create open(purse: Ref<Purse>): Timer { send(purse).interest(); return send(purse).leak(); }
+        }",
+    );
+    cluster.client.deploy(module).await.unwrap();
+    cluster.commit("purse:a", "open", json!({})).await;
+    let last = cluster.commit("bank:a", "open", json!({"purse": "purse:a"})).await.result;
+    until_gone(&cluster.client, last.as_str().unwrap()).await;
+    let made = |amount| json!({"transactions": 1, "amount": amount});
+    assert_eq!(
+        audit(&cluster, &["--sum", "purse.cents"])["sums"][0]["changed_by"],
+        json!({"purse.interest": made(5), "purse.leak": made(7)})
+    );
+}
