@@ -15,7 +15,6 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | One pause of every machine for 70 s, at a load of 800, ended with a refused connection. No log was kept | A tester of [the fix for time that is behind](bugs/open-with-its-time-behind.md) |
 | With one of four nodes dead, the status often calls links down that nothing has cut. The machine was busy | A tester of [a node's notes](bugs/machines-are-forgotten-with-the-disk.md) |
 | After two deaths during a drain, one controller was unreachable for about 70 s, on starved cores | A tester of the core |
-| A late copy of `split` would split again, since it names no version | A tester of the core |
 | `replace` shows the operator's token to a revoked founder that is still in `cluster.toml` and at its address | A tester of the core |
 | When a stream ends, the Python and TypeScript clients take its opening `Hopwire-Time` as fresh, so a send in doubt might stay `too_old`. One try did not show it | A tester of the clients |
 | Three uploads at once over 128 kbit/s failed in every client. A time of `00.0010000000001Z` was taken, and not refused. Neither was repeated | Testers of the clients |

@@ -21,13 +21,11 @@ pub struct SplitOrder {
 }
 
 impl Client {
-    /// Orders a split at the key `at`, or else at the median of the recent load. It asks only once,
-    /// since asking again later would split again.
+    /// Orders a split at the key `at`, or else at the median of the recent load. No copy of the
+    /// request splits again, however late it arrives.
     pub async fn split(&self, controller: u16, at: Option<&str>) -> Result<SplitOrder, Error> {
-        // This finds a node that is up.
-        self.placement().await?;
         let (path, body) = (format!("/v1/controllers/{controller}/split"), json!({"at": at}));
-        self.request(Method::POST, &path, None, body.to_string()).await?.success()?.json()
+        self.replace(Method::POST, &path, body.to_string().into()).await?.success()?.json()
     }
 
     /// Waits until the order has ended. Returns the child, unless the parent has given up.

@@ -5,6 +5,7 @@ use std::fmt::Debug;
 use hopwire_client::{Client, Error, Quotas};
 
 use crate::harness::TestCluster;
+use crate::splitting::split;
 
 /// `give` makes one of two changes to the same setting. The first is begun before the second, and
 /// arrives after it. In the second round, what it would undo has changed nothing.
@@ -61,4 +62,19 @@ async fn nor_does_one_that_names_no_version() {
     let header = format!("`Hopwire-Seen: {}`", client.catalog_version().await.unwrap());
     assert!(problem.to_string().contains(&header), "{problem}");
     assert_eq!(client.quotas().await.unwrap().all.connections, Some(202));
+}
+
+/// Nothing joins controllers again, so a split too many is for good.
+#[tokio::test]
+async fn a_late_copy_of_a_split_does_not_split_again() {
+    let cluster = TestCluster::start_small().await;
+    let (client, early) = (&cluster.client, cluster.client.as_of_now().await.unwrap());
+    split(&cluster, 0).await;
+    let controllers = async || client.placement().await.unwrap().controllers.len();
+    let before = controllers().await;
+    let late = early.split(0, None).await.unwrap_err();
+    assert_eq!(late.problem().map(|problem| &*problem.code), Some("overtaken"), "{late}");
+    let bare = client.request(hopwire_client::Method::POST, "/v1/controllers/0/split", None, "");
+    assert_eq!(bare.await.unwrap().status, 428);
+    assert_eq!(controllers().await, before);
 }

@@ -222,7 +222,7 @@ pub async fn replace(api: &Api, headers: &HeaderMap, command: Command) -> Result
         .await
 }
 
-async fn require_seen(api: &Api, headers: &HeaderMap) -> Result<CatalogVersion, Problem> {
+pub async fn require_seen(api: &Api, headers: &HeaderMap) -> Result<CatalogVersion, Problem> {
     let Some(seen) = input::seen(headers)? else {
         let CatalogVersion(latest) = refreshed(api).await?.version();
         return Err(Code::SeenRequired.because(format_args!(

@@ -31,10 +31,11 @@ struct Ordered {
 
 /// Gives the upper part of a controller's keys to a new one, on the same nodes. It returns at once.
 ///
-/// The answer is `overtaken` while the controller is being moved, or is part of another split.
+/// The answer is `overtaken` while the controller is being moved, or is part of another split. So it
+/// is if a split of the controller was ordered after `Hopwire-Seen`, since a late copy would split again.
 #[utoipa::path(
     post, path = "/v1/controllers/{controller}/split", tag = "cluster",
-    params(("controller" = u16, Path)), request_body = Option<Wanted>,
+    params(("controller" = u16, Path), input::Seen), request_body = Option<Wanted>,
     responses((status = 200, body = Ordered, description = "It has been ordered, or was under way")),
 )]
 pub async fn split(
@@ -47,6 +48,7 @@ pub async fn split(
     let Wanted { at } = if body.is_empty() { Wanted::default() } else { input::parse_json(&body)? };
     let at = at.as_deref().map(str::parse::<Key>).transpose();
     let at = at.map_err(|why| Code::InvalidParameter.because(why))?;
+    catalog::require_seen(&api, &headers).await?;
     let (parent, before) = (ControllerId(controller), catalog::refreshed(&api).await?);
     let map = before.placement();
     if !map.has_keys(parent) {
@@ -56,7 +58,7 @@ pub async fn split(
         return ordered(map, parent, order.child);
     }
     let step = map.split_step(parent, at);
-    catalog::command(&api, &headers, Command::Place(step)).await?;
+    catalog::replace(&api, &headers, Command::Place(step)).await?;
     let after = api.node.catalog();
     let child = after.placement().children(parent).find(|&it| !map.has_controller(it));
     let lost = || Code::Undecided.because("this node restarted meanwhile; look at /v1/placement");
