@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use chrono::DateTime;
 use serde::{Serialize, Serializer};
 
-use crate::{AbandonedHistory, Eras, HistoryId, PublicId, Time};
+use crate::{AbandonedHistory, Eras, HistoryId, PublicId, Time, instant};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum GivenCut {
@@ -20,7 +20,7 @@ pub enum GivenCut {
 #[derive(Debug, thiserror::Error)]
 #[error(
     "not a history identifier, a date such as 2027-01-08, or a time with its zone such as \
-     2027-01-08T16:00:00Z; in a URL, write the + of a zone as %2B"
+     2027-01-08T16:00:00Z, in whole nanoseconds; in a URL, write the + of a zone as %2B"
 )]
 pub struct InvalidCut;
 
@@ -46,9 +46,7 @@ impl FromStr for GivenCut {
         if let Ok(id) = text.parse() {
             return Ok(Self::Id(id));
         }
-        let midnight = if text.len() == "2027-01-08".len() { "T00:00:00Z" } else { "" };
-        let time =
-            DateTime::parse_from_rfc3339(&[text, midnight].concat()).map_err(|_| InvalidCut)?;
+        let time = instant::parse(text).ok_or(InvalidCut)?;
         let since_1970 = time.signed_duration_since(DateTime::UNIX_EPOCH).to_std();
         Ok(Self::Before(Time(0) + since_1970.unwrap_or_default()))
     }
@@ -85,6 +83,12 @@ mod tests {
         assert_eq!(cut("2027-01-08T00:00:00.000001Z").unwrap().time.0, eve.time.0 + 1000);
         assert_eq!(cut("1900-01-01"), Some(HistoryId::default()));
         assert!(cut("9999-12-31") > cut("2500-01-01"));
+    }
+
+    #[test]
+    fn a_time_is_never_rounded() {
+        assert_eq!(cut("2027-01-08T00:00:00.0000000001Z"), None);
+        assert_eq!(cut("2027-01-08T01:00:00.000000000000+01:00"), cut("2027-01-08"));
     }
 
     #[test]

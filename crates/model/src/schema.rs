@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value as Json;
 
 pub use self::index::{Condition, Index};
-pub use self::scalars::{parse_time, spell_time};
+pub use self::scalars::{parse_programs_cut, spell_time};
 pub use self::shown::Shown;
 pub use self::types::{EVERY_READER, READERS_MAX, Type};
 use crate::record::is_abridged;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use hopwire_model::schema::parse_time;
+use hopwire_model::schema::parse_programs_cut;
 use hopwire_model::{Digest, HistoryId, ObjectId, PublicId, Role, Schema, Time};
 use wasmparser::{FuncType, ValType};
 
@@ -251,7 +251,7 @@ fn parse_need(
     let eras = &transaction.invocation.eras;
     let text = window.read(cut.address, cut.length).ok().and_then(|it| str::from_utf8(it).ok());
     let text = text.unwrap_or_default();
-    if let Some(millisecond) = parse_time(text).filter(|_| cut.may_be_a_time) {
+    if let Some(millisecond) = parse_programs_cut(text).filter(|_| cut.may_be_a_time) {
         let instant = Time::from_millisecond(millisecond.try_into().unwrap_or(0));
         let at = HistoryId { time: instant, serial: 0 }.previous();
         if at > cut.latest {

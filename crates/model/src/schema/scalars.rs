@@ -4,7 +4,9 @@
 
 use std::ops::RangeInclusive;
 
-use chrono::{DateTime, SecondsFormat};
+use chrono::{DateTime, FixedOffset, SecondsFormat};
+
+use crate::instant;
 
 pub(super) const DECIMAL_DIGITS_MAX: usize = 38;
 /// Milliseconds since 1970, of the years 1 to 9999, which RFC 3339 and Python can spell.
@@ -27,10 +29,17 @@ pub(super) fn decimal(text: &str) -> Option<String> {
 }
 
 /// From RFC 3339, or from a date, which means its first moment in UTC. It never rounds.
-pub fn parse_time(text: &str) -> Option<i64> {
-    let is_date = text.len() == "2027-01-08".len();
-    let text = if is_date { &format!("{text}T00:00:00Z") } else { text };
-    let time = DateTime::parse_from_rfc3339(text).ok()?;
+pub(super) fn parse_time(text: &str) -> Option<i64> {
+    whole_milliseconds(instant::parse(text)?)
+}
+
+/// The same for a cut that a program names, except that digits beyond the ninth are passed over.
+/// Recorded verdicts rest on that, and must be replayed as they were.
+pub fn parse_programs_cut(text: &str) -> Option<i64> {
+    whole_milliseconds(instant::parse_to_the_nanosecond(text)?)
+}
+
+fn whole_milliseconds(time: DateTime<FixedOffset>) -> Option<i64> {
     // A leap second has a billion or more.
     let nanoseconds = time.timestamp_subsec_nanos();
     (nanoseconds < 1_000_000_000 && nanoseconds.is_multiple_of(1_000_000))
@@ -41,4 +50,25 @@ pub fn spell_time(milliseconds: i64) -> Option<String> {
     Some(
         DateTime::from_timestamp_millis(milliseconds)?.to_rfc3339_opts(SecondsFormat::Millis, true),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_with_any_digit_but_zero_after_the_third_is_refused() {
+        let time = |fraction: &str| format!("1970-01-01T01:00:00.{fraction}+01:00");
+        for zeros in 0..20 {
+            let exact = format!("001{}", "0".repeat(zeros));
+            assert_eq!(parse_time(&time(&exact)), Some(1), "{exact}");
+            assert_eq!(parse_time(&time(&format!("{exact}1"))), None, "{exact}1");
+        }
+    }
+
+    #[test]
+    fn a_programs_cut_is_read_as_it_was_when_old_verdicts_were_recorded() {
+        assert_eq!(parse_programs_cut("1970-01-01T00:00:00.0010000000001Z"), Some(1));
+        assert_eq!(parse_programs_cut("1970-01-01T00:00:00.0011Z"), None);
+    }
 }
