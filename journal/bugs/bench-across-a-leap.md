@@ -1,6 +1,6 @@
 # The benchmark calls a cluster wrong after a leap of time
 
-**Status.** Open. No fix has been tried.
+**Status.** Fixed. Orders are dated by the latest `Hopwire-Time`, plus the time since it was told.
 
 **Found by.** [The check from outside](../../docs/checked-from-outside.md), with seed 961101.
 
@@ -9,6 +9,9 @@ Each example that it printed was a refusal. Those with a reason had `id_too_old`
 
 **Cause, from those messages.** It goes on dating its orders by the time from before the leap. The cluster rightly refuses them, and it counts each refusal as wrong.
 
-**Left to try.** Date each order by the cluster's latest answer, and excuse those that were on their way in a leap.
+**Fix.** Each generator thread dates its orders from the latest time that any node has told it. A refusal with `id_too_old` is excused only for a new order whose date is
+further behind the refusal's own time than the request had waited, by over 5 s. Only a leap does that. Excusing every `id_too_old` would have hidden a cluster that refuses good ids.
 
-**Test.** None.
+**Test.** `bench::it_dates_its_orders_by_the_clusters_time_and_not_by_its_own_clock`, and `id_too_old_is_excused_only_for_an_order_that_a_leap_overtook` in the benchmark.
+
+**Cost.** One uncontended lock for each answer.

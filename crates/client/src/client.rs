@@ -182,6 +182,11 @@ impl Client {
         self.endpoints.current().iter().any(|endpoint| !endpoint.health().is_silent())
     }
 
+    /// The cluster's time in milliseconds, as the latest answer told it, or 0. It makes no request.
+    pub fn time_told(&self) -> u64 {
+        self.dates.told()
+    }
+
     /// Makes one request of any sort, with no second try. For routes that have no method here.
     pub async fn request(
         &self,

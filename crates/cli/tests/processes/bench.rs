@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 
+use crate::clocks::cold_start;
 use crate::harness::{TestCluster, hopwire, run, turn};
 
 const SHORT_RUN: [&str; 9] =
@@ -51,6 +52,15 @@ async fn it_finds_the_node_of_the_lane_to_kill_and_checks_without_it() {
     assert_settled_and_right(&figures);
     assert!(figures["lane_share"].as_f64().unwrap() > 0.0, "{figures}");
     assert_eq!(figures["nodes_missed"], 1, "{figures}");
+}
+
+#[tokio::test]
+async fn it_dates_its_orders_by_the_clusters_time_and_not_by_its_own_clock() {
+    let cluster = TestCluster::start_small().await;
+    cold_start(&cluster, |_| 48).await;
+    let url = &cluster.manifest().nodes[0].url;
+    let figures = run(cluster.hopwire(SHORT_RUN).args(["--url", url])).expect_code(0).json();
+    assert_settled_and_right(&figures);
 }
 
 #[tokio::test]

@@ -21,7 +21,7 @@ async fn hours_ahead(client: &Client) -> i64 {
 }
 
 /// Stops everything, and starts it again with each node's wall clock so many hours ahead.
-async fn cold_start(cluster: &TestCluster, hours: impl Fn(&str) -> i64) {
+pub async fn cold_start(cluster: &TestCluster, hours: impl Fn(&str) -> i64) {
     cluster.kill_all();
     for name in cluster.names() {
         Shimmed::restart(cluster, &name, hours(&name));

@@ -159,6 +159,10 @@ impl Target for Filer {
         Ok(File { router, first_lane: self.first_lane, window, open, waiting })
     }
 
+    fn time_told(file: &File) -> Option<Duration> {
+        file.router.time_told()
+    }
+
     async fn settle(
         file: &File,
         plan: &Plan,

@@ -61,6 +61,11 @@ pub trait Target<T = Trade>: Clone + Send + 'static {
     /// Called on each thread, in whatever time there is before the start.
     fn connect(&self, plan: &Plan) -> impl Future<Output = Result<Self::Connections>>;
 
+    /// The system's own time since 1970, as its latest answer told it, if it tells any.
+    fn time_told(_: &Self::Connections) -> Option<Duration> {
+        None
+    }
+
     /// Fills in the record's fate and wait. Describes the answer if it should never be given.
     fn settle(
         connections: &Self::Connections,
@@ -211,6 +216,9 @@ impl<S: Source, T: Target<S::Transaction>> Clients<S, T> {
                 return;
             }
             sleep_until(self.plan.start + due).await;
+            if let Some(time) = T::time_told(&self.connections) {
+                self.traffic.borrow_mut().hear_time(time, due);
+            }
             let request = RequestNo { lane: self.lane, index };
             let record = Record::unsent(self.traffic.borrow_mut().next(request, due), due);
             self.done.borrow_mut().records.push(record.clone());

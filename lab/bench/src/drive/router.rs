@@ -1,6 +1,6 @@
 //! Which node a client talks to.
 
-use std::cell::{Ref, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +22,8 @@ pub struct Router {
     timeout: Duration,
     cluster: RefCell<Nodes>,
     routes: RefCell<Routes>,
+    /// The latest cluster time that any node has told, in milliseconds.
+    time_told: Cell<u64>,
 }
 
 /// Requests are counted anew with each map, so that a node that joins has nothing to make up for.
@@ -45,8 +47,8 @@ struct Region {
 
 impl Router {
     pub fn new(nodes: &Nodes, timeout: Duration) -> Result<Self> {
-        let (budget, routes) = Default::default();
-        let router = Self { budget, timeout, cluster: nodes.clone().into(), routes };
+        let (budget, routes, time_told) = Default::default();
+        let router = Self { budget, timeout, cluster: nodes.clone().into(), routes, time_told };
         router.follow().map(|()| router)
     }
 
@@ -79,6 +81,14 @@ impl Router {
         let regions = (0..map.region_names.len() as u8).map(region).collect();
         *old = Routes { map, nodes, regions };
         Ok(())
+    }
+
+    pub fn hear_time_from(&self, client: &Client) {
+        self.time_told.update(|time| time.max(client.time_told()));
+    }
+
+    pub fn time_told(&self) -> Option<Duration> {
+        Some(Duration::from_millis(self.time_told.get())).filter(|time| !time.is_zero())
     }
 
     pub fn clients_in(&self, region: u8) -> Vec<Rc<Client>> {

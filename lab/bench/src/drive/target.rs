@@ -71,9 +71,16 @@ impl<T: Sendable> Target<T> for Nodes {
     async fn connect(&self, plan: &Plan) -> Result<Router> {
         let router = Router::new(self, SEND_TIMEOUT.min(plan.patience))?;
         let asks = self.regions.iter().flat_map(|&it| router.clients_in(it));
-        let asks = asks.map(async |client| client.is_ready().await);
+        let asks = asks.map(async |client| {
+            client.is_ready().await;
+            router.hear_time_from(&client);
+        });
         let _ = timeout_at(plan.start, join_all(asks)).await;
         Ok(router)
+    }
+
+    fn time_told(router: &Router) -> Option<Duration> {
+        router.time_told()
     }
 
     async fn settle(

@@ -16,6 +16,11 @@ pub trait Transaction: Clone + Send + 'static {
 
     fn may_be_refused(&self, code: &str) -> bool;
 
+    /// The date, since 1970, of the dated id that it would create.
+    fn creates_an_id_dated(&self) -> Option<Duration> {
+        None
+    }
+
     /// Every controller that it may need, each once.
     fn controllers(&self, population: &Population) -> Vec<u16>;
 }
@@ -27,6 +32,9 @@ pub trait Source: 'static {
     fn arriving_together(&self) -> u32 {
         1
     }
+
+    /// The cluster's time since 1970, as last told at `now` into the run.
+    fn hear_time(&mut self, _time: Duration, _now: Duration) {}
 
     fn next(&mut self, me: RequestNo, now: Duration) -> Self::Transaction;
 

@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display};
 use std::str::FromStr;
+use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -196,6 +197,10 @@ impl Transaction for Trade {
 
     fn may_be_refused(&self, code: &str) -> bool {
         self.expected_refusal() == Some(code)
+    }
+
+    fn creates_an_id_dated(&self) -> Option<Duration> {
+        (!matches!(self.side, Side::Buy { .. })).then(|| Duration::from_secs(self.date.into()))
     }
 
     fn controllers(&self, population: &Population) -> Vec<u16> {

@@ -29,8 +29,9 @@ pub struct Traffic {
     hot_ranks: WeightedIndex<f64>,
     /// Only orders whose offers were acknowledged, so no request depends on one still in flight.
     resting: VecDeque<RestingOrder>,
-    /// When the run began, since 1970. Orders are dated from it.
+    /// When the run began, since 1970. Orders are dated from it, and so it moves when time leaps.
     start: Duration,
+    time_told: Duration,
     /// The controllers of the trade being drawn.
     visited: Vec<u16>,
 }
@@ -43,6 +44,13 @@ struct RestingOrder {
 
 impl Source for Traffic {
     type Transaction = Trade;
+
+    /// While no answers come, dates go on from the last that did.
+    fn hear_time(&mut self, time: Duration, now: Duration) {
+        if time > self.time_told {
+            (self.time_told, self.start) = (time, time.saturating_sub(now));
+        }
+    }
 
     fn next(&mut self, _: RequestNo, now: Duration) -> Trade {
         self.draw(now)
@@ -66,6 +74,7 @@ impl Traffic {
             hot_ranks: draw(mix.hot_objects.clamp(1, firms), mix.hot_skew),
             resting: VecDeque::new(),
             start: Duration::from_secs(1),
+            time_told: Duration::ZERO,
             visited: Vec::new(),
             population,
             mix,
