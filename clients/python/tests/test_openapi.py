@@ -134,6 +134,30 @@ def test_the_document_is_valid_and_describes_every_parameter_of_its_paths(api: A
         assert described >= set(re.findall(r"{(\w+)}", line))
 
 
+def objects_in(value: Any) -> Iterator[dict[str, Any]]:
+    if isinstance(value, dict):
+        yield value
+        value = list(value.values())
+    for each in value if isinstance(value, list) else ():
+        yield from objects_in(each)
+
+
+def test_the_document_leaves_a_generator_no_width_and_no_body_to_guess(api: Api) -> None:
+    for each in objects_in(api.document):
+        if each.get("type") in ("integer", ["integer", "null"]):
+            assert each.get("format") == "int64", each
+        assert all("schema" in body for body in each.get("content", {}).values()), each
+    keys = api.operations["GET /v1/backup/history"]["parameters"][:2]
+    assert [each["schema"]["type"] for each in keys] == ["string", "string"]
+
+
+def test_an_answer_among_many_is_one_object_that_demands_only_what_all_have(api: Api) -> None:
+    answer = api.document["components"]["schemas"]["Answer"]
+    assert sorted(answer.get("required", [])) == ["index", "outcome", "status"]
+    # A program's own codes are not among the API's.
+    assert answer["properties"]["code"]["type"] == "string"
+
+
 def test_every_described_answer_is_given_and_every_answer_is_as_described(api: Api) -> None:
     for stage in (
         transact,

@@ -8,10 +8,10 @@ use hopwire_model::{Eras, HistoryId, PublicId, Record, Transaction};
 use rayon::prelude::*;
 
 use crate::digest::Fingerprint;
-use crate::sums::message_of;
 use crate::past::{Before, Past, Reach};
 use crate::replay::Case;
 use crate::source::Pass;
+use crate::sums::message_of;
 use crate::workspace::{Progress, Workspace};
 use crate::{
     Check, ClusterDigest, Error, Finding, KeptDigest, Programs, Result, Reuses, Source, Sum, Total,
@@ -385,4 +385,3 @@ fn note(findings: &mut Vec<Finding>, new: Finding) {
         findings.push(new);
     }
 }
-

@@ -165,6 +165,8 @@ async fn an_abort_keeps_its_status_and_its_wait() {
 async fn sends_whose_keys_are_kept_share_no_request_with_dated_ones() {
     let (client, seen) = serve(backwards).await;
     let keeping = client.clone().keeping_keys();
-    drop(join_all([send(&client, 1), send(&client, 2), send(&keeping, 3), send(&keeping, 4)]).await);
+    drop(
+        join_all([send(&client, 1), send(&client, 2), send(&keeping, 3), send(&keeping, 4)]).await,
+    );
     assert_eq!(sizes(&seen), [Some(2), Some(2)]);
 }

@@ -106,7 +106,8 @@ async fn send_all(client: &Client, sends: &[Listed<'_>], as_json: bool) -> Resul
 
 impl Counts {
     fn add(&mut self, outcome: &Outcome) {
-        self.too_old += usize::from(matches!(outcome, Outcome::Aborted(it) if it.code == "too_old"));
+        self.too_old +=
+            usize::from(matches!(outcome, Outcome::Aborted(it) if it.code == "too_old"));
         *match outcome {
             Outcome::Committed(_) => &mut self.committed,
             Outcome::Refused(_) => &mut self.refused,

@@ -235,8 +235,10 @@ async fn operators_and_auditors_find_a_firms_receipt_by_its_name_and_a_rival_can
     let acme = firm_with_account(&cluster, "acme").await;
     let bolt = firm_with_account(&cluster, "bolt").await;
     // Callers of different roles may have one name.
-    let (auditor, operator) =
-        (client_for(&cluster, "auditor", "acme").await, client_for(&cluster, "operator", "acme").await);
+    let (auditor, operator) = (
+        client_for(&cluster, "auditor", "acme").await,
+        client_for(&cluster, "operator", "acme").await,
+    );
     let payment = json!({"to": BOLT, "amount": 1});
     let paid = committed(acme.send_with_key(ACME, "pay", &payment, "k").await).history_id;
     let found = async |asker: &Client, role| {

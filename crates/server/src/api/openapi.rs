@@ -1,5 +1,7 @@
 //! The API's description, gathered from its handlers.
 
+mod for_generators;
+
 use std::sync::LazyLock;
 
 use axum::response::IntoResponse;
@@ -101,8 +103,11 @@ impl IntoParams for Timeout {
 )]
 pub async fn document() -> impl IntoResponse {
     // Anyone may ask for it, so it is rendered once.
-    static TEXT: LazyLock<String> =
-        LazyLock::new(|| Description::openapi().to_json().expect("it is plain data"));
+    static TEXT: LazyLock<String> = LazyLock::new(|| {
+        let mut document = serde_json::to_value(Description::openapi()).expect("it is plain data");
+        for_generators::adapt(&mut document);
+        document.to_string()
+    });
     ([(header::CONTENT_TYPE, "application/json")], TEXT.as_str())
 }
 
@@ -112,7 +117,8 @@ impl IntoParams for SentAfter {
             "Hopwire-Sent-After",
             "The `Hopwire-Time` header of the latest answer from any node, or else 0, which is \
              answered `too_old` with the time. With it, a \
-             send that a proxy holds for longer than keys are kept cannot run twice",
+             key is remembered only for the retention, and a copy that a proxy holds for longer is \
+             `too_old`. Without it, the key is remembered for good",
         )
     }
 }

@@ -287,7 +287,11 @@ fn no_receipt(Caller { role, name }: &Caller, asker: Role) -> Problem {
         (status = 404, body = Problem, description = "That caller has not used the key, or it has not settled so far, or it is forgotten"),
     ),
 )]
-pub async fn receipt(mut reading: Reading, InPath((id, key)): InPath<(String, String)>, InQuery(owner): InQuery<KeyOwner>) -> Reply {
+pub async fn receipt(
+    mut reading: Reading,
+    InPath((id, key)): InPath<(String, String)>,
+    InQuery(owner): InQuery<KeyOwner>,
+) -> Reply {
     let object = input::object_id(&id)?;
     let Key { bare, spelled } = input::key(&key)?;
     let (caller, asker) = (owner.as_asked_by(&reading.caller)?, reading.caller.role);

@@ -91,10 +91,7 @@ pub async fn watch(
         ));
     }
     let watcher = Watcher::start(&reading, access::token_hash(&headers)?, interest, (place, now))?;
-    let headers = [
-        (header::CONTENT_TYPE, "text/event-stream"),
-        unbuffered(),
-    ];
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), unbuffered()];
     let events = Body::from_stream(stream::unfold(Some(watcher), Watcher::next));
     Ok((headers, Extension(Endless), events).into_response())
 }

@@ -44,8 +44,11 @@ pub struct Kept {
 #[into_params(parameter_in = Query)]
 pub struct PageWanted {
     /// The first key of a range. Any will do, so a backup carries on when a controller splits.
+    /// It is in decimal, and may be too large for a signed integer of 64 bits.
+    #[param(value_type = String)]
     first: u64,
     /// Its last.
+    #[param(value_type = String)]
     last: u64,
     /// Where the page begins, as 32 hexadecimal digits.
     #[param(value_type = String)]

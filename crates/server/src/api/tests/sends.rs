@@ -109,6 +109,30 @@ async fn a_slow_send_holds_up_no_other_line() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lines_go_only_to_a_client_that_prefers_them() {
+    let node = Node::new();
+    for (accept, gets_lines) in [
+        ("application/x-ndjson", true),
+        ("Application/X-NDJSON; charset=UTF-8", true),
+        ("application/x-ndjson, */*", true),
+        ("application/json; q=0.5, application/x-ndjson;Q=0.51", true),
+        ("application/json;q=0, application/*", true),
+        ("nonsense, application/x-ndjson", true),
+        ("application/json, application/x-ndjson", false),
+        ("application/x-ndjson, application/json", false),
+        ("application/x-ndjson;q=0.9, application/json; charset=utf-8", false),
+        ("application/x-ndjson;q=0.1, */*", false),
+        ("application/x-ndjson;q=0", false),
+        ("text/plain; x=\"a,application/x-ndjson,b\"", false),
+        ("*/*", false),
+        ("", false),
+    ] {
+        let response = node.post("member", &[("accept", accept)], body([])).await;
+        assert_eq!(response.headers()["content-type"] == LINES.1, gets_lines, "{accept}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_request_that_is_refused_whole_runs_none_of_its_sends() {
     let mut node = Node::new();
     let long = with(send(1), "arguments", "x".repeat(input::JSON_BYTES_MAX));

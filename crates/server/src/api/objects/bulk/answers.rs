@@ -12,6 +12,8 @@ use bytes::Bytes;
 use hopwire_model::Time;
 use http::{HeaderMap, HeaderValue, header};
 use hyper::body::{Body as HttpBody, Frame};
+use mediatype::names::Q;
+use mediatype::{MediaType, MediaTypeList, ReadParams};
 use serde::Serialize;
 use tokio::sync::mpsc;
 use utoipa::ToSchema;
@@ -28,6 +30,7 @@ pub const PROBLEM_BYTES: usize = 512;
 const HEAD_BYTES: usize = 80;
 /// Answers that are ready together leave together, until a piece has this much.
 const PIECE_BYTES: usize = 64 << 10;
+const DOCUMENT: &str = "application/json";
 const LINES: &str = "application/x-ndjson";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,6 +41,13 @@ pub enum Form {
     Lines,
 }
 
+/// How much a request's `Accept` wants a media type. Of equal qualities, the more specific is greater.
+#[derive(Default, PartialEq, PartialOrd)]
+struct Wish {
+    quality: f32,
+    specificity: u8,
+}
+
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "it describes what is written piece by piece")]
 pub struct Answers<'a> {
@@ -45,6 +55,7 @@ pub struct Answers<'a> {
 }
 
 /// The body that a lone send would have had, with what its status line and headers would have said.
+/// By its `outcome`, it has the properties of `Committed`, of `Refused` or of `Problem`.
 #[derive(Serialize, ToSchema)]
 pub struct Answer<'a> {
     #[serde(flatten)]
@@ -106,16 +117,35 @@ pub fn channel(form: Form, count: usize) -> (mpsc::UnboundedSender<Line>, Respon
         (Form::Document, 0) => Body::from(r#"{"answers":[]}"#),
         _ => Body::new(Writer { form, lines, early: BTreeMap::new(), written: 0, count }),
     };
-    let content_type = if form == Form::Lines { LINES } else { "application/json" };
+    let content_type = if form == Form::Lines { LINES } else { DOCUMENT };
     (sender, ([(header::CONTENT_TYPE, content_type), unbuffered()], body).into_response())
 }
 
 impl Form {
+    /// Lines go only to a client that prefers them. A generated client accepts every type that the
+    /// OpenAPI document lists, and would read the first line as a document with no answers.
     pub fn asked_by(headers: &HeaderMap) -> Self {
-        let accepted = headers.get_all(header::ACCEPT).iter().flat_map(HeaderValue::to_str);
-        let mut types = accepted.flat_map(|list| list.split([',', ';']));
-        let wants_lines = types.any(|name| name.trim().eq_ignore_ascii_case(LINES));
-        if wants_lines { Self::Lines } else { Self::Document }
+        let (lines, document) = (Wish::of(headers, LINES), Wish::of(headers, DOCUMENT));
+        if lines.quality > 0.0 && lines > document { Self::Lines } else { Self::Document }
+    }
+}
+
+impl Wish {
+    /// As RFC 9110 has it, the most specific range that covers the type decides.
+    fn of(headers: &HeaderMap, offered: &str) -> Self {
+        let offered = MediaType::parse(offered).expect("it is a media type");
+        let lists = headers.get_all(header::ACCEPT).iter().flat_map(HeaderValue::to_str);
+        let wishes = lists.flat_map(MediaTypeList::new).flatten().filter_map(|range| {
+            let specificity = match (range.ty.as_str(), range.subty.as_str()) {
+                _ if range.essence() == offered => 2,
+                (_, "*") if range.ty == offered.ty => 1,
+                ("*", "*") => 0,
+                _ => return None,
+            };
+            let quality = range.get_param(Q).map_or(Ok(1.0), |q| q.unquoted_str().parse()).ok()?;
+            Some(Self { quality, specificity })
+        });
+        wishes.max_by_key(|wish| wish.specificity).unwrap_or_default()
     }
 }
 
