@@ -222,6 +222,12 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A send with no date paid twice, if a dated send of its key had committed](undated-send-beside-a-dated-one.md) | Fixed |
 | [A node that woke from a pause dropped the dates of sends, and paid them twice](woken-node-drops-dates.md) | Fixed |
 | [An audit's work folder vouches for a transaction that is lost](work-folder-hides-a-loss.md) | Fixed |
+| [A file that was sent again after the retention paid twice](file-sent-again-pays-twice.md) | Fixed |
+| [An operator was told that a member's payment had not settled](members-receipt-is-called-unsettled.md) | Fixed |
+| [Clients generated from the OpenAPI document lost answers, and could not date a send](generated-clients-lose-answers.md) | Fixed |
+| [The audit's sum did not name the letter that made money](audit-lumps-letters.md) | Fixed |
+| [A late copy of a split split again](late-split-splits-again.md) | Fixed |
+| [A time with over nine digits after the second was rounded](over-precise-time-is-rounded.md) | Fixed |
 
 | Security holes | Status |
 |---|---|
@@ -272,6 +278,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A query read past its cut](query-reads-past-its-cut.md) | Fixed |
 | [A restore from a backup alone dropped TLS](restore-from-a-backup-drops-tls.md) | Fixed |
 | [A restore revives a founding token that had been replaced](restore-revives-a-founding-token.md) | Fixed |
+| [A proxy's cache gave one firm's object to a rival](cache-serves-a-rivals-object.md) | Fixed |
 
 | Stalls | Status |
 |---|---|
@@ -465,7 +472,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [After splits, one death filled every disk](parts-of-a-split-fill-the-disks.md) | Fixed |
 | [Filling a replica spent most of a slow link on resends](resends-fill-a-slow-link.md) | Fixed |
 | [A second backup does not take over on a slow S3 server](second-backup-does-not-take-over.md) | Open |
-| [The benchmark calls a cluster wrong after a leap of time](bench-across-a-leap.md) | Open |
+| [The benchmark calls a cluster wrong after a leap of time](bench-across-a-leap.md) | Fixed |
 | [Restores from S3 gave up on a sound store](restores-from-s3-give-up.md) | Fixed |
 | [A time in the year 0 stopped a generated Python client](year-0-in-python.md) | Fixed |
 | [Several members' long runs take every thread](long-runs-take-every-thread.md) | Fixed |
