@@ -24,3 +24,5 @@ The client libraries still date their sends by default. Their manuals now state 
 The case `audit/a_fair_reuse_fails_under_a_longer_retention` used `send --key` to use a key twice, and now makes a dated send over HTTP.
 
 **Cost.** The receipt of each such send stays on its replicas for good, and counts against its caller's storage. A script that used one `--key` for a new payment every week now gets the first answer.
+A file of 30,000 openings took 1.3 to 1.6 s with no dates and 1.4 to 2.1 s with them, in three alternating runs on three nodes that shared four cores of a busy machine.
+No key had expired there. Once one has, each undated send also [reads the hashes of used keys](undated-send-beside-a-dated-one.md), which was not timed.

@@ -247,7 +247,7 @@ async fn span_of(reading: &Reading, object: &ObjectId, page: &Page) -> Result<Sp
 
 impl KeyOwner {
     /// A refusal rests on the asker alone, so it tells a member nothing about a rival.
-    fn as_asked_by(self, asker: &Caller) -> Result<Caller, Problem> {
+    fn resolve(self, asker: &Caller) -> Result<Caller, Problem> {
         let owner = match (self.caller, self.role) {
             (None, None) => return Ok(asker.clone()),
             (Some(name), role) if !name.trim().is_empty() => {
@@ -294,7 +294,7 @@ pub async fn receipt(
 ) -> Reply {
     let object = input::object_id(&id)?;
     let Key { bare, spelled } = input::key(&key)?;
-    let (caller, asker) = (owner.as_asked_by(&reading.caller)?, reading.caller.role);
+    let (caller, asker) = (owner.resolve(&reading.caller)?, reading.caller.role);
     let mut look_under = async |key: &str, at| {
         let key = ReceiptKey::new(&object, &caller, key);
         let (at, found) = reading.read(Query::Receipt { key, object: object.clone() }, at).await?;
