@@ -2,8 +2,10 @@
 //! cuts it back, or a revoked token would return.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use hopwire_model::{LoggedChange, TokenAttributes};
 use serde::{Deserialize, Serialize};
 
 use crate::{Hash, Id};
@@ -15,8 +17,15 @@ pub struct Catalog {
     pub settings: Settings,
     /// Every version that was ever deployed. Each has its module in the backup.
     pub programs: Vec<Program>,
-    /// Every token that was ever issued.
+    /// Every token without attributes that was ever issued.
     pub tokens: Vec<Token>,
+    /// The others. A release from before scopes skips the fields that it does not know. If it copies this
+    /// catalog from a cluster, it must lose these tokens whole, and not keep them without their scopes.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tokens_with_attributes: Vec<Token>,
+    /// The log of changes, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<LoggedChange>,
     pub quotas: Vec<Quota>,
     /// One for each restore in the cluster's past, oldest first.
     pub eras: Vec<Era>,
@@ -64,6 +73,8 @@ pub struct Token {
     /// The same, or `u64::MAX` for never.
     pub expires: u64,
     pub revoked: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub attributes: Option<Arc<TokenAttributes>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,19 +125,36 @@ impl From<StoredEra> for Era {
 }
 
 impl Catalog {
+    pub fn all_tokens(&self) -> impl Iterator<Item = &Token> {
+        self.tokens.iter().chain(&self.tokens_with_attributes)
+    }
+
+    /// The first [`crate::VERSION`] whose readers lose nothing of it. Until an upgrade is finished that
+    /// is the one before, so the cluster can still go back to the earlier release with its backup.
+    pub(crate) fn least_version(&self) -> u32 {
+        if self.tokens_with_attributes.is_empty() && self.changes.is_empty() { 1 } else { 2 }
+    }
+
     /// Something of `earlier` that this lacks, and that no later catalog of one cluster could.
     pub(crate) fn first_lost_of(&self, earlier: &Self) -> Option<String> {
         let has_program = |hash| self.programs.iter().any(|it| it.hash == hash);
         if let Some(lost) = earlier.programs.iter().find(|it| !has_program(it.hash)) {
             return Some(format!("version {} of the program {}", lost.hash, lost.name));
         }
-        let tokens = BTreeMap::from_iter(self.tokens.iter().map(|it| (it.hash, it)));
+        let tokens = BTreeMap::from_iter(self.all_tokens().map(|it| (it.hash, it)));
         let is_kept = |old: &Token| {
             let new = tokens.get(&old.hash);
             new.is_some_and(|new| new.expires <= old.expires && new.revoked >= old.revoked)
         };
-        if let Some(lost) = earlier.tokens.iter().find(|it| !is_kept(it)) {
+        if let Some(lost) = earlier.all_tokens().find(|it| !is_kept(it)) {
             return Some(format!("the latest change to a token of {}", lost.name));
+        }
+        if let Some(last) = earlier.changes.last() {
+            // It may since have been dropped for room, and then only later ones are left.
+            let same_or_later = self.changes.iter().find(|it| it.number >= last.number);
+            if same_or_later.is_none_or(|it| it.number == last.number && it != last) {
+                return Some(format!("entry {} of the log of changes", last.number));
+            }
         }
         (self.version < earlier.version).then(|| format!("catalog version {}", earlier.version))
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! manifest                    how far each range of keys is complete, and where its files end
-//! catalog                     the newest programs, tokens, quotas and eras
+//! catalog                     the newest programs, tokens, quotas and eras, and the log of changes
 //! modules/HASH.wasm           every version of every program
 //! history/FIRST-LAST/NUMBER   one range's entries and records, in identifier order
 //! lock                        held by the one writer, as the folder itself is
@@ -49,5 +49,6 @@ pub use scrub::{Scrub, ScrubPosition};
 pub use transfer::{Delivery, Holder, Offer, Report};
 pub use writer::Writer;
 
-/// Of the folder's layout. A reader refuses a later one.
-pub const VERSION: u32 = 1;
+/// Of the folder's layout. A reader refuses a later one. Version 2 added scoped tokens and the log of
+/// changes, and only a catalog that has either is marked with it.
+pub const VERSION: u32 = 2;

@@ -179,7 +179,8 @@ impl Writer {
                 return Err(Error::ModuleMissing(program.hash));
             }
         }
-        let contents = document::encode(&(self.draft.identity, &catalog));
+        let contents =
+            document::encode_in(catalog.least_version(), &(self.draft.identity, &catalog));
         self.replace(&self.place.path().join(files::CATALOG), &contents)?;
         self.draft.catalog_version = Some(catalog.version);
         self.catalog = Some(catalog);

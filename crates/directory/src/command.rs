@@ -5,7 +5,7 @@ use hopwire_model::{Digest, NodeId, PlacementError, Standing, Step, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::INVITATIONS_MAX;
-use crate::credentials::CREDENTIALS_MAX;
+use crate::credentials::{ATTRIBUTE_BYTES_MAX, CHILDREN_MAX, CREDENTIALS_MAX};
 use crate::rollback::save::Need;
 use crate::{
     Address, Catalog, Credential, MachineChange, Move, Program, QuotaSettings, SPOKEN, Switch,
@@ -143,6 +143,13 @@ pub enum Rejection {
     OneWay(String),
     #[error("a node of the directory does not speak protocol {0}; `hopwire upgrade` shows which")]
     UnspokenProtocol(u32),
+    #[error("a token can issue {CHILDREN_MAX} others in its life; ask the operator for a new one")]
+    TooManyChildren,
+    #[error(
+        "the scopes and subjects of all tokens ever issued can take {} MiB; give fewer and shorter scopes",
+        ATTRIBUTE_BYTES_MAX >> 20
+    )]
+    TooManyScopes,
 }
 
 impl Change {
@@ -189,50 +196,60 @@ impl Command {
     }
 
     pub(crate) fn check(self, catalog: &Catalog) -> Result<Change, Rejection> {
-        let may_widen = matches!(self, Self::DeployOneWay(_));
-        match self {
+        match &self {
             Self::Deploy(program) | Self::DeployOneWay(program) => {
-                let Program { schema, module, .. } = &program;
+                let Program { schema, module, .. } = program;
                 if hopwire_vm::is_script(module) {
                     let past =
                         Vec::from_iter(catalog.versions_of(&schema.name).map(|past| &past.schema));
                     (schema.check_defaults(&past))
                         .map_err(|reason| Rejection::Incompatible(reason.to_string()))?;
                 }
+                let may_widen = matches!(self, Self::DeployOneWay(_));
                 if !may_widen && let Some(widest) = catalog.widest_version(&schema.name) {
                     (schema.check_widens_nothing(&widest.schema))
                         .map_err(|reason| Rejection::OneWay(reason.to_string()))?;
                 }
-                Ok(Change::Deploy(program))
             }
-            Self::RollBack { to, past_tallies } => Ok(Change::RollBack { to, past_tallies }),
-            Self::Record(credentials) => Ok(Change::Record(credentials)),
-            Self::Curtail(credential) => Ok(Change::Curtail(credential)),
-            Self::SetQuotas { member, settings } => Ok(Change::SetQuotas { member, settings }),
-            Self::Machine(change) => Ok(Change::Machine(change)),
-            Self::AllowLeap(time) => Ok(Change::AllowLeap(time)),
-            Self::Place(step) => Ok(Change::Place(step)),
-            Self::SetStanding { node, standing } => {
-                Ok(Change::SetStanding { node, standing, keeps_layout: false })
+            &Self::RequireProtocol(to) if !SPOKEN.contains(to) => {
+                return Err(Rejection::UnspokenProtocol(to));
             }
-            Self::DrainKeepingLayout(node) => {
-                Ok(Change::SetStanding { node, standing: Standing::Draining, keeps_layout: true })
-            }
-            Self::SetClosed(closed) => Ok(Change::SetClosed(closed)),
-            Self::SetSwitch { switch, is_on } => Ok(Change::SetSwitch { switch, is_on }),
-            Self::RequireProtocol(to) if SPOKEN.contains(to) => Ok(Change::RequireProtocol(to)),
-            Self::RequireProtocol(to) => Err(Rejection::UnspokenProtocol(to)),
-            Self::UseProtocol(to) => Ok(Change::UseProtocol(to)),
-            Self::Relocate { node, address, how } => {
+            Self::Relocate { node, address, .. } => {
                 let fits = |part: &str| (1..=ADDRESS_BYTES_MAX).contains(&part.len());
-                if !catalog.placement().has_node(node) {
-                    Err(Rejection::NoSuchNode)
+                if !catalog.placement().has_node(*node) {
+                    return Err(Rejection::NoSuchNode);
                 } else if !fits(&address.peer) || !fits(&address.url) {
-                    Err(Rejection::InvalidAddress)
-                } else {
-                    Ok(Change::Relocate { node, address, how })
+                    return Err(Rejection::InvalidAddress);
                 }
             }
+            _ => {}
+        }
+        Ok(self.into())
+    }
+}
+
+impl From<Command> for Change {
+    fn from(command: Command) -> Self {
+        match command {
+            Command::Deploy(program) | Command::DeployOneWay(program) => Self::Deploy(program),
+            Command::RollBack { to, past_tallies } => Self::RollBack { to, past_tallies },
+            Command::Record(credentials) => Self::Record(credentials),
+            Command::Curtail(credential) => Self::Curtail(credential),
+            Command::SetQuotas { member, settings } => Self::SetQuotas { member, settings },
+            Command::Machine(change) => Self::Machine(change),
+            Command::AllowLeap(time) => Self::AllowLeap(time),
+            Command::Place(step) => Self::Place(step),
+            Command::SetStanding { node, standing } => {
+                Self::SetStanding { node, standing, keeps_layout: false }
+            }
+            Command::DrainKeepingLayout(node) => {
+                Self::SetStanding { node, standing: Standing::Draining, keeps_layout: true }
+            }
+            Command::SetClosed(closed) => Self::SetClosed(closed),
+            Command::SetSwitch { switch, is_on } => Self::SetSwitch { switch, is_on },
+            Command::RequireProtocol(to) => Self::RequireProtocol(to),
+            Command::UseProtocol(to) => Self::UseProtocol(to),
+            Command::Relocate { node, address, how } => Self::Relocate { node, address, how },
         }
     }
 }

@@ -1,5 +1,5 @@
-//! Keeps a node's copy of the catalog up to date, fetching only the modules and credentials that
-//! it lacks.
+//! Keeps a node's copy of the catalog up to date, fetching only the modules, credentials and
+//! logged changes that it lacks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopwire_model::{Digest, Moment, Split, Time};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Listing;
+use crate::annexes::{Annex, Annexed};
 use crate::credentials::Dated;
 use crate::{Catalog, CatalogVersion, Freshness, Program};
 
@@ -33,9 +33,11 @@ pub(crate) struct Parcel {
     pub version: CatalogVersion,
 }
 
+type Rest = Annexed<Since>;
+
+/// The annexes, too, have only what came after the version `after`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Rest {
-    listing: Listing,
+struct Since {
     /// Those that changed after the version `after`.
     credentials: Vec<Dated>,
     after: CatalogVersion,
@@ -62,8 +64,11 @@ impl Parcel {
         }
         let rest = lacking.next().is_none().then(|| Rest {
             listing: catalog.listing.clone(),
-            credentials: catalog.credentials.changed_after(held.version),
-            after: held.version,
+            body: Since {
+                credentials: catalog.credentials.changed_after(held.version),
+                after: held.version,
+            },
+            annexes: vec![Annex::Changes(catalog.changes.made_after(held.version))],
         });
         Self { programs, rest: rest.map(Box::new), version: catalog.version() }
     }
@@ -143,19 +148,22 @@ impl Mirror {
         // The parcel may have been packed for an earlier process in this seat, which held more.
         let version = self.catalog.version();
         let is_whole = |rest: &Rest| {
-            rest.after <= version && rest.listing.deployed.iter().all(|h| self.held.contains_key(h))
+            rest.body.after <= version
+                && rest.listing.deployed.iter().all(|h| self.held.contains_key(h))
         };
         let newer = parcel.rest.map(|rest| *rest).filter(|rest| rest.listing.version > version);
-        let Some(Rest { listing, credentials: changes, .. }) = newer.filter(is_whole) else {
+        let Some(Rest { listing, body, annexes }) = newer.filter(is_whole) else {
             return false;
         };
         self.next_fetch = now;
         let arrived = self.awaited.extract_if(..=listing.version, |_, _| true);
         self.as_of = arrived.map(|(_, as_of)| as_of).fold(self.as_of, Time::max);
         let mut credentials = self.catalog.credentials.clone();
-        credentials.adopt(changes);
+        credentials.adopt(body.credentials);
+        let mut changes = self.catalog.changes.clone();
+        changes.adopt(Annex::changes_in(annexes), version);
         let programs = listing.deployed.iter().map(|hash| (*hash, Arc::clone(&self.held[hash])));
-        let mut catalog = Catalog { programs: programs.collect(), listing, credentials };
+        let mut catalog = Catalog { programs: programs.collect(), listing, credentials, changes };
         self.catalog.placement().learned().for_each(|split| _ = catalog.learn(split));
         self.catalog = Arc::new(catalog);
         true

@@ -48,7 +48,8 @@ pub(crate) struct Vouchers(BTreeMap<NodeId, (Moment, Voucher)>);
 impl Vouched {
     /// Nobody can tell cluster time, so a token expires by the `wall` clock, or by the log if sooner.
     pub fn covers(&self, credential: &Credential, wall: Time) -> bool {
-        let own = self.endings.iter().filter(|(hash, _)| *hash == credential.hash);
+        let ends_it = |hash: Digest| hash == credential.hash || Some(hash) == credential.parent();
+        let own = self.endings.iter().filter(|(hash, _)| ends_it(*hash));
         let end = own.map(|&(_, end)| end).fold(end_of(credential), Time::min);
         wall.max(self.logged_time) < end
     }
@@ -124,7 +125,7 @@ impl Vouchers {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::credentials::tests::credential;
+    use crate::credentials::tests::{child, credential};
 
     fn voucher() -> Voucher {
         let (version, endings) = Default::default();
@@ -152,6 +153,17 @@ mod tests {
         );
         assert_eq!(at(&[Voucher { version: CatalogVersion(1), ..voucher() }]), None);
         assert_eq!(at(&[Voucher { is_intact: false, ..voucher() }]), None, "an empty disk");
+    }
+
+    #[test]
+    fn a_token_ends_when_a_log_ends_its_parent() {
+        let parent = credential("anna");
+        let other = Voucher { endings: [(parent.hash, Time(50))].into(), ..voucher() };
+        let vouched = vouched(&[voucher(), voucher(), other]).unwrap();
+        assert_eq!(
+            [49, 50].map(|wall| vouched.covers(&child(&parent, 1), Time(wall))),
+            [true, false]
+        );
     }
 
     #[test]

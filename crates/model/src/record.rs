@@ -25,6 +25,17 @@ pub enum Role {
     Monitor,
 }
 
+impl Role {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Operator => "operator",
+            Self::Auditor => "auditor",
+            Self::Member => "member",
+            Self::Monitor => "monitor",
+        }
+    }
+}
+
 /// Whom a token stands for. Callers of different roles may have the same name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Caller {

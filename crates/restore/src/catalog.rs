@@ -31,10 +31,22 @@ pub fn merge(backup: Option<&Backup>, disks: Option<&Disks>) -> Result<(Listed, 
             }
         }
     }
+    // A backup that an earlier release's command took has no log, however new its catalog is.
+    if let Some(logging) = all.iter().find(|catalog| !catalog.changes.is_empty()) {
+        newest.changes.clone_from(&logging.changes);
+    }
     let founding = founding_token_in_force(backup, disks, newest.version, &tokens);
     if let Some(hash) = founding {
         let (role, name) = (Role::Operator, "operator".into());
-        let unlisted = Token { hash, role, name, issued: 0, expires: u64::MAX, revoked: false };
+        let unlisted = Token {
+            hash,
+            role,
+            name,
+            issued: 0,
+            expires: u64::MAX,
+            revoked: false,
+            attributes: None,
+        };
         tokens.entry(hash).or_insert(unlisted);
     }
     // The new configuration names another, so these become tokens like any other.
@@ -82,8 +94,17 @@ fn founding_token_in_force(
 }
 
 fn listed(backup: &Backup) -> Result<Listed> {
-    let hopwire_backup::Catalog { version, programs, tokens, quotas, eras, .. } =
+    let hopwire_backup::Catalog { version, programs, quotas, eras, changes, .. } =
         backup.catalog().clone();
+    let tokens = backup.catalog().all_tokens().cloned().collect();
     let modules = programs.iter().map(|program| Ok((program.hash, backup.module(program.hash)?)));
-    Ok(Listed { version, modules: modules.collect::<Result<_>>()?, programs, tokens, quotas, eras })
+    Ok(Listed {
+        version,
+        modules: modules.collect::<Result<_>>()?,
+        programs,
+        tokens,
+        quotas,
+        eras,
+        changes,
+    })
 }

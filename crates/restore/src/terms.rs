@@ -30,7 +30,9 @@ pub fn eras_of(eras: &[Era]) -> Eras {
     Vec::from_iter(eras.iter().map(era)).into()
 }
 
-pub fn credential(Token { hash, role, name, issued, expires, revoked }: Token) -> Credential {
+pub fn credential(
+    Token { hash, role, name, issued, expires, revoked, attributes }: Token,
+) -> Credential {
     let role = match role {
         hopwire_backup::Role::Operator => Role::Operator,
         hopwire_backup::Role::Auditor => Role::Auditor,
@@ -38,10 +40,10 @@ pub fn credential(Token { hash, role, name, issued, expires, revoked }: Token) -
         hopwire_backup::Role::Monitor => Role::Monitor,
     };
     let (caller, hash) = (Caller { role, name: name.into() }, Digest(hash.0));
-    Credential { hash, caller, issued: Time(issued), expires: Time(expires), revoked }
+    Credential { hash, caller, issued: Time(issued), expires: Time(expires), revoked, attributes }
 }
 
-fn token(Credential { hash, caller, issued, expires, revoked }: Credential) -> Token {
+fn token(Credential { hash, caller, issued, expires, revoked, attributes }: Credential) -> Token {
     let role = match caller.role {
         Role::Operator => hopwire_backup::Role::Operator,
         Role::Auditor => hopwire_backup::Role::Auditor,
@@ -49,7 +51,7 @@ fn token(Credential { hash, caller, issued, expires, revoked }: Credential) -> T
         Role::Monitor => hopwire_backup::Role::Monitor,
     };
     let (hash, name) = (Hash(hash.0), caller.name.into());
-    Token { hash, role, name, issued: issued.0, expires: expires.0, revoked }
+    Token { hash, role, name, issued: issued.0, expires: expires.0, revoked, attributes }
 }
 
 pub fn quota_settings(quota: Quota) -> (Option<String>, QuotaSettings) {
@@ -82,6 +84,7 @@ pub fn listed(catalog: &Catalog) -> Listed {
         tokens: catalog.credentials().cloned().map(token).collect(),
         quotas: catalog.quota_settings().map(quota).collect(),
         eras: eras.collect(),
+        changes: catalog.changes_after(0).cloned().collect(),
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hopwire_backup::{Era, Hash, Program, Quota, Token};
+use hopwire_model::LoggedChange;
 
 use super::catalog::{Catalog, Credential};
 use super::format16::{Additions, Sixteen};
@@ -19,6 +20,7 @@ pub struct Listed {
     pub tokens: Vec<Token>,
     pub quotas: Vec<Quota>,
     pub eras: Vec<Era>,
+    pub changes: Vec<LoggedChange>,
 }
 
 impl Listed {
@@ -46,6 +48,7 @@ impl Listed {
             issued: issued.0,
             expires: expires.0,
             revoked,
+            attributes: None,
         };
         let quotas = listing.quotas.iter().map(|(member, setting)| {
             let [fuel_per_second, memory_bytes, connections] = setting.value;
@@ -59,6 +62,7 @@ impl Listed {
             tokens: credentials.into_values().map(token).collect(),
             quotas: quotas.collect(),
             eras: listing.additions.eras(),
+            changes: Vec::new(),
         }
     }
 }

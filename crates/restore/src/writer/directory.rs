@@ -1,4 +1,4 @@
-//! The new catalog: the old one's programs, tokens and quotas, on a new map and in a new era.
+//! The new catalog: the old one's programs, tokens, quotas and log of changes, on a new map and in a new era.
 
 use std::sync::Arc;
 
@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hopwire_backup::Hash;
 use hopwire_directory::{Catalog, CatalogVersion, Program};
 use hopwire_format12::Listed;
-use hopwire_model::{Digest, Eras, Placement};
+use hopwire_model::{Digest, Eras, Placement, Time};
 
 use crate::terms::{credential, quota_settings};
 use crate::{Error, Result};
@@ -18,7 +18,12 @@ pub struct Outdated {
     pub refusal: Option<String>,
 }
 
-pub fn catalog(map: Arc<Placement>, old: Listed, eras: Eras) -> Result<(Catalog, Vec<Outdated>)> {
+pub fn catalog(
+    map: Arc<Placement>,
+    old: Listed,
+    eras: Eras,
+    time: Time,
+) -> Result<(Catalog, Vec<Outdated>)> {
     let (mut programs, mut outdated) = (Vec::new(), Vec::new());
     for listed in old.programs {
         let (program, refusal) = program(&old.modules[&listed.hash])?;
@@ -30,7 +35,10 @@ pub fn catalog(map: Arc<Placement>, old: Listed, eras: Eras) -> Result<(Catalog,
     let (tokens, quotas) = (old.tokens.into_iter(), old.quotas.into_iter());
     let (tokens, quotas) = (tokens.map(credential), quotas.map(quota_settings));
     let mut catalog = Catalog::restored(map, CatalogVersion(old.version), programs, tokens, quotas);
+    let (cut, era, _) = eras.spelled().last().expect("a restore begins an era");
     catalog.begin_era(eras);
+    let what = format!("restored the cluster to the cut {cut}, and began the era {era}");
+    catalog.continue_log(old.changes, what, time);
     Ok((catalog, outdated))
 }
 

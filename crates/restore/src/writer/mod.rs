@@ -92,7 +92,7 @@ impl<'a> Writer<'a> {
         let time = Time(0) + resumes_at.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
         let map = &self.disks.map;
         let kept_through = eras.iter().next_back().map(|era| era.kept_through).unwrap_or_default();
-        let (mut catalog, outdated) = directory::catalog(map.clone(), old, eras)?;
+        let (mut catalog, outdated) = directory::catalog(map.clone(), old, eras, time)?;
         catalog.set_format12_through(self.format12_through.min(kept_through));
         catalog.await_opening(if self.suspends_tokens { time } else { Time(0) });
         let memory = hopwire_directory::restored_memory(catalog.clone(), time);

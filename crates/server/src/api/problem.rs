@@ -318,7 +318,10 @@ impl From<DirectoryError> for Problem {
                 | Rejection::NoInvitation
                 | Rejection::SpentInvitation
                 | Rejection::RevokedKey => Code::Unauthorized,
-                Rejection::TooManyTokens | Rejection::TooManyInvitations => Code::TooLarge,
+                Rejection::TooManyTokens
+                | Rejection::TooManyInvitations
+                | Rejection::TooManyChildren
+                | Rejection::TooManyScopes => Code::TooLarge,
             },
         };
         code.because(error)

@@ -347,10 +347,12 @@ async fn a_string_in_a_body_is_never_parsed() {
 async fn the_founding_token_is_curtailed_where_none_can_be_issued() {
     let caller = Caller { role: Role::Operator, name: "olga".into() };
     let (hash, issued, expires) = (Digest::of(b"olga"), Time(1), Time::MAX);
-    let credentials = vec![Credential { hash, caller, issued, expires, revoked: false }];
+    let credentials =
+        vec![Credential { hash, caller, issued, expires, revoked: false, attributes: None }];
     let full = Answer::Directory(Err(Rejection::TooManyTokens.into()));
     let node = TestNode { credentials, ..TestNode::new(full) };
-    let revoke = format!("DELETE /v1/tokens/{}", operator::tokens::id_of(&Digest::of(b"sesame")));
+    let revoke =
+        format!("DELETE /v1/tokens/{}", hopwire_directory::token_id(&Digest::of(b"sesame")));
     let told = node.ask(&revoke, &[("authorization", "Bearer olga")], "").await;
     assert_eq!((told.status, &told.body["state"]), (200, &json!("revoked")));
 }

@@ -37,7 +37,14 @@ impl World {
     pub fn record_token(&mut self, node: NodeId, number: u32, revoked: bool) {
         let hash = Digest::of(&number.to_le_bytes());
         let caller = Caller { role: Role::Member, name: "passing".into() };
-        let credential = Credential { hash, caller, issued: Time(0), expires: Time::MAX, revoked };
+        let credential = Credential {
+            hash,
+            caller,
+            issued: Time(0),
+            expires: Time::MAX,
+            revoked,
+            attributes: None,
+        };
         let ticket =
             self.request(node, Request::Command(Command::Record(vec![credential]), FOUNDER));
         self.revocations.asked.extend(ticket.filter(|_| revoked).map(|ticket| (ticket, hash)));

@@ -124,7 +124,14 @@ fn not_even_a_receipt_is_shown_under_a_catalog_that_is_out_of_date() {
 fn a_request_outlives_a_catalog_that_is_out_of_date_unless_a_token_has_changed() {
     let caller = Caller { role: Role::Member, name: "acme".into() };
     let (hash, issued, expires) = (Digest::of(b"token"), Time(0), Time::MAX);
-    let revoke = Command::Record(vec![Credential { hash, caller, issued, expires, revoked: true }]);
+    let revoke = Command::Record(vec![Credential {
+        hash,
+        caller,
+        issued,
+        expires,
+        revoked: true,
+        attributes: None,
+    }]);
     let switch = Command::SetSwitch { switch: Switch::Leases, is_on: false };
     for (change, is_refused) in [(switch, false), (revoke, true)] {
         let mut world = stage();

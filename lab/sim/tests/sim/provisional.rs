@@ -49,7 +49,8 @@ fn assert_expiry_is_noticed(world: &mut World, changed: &String, mut request: Re
     let now = settled(world.ask(GATEWAY, append(&[changed], "now"))).time;
     let (hash, caller) = (Digest::of(b"token"), Caller { role: Role::Operator, name: "it".into() });
     let expires = now + ms(2_000 + PAUSE_MS / 2);
-    let credential = Credential { hash, caller, issued: Time(0), expires, revoked: false };
+    let credential =
+        Credential { hash, caller, issued: Time(0), expires, revoked: false, attributes: None };
     world.request(GATEWAY, Request::Command(Command::Record(vec![credential]), FOUNDER));
     world.run_for(ms(2_000));
     freeze(world, PAUSE_MS, append(&[changed], "meanwhile"));

@@ -151,7 +151,7 @@ fn they_slow_to_a_trickle_once_the_firms_last_token_has_ended() {
     let (mut world, [own, ..]) = stage_post(Plan::ordinary(1, 3));
     let token = |number: u8, revoked| {
         let (hash, caller) = (Digest::of(&[number]), member("flood"));
-        Credential { hash, caller, issued: Time(0), expires: Time::MAX, revoked }
+        Credential { hash, caller, issued: Time(0), expires: Time::MAX, revoked, attributes: None }
     };
     command(&mut world, Command::Record(vec![token(1, true), token(2, false)]));
     start_chain(&mut world, "flood", &own);
@@ -167,7 +167,14 @@ fn nor_can_two_firms_without_tokens_keep_each_other_going() {
     let (mut world, [shared, ..]) = stage_post(Plan::ordinary(1, 3));
     let token = |firm: &str| {
         let (hash, caller) = (Digest::of(firm.as_bytes()), member(firm));
-        Credential { hash, caller, issued: Time(0), expires: Time::MAX, revoked: true }
+        Credential {
+            hash,
+            caller,
+            issued: Time(0),
+            expires: Time::MAX,
+            revoked: true,
+            attributes: None,
+        }
     };
     start_chain(&mut world, "flood", &shared);
     let light = by("accomplice", &shared, "repeat", json!({"work": 0}), "k");

@@ -181,7 +181,14 @@ fn not_even_a_receipt_is_shown_for_a_token_that_was_revoked_while_a_region_stood
     let (hash, caller) = (Digest::of(b"token"), Caller { role: Role::Operator, name: "o".into() });
     let record = |world: &mut World, revoked| {
         let (caller, issued, expires) = (caller.clone(), Time(0), Time::MAX);
-        let command = Command::Record(vec![Credential { hash, caller, issued, expires, revoked }]);
+        let command = Command::Record(vec![Credential {
+            hash,
+            caller,
+            issued,
+            expires,
+            revoked,
+            attributes: None,
+        }]);
         let answer = world.ask(WITNESSES[0], Request::Command(command, FOUNDER));
         assert!(matches!(answer, Answer::Directory(Ok(()))), "{answer:?}");
     };

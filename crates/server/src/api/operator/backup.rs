@@ -218,18 +218,22 @@ fn portable(catalog: &Catalog, settings: Settings) -> hopwire_backup::Catalog {
         tag: era.tag,
         kept_through: id(era.kept_through),
     });
+    let (tokens, tokens_with_attributes) =
+        catalog.credentials().map(token).partition(|token| token.attributes.is_none());
     hopwire_backup::Catalog {
         version: catalog.version().0,
         settings,
         programs: programs.collect(),
-        tokens: catalog.credentials().map(token).collect(),
+        tokens,
+        tokens_with_attributes,
+        changes: catalog.changes_after(0).cloned().collect(),
         quotas: catalog.quota_settings().map(quota).collect(),
         eras: eras.collect(),
         format12_through: id(catalog.format12_through()),
     }
 }
 
-fn token(Credential { hash, caller, issued, expires, revoked }: &Credential) -> Token {
+fn token(Credential { hash, caller, issued, expires, revoked, attributes }: &Credential) -> Token {
     let role = match caller.role {
         model::Role::Operator => Role::Operator,
         model::Role::Auditor => Role::Auditor,
@@ -237,7 +241,15 @@ fn token(Credential { hash, caller, issued, expires, revoked }: &Credential) -> 
         model::Role::Monitor => Role::Monitor,
     };
     let (hash, name) = (Hash(hash.0), caller.name.to_string());
-    Token { hash, role, name, issued: issued.0, expires: expires.0, revoked: *revoked }
+    Token {
+        hash,
+        role,
+        name,
+        issued: issued.0,
+        expires: expires.0,
+        revoked: *revoked,
+        attributes: attributes.clone(),
+    }
 }
 
 fn quota((member, settings): (Option<&str>, QuotaSettings)) -> Quota {

@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use axum::body::Body;
 use axum::extract::State;
-use hopwire_directory::{Catalog, Command, Credential};
+use hopwire_directory::{Catalog, Command, Credential, token_id};
 use hopwire_model::{Caller, Digest, Role, Time};
 use http::HeaderMap;
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,6 @@ const NAMES_MAX: usize = 10_000;
 const NAME_BYTES_MAX: usize = 64;
 /// Lets a scanner of source code and logs recognise a leaked token.
 const TOKEN_PREFIX: &str = "hopwire_";
-const ID_BYTES: usize = 8;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -66,12 +65,12 @@ struct TokenView {
 
 impl TokenView {
     fn new(credential: &Credential, now: Time) -> Self {
-        let Credential { hash, caller, issued, expires, revoked } = credential;
+        let Credential { hash, caller, issued, expires, revoked, .. } = credential;
         let date = |time: &Time| {
             humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + time.since(Time(0)))
         };
         Self {
-            id: id_of(hash),
+            id: token_id(hash),
             role: caller.role,
             name: caller.name.to_string(),
             state: match (revoked, now >= *expires) {
@@ -101,7 +100,8 @@ pub async fn issue(State(api): Shared, headers: HeaderMap, body: Body) -> Reply 
     let make = |name: String| {
         let token = format!("{TOKEN_PREFIX}{}", hex::encode(rand::random::<[u8; 24]>()));
         let (hash, caller) = (Digest::of(token.as_bytes()), Caller { role, name: name.into() });
-        let credential = Credential { hash, caller, issued, expires, revoked: false };
+        let credential =
+            Credential { hash, caller, issued, expires, revoked: false, attributes: None };
         (TokenView { token: Some(token), ..TokenView::new(&credential, issued) }, credential)
     };
     let (tokens, credentials) = names.into_iter().map(make).unzip();
@@ -156,7 +156,7 @@ async fn curtail(
     change: impl FnOnce(Credential) -> Credential,
 ) -> Reply {
     let catalog = catalog::refreshed(api).await?;
-    let known = credentials(api, &catalog).find(|credential| id_of(&credential.hash) == id);
+    let known = credentials(api, &catalog).find(|credential| token_id(&credential.hash) == id);
     let missing = || Code::NotFound.because("no token has this id; `hopwire token list` has them");
     let curtailed = change(known.ok_or_else(missing)?);
     if curtailed.hash == access::token_hash(headers)? {
@@ -195,8 +195,4 @@ pub fn check_names(names: &[String]) -> Result<(), Problem> {
 pub fn cluster_time(api: &Api) -> Result<Time, Problem> {
     let touch = api.node.touch().ok_or_else(access::out_of_touch)?;
     Ok(touch.time + clock::now().since(touch.at))
-}
-
-pub fn id_of(hash: &Digest) -> String {
-    hex::encode(&hash.0[..ID_BYTES])
 }

@@ -85,6 +85,7 @@ fn node() -> TestNode {
         issued: Time(1),
         expires: if token == "expired" { Time(2) } else { Time::MAX },
         revoked: token == "revoked",
+        attributes: None,
     };
     let credentials = vec![
         credential("member", Role::Member),

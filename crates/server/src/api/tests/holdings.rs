@@ -38,6 +38,7 @@ impl Node {
             issued: Time(1),
             expires: Time::MAX,
             revoked: false,
+            attributes: None,
         });
         *script.catalog.lock() = catalog_with(credentials.into());
         Self { api, script }

@@ -25,8 +25,14 @@ async fn asked(line: &str, headers: &[(&str, u64)]) -> Asked {
     let (api, mut script) = scripted::start();
     let caller = Caller { role: Role::Member, name: "acme".into() };
     let (hash, issued, expires) = (Digest::of(b"new"), NOW, Time::MAX);
-    *script.catalog.lock() =
-        catalog_with(vec![Credential { hash, caller, issued, expires, revoked: false }]);
+    *script.catalog.lock() = catalog_with(vec![Credential {
+        hash,
+        caller,
+        issued,
+        expires,
+        revoked: false,
+        attributes: None,
+    }]);
     *script.said.lock() = NOW;
     let _call = call(api, line, headers);
     script.requests.recv().await.unwrap().0

@@ -27,8 +27,14 @@ async fn next_enquiry(script: &mut Script) -> Pending {
 fn issue(script: &Script) {
     let caller = Caller { role: Role::Auditor, name: "a".into() };
     let (hash, issued, expires) = (Digest::of(b"new"), Time(0), Time::MAX);
-    *script.catalog.lock() =
-        catalog_with(vec![Credential { hash, caller, issued, expires, revoked: false }]);
+    *script.catalog.lock() = catalog_with(vec![Credential {
+        hash,
+        caller,
+        issued,
+        expires,
+        revoked: false,
+        attributes: None,
+    }]);
 }
 
 #[tokio::test]

@@ -158,7 +158,14 @@ fn the_directory_refuses_a_token_that_has_ended_whatever_the_asking_node_believe
     let record = |name: &str, revoked| {
         let caller = Caller { role: Role::Operator, name: name.into() };
         let hash = Digest::of(name.as_bytes());
-        Some(Command::Record(vec![Credential { hash, caller, issued: Time(1), expires, revoked }]))
+        Some(Command::Record(vec![Credential {
+            hash,
+            caller,
+            issued: Time(1),
+            expires,
+            revoked,
+            attributes: None,
+        }]))
     };
     let refused = Err(Rejection::Unauthorized.into());
     assert_eq!(ask(&mut cluster, NodeId(3), record("sacked", true)), Ok(()));
