@@ -8,7 +8,7 @@ it takes a newer catalog, and nothing else. Neither half asks whether its own ca
 | An unlisted caller | It may lend a catalog, if it descends from a listed machine and agrees on every listed address, or [a former one](bugs/emptied-node-refuses-all-after-a-move.md) | Refusing it: two hangs and a second cluster. Hearing it in full: a copy's newcomers would get in |
 | How it proves itself, with TLS | Signatures from sponsor to newcomer, back to a listed key that is not barred, and a valid certificate | The certificate alone: a revoked machine with `ca.key` could make a key, and give any node a forged catalog |
 | Who begins a loan | Each node that joined or moved calls one unconnected node a second | Lending when a dial is refused: nobody need dial a node whose replicas have all been made again elsewhere |
-| A listed caller at another address | Refused, unless the operator's edit has *directed* it to the called node | Admitting it if the listed address is silent, as before. Letting it show a catalog that places it there: a copy writes one |
+| A listed caller at another address | Refused, until the hearer's own file or the directory has that address | [Believing a *directed* caller](#directed-callers-are-gone), which was built first. Admitting it if the listed address is silent, as before. Letting it show a catalog that places it there: a copy writes one |
 | The file or the catalog | Whichever changed last. A node saves the file's addresses to notice an edit | The catalog, as before: edits did nothing. The file: `PUT /v1/members` would do nothing for a founder |
 | Two voters that have both restarted | They wait for a third replica, or for `--gone` | Giving lenders a few seconds to call: safety would rest on a timeout |
 
@@ -24,6 +24,23 @@ at an address which was edited in the caller's file has moved *with* that node. 
 
 Gone are the second rule for addresses under an old catalog, the sweep of connections when a catalog became current, and dialling a node where it last said that it was.
 New are loans, sponsors and the note of addresses, so there is more code than before.
+
+## Directed callers are gone
+The rule above believed the caller about its own edits. So if all machines stopped for a move, and a node that had joined was copied just then, the copy had the same edits and was heard.
+The model had to forbid that with the limit `NoCopyIsMadeDuringAMove`. Now only the hearer's operator gives an address: when all machines move, every file gets every `[[joined]]` table.
+The handshake keeps the bit, since the proofs cover it, and nothing reads it.
+
+| | With directed callers | Without |
+|---|---|---|
+| A copy that is made during a move | Is heard | Is refused in all 4,322,779 states of the model's `BOTH` |
+| A move of all machines | Heals | Heals, in all 38,139 states of `MOVE` |
+| Tables to copy for that move | None, or one if no founder is left | One for each node that joined, into every file. The refusal prints it |
+
+`a_node_that_joined_is_heard_after_a_move_only_once_the_others_files_have_its_table` shows both halves on processes. The table below is of the model as it first was.
+
+The first guess was that this ends all that such a copy can do. `BOTH` loses no disk, and with one lost disk the model breaks in 11 steps: the copy's file has the founders' edits, so its move
+counts as vouched for, and it may *lend* its catalog to a node that has lost both its disk and its notes. That catalog is a true one, unless the copy holds a quorum of the directory and has changed it.
+The model pins this limit. Forgetting edits is no longer shown to be needed within `BOTH`, and the code keeps it, since an edit that never ended would vouch for every later copy.
 
 ## The models
 `lab/spec/src/admission.rs` has two founders and two newcomers, which join, are barred, lose their disks, all move, and are copied in any subset. It demands that no real node takes anything from a copy,
@@ -70,7 +87,6 @@ In each pair below, the nodes that hear each other have the same disks, notes an
 | Goes wrong | Its twin | Pinned by |
 |---|---|---|
 | C dies, and A and B are snapshotted whole, notes included. The cluster grows, and commits. A and B are put back and C starts, cut off from the rest | C dies, A and B lose power at the instant of the snapshots, and all three start | `two_outgrown_disks_wait_even_beside_the_machine_that_was_dead_meanwhile` |
-| All stop, and every file is edited for a move. J, which joined, is copied, and the copy starts before J, at an address of its own | The operator gave J that address | The model's `NoCopyIsMadeDuringAMove` |
 
 The wait of two beside a dead third is the same kind of pair, decided the other way. Its twin is the first row with C still dead, where going on makes a second cluster.
 That their notes agree with their disks shows nothing, since a snapshot of a machine has both.

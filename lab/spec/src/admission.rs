@@ -30,9 +30,7 @@ pub enum Rule {
     AnUnloggedMoveHidesFormerAddresses,
     AListedMachineElsewhereMayLend,
     ItsOwnCatalogPlacesNoMachine,
-    ADirectedCallerMayBeElsewhere,
-    NoOtherCallerMayBeElsewhere,
-    EditsEndWithTheMove,
+    NoCallerMayBeElsewhere,
     EditsLastUntilTheOwnAddressIsLogged,
     NoUnlistedMachineHasMovedUnvouched,
     AnUnloggedMoveIsUnvouched,
@@ -40,9 +38,7 @@ pub enum Rule {
     OneMoveInAnOutageIsALoneOne,
     ALoneMoverStillHearsAPeer,
     ASponsorHasLoggedItsAddress,
-    /// No rule, but a limit: the copy would inherit the operator's directions.
-    NoCopyIsMadeDuringAMove,
-    /// Another. Otherwise the operator must name a joined node in the others' files.
+    /// No rule, but a limit. Otherwise the operator must give a catalog to a node that has forgotten.
     AFounderOutlastsAMove,
 }
 
@@ -174,10 +170,13 @@ impl Machine {
         }
     }
 
-    /// The operator moves it with these nodes, and edits those that its file names.
+    /// The operator moves it with these nodes, and gives its file an entry for each that it lists.
     fn move_with(&mut self, nodes: Set, site: Site) {
         (self.site, self.overrides) = (site, Sites::default());
         for node in each(nodes) {
+            if node < self.catalog.nodes && !self.bars(node) {
+                self.file[usize::from(node)].get_or_insert(site);
+            }
             if let Some(entry) = &mut self.file[usize::from(node)] {
                 (*entry, self.edited) = (site, self.edited | bit(node));
             }
@@ -220,8 +219,7 @@ impl Admission {
     }
 
     fn is_moving(&self, state: &State) -> bool {
-        let is_settling = self.keeps(Rule::EditsEndWithTheMove)
-            && state.side(false).any(|(_, it)| it.edited != 0);
+        let is_settling = state.side(false).any(|(_, it)| it.edited != 0);
         is_settling || (state.has_moved && !state.has_logged_all())
     }
 
@@ -285,18 +283,12 @@ impl Admission {
         need(from.node != to.node && caller.lists(to.node) == Some(hearer.site))?;
         need(!caller.bars(to.node) && !hearer.bars(from.node))?;
         let (place, listed) = (usize::from(from.node), hearer.lists(from.node));
-        let is_as_edited = caller.file[usize::from(to.node)] == Some(hearer.site);
-        let is_directed = has(caller.edited, to.node) && is_as_edited;
-        let may_be_elsewhere = match is_directed && hearer.file[place].is_none() {
-            true => self.keeps(Rule::ADirectedCallerMayBeElsewhere),
-            false => !self.keeps(Rule::NoOtherCallerMayBeElsewhere),
-        };
         // It says where it really is, whatever its catalog has.
         let mut lender = caller;
         lender.overrides[place] = Some(caller.site);
         if listed.is_none() {
             need(self.may_lend(&lender, &hearer))?;
-        } else if listed != Some(caller.site) && !may_be_elsewhere {
+        } else if listed != Some(caller.site) && self.keeps(Rule::NoCallerMayBeElsewhere) {
             let places_itself = !self.keeps(Rule::ItsOwnCatalogPlacesNoMachine)
                 && caller.catalog.version > hearer.catalog.version
                 && caller.catalog.logged[place] == Some(caller.site);
@@ -403,8 +395,7 @@ impl Admission {
             }
             Step::Call { from, to } => self.call(state, from, to)?,
             Step::Settle(id) => {
-                let machine =
-                    state.if_current(id).filter(|_| self.keeps(Rule::EditsEndWithTheMove))?;
+                let machine = state.if_current(id)?;
                 need(
                     is_logged(id, &machine)
                         || !self.keeps(Rule::EditsLastUntilTheOwnAddressIsLogged),
@@ -498,8 +489,7 @@ impl Model for Admission {
             }
         }
         steps.extend((self.moves && !state.has_moved).then_some(Step::MoveAll));
-        let may_copy = !is_moving || !self.keeps(Rule::NoCopyIsMadeDuringAMove);
-        if self.copies && may_copy && state.side(true).next().is_none() {
+        if self.copies && state.side(true).next().is_none() {
             steps.extend((1..bit(NODES as Node)).map(Step::Copy));
         }
     }
@@ -551,6 +541,12 @@ mod tests {
             .for_each(assert_sound);
     }
 
+    /// The copy's files have the founders' edits, which vouch for it. See journal/whom-a-node-hears.md.
+    #[test]
+    fn a_copy_from_during_a_move_can_still_lend_to_a_node_that_has_lost_its_disk_and_notes() {
+        assert_breaks(Admission { emptyings: 1, ..BOTH }, APART);
+    }
+
     #[test]
     fn every_rule_is_needed() {
         for (rule, bounds, promise) in [
@@ -563,9 +559,7 @@ mod tests {
             (Rule::AnUnloggedMoveHidesFormerAddresses, LONE_AND_COPY, APART),
             (Rule::AListedMachineElsewhereMayLend, LONE, HEALS),
             (Rule::ItsOwnCatalogPlacesNoMachine, COPY, APART),
-            (Rule::ADirectedCallerMayBeElsewhere, MOVE, HEALS),
-            (Rule::NoOtherCallerMayBeElsewhere, COPY, APART),
-            (Rule::EditsEndWithTheMove, BOTH, APART),
+            (Rule::NoCallerMayBeElsewhere, COPY, APART),
             (Rule::EditsLastUntilTheOwnAddressIsLogged, MOVE, HEALS),
             (Rule::NoUnlistedMachineHasMovedUnvouched, COPY, APART),
             (Rule::AnUnloggedMoveIsUnvouched, COPY, APART),
@@ -573,7 +567,6 @@ mod tests {
             (Rule::OneMoveInAnOutageIsALoneOne, LONE, HEALS),
             (Rule::ALoneMoverStillHearsAPeer, LONE_AND_COPY, APART),
             (Rule::ASponsorHasLoggedItsAddress, COPY, APART),
-            (Rule::NoCopyIsMadeDuringAMove, BOTH, APART),
             (Rule::AFounderOutlastsAMove, MOVE, HEALS),
         ] {
             assert_breaks(Admission { without: Some(rule), ..bounds }, promise);

@@ -250,9 +250,48 @@ fn set_host(node: &mut NodeConfig, host: &str) {
 
 fn stop_and_move_all(cluster: &TestCluster, stopped: &[NewMachine], host: &str) {
     cluster.kill_all();
+    let tables = Vec::from_iter(stopped.iter().map(|machine| {
+        let config = ClusterConfig::load(&machine.folder.join("cluster.toml")).unwrap();
+        config.node(config.node_named(machine.name).unwrap()).clone()
+    }));
     for folder in stopped.iter().map(|it| &*it.folder).chain([cluster.folder().path()]) {
-        edit_nodes(folder, |node| set_host(node, host));
+        let path = folder.join("cluster.toml");
+        let mut config = ClusterConfig::load(&path).unwrap();
+        config.joined = tables.clone();
+        config.listed_mut().for_each(|node| set_host(node, host));
+        config.save(&path).unwrap();
     }
+}
+
+/// While the machine is down, its files at another address are all that a copy would be.
+#[tokio::test]
+async fn a_node_that_joined_is_heard_after_a_move_only_once_the_others_files_have_its_table() {
+    let (cluster, ledger) = start().await;
+    let machine = NewMachine::new(&cluster, "south-1");
+    let process = Background::start(&mut machine.join(&invite(&cluster, "5m")));
+    machine.ready(&cluster).await;
+    for name in FOUNDERS {
+        await_note(cluster.folder().path(), name, machine.name).await;
+    }
+    drop(process);
+    cluster.kill_all();
+    for folder in [&machine.folder, cluster.folder().path()] {
+        edit_nodes(folder, |node| set_host(node, "127.0.0.9"));
+    }
+    FOUNDERS.into_iter().for_each(|name| cluster.restart(name).unwrap());
+    let (_process, log) = start_logging(&machine, &machine.folder);
+    let table = eventually("the refusal to print a table", async || {
+        assert!(!cluster.log_of("east-1").contains("a node has moved"), "it would hear a copy");
+        let log = fs::read_to_string(&log).unwrap();
+        Some(log[log.find("[[joined]]")?..].split_once("\n\n")?.0.to_owned())
+    })
+    .await;
+
+    cluster.kill_all();
+    let path = cluster.folder().path().join("cluster.toml");
+    fs::write(&path, fs::read_to_string(&path).unwrap() + "\n" + &table).unwrap();
+    FOUNDERS.into_iter().for_each(|name| cluster.restart(name).unwrap());
+    pay_and_audit(&ledger, &machine.ready(&cluster).await).await;
 }
 
 async fn await_all_at(cluster: &TestCluster, prefix: &str) {

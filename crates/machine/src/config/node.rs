@@ -22,6 +22,13 @@ pub struct NodeConfig {
     pub key: Option<PublicKey>,
 }
 
+impl NodeConfig {
+    /// The text that lists a node which joined, to be appended to another node's `cluster.toml`.
+    pub fn to_joined_table(&self) -> String {
+        format!("[[joined]]\n{}", toml::to_string(self).expect("a node is a plain table"))
+    }
+}
+
 /// Serde cannot both flatten a struct and deny unknown fields.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

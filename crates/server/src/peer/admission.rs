@@ -2,14 +2,11 @@
 //!
 //! **A node exchanges messages only with the machines that it lists, at the addresses where it lists
 //! them.** A copy of a node has the same secret, key and disk, so only its address tells it apart.
-//! The list follows the catalog and `cluster.toml`, and a caller can add to it in two ways:
+//! The list follows the catalog and this node's `cluster.toml`, and never a caller's word for where it is.
 //!
-//! - A machine that joined or moved later than the catalog may *lend* a newer one, and say nothing else.
-//!   It must descend from a listed machine, and agree on where every listed machine is, or was before
-//!   it moved by itself. No unlisted machine may have moved as a copy with no founder does.
-//! - A machine that `cluster.toml` does not name may be at a new address if it is *directed*: the
-//!   operator has moved the called node too, and has given the caller that node's new address. A copy
-//!   knows the real nodes only at the addresses that it was copied with.
+//! A machine that joined or moved later than the catalog may *lend* a newer one, and say nothing else.
+//! It must descend from a listed machine, and agree on where every listed machine is, or was before
+//! it moved by itself. No unlisted machine may have moved as a copy with no founder does.
 //!
 //! `lab/spec/src/admission.rs` checks these rules. During a move, `config/edits.rs` lists a second address.
 
@@ -27,8 +24,6 @@ use hopwire_machine::tls::Sponsors;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Machine {
     pub address: Arc<str>,
-    /// `cluster.toml` names it, so the operator can say there that it has moved.
-    pub is_in_file: bool,
     /// `None` without TLS.
     pub key: Option<PublicKey>,
     /// Why none may, if so.
@@ -87,7 +82,6 @@ impl Machine {
         let revoked = catalog.is_revoked(node).then_some(Refusal::Revoked);
         Self {
             address: edits.address(node, config, catalog).into(),
-            is_in_file: config.listed().any(|it| it.id == node),
             key: config.key_in(catalog, node).filter(|_| config.uses_tls()).cloned(),
             bar: is_retired.then_some(Refusal::Retired).or(revoked),
         }
@@ -99,12 +93,6 @@ impl Machine {
             return Err(Refusal::Key);
         }
         self.bar.clone().map_or(Ok(()), Err)
-    }
-
-    /// Whether this machine may be the one that listens at `address`.
-    pub fn check_address(&self, address: &str, is_directed: bool) -> Verdict {
-        let may_be_there = *self.address == *address || (is_directed && !self.is_in_file);
-        may_be_there.then_some(()).ok_or(Refusal::Elsewhere)
     }
 }
 
@@ -156,7 +144,7 @@ mod tests {
     const CLUSTER: ClusterId = ClusterId([1; 16]);
 
     fn machine(key: &PrivateKey, bar: Option<Refusal>) -> Machine {
-        Machine { address: "here:1".into(), is_in_file: false, key: Some(key.public()), bar }
+        Machine { address: "here:1".into(), key: Some(key.public()), bar }
     }
 
     /// Each has sponsored the next.
@@ -170,16 +158,6 @@ mod tests {
 
     fn keys<const N: usize>() -> [PrivateKey; N] {
         [(); N].map(|()| PrivateKey::generate().unwrap())
-    }
-
-    #[test]
-    fn another_address_needs_a_directed_caller_that_the_file_does_not_name() {
-        let joined = machine(&keys::<1>()[0], None);
-        let founder = Machine { is_in_file: true, ..joined.clone() };
-        assert_eq!(founder.check_address("here:1", false), Ok(()));
-        assert_eq!(joined.check_address("there:1", true), Ok(()));
-        assert_eq!(joined.check_address("there:1", false), Err(Refusal::Elsewhere));
-        assert_eq!(founder.check_address("there:1", true), Err(Refusal::Elsewhere));
     }
 
     #[test]

@@ -17,7 +17,7 @@ use socket2::SockRef;
 
 use super::admission::Machine;
 use super::frames::Frames;
-use super::handshake::{ProcessId, Verdict};
+use super::handshake::{ProcessId, Refusal, Verdict};
 use super::{Counted, Route};
 use hopwire_machine::clock;
 use hopwire_machine::tls::Detached;
@@ -74,7 +74,7 @@ impl Connection {
 
     pub fn check_leads_to(&self, machine: &Machine) -> Verdict {
         machine.check(self.key.as_ref())?;
-        machine.check_address(&self.address, false)
+        (machine.address == self.address).then_some(()).ok_or(Refusal::Elsewhere)
     }
 
     pub fn favoured_at(&self) -> Moment {

@@ -64,8 +64,8 @@ pub struct Hello {
     pub purpose: Purpose,
     /// Where the caller listens.
     pub address: String,
-    /// The caller has the called node's address from an edit of its `cluster.toml`.
-    pub is_directed: bool,
+    /// Nothing reads this. Builds of protocol 26 may set it, and the proofs cover it.
+    unused: bool,
     nonce: Nonce,
     pub process: ProcessId,
 }
@@ -149,7 +149,7 @@ impl Hello {
             to,
             purpose,
             address: config.address(from).peer.clone(),
-            is_directed: false,
+            unused: false,
             nonce: rand::random(),
             process,
         }

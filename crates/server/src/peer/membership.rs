@@ -119,10 +119,9 @@ impl Peers {
     }
 
     fn check_address(&self, hello: &Hello, Followed { catalog, edits, .. }: &Followed) -> Verdict {
-        if edits.expects(hello.from, &hello.address, &self.config, catalog) {
-            return Ok(());
-        }
-        self.peer(hello.from).machine.lock().check_address(&hello.address, hello.is_directed)
+        let may_be_there = *self.address(hello.from) == *hello.address
+            || edits.expects(hello.from, &hello.address, &self.config, catalog);
+        may_be_there.then_some(()).ok_or(Refusal::Elsewhere)
     }
 
     pub fn announce_move(&self, announcement: Announcement) {
@@ -205,12 +204,6 @@ impl Peers {
 
     pub(super) fn is_connected(&self, node: NodeId) -> bool {
         self.link(Route { node, channel: Channel::Main }).outlet.lock().connections() > 0
-    }
-
-    /// A later catalog may have overridden the edit, and have given a copy the real machine's address.
-    pub(super) fn is_directed_to(&self, node: NodeId, address: &str) -> bool {
-        self.table.followed.lock().edits.is_edited(node, &self.config)
-            && self.config.address(node).peer == address
     }
 
     /// What the next start is to compare `cluster.toml` with.

@@ -42,12 +42,25 @@ pub async fn dial(peers: Arc<Peers>, route: Route, failures: u32) {
         // Nodes start in any order, so the first few failures are no news.
         if failures % DIALS_PER_WARNING == 8 {
             warn!(node = peers.peer(route.node).name, %address, %cause, "cannot reach a node");
+            advise_on_a_move(&peers, route.node, &cause);
         }
         peers.handle_failed_dial(route);
     }
     sleep(BACKOFF_MAX.min(BACKOFF_MIN * 2_u32.pow(failures.min(8)))).await;
     peers.link(route).outlet.lock().is_dialling = false;
     peers.flush_soon(route);
+}
+
+/// The other nodes' files do not name a node that joined, so their operator has no line there to edit.
+fn advise_on_a_move(peers: &Peers, refuser: NodeId, cause: &io::Error) {
+    let refusal = cause.get_ref().and_then(|it| it.downcast_ref());
+    if refusal == Some(&Refusal::Elsewhere) && !peers.config.is_founder(peers.me) {
+        warn!(
+            "if this node has moved and is no copy, put this table in the cluster.toml of {}, and restart that node:\n{}",
+            peers.peer(refuser).name,
+            peers.config.node(peers.me).to_joined_table()
+        );
+    }
 }
 
 pub async fn connect(
@@ -89,8 +102,7 @@ pub async fn greet(
         };
         io::Error::new(ErrorKind::PermissionDenied, reason)
     })?;
-    let mut hello = Hello::new(&peers.config, (peers.me, peers.process), node, purpose);
-    hello.is_directed = peers.is_directed_to(node, address);
+    let hello = Hello::new(&peers.config, (peers.me, peers.process), node, purpose);
     let greeting = handshake::greet(&mut stream, &hello, &peers.config);
     let (process, verdict) = timeout(HANDSHAKE_TIMEOUT, greeting).await??;
     Ok((stream, process, verdict))
