@@ -38,6 +38,9 @@ The handshake keeps the bit, since the proofs cover it, and nothing reads it.
 
 `a_node_that_joined_is_heard_after_a_move_only_once_the_others_files_have_its_table` shows both halves on processes. The table below is of the model as it first was.
 
+Deleting them uncovered a hang. A node that stopped between logging a move and caching it took that move, once it was applied, for a later word than the edit in its file, and refused the mover.
+An edit now outlasts every move that was in the node's log at its start (`an_edit_outlasts_an_earlier_move_that_was_logged_and_not_yet_cached`).
+
 The first guess was that this ends all that such a copy can do. `BOTH` loses no disk, and with one lost disk the model breaks in 11 steps: the copy's file has the founders' edits, so its move
 counts as vouched for, and it may *lend* its catalog to a node that has lost both its disk and its notes. That catalog is a true one, unless the copy holds a quorum of the directory and has changed it.
 The model pins this limit. Forgetting edits is no longer shown to be needed within `BOTH`, and the code keeps it, since an edit that never ended would vouch for every later copy.

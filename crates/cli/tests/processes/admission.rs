@@ -371,6 +371,27 @@ async fn an_old_catalog_lets_in_a_machine_that_has_gone_back_to_its_configured_a
 }
 
 #[tokio::test]
+async fn an_edit_outlasts_an_earlier_move_that_was_logged_and_not_yet_cached() {
+    let (cluster, ledger) = start().await;
+    let (machines, mut processes) = outlive_two_founders(&cluster).await;
+    drop(processes.pop());
+    let disks = [cluster.folder().data_dir("east-1"), machines[0].folder.join("disk")];
+    let caches = disks.map(|it| it.join("catalog")).map(|it| (fs::read(&it).unwrap(), it));
+    relocate(&machines[1], "127.0.0.8", &cluster.client_of("east-1")).await;
+    let mover = start_all(&machines[1..]);
+    machines[1].ready(&cluster).await;
+    drop((processes, mover));
+    stop_and_move_all(&cluster, &machines, "127.0.0.9");
+    caches.iter().for_each(|(old, path)| fs::write(path, old).unwrap());
+    lose_notes(cluster.folder().path(), "east-1");
+    lose_notes(&machines[0].folder, machines[0].name);
+    cluster.restart("east-1").unwrap();
+    let _processes = start_all(&machines);
+    await_all_at(&cluster, "127.0.0.9:").await;
+    pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
+}
+
+#[tokio::test]
 async fn an_emptied_node_returns_after_the_only_peer_that_it_first_knew_has_moved() {
     let (cluster, ledger) = start().await;
     let (machines, mut processes) = outlive_every_founder(&cluster).await;

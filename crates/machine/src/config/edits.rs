@@ -59,7 +59,16 @@ impl Edits {
 
     /// Where a node of the catalog is.
     pub fn address(&self, node: NodeId, config: &ClusterConfig, catalog: &Catalog) -> String {
-        match self.overrides.get(&node).filter(|it| it.instead_of == logged(node, catalog)) {
+        let logged = logged(node, catalog);
+        // A move that was in this node's log at the start is older than an edit that the start found.
+        let is_uncached = self
+            .uncached
+            .iter()
+            .any(|(it, to)| *it == node && Some(&to.address) == logged.as_ref());
+        let holds = |it: &&Override| {
+            it.instead_of == logged || (is_uncached && is_in_file(node, &it.address, config))
+        };
+        match self.overrides.get(&node).filter(holds) {
             Some(edit) => edit.address.clone(),
             None => config.address_in(catalog, node).peer,
         }
