@@ -39,11 +39,11 @@ pub struct Args {
     /// survive
     #[arg(long, value_name = "FOLDER", num_args = 1.., group = "sources")]
     disks: Vec<PathBuf>,
-    // Gains the verdict `whole` where the disks are copies, and in a migration the last identifiers. Off
-    // because a copy cannot show that its cluster did not go on. Turn it on when you stopped the
-    // cluster and then copied them. See journal/bugs/proven-on-a-word.md.
-    /// Your word that every node had stopped before any of the disks was copied, and none ran again.
-    /// A migration keeps every identifier only with it
+    // Gains the verdict `whole`, and in a migration the last identifiers. Off because no folder can
+    // show that its cluster did not go on in a copy. Turn it on when you know that it did not. See
+    // journal/bugs/proven-on-a-word.md.
+    /// Your word that no node ran after these disks were taken, in them or in any copy. Only with it
+    /// is the result called whole, and does a migration keep every identifier
     #[arg(long, requires = "disks")]
     stopped: bool,
     // Gains a restore that replays only what came after the last `hopwire prepare`. Off because the new

@@ -37,7 +37,9 @@ pub struct Progress {
 pub struct Restored {
     /// Nothing at or below this is missing, and identifiers up to here mean what they did.
     pub cut: PublicId,
-    /// It has lost nothing that was acknowledged, provided that no node ran after the disks were taken.
+    /// The sources show no loss. Folders that the nodes have left for copies elsewhere show none either.
+    pub seems_whole: bool,
+    /// It seems whole, and the operator has said that no node ran after the disks were taken.
     pub is_whole: bool,
     /// All that was found up to here is kept. It is as the new cluster shows it, and never below the cut.
     pub kept_through: PublicId,
@@ -124,13 +126,14 @@ pub fn restore(
     let Written { letters_waiting, outdated } =
         writer.finish(programs.finish()?, eras.clone(), resumes_at, &lists)?;
     let has_whole_sources = cut.has_whole_sources || cut.sources.word_stands == Some(true);
-    let is_whole = has_whole_sources
+    let seems_whole = has_whole_sources
         && callers.is_empty()
         && prepared_through.is_none()
         && cut.sources.is_of_one_past;
     Ok(Restored {
         cut: eras.publish(after),
-        is_whole,
+        seems_whole,
+        is_whole: seems_whole && cut.sources.word_stands == Some(true),
         kept_through: eras.publish(kept_through),
         transactions: kept,
         kept_above_cut,

@@ -87,6 +87,7 @@ Old tokens {}. A new operator's is in {}.",
             "cut": cut.to_string(),
             "cut_time": time_of(*cut),
             "whole": is_whole,
+            "seems_whole": self.restored.seems_whole,
             "proviso": is_whole.then_some(PROVISO),
             "kept_through": self.restored.kept_through.to_string(),
             "kept_above_cut": self.restored.kept_above_cut,
@@ -111,11 +112,7 @@ Old tokens {}. A new operator's is in {}.",
     }
 
     fn verdict(&self) -> String {
-        if self.restored.is_whole && self.sources.possible_copy().is_none() {
-            return format!(
-                "It is whole: nothing that was acknowledged is lost, provided that {PROVISO}."
-            );
-        } else if self.restored.is_whole {
+        if self.restored.is_whole {
             return format!(
                 "It is whole if --stopped is true: that {PROVISO}.
 Above the cut, {} transactions are kept under new identifiers.",
@@ -141,6 +138,9 @@ Others may have left no trace, so members must send again all that is above the 
                 path.display()
             )
         }));
+        if self.restored.seems_whole && !self.restored.is_whole {
+            warnings.push(format!("these disks show no loss, but their cut holds only if {PROVISO}, which no folder can show; if you know that, restore with --stopped to have the result called whole"));
+        }
         if self.sources.word_stands == Some(false) {
             warnings.push("--stopped was ignored, since some group's disks are missing or behind another source; later disks would lose less".into());
         }

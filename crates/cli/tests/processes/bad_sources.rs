@@ -120,7 +120,7 @@ async fn damage_to_a_shared_log_or_a_store_is_named_and_a_salvage_does_without_i
         assert_refused(&given, &[], &disk, "damaged");
         let restored = restore(&given, &["--salvage"]);
         assert!(restored.report["damage"].to_string().contains(name), "{}", restored.report);
-        assert_eq!(restored.report["whole"], true, "{}", restored.report);
+        assert_eq!(restored.report["seems_whole"], true, "{}", restored.report);
         assert!(restored.cut() >= last_paid, "{}", restored.report);
         let copies = tempfile::tempdir().unwrap();
         copy_dir(cluster.folder().path(), copies.path());
@@ -150,7 +150,7 @@ async fn a_salvage_takes_each_bad_block_from_a_sibling_where_every_replica_is_da
     }
     assert_refused(&given, &[], Path::new("segment-"), "damaged");
     let restored = restore(&given, &["--salvage"]);
-    assert_eq!(restored.report["whole"], true, "{}", restored.report);
+    assert_eq!(restored.report["seems_whole"], true, "{}", restored.report);
     restored.check(&cluster, &ledger).await;
 }
 

@@ -300,8 +300,8 @@ impl Drill {
         } else {
             assert!(dropped.is_empty(), "{report} lacks {dropped:?}");
         }
-        assert!(loses != Loses::Nothing || report["whole"] == true, "{report}");
-        assert!(dropped.is_empty() || report["whole"] == false, "{report} lacks {dropped:?}");
+        assert!(loses != Loses::Nothing || report["seems_whole"] == true, "{report}");
+        assert!(dropped.is_empty() || report["seems_whole"] == false, "{report} lacks {dropped:?}");
 
         let cluster = self.cluster.start_another(dir).await;
         for payment in dropped.iter().take(3) {

@@ -202,7 +202,7 @@ async fn a_copy_of_the_crashed_folder_is_not_called_whole_and_yet_all_of_it_is_k
     let frozen = Frozen::unpack("crashed");
     let given = [frozen.path.clone()];
     let (copy, vouched) = (restore(&given, &[]), restore(&given, &["--stopped"]));
-    assert!(copy.report["whole"] == false && copy.cut() < vouched.cut(), "{}", copy.report);
+    assert!(copy.report["seems_whole"] == false && copy.cut() < vouched.cut(), "{}", copy.report);
     assert!(copy.report["warnings"].to_string().contains("--stopped"));
     assert_eq!(copy.report["transactions"], vouched.report["transactions"]);
     let cluster = TestCluster::start_restored(copy.dir).await;
@@ -224,10 +224,10 @@ async fn a_copy_of_the_crashed_folder_is_not_called_whole_and_yet_all_of_it_is_k
         })
         .await;
     }
-    assert_eq!(restore(&given, &[]).report["whole"], false, "a snapshot passed for the original");
+    assert_eq!(restore(&given, &[]).report["seems_whole"], false, "a snapshot passed for the original");
 }
 
-/// Open: see journal/bugs/proven-on-a-word.md.
+/// A limit that cannot be mended: see journal/bugs/proven-on-a-word.md.
 #[test]
 #[should_panic(expected = "the cut rests on the word")]
 fn in_a_migration_the_operators_word_does_not_raise_the_cut() {

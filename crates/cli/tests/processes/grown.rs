@@ -49,7 +49,7 @@ async fn each_row_is_restored_once_though_splits_lie_between_the_backup_and_the_
     let folder = [cluster.folder().path().to_owned()];
     for arguments in [&[][..], &["--from", &backups[0]], &["--from", &backups[1]]] {
         let restored = restore(&folder, arguments);
-        assert_eq!(restored.report["whole"], true, "{}", restored.report);
+        assert_eq!(restored.report["seems_whole"], true, "{}", restored.report);
         assert_eq!(restored.report["controllers"].as_array().unwrap().len(), 7);
         restored.check(&cluster, &ledger).await;
     }
@@ -76,7 +76,7 @@ async fn a_crash_in_the_middle_of_a_split_loses_nothing() {
         cluster.kill_all();
         traffic.stop().await;
         let restored = restore(&[cluster.folder().path().into()], &[]);
-        assert_eq!(restored.report["whole"], true, "{}", restored.report);
+        assert_eq!(restored.report["seems_whole"], true, "{}", restored.report);
         restored.check(&cluster, &ledger).await;
         if after_ms == 0 {
             assert_parent_stands_in_for(child, &cluster, &ledger).await;
@@ -175,7 +175,7 @@ async fn a_copy_that_was_set_aside_is_a_source_as_far_as_it_goes() {
     traffic.stop().await;
 
     let restored = restore(&[cluster.folder().path().into()], &[]);
-    assert_eq!(restored.report["whole"], true, "{}", restored.report);
+    assert_eq!(restored.report["seems_whole"], true, "{}", restored.report);
     restored.check(&cluster, &ledger).await;
     let others = disks_in(cluster.folder().path(), |name| !holders.iter().any(|it| it == name));
     let restored = restore(&others, &[]);
@@ -204,7 +204,7 @@ async fn history_that_has_left_the_disks_is_read_from_the_archive() {
     let (cluster, ledger) = crash_with_segments(true).await;
     let folder = cluster.folder().path();
     let restored = restore(&[folder.into()], &[]);
-    assert_eq!(restored.report["whole"], true, "{}", restored.report);
+    assert_eq!(restored.report["seems_whole"], true, "{}", restored.report);
     restored.check(&cluster, &ledger).await;
     erase(&folder.join("archive"));
     let lone = [cluster.folder().data_dir("east-1")];

@@ -110,7 +110,7 @@ async fn it_gives_what_a_full_restore_does_at_any_cut_but_is_never_proven_whole(
 
     let disks = [PathBuf::from(cluster.folder().path())];
     let [full, quick] = [&[][..], &places.flags()].map(|flags| restore(&disks, flags));
-    assert_eq!([&full.report["whole"], &quick.report["whole"]], [true, false]);
+    assert_eq!([&full.report["seems_whole"], &quick.report["seems_whole"]], [true, false]);
     assert_eq!([&full.report["transactions"], &quick.report["transactions"]], [5, 5]);
     assert_eq!(quick.report["prepared_through"], bases[1]);
     let wanted = stored(&cluster.start_another(full.dir).await).await;

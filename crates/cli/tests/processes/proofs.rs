@@ -88,21 +88,15 @@ async fn restore_what_was_left(is_within_reach: bool) -> Value {
 #[tokio::test]
 async fn folders_that_every_node_has_left_for_a_copy_are_not_called_whole() {
     let report = restore_what_was_left(true).await;
-    assert_eq!(report["whole"], false, "{report}");
+    assert_eq!(report["seems_whole"], false, "{report}");
 }
 
 /// See journal/bugs/proven-on-a-word.md.
 #[tokio::test]
-async fn nor_are_they_called_proven_if_no_node_could_reach_them() {
-    assert_claims_no_proof(&restore_what_was_left(false).await);
-}
-
-/// Open: see journal/bugs/proven-on-a-word.md.
-#[tokio::test]
-#[should_panic(expected = "folders that were left are called whole")]
 async fn nor_are_they_called_whole_if_no_node_could_reach_them() {
     let report = restore_what_was_left(false).await;
     assert_eq!(report["whole"], false, "folders that were left are called whole");
+    assert_claims_no_proof(&report);
 }
 
 /// See journal/bugs/replaced-disks-are-called-whole.md.
@@ -123,10 +117,10 @@ async fn disks_that_were_replaced_in_turn_by_empty_ones_are_not_called_whole() {
     cluster.kill_all();
     for disks in [&replaced[..2], &replaced[1..], &replaced] {
         let report = restore(disks, &[]).report;
-        assert_eq!(report["whole"], false, "{report}");
+        assert_eq!(report["seems_whole"], false, "{report}");
     }
     replaced.push(folder.disks_path());
-    assert_eq!(restore(&replaced, &[]).report["whole"], true);
+    assert_eq!(restore(&replaced, &[]).report["seems_whole"], true);
 }
 
 /// The two pasts write no object in common, so every history's chain of hashes would hold.
@@ -143,7 +137,7 @@ async fn a_backup_is_not_joined_to_disks_that_went_on_from_before_its_end() {
     run(&mut cluster.hopwire(["backup", "--patience=90s", "--to", backup])).expect_code(0);
     let copied_by = cluster.client.now().await.unwrap();
     cluster.kill_all();
-    assert_eq!(restore(&disks, &["--from", backup]).report["whole"], true);
+    assert_eq!(restore(&disks, &["--from", backup]).report["seems_whole"], true);
 
     fs::remove_dir_all(&disks[0]).unwrap();
     copy_dir(snapshot.path(), &disks[0]);

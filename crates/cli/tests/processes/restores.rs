@@ -39,7 +39,7 @@ async fn all_the_disks_lose_nothing_and_every_new_replica_has_the_old_digest() {
     cluster.kill_all();
     traffic.stop().await;
 
-    let restored = restore(&[cluster.folder().path().into()], &[]);
+    let restored = restore(&[cluster.folder().path().into()], &["--stopped"]);
     assert_eq!((&restored.report["whole"], &restored.report["dropped"]), (&json!(true), &json!(0)));
     assert_eq!(restored.report["warnings"], json!([]));
     let (new, lost) = restored.check(&cluster, &ledger).await;
@@ -71,7 +71,7 @@ async fn without_the_directory_nothing_is_lost_but_that_is_not_proven() {
     crash_under_load(&cluster, &ledger).await;
     let restored = restore(&disks_in(cluster.folder().path(), |it| it.starts_with('c')), &[]);
     assert_eq!(
-        (&restored.report["whole"], &restored.report["dropped"]),
+        (&restored.report["seems_whole"], &restored.report["dropped"]),
         (&json!(false), &json!(0))
     );
     assert!(restored.report["warnings"].to_string().contains("changes to tokens"));
@@ -90,7 +90,7 @@ async fn one_disk_of_each_group_gives_a_recent_cut_and_claims_no_more_than_it_ha
         let restored = restore(&disks_in(cluster.folder().path(), is_kept), &[]);
         let report = restored.report.clone();
         assert!(time_of(restored.cut()) + BEHIND_MS_MAX >= killed_after, "{report}");
-        assert!(has_whole_directory || report["whole"] == false, "{report}");
+        assert!(has_whole_directory || report["seems_whole"] == false, "{report}");
         restored.check(&cluster, &ledger).await;
     }
 }
@@ -109,7 +109,7 @@ async fn a_lone_disk_is_whole_if_it_has_the_directorys_landmark_and_short_if_it_
     for (survivor, is_whole) in [(leader.as_str(), true), ("c1-c", false)] {
         let is_kept = |name: &str| !name.starts_with("c1") || name == survivor;
         let restored = restore(&disks_in(cluster.folder().path(), is_kept), &[]);
-        assert_eq!(restored.report["whole"], is_whole, "{}", restored.report);
+        assert_eq!(restored.report["seems_whole"], is_whole, "{}", restored.report);
         let (_, lost) = restored.check(&cluster, &ledger).await;
         assert_eq!(lost.is_empty(), is_whole);
     }
@@ -240,7 +240,7 @@ async fn above_the_cut_transactions_are_kept_until_one_has_read_what_is_lost() {
 }
 
 #[tokio::test]
-async fn copies_are_whole_only_on_the_operators_word_even_where_the_originals_were() {
+async fn disks_are_whole_only_on_the_operators_word_and_copies_do_not_even_seem_so() {
     let (cluster, copy) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());
     cluster.commit("account:acme", "open", json!({"balance": 7})).await;
     cluster.kill_all();
@@ -252,14 +252,16 @@ async fn copies_are_whole_only_on_the_operators_word_even_where_the_originals_we
     };
     let original = cluster.folder().path();
     copy_dir(original, copy.path());
-    assert!(is_whole(original, &[]) && is_whole(copy.path(), &["--stopped"]));
+    assert!(is_whole(original, &["--stopped"]) && is_whole(copy.path(), &["--stopped"]));
+    assert!(!is_whole(original, &[]));
     start_again(&cluster).await;
     cluster.commit("account:bolt", "open", json!({"balance": 0})).await;
     cluster.kill_all();
     copy_dir(copy.path(), original);
     assert!(!is_whole(copy.path(), &[]));
+    assert_eq!(restore(&[copy.path().into()], &[]).report["seems_whole"], false);
     let report = restore(&[original.into()], &["--salvage"]).report;
-    assert_eq!(report["whole"], false, "{report}");
+    assert_eq!(report["seems_whole"], false, "{report}");
 }
 
 #[tokio::test]
@@ -272,7 +274,7 @@ async fn what_a_cluster_did_after_a_snapshot_of_it_is_above_the_snapshots_cut() 
     let later = committed(ledger.pay(&cluster.client, payer, payee, 1).await).history_id;
     let restored = restore(&[snapshot.path().into()], &["--salvage"]);
     assert!(restored.cut() < later.as_str(), "{later} {}", restored.report);
-    assert_eq!(restored.report["whole"], false, "{}", restored.report);
+    assert_eq!(restored.report["seems_whole"], false, "{}", restored.report);
 }
 
 async fn until_outcomes_are_forgotten(cluster: &TestCluster) {
@@ -346,7 +348,7 @@ async fn a_cut_that_is_asked_for_drops_the_rest_and_lists_it_for_each_member() {
     let restored = restore(&folder, &["--at", &cut, "--controllers", "2"]);
     assert_eq!(restored.cut(), cut);
     assert_eq!(
-        (&restored.report["whole"], &restored.report["dropped"]),
+        (&restored.report["seems_whole"], &restored.report["dropped"]),
         (&json!(false), &json!(3))
     );
     assert_eq!(Vec::from_iter(restored.listed_keys(Some("acme"))), ["acme-late", "acme-refused"]);
@@ -482,7 +484,7 @@ async fn disks_of_two_pasts_of_one_cluster_never_give_half_a_payment() {
     assert!(restored.report["kept_through"].as_str() >= Some(&shared), "{}", restored.report);
     assert_eq!(restored.report["transactions"], 4, "{}", restored.report);
     assert!(restored.report["warnings"].to_string().contains("half done"), "{}", restored.report);
-    assert_eq!(restored.report["whole"], false);
+    assert_eq!(restored.report["seems_whole"], false);
     restored.check(&cluster, &ledger).await;
 }
 
@@ -502,7 +504,7 @@ async fn with_hosts_it_is_for_other_machines_and_has_a_new_identity() {
     run(hopwire(["dev", "--dir"]).arg(new.path())).expect_code(1).expect_text("other machines");
 
     // It has never run here, but its disks were made to be copied to machines where it may have.
-    assert_eq!(restore(&[new.path().into()], &[]).report["whole"], false);
+    assert_eq!(restore(&[new.path().into()], &[]).report["seems_whole"], false);
     let again = restore(&[new.path().into()], &["--tls", "--stopped"]);
     assert_eq!(again.report["whole"], true, "{}", again.report);
     assert_eq!(cluster.start_another(again.dir).await.field("account:acme", "balance").await, 7);

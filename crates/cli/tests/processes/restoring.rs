@@ -41,6 +41,7 @@ pub fn try_restore(disks: &[PathBuf], arguments: &[&str], dir: &Path) -> Ran {
 pub fn restore(disks: &[PathBuf], arguments: &[&str]) -> Restored {
     let dir = tempfile::tempdir().unwrap();
     let report = try_restore(disks, arguments, dir.path()).expect_code(0).json();
+    assert_eq!(report["whole"], report["seems_whole"] == true && arguments.contains(&"--stopped"));
     Restored { dir, report }
 }
 
@@ -76,7 +77,7 @@ impl Restored {
     /// whole, and none above. Returns the payments that are lost.
     pub async fn check(self, old: &TestCluster, ledger: &Ledger) -> (TestCluster, Vec<Payment>) {
         let (kept, lost) = ledger.as_restored(&self.report);
-        assert!(lost.is_empty() || self.report["whole"] == false, "{} lacks {lost:?}", self.report);
+        assert!(lost.is_empty() || self.report["seems_whole"] == false, "{} lacks {lost:?}", self.report);
         let cluster = old.start_another(self.dir).await;
         kept.audit(&cluster.client).await;
         assert_eq!(audit(&cluster, &[])["transactions"], self.report["transactions"]);

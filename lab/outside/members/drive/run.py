@@ -241,7 +241,7 @@ class Run:
     def restore(self) -> None:
         (self.folder / "next").mkdir()
         shape = ["--controllers", self.options.controllers, "--dir", self.folder / "next/cluster"]
-        sources = ["--disks", self.cluster.folder] if self.options.restore else []
+        sources = ["--stopped", "--disks", self.cluster.folder] if self.options.restore else []
         sources += ["--from", self.backup.place] if self.backup else []
         report = self.demand("restore", "--json", *sources, *shape, "--port", free_ports(12))
         self.recorder.write({"op": "restore", "report": json.loads(report.splitlines()[-1])})
