@@ -182,7 +182,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [`--gone` did nothing on a node outside the directory](gone-ignored-off-the-directory.md) | Fixed |
 | [A resend that was held up was rejected, though its first send had committed](held-resend-is-rejected.md) | Fixed |
 | [The alerts missed a dead backup and a closed cluster](alerts-miss-two-outages.md) | Fixed |
-| [After a restore with another window of dated ids, an honest record fails its audit](another-window-fails-the-audit.md) | Partly fixed |
+| [After a restore with another window of dated ids, an honest record fails its audit](another-window-fails-the-audit.md) | Fixed |
 | [In a cycle of imports, a constant was read before its file had run](constant-read-before-its-file-runs.md) | Fixed |
 | [A cursor skipped objects after its index changed](cursor-outlives-its-order.md) | Fixed |
 | [A dropped index was called an expired cut](dropped-index-is-called-expired.md) | Fixed |

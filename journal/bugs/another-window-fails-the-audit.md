@@ -1,6 +1,6 @@
 # After a restore with another window of dated ids, an honest record fails its audit
 
-**Status.** Fixed, but for [a retention that the release forgot](#a-retention-that-the-release-forgot).
+**Status.** Fixed. Where [the record does not show the retention](#a-retention-that-the-release-forgot), the audit gives no verdict.
 
 **Found by.** A reader of the code, and then a tester of the operator's tools on real processes.
 
@@ -55,5 +55,17 @@ The frozen folder `reused-key` is from a run that was killed at once, and its au
 A release forgot a retention once a checkpoint held an expiry under the next. Its own audit then needed `--retention`, and that record still does.
 Nothing in it tells a fair reuse under the forgotten retention from a payment that was made twice under the last.
 
-`a_keys_fair_reuse_passes_the_audit_though_the_release_had_forgotten_its_retention` is expected to fail. It restores a frozen backup of a cluster whose retention was a minute, then two, then an hour.
-The audit passes with `--retention 1m`, and has a finding without.
+An export is in the same position, since it keeps no retention at all. Its audit assumed 24 hours, and so called the fair reuses of a cluster with a shorter retention findings.
+
+| Option | Verdict |
+|---|---|
+| Call it a finding, as before | No. "Not sound" is a wrong answer about an honest record |
+| Pass it | No. It may be a payment that was made twice |
+| **List it, give no verdict, and exit with 2** | Built, for two uses that are at least a minute apart, which is the shortest retention of any release. Closer uses are still a finding |
+
+**Cost.** A real double payment in such a record now gives 2 and not 6, until the auditor gives `--retention`. Neither code passes.
+These reuses are kept apart from the findings, because an audit stops at 100 findings, and they would hide a later forgery.
+A work folder saves them after its other fields, so a folder of `c4310433` still opens. Such a folder is refused only if it holds a finding about a key that was made without `--retention`.
+
+**Tests.** `a_reuse_under_a_retention_that_the_release_had_forgotten_gets_no_verdict` restores a frozen backup of a cluster whose retention was a minute, then two, then an hour. It was an expected failure.
+`a_reuse_in_an_export_gets_no_verdict_until_its_retention_is_given` does the same for an export.

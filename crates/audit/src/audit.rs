@@ -8,6 +8,7 @@ use hopwire_model::{Eras, HistoryId, PublicId, Record, Transaction};
 use rayon::prelude::*;
 
 use crate::digest::Fingerprint;
+use crate::keys::Retention;
 use crate::past::{Before, Past, Reach};
 use crate::replay::Case;
 use crate::source::Pass;
@@ -36,7 +37,7 @@ pub struct Audit {
     pub allows_later: bool,
     /// A key that is used again sooner than this is a finding.
     pub receipt_retention: Duration,
-    /// Unless the source says that the first receipt expired under a shorter one.
+    /// Unless the source says that the first receipt expired under a shorter one, or cannot say.
     pub believes_shorter_retentions: bool,
     /// Where it keeps its place, and goes on from if it has been there before.
     pub workspace: PathBuf,
@@ -54,6 +55,8 @@ pub struct Report {
     pub replayed: u64,
     pub totals: Vec<Total>,
     pub reuses: Reuses,
+    /// Those of them that only the retention of their time can judge, which the record does not show.
+    pub unjudged: Reuses,
     /// The transactions after the kept digest's cut, for which it cannot vouch.
     pub beyond_kept_digest: Option<u64>,
     /// The first is the earliest. Later ones may only follow from it.
@@ -88,6 +91,7 @@ impl Audit {
         check_what_is_ahead(workspace.past.furthest(), &progress.digest, source, watcher)?;
         progress.receipt_retention = self.receipt_retention;
         progress.believes_shorter_retentions = self.believes_shorter_retentions;
+        progress.unjudged.get_or_insert_default();
         progress.eras = eras.clone();
         let mut pass = Pass::new(end, watcher);
         // The digest may be what is wrong, so this is not saved with the record's own faults.
@@ -109,6 +113,7 @@ impl Audit {
         workspace.leave(&progress)?;
 
         let covered = self.covered_by_kept_digest(&progress);
+        let mut unjudged = progress.unjudged.take().unwrap_or_default();
         let Progress { digest, entries, replayed, totals, mut reuses, mut findings, .. } = progress;
         findings.splice(found_before_mismatch..found_before_mismatch, mismatch);
         source.check_the_rest()?.into_iter().for_each(|finding| note(&mut findings, finding));
@@ -121,8 +126,8 @@ impl Audit {
             findings.extend(self.sums.iter().zip(&totals).filter_map(|(sum, at)| sum.check(at)));
         }
         let in_findings = findings.iter_mut().filter_map(|it| it.transaction.as_mut());
-        let in_reuses =
-            reuses.listed.iter_mut().flat_map(|it| [&mut it.earlier, &mut it.transaction]);
+        let in_reuses = (reuses.listed.iter_mut().chain(&mut unjudged.listed))
+            .flat_map(|it| [&mut it.earlier, &mut it.transaction]);
         in_findings.chain(in_reuses).for_each(|id| publish(id, &eras));
         let beyond_kept_digest = covered.map(|covered| digest.transactions - covered);
         Ok(Report {
@@ -132,6 +137,7 @@ impl Audit {
             replayed,
             totals,
             reuses,
+            unjudged,
             beyond_kept_digest,
             findings,
         })
@@ -170,6 +176,11 @@ impl Audit {
                 != (self.receipt_retention, self.believes_shorter_retentions)
         {
             "it has judged reused keys by another retention"
+        } else if saved.unjudged.is_none()
+            && saved.believes_shorter_retentions
+            && saved.findings.iter().any(|it| it.check == Check::Key)
+        {
+            "an earlier release has judged reused keys in it by a retention that it assumed"
         } else if saved.digest.at > source.end() {
             BEYOND_THE_CUT
         } else if self.unchecked_digest(&saved).is_some_and(|kept| kept.at < saved.digest.at) {
@@ -200,7 +211,7 @@ impl Audit {
                 let is_judged = !progress.findings.is_empty();
                 return if is_judged { Ok(ControlFlow::Break(())) } else { Err(lost) };
             }
-            self.take(window, &workspace.past, &programs, progress)?;
+            self.take(window, &workspace.past, &programs, is_export, progress)?;
             workspace.keep_saving(progress).map(ControlFlow::Continue)
         });
         // These come between windows, when the past and the progress agree.
@@ -225,6 +236,7 @@ impl Audit {
         window: Window,
         past: &Past,
         programs: &Programs,
+        is_export: bool,
         progress: &mut Progress,
     ) -> Result<()> {
         let before = past.add(&window.transactions)?;
@@ -238,11 +250,17 @@ impl Audit {
                 format!("the export that follows {start} misstates which versions ran before it");
             note(&mut progress.findings, Check::Form.failed(detail));
         }
-        let retention_at = |time| {
-            let shorter = window.retentions.of(time).filter(|_| self.believes_shorter_retentions);
-            shorter.into_iter().fold(self.receipt_retention, Duration::min)
+        let retention_of = |id: HistoryId| {
+            let is_given = !self.believes_shorter_retentions;
+            let shorter = window.retentions.of(id.time).filter(|_| !is_given);
+            Retention {
+                span: shorter.into_iter().fold(self.receipt_retention, Duration::min),
+                // An export keeps no retention, and the earlier formats kept only their last.
+                is_known: is_given || !(is_export || programs.migration.covers(id)),
+            }
         };
-        let reused = progress.reuses.take(&window.transactions, past, retention_at)?;
+        let unjudged = progress.unjudged.get_or_insert_default();
+        let reused = progress.reuses.take(&window.transactions, past, retention_of, unjudged)?;
         let mut reused = reused.into_iter().peekable();
         let cases = window.transactions.into_par_iter().zip(before);
         // One transaction can be a hundred times the work of the next, so shares are kept small.

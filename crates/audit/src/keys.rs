@@ -5,12 +5,15 @@
 //! outcome became known, and only time that the cluster saw pass, so it never ends sooner than the
 //! identifiers say. Two uses that are closer than the retention are therefore a finding. Two that
 //! are further apart may still be a fault, across a leap of time or a long doubt, so all are shown.
+//!
+//! Some records do not show which retention was in force. A reuse that any retention allows is then
+//! neither a finding nor fair, and the audit gives no verdict until it is told the retention.
 
 use std::time::Duration;
 
 use hopwire_model::{
-    Caller, Change, Digest, Entry, HistoryId, ObjectId, RequestKey, Seq, Time, Transaction,
-    Version, hashed, letter,
+    Caller, Change, Digest, Entry, HistoryId, ObjectId, RequestKey, Seq, Transaction, Version,
+    hashed, letter,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -19,6 +22,15 @@ use crate::past::Past;
 use crate::{Check, Finding, Result};
 
 const LISTED_MAX: usize = 100;
+/// No release has accepted a shorter retention.
+const RETENTION_MIN: Duration = Duration::from_secs(60);
+
+/// How long the receipt of one transaction was kept.
+pub(crate) struct Retention {
+    pub span: Duration,
+    /// Otherwise it may have been shorter, and the record would not show that.
+    pub is_known: bool,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reuses {
@@ -40,20 +52,33 @@ pub struct Reuse {
 }
 
 impl Reuses {
-    /// `transactions` follow those that `past` has been given. `retention_at` gives that of a receipt from a time.
+    /// `transactions` follow those that `past` has been given. Reuses that cannot be judged also go to `unjudged`.
     pub(crate) fn take(
         &mut self,
         transactions: &[Transaction],
         past: &Past,
-        retention_at: impl Fn(Time) -> Duration,
+        retention_of: impl Fn(HistoryId) -> Retention,
+        unjudged: &mut Self,
     ) -> Result<Vec<(HistoryId, Finding)>> {
         let uses: Vec<_> = transactions.par_iter().map(use_of_key).collect();
         let mut findings = Vec::new();
         for (Transaction { id, records, .. }, before) in transactions.iter().zip(past.add(&uses)?) {
             let Some(earlier) = before.first().and_then(|before| before.get()) else { continue };
             let (call, earlier) = (&records[0].call, earlier.history_id);
-            let (apart, retention) = (id.time.since(earlier.time), retention_at(earlier.time));
-            if apart < retention {
+            let Retention { span: retention, is_known } = retention_of(earlier);
+            let apart = id.time.since(earlier.time);
+            let reuse = Reuse {
+                object: call.object.clone(),
+                caller: call.caller.clone(),
+                key: call.key.clone(),
+                earlier: earlier.to_string(),
+                transaction: id.to_string(),
+                seconds_apart: apart.as_secs(),
+                within_retention: apart < retention,
+            };
+            if !is_known && (RETENTION_MIN..retention).contains(&apart) {
+                unjudged.add(reuse.clone());
+            } else if apart < retention {
                 let detail = format!(
                     "{} used the key {:?} again {} s after {earlier}, though receipts are kept \
                      for {} s; if this cluster kept them for less, give --retention",
@@ -64,20 +89,16 @@ impl Reuses {
                 );
                 findings.push((*id, Check::Key.failed(detail).on(&call.object, *id)));
             }
-            self.count += 1;
-            if self.listed.len() < LISTED_MAX {
-                self.listed.push(Reuse {
-                    object: call.object.clone(),
-                    caller: call.caller.clone(),
-                    key: call.key.clone(),
-                    earlier: earlier.to_string(),
-                    transaction: id.to_string(),
-                    seconds_apart: apart.as_secs(),
-                    within_retention: apart < retention,
-                });
-            }
+            self.add(reuse);
         }
         Ok(findings)
+    }
+
+    fn add(&mut self, reuse: Reuse) {
+        self.count += 1;
+        if self.listed.len() < LISTED_MAX {
+            self.listed.push(reuse);
+        }
     }
 }
 

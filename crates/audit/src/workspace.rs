@@ -47,6 +47,9 @@ pub(crate) struct Progress {
     /// were by its cut.
     pub held_against: Vec<(Digest, u64)>,
     pub findings: Vec<Finding>,
+    /// It is saved after the rest, and is `None` in a folder of a release that did not save it.
+    #[serde(skip)]
+    pub unjudged: Option<Reuses>,
 }
 
 impl Progress {
@@ -186,7 +189,8 @@ impl Workspace {
 
 impl Round {
     fn begin(progress: &Progress, past: &Past) -> Self {
-        let (entries, progress) = (weight(progress, past), encoding::encode(progress));
+        let entries = weight(progress, past);
+        let progress = encoding::encode(&(progress, &progress.unjudged));
         Self { progress, entries, began: Instant::now(), shards_begun: 0 }
     }
 }
@@ -198,7 +202,8 @@ fn weight(progress: &Progress, past: &Past) -> u64 {
 
 fn decode(bytes: &[u8]) -> Option<Progress> {
     let (hash, body) = bytes.split_first_chunk()?;
-    encoding::decode(body).ok().filter(|_| Digest::of(body) == Digest(*hash))
+    let saved = encoding::decode(body).map(|(rest, unjudged)| Progress { unjudged, ..rest });
+    saved.or_else(|_| encoding::decode(body)).ok().filter(|_| Digest::of(body) == Digest(*hash))
 }
 
 #[cfg(test)]

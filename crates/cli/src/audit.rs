@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, requires = "against")]
     allow_later: bool,
     /// How long receipts were kept. A key that was used again sooner is a finding [default: what
-    /// the cluster says; 24h for an export]
+    /// the cluster says. Where the record does not show it, a reuse that it would decide gets no verdict]
     #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span)]
     retention: Option<Duration>,
     /// If the record is sound, write its digest at the cut to this new file
@@ -57,7 +57,8 @@ pub struct Args {
 
 #[derive(Serialize)]
 struct View<'a> {
-    sound: bool,
+    /// `None` if that depends on a retention which the record does not show.
+    sound: Option<bool>,
     /// How far it got.
     at: String,
     digest: String,
@@ -69,6 +70,7 @@ struct View<'a> {
     beyond_kept_digest: Option<u64>,
     sums: &'a [Total],
     reused_keys: &'a Reuses,
+    unjudged_keys: &'a Reuses,
     findings: &'a [Finding],
     seconds: f64,
     cpu_seconds: f64,
@@ -111,8 +113,15 @@ pub fn run(args: Args) -> Result<ExitCode> {
     } else {
         view.print(&audit);
     }
-    if !view.sound {
-        return Ok(exit::UNSOUND.into());
+    match view.sound {
+        Some(true) => {}
+        Some(false) => return Ok(exit::UNSOUND.into()),
+        None => {
+            eprintln!(
+                "error: no verdict, since the record does not show how long receipts were kept when these keys were used again; give --retention"
+            );
+            return Ok(exit::REJECTED.into());
+        }
     }
     args.save_digest.map_or(Ok(()), |path| report.digest.save(&eras, &path))?;
     Ok(ExitCode::SUCCESS)
@@ -121,8 +130,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
 impl<'a> View<'a> {
     fn of(report: &'a Report, eras: &Eras, started: Instant) -> Self {
         let cpu = clock_gettime(ClockId::ProcessCPUTime);
+        let has_findings = !report.findings.is_empty();
         Self {
-            sound: report.findings.is_empty(),
+            sound: (has_findings || report.unjudged.count == 0).then_some(!has_findings),
             at: eras.publish(report.digest.at).to_string(),
             digest: report.digest.line(eras),
             resumed_at: report.resumed_at.map(|at| eras.publish(at).to_string()),
@@ -132,6 +142,7 @@ impl<'a> View<'a> {
             beyond_kept_digest: report.beyond_kept_digest,
             sums: &report.totals,
             reused_keys: &report.reuses,
+            unjudged_keys: &report.unjudged,
             findings: &report.findings,
             seconds: started.elapsed().as_secs_f64(),
             cpu_seconds: cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9,
@@ -152,8 +163,9 @@ impl<'a> View<'a> {
             }
             say!("  Every other transaction left it as it was.");
         }
-        print_reuses(self.reused_keys, audit.receipt_retention);
-        if !self.sound {
+        print_reuses(self.reused_keys, self.unjudged_keys, audit.receipt_retention);
+        let Some(is_sound) = self.sound else { return say!("\nEvery other check has passed.") };
+        if !is_sound {
             say!("\nThe record is NOT sound. Later findings may only follow from the first.");
             return self.findings.iter().for_each(|finding| say!("  {finding}"));
         }
@@ -169,17 +181,25 @@ impl<'a> View<'a> {
     }
 }
 
-fn print_reuses(Reuses { count, listed }: &Reuses, retention: Duration) {
+fn print_reuses(Reuses { count, listed }: &Reuses, unjudged: &Reuses, retention: Duration) {
     if *count == 0 {
         return;
     }
     let retention = humantime::format_duration(retention);
     say!("\nKeys that were used twice: {count}. That is legal after {retention}, when a receipt");
     say!("may have expired. If the caller meant one request, it was carried out twice.");
-    for reuse in listed {
-        let Reuse { object, caller, key, earlier, transaction, seconds_apart, .. } = reuse;
+    let judged = listed.iter().filter(|it| !unjudged.listed.contains(it));
+    for reuse in judged {
         let when = if reuse.within_retention { "WITHIN" } else { "after" };
-        say!("  {object}, {key:?} from {}: {earlier} and {transaction},", caller.name);
-        say!("    {seconds_apart} s apart, {when} the retention");
+        print_reuse(reuse, &format!("{when} the retention"));
     }
+    unjudged.listed.iter().for_each(|it| print_reuse(it, "under a retention that is not known"));
+}
+
+fn print_reuse(
+    Reuse { object, caller, key, earlier, transaction, seconds_apart, .. }: &Reuse,
+    when: &str,
+) {
+    say!("  {object}, {key:?} from {}: {earlier} and {transaction},", caller.name);
+    say!("    {seconds_apart} s apart, {when}");
 }

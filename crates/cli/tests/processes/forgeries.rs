@@ -282,19 +282,35 @@ async fn each_forgery_of_an_export_is_caught_and_located() {
     assert!(findings[0]["detail"].as_str().unwrap().ends_with(&scene.id(REFUSED)), "{findings:#}");
 }
 
-#[tokio::test]
-async fn a_key_that_is_used_again_after_the_retention_is_shown_and_is_no_finding() {
-    const DAY: Duration = Duration::from_secs(24 * 60 * 60);
-    let scene = Scene::play().await;
+/// An export, at `path`, in which a payment is made again under the same key after `gap`.
+fn export_with_a_reuse(scene: &Scene, gap: Duration, path: &str) -> Books {
     let mut books = scene.books.clone();
-    let a_day_later = |id: &mut HistoryId| id.time = id.time + DAY;
-    a_day_later(&mut books.cut);
+    let delay = |id: &mut HistoryId| id.time = id.time + gap;
+    delay(&mut books.cut);
     for transaction in &mut books.transactions[ALICE_PAYS_BOB_AGAIN..] {
-        a_day_later(&mut transaction.id);
-        transaction.entries.iter_mut().for_each(|(_, entry)| a_day_later(&mut entry.history_id));
+        delay(&mut transaction.id);
+        transaction.entries.iter_mut().for_each(|(_, entry)| delay(&mut entry.history_id));
     }
     pay_twice(&mut books);
-    books.export(&scene.path("late"));
+    books.export(&scene.path(path));
+    books
+}
+
+#[tokio::test]
+async fn a_reuse_in_an_export_gets_no_verdict_until_its_retention_is_given() {
+    let scene = Scene::play().await;
+    export_with_a_reuse(&scene, Duration::from_secs(3600), "hour");
+    let audit = || offline(&scene.path("hour"));
+    run(&mut audit()).expect_code(2).expect_text("under a retention that is not known");
+    run(audit().args(["--retention", "1m"])).expect_code(0);
+    assert_eq!(findings(audit().args(["--retention", "24h"]))[0]["check"], "key");
+    run(audit().args(["--sum", "account.balance=1"])).expect_code(UNSOUND);
+}
+
+#[tokio::test]
+async fn a_key_that_is_used_again_after_the_retention_is_shown_and_is_no_finding() {
+    let scene = Scene::play().await;
+    let books = export_with_a_reuse(&scene, Duration::from_secs(24 * 60 * 60), "late");
     let audit = || offline(&scene.path("late"));
     run(&mut audit()).expect_code(0).expect_text("Keys that were used twice: 1");
     assert_eq!(findings(audit().args(["--retention", "25h"]))[0]["check"], "key");

@@ -135,16 +135,23 @@ async fn a_keys_fair_reuse_passes_the_audit_after_a_migration_with_a_longer_rete
     }
 }
 
-/// An open bug: see journal/bugs/another-window-fails-the-audit.md.
+/// See journal/bugs/another-window-fails-the-audit.md.
 #[tokio::test]
-#[should_panic(expected = "a fair reuse is a finding")]
-async fn a_keys_fair_reuse_passes_the_audit_though_the_release_had_forgotten_its_retention() {
+async fn a_reuse_under_a_retention_that_the_release_had_forgotten_gets_no_verdict() {
     let frozen = Frozen::of_format(16, "forgotten-retention-backup");
     let restored = restore(&[], &["--from", frozen.path.to_str().unwrap(), "--nodes=3"]);
     let cluster = TestCluster::start_restored(restored.dir).await;
     assert_eq!(audit(&cluster, &["--retention=1m"])["reused_keys"]["count"], 2);
-    let verdict = cluster.hopwire(["audit", "--patience=90s"]).output().unwrap().status;
-    assert_ne!(verdict.code(), Some(6), "a fair reuse is a finding");
+    let (digest, work) = (frozen.path.join("digest"), frozen.path.join("work"));
+    // The second run has only the work folder's word for it.
+    for _ in 0..2 {
+        let mut command = cluster.hopwire(["audit", "--patience=90s", "--json", "--save-digest"]);
+        let ran = run(command.arg(&digest).arg("--work").arg(&work)).expect_code(2);
+        let report = ran.expect_text("give --retention").json();
+        assert_eq!([&report["sound"], &report["findings"]], [&Value::Null, &json!([])]);
+        assert!(report["unjudged_keys"]["count"] == 1 && !digest.exists(), "{report}");
+    }
+    run(&mut cluster.hopwire(["audit", "--patience=90s", "--retention=1h"])).expect_code(6);
 }
 
 async fn eras_of(cluster: &TestCluster) -> Vec<Value> {
@@ -224,7 +231,11 @@ async fn a_copy_of_the_crashed_folder_is_not_called_whole_and_yet_all_of_it_is_k
         })
         .await;
     }
-    assert_eq!(restore(&given, &[]).report["seems_whole"], false, "a snapshot passed for the original");
+    assert_eq!(
+        restore(&given, &[]).report["seems_whole"],
+        false,
+        "a snapshot passed for the original"
+    );
 }
 
 /// A limit that cannot be mended: see journal/bugs/proven-on-a-word.md.

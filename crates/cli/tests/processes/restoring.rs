@@ -77,7 +77,11 @@ impl Restored {
     /// whole, and none above. Returns the payments that are lost.
     pub async fn check(self, old: &TestCluster, ledger: &Ledger) -> (TestCluster, Vec<Payment>) {
         let (kept, lost) = ledger.as_restored(&self.report);
-        assert!(lost.is_empty() || self.report["seems_whole"] == false, "{} lacks {lost:?}", self.report);
+        assert!(
+            lost.is_empty() || self.report["seems_whole"] == false,
+            "{} lacks {lost:?}",
+            self.report
+        );
         let cluster = old.start_another(self.dir).await;
         kept.audit(&cluster.client).await;
         assert_eq!(audit(&cluster, &[])["transactions"], self.report["transactions"]);
