@@ -231,6 +231,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Security holes | Status |
 |---|---|
+| [The operator's token went to a revoked founder](token-goes-to-a-revoked-founder.md) | Fixed |
 | [A stolen signer can pose to clients after its revocation](revoked-signer-still-signs.md) | Open |
 | [A restore from a backup revived a token that was revoked after it](restore-misses-a-late-revocation.md) | Fixed |
 | [Disks that were replaced by empty ones restored as whole](replaced-disks-are-called-whole.md) | Fixed |

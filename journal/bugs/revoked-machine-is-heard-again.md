@@ -27,4 +27,6 @@ A thief at its listed address can keep a node that has missed its revocation out
 A node that was down during the revocation, or has lost its notes with its disk, still hears the thief if no peer that knows answers within those 2 s.
 Compare two runs of A, B and C. In one, B stops, A is revoked, C stops, and B starts. In the other nobody is revoked, and C has died for good. B has the same files in both, C is silent, and a thief can answer as A did before.
 In the second B must hear A, since one dead machine must not stop the other two. `a_node_turns_a_revoked_machine_away_even_if_all_that_know_are_down` is expected to fail.
+**This is stated as a limit** in [the promises](../../docs/promises.md#assumptions), and is not fixed. Waiting for more peers would block every restart beside a dead machine, and would only narrow the hole:
+until its revocation, the thief could do the same to every node. The harm needs a machine that lies, which no operator's mistake makes, and Hopwire's consensus bears crashes and not lies.
 Untried: ask the operator in that case. An emptied disk would then need a command whenever most of the peers that it lists are down.

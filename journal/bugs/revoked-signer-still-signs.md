@@ -1,6 +1,9 @@
 # A stolen signer can pose to clients after its revocation
 
-**Open.** Found by the reviewer who listed the promises.
+**Open, and stated as a limit** in [the promises](../../docs/promises.md#assumptions). It is a limit of security, and loses no data. It is not fixed.
+A fix that bounds the harm exists: signers whose terms expire were built, worked, and were declined for the reasons below. `hopwire revoke` now tells the operator to change the authority.
+
+Found by the reviewer who listed the promises.
 
 **How it shows.** A machine that had `ca.key` can certify any key under any node's name. Nodes are not deceived, since they go by the directory's keys. Clients are, and show it their tokens if it can answer at an address that they use.
 

@@ -1,11 +1,11 @@
 //! How a command finds its cluster.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hopwire_client::{Client, Trust};
-use hopwire_local::ClusterFolder;
+use hopwire_local::{ClusterFolder, Lookout};
 use hopwire_machine::config::ClusterConfig;
 
 #[derive(clap::Args)]
@@ -50,30 +50,52 @@ impl Connection {
         self.patience
     }
 
+    /// It shows its token to no machine that is known to be revoked or retired.
     pub fn client(&self) -> Result<Client> {
-        let client = match &self.cluster {
-            Some(dir) => client_of_folder(dir)?,
-            None => {
-                anyhow::ensure!(
-                    !self.url.is_empty(),
-                    "no cluster given: set HOPWIRE_URL and HOPWIRE_TOKEN, as `hopwire dev` prints them, or pass --cluster DIR"
-                );
-                let token = self.token.as_ref();
-                Client::new(
-                    &self.url,
-                    token.context("no token given: set HOPWIRE_TOKEN, or pass --token")?,
-                )?
-                .with_trust(&Trust::load(self.ca.as_deref())?)
-            }
-        };
-        Ok(client.with_patience(self.patience))
+        Ok(self.lookout()?.guarded())
     }
-}
 
-fn client_of_folder(dir: &Path) -> Result<Client> {
-    let folder = ClusterFolder::new(dir)?;
-    let config = ClusterConfig::load(&folder.config_path())?;
-    let trust = Trust::load(config.uses_tls().then(|| folder.keys().authority()).as_deref())?;
-    Ok(Client::new(config.listed().map(|node| &node.address.url), folder.token()?)?
-        .with_trust(&trust))
+    /// Nor does this one show it to `node`.
+    pub fn client_to_revoke(&self, node: &str) -> Result<Client> {
+        Ok(self.lookout()?.suspecting(self.urls_of(&[node])?).revoking(node).guarded())
+    }
+
+    /// Has the cluster's folder remember that these nodes are gone. The command has succeeded anyway.
+    pub async fn note_removed(&self, nodes: &[&str]) {
+        let note = async || anyhow::Ok(self.lookout()?.note_removed(self.urls_of(nodes)?).await?);
+        if self.cluster.is_some()
+            && let Err(error) = note().await
+        {
+            eprintln!(
+                "warning: {error:#}; later commands will skip that machine only while another node answers"
+            );
+        }
+    }
+
+    fn urls_of(&self, names: &[&str]) -> Result<Vec<String>> {
+        let Some(dir) = &self.cluster else { return Ok(Vec::new()) };
+        let config = ClusterConfig::load(&ClusterFolder::new(dir)?.config_path())?;
+        let nodes = config.listed().filter(|node| names.contains(&&*node.name));
+        Ok(nodes.map(|node| node.address.url.trim_end_matches('/').into()).collect())
+    }
+
+    fn lookout(&self) -> Result<Lookout> {
+        let Some(dir) = &self.cluster else {
+            anyhow::ensure!(
+                !self.url.is_empty(),
+                "no cluster given: set HOPWIRE_URL and HOPWIRE_TOKEN, as `hopwire dev` prints them, or pass --cluster DIR"
+            );
+            let token = self.token.as_ref();
+            let token = token.context("no token given: set HOPWIRE_TOKEN, or pass --token")?;
+            let client =
+                Client::new(&self.url, token)?.with_trust(&Trust::load(self.ca.as_deref())?);
+            return Ok(Lookout::new(client.with_patience(self.patience)));
+        };
+        let folder = ClusterFolder::new(dir)?;
+        let config = ClusterConfig::load(&folder.config_path())?;
+        let trust = Trust::load(config.uses_tls().then(|| folder.keys().authority()).as_deref())?;
+        let client = Client::new(config.listed().map(|node| &node.address.url), folder.token()?)?;
+        let lookout = Lookout::new(client.with_trust(&trust).with_patience(self.patience));
+        Ok(lookout.noting_in(&folder, config.cluster_id)?)
+    }
 }

@@ -39,7 +39,7 @@ pub async fn run(Args { nodes, force, cancel, connection }: Args) -> Result<Exit
     }
     // The one that it was given may be among those that leave.
     let others = client.cluster().await?.nodes.into_iter().filter(|it| !nodes.contains(&it.name));
-    let urls = Vec::from_iter(others.filter(|node| node.up).map(|node| node.url));
+    let urls = Vec::from_iter(others.filter(|node| node.up && !node.revoked).map(|node| node.url));
     let client = if urls.is_empty() { client } else { client.with_nodes(&urls)? };
     for (place, node) in nodes.iter().enumerate() {
         let Drain { replicas, .. } =
@@ -48,6 +48,7 @@ pub async fn run(Args { nodes, force, cancel, connection }: Args) -> Result<Exit
     }
     for node in &nodes {
         await_retirement(&client, node).await?;
+        connection.note_removed(&[node]).await;
         say!("{node} is retired. Its machine and its disk are no longer needed.");
     }
     Ok(ExitCode::SUCCESS)

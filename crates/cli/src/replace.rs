@@ -15,7 +15,7 @@ pub struct Args {
     /// The operator's token
     #[arg(long, env = "HOPWIRE_TOKEN", hide_env_values = true)]
     token: String,
-    /// Nodes to ask, if all those in the configuration have moved
+    /// Nodes to ask, in place of those in the configuration
     #[arg(long, env = "HOPWIRE_URL", value_delimiter = ',')]
     url: Vec<String>,
     #[command(flatten)]

@@ -23,7 +23,10 @@ impl Client {
         let rank = |endpoint: &Arc<Endpoint>| {
             let health = endpoint.health();
             let round_trip = health.round_trip().filter(|_| self.prefers_nearest);
-            ((health.is_silent(), health.standing_failure()), round_trip.unwrap_or(Duration::MAX))
+            (
+                (self.is_barred(&endpoint.url), health.is_silent(), health.standing_failure()),
+                round_trip.unwrap_or(Duration::MAX),
+            )
         };
         let best = endpoints.iter().map(rank).min().unwrap_or_default();
         let good_enough = (best.0, best.1.saturating_add(NEAR));
@@ -38,7 +41,7 @@ impl Client {
         }
         let endpoints = self.endpoints.current();
         let measures = self.prefers_nearest && (endpoints.len() > 1 || self.follows_nodes);
-        for endpoint in endpoints.iter() {
+        for endpoint in endpoints.iter().filter(|it| !self.is_barred(&it.url)) {
             let mut health = endpoint.health();
             if health.take_probe() {
                 let (client, endpoint) = (self.clone(), endpoint.clone());

@@ -50,6 +50,7 @@ pub struct Client {
     pub(crate) keeps_keys: bool,
     pub(crate) prefers_nearest: bool,
     pub(crate) follows_nodes: bool,
+    pub(crate) barred: Option<crate::Barred>,
 }
 
 /// An answer as HTTP carried it.
@@ -92,6 +93,7 @@ impl Client {
             keeps_keys: false,
             prefers_nearest: false,
             follows_nodes: false,
+            barred: None,
         })
     }
 
@@ -179,7 +181,10 @@ impl Client {
     /// probed in the background, for as long as this is asked or requests are made.
     pub fn seems_up(&self) -> bool {
         self.send_probes();
-        self.endpoints.current().iter().any(|endpoint| !endpoint.health().is_silent())
+        self.endpoints
+            .current()
+            .iter()
+            .any(|it| !self.is_barred(&it.url) && !it.health().is_silent())
     }
 
     /// The cluster's time in milliseconds, as the latest answer told it, or 0. It makes no request.
@@ -249,6 +254,7 @@ impl Client {
         date: Option<u64>,
         body: Bytes,
     ) -> Result<Request<Full<Bytes>>, Error> {
+        self.check_is_not_barred(&endpoint.url)?;
         let content_type =
             if body.starts_with(b"\0asm") { "application/wasm" } else { "application/json" };
         let mut request = Request::new(Full::new(body));

@@ -5,6 +5,7 @@ mod answer;
 mod arrivals;
 mod backoff;
 mod balance;
+mod barred;
 mod budget;
 mod choice;
 mod client;
@@ -35,6 +36,7 @@ mod window;
 
 pub use answer::{Deployed, Entry, Object};
 pub use balance::{Balancer, Drain, Load, Move, Standing};
+pub use barred::Barred;
 pub use budget::ResendBudget;
 pub use client::{Client, Response};
 pub use cluster::{

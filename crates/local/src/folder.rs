@@ -7,6 +7,7 @@
 //! nodes/NAME/      each node's disk
 //! logs/NAME.log    each node's log, when the cluster runs on this machine
 //! catalog          what the nodes that were added later start from
+//! barred.json      the URLs of revoked and retired machines, once a command has learnt of any
 //! dev.json         where those nodes are
 //! dev.sock         where to ask for another
 //! ```
@@ -47,6 +48,10 @@ impl ClusterFolder {
 
     pub fn manifest_path(&self) -> PathBuf {
         self.0.join("dev.json")
+    }
+
+    pub(crate) fn barred_path(&self) -> PathBuf {
+        self.0.join("barred.json")
     }
 
     pub fn disks_path(&self) -> PathBuf {

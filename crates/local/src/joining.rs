@@ -12,7 +12,7 @@ use hopwire_machine::config::{ClusterConfig, NodeAddress, NodeConfig};
 use hopwire_machine::joining::{Enrolment, JoinToken, Newcomer, Welcome, save_first_catalog};
 use hopwire_machine::tls::{KeyFolder, PrivateKey};
 
-use crate::LocalError;
+use crate::{ClusterFolder, LocalError, Lookout};
 
 const ASK_EACH_FOR: Duration = Duration::from_secs(2);
 
@@ -48,26 +48,40 @@ impl Machine {
             claim: key.claim(),
         };
         let client = Client::new(&token.urls, &token.secret)?.with_trust(&self.trust(uses_tls)?);
+        let client = Lookout::new(client).guarded();
         let welcome: Welcome = client.command(Method::POST, "/v1/join", &enrolment).await?;
         let config = kept.map_or_else(|| welcome.config(), Ok)?;
         self.settle(config, &welcome, &key)
     }
 
     /// Becomes a new node in place of the one that has its name, which is revoked. It asks the nodes at
-    /// `urls`, and then those of its configuration.
+    /// `urls`, or if there are none, those of its configuration.
     pub async fn replace(&self, urls: &[String], token: &str) -> Result<ClusterConfig, LocalError> {
         let (name, config) = (&self.name, ClusterConfig::load(&self.config_path)?);
-        let others = config.listed().filter(|node| node.name != *name);
-        let urls = Vec::from_iter(urls.iter().chain(others.map(|node| &node.address.url)));
-        let trust = self.trust(config.uses_tls())?;
-        let client = Client::new(&urls, token)?.with_trust(&trust);
+        let others = config.listed().filter(|node| node.name != *name && urls.is_empty());
+        let urls = urls.iter().chain(others.map(|node| &node.address.url));
+        let given = Client::new(urls, token)?.with_trust(&self.trust(config.uses_tls())?);
+        let guard = |client| {
+            let folder = ClusterFolder::new(&Path::new(".").join(self.folder()))?;
+            let lookout = Lookout::new(client).noting_in(&folder, config.cluster_id)?;
+            Ok::<_, LocalError>(lookout.revoking(name).guarded())
+        };
+        let mut client = guard(given.clone())?;
         let is_stopped = |it: &Cluster| it.outages.iter().any(|outage| outage.controller.is_none());
         let mut cluster = client.cluster().await?;
         // That is one node's view, and it may be cut off from the rest.
-        for url in urls {
-            if is_stopped(&cluster) {
-                let one = Client::new([url], token)?.with_trust(&trust).with_patience(ASK_EACH_FOR);
-                cluster = one.cluster().await.ok().filter(|it| !is_stopped(it)).unwrap_or(cluster);
+        if is_stopped(&cluster) {
+            let known = cluster.nodes.iter().filter(|it| !it.revoked && it.name != *name);
+            let mut urls = given.urls();
+            urls.extend(known.map(|it| it.url.clone()).filter(|it| !given.urls().contains(it)));
+            let all = guard(given.with_nodes(&urls)?)?;
+            for url in urls {
+                let one = all.with_nodes([url])?;
+                let view = one.clone().with_patience(ASK_EACH_FOR).cluster().await;
+                if let Some(view) = view.ok().filter(|it| !is_stopped(it)) {
+                    (client, cluster) = (one, view);
+                    break;
+                }
             }
         }
         if let Some(node) = cluster.node(name).filter(|node| node.up) {

@@ -4,6 +4,7 @@
 //! crate depends on neither `hopwire-node` nor `hopwire-server`.
 
 pub mod archive;
+pub mod barred;
 pub mod clock;
 pub mod config;
 pub mod data_dir;

@@ -126,6 +126,19 @@ impl Api {
         self.metrics.limits_met.get_or_create(&[("limit", limit.name())]).inc();
     }
 
+    /// Those of `nodes` to which a caller may show its token. If there are none, this node relays.
+    fn urls_for_a_token(
+        &self,
+        catalog: &Catalog,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) -> Vec<String> {
+        let mut admitted = Vec::from_iter(nodes.into_iter().filter(|&it| catalog.is_admitted(it)));
+        if admitted.is_empty() {
+            admitted.push(self.me);
+        }
+        admitted.into_iter().map(|node| self.address(catalog, node).url).collect()
+    }
+
     /// Where `node` is now, which may not be where it was founded.
     fn address(&self, catalog: &Catalog, node: NodeId) -> NodeAddress {
         self.config.address_in(catalog, node)

@@ -65,6 +65,8 @@ impl<'a> Bench<'a> {
         own: Option<&'a LocalCluster>,
     ) -> Result<Self> {
         let client = Client::new(urls, token)?.with_trust(&trust);
+        let client =
+            if own.is_some() { client } else { hopwire_local::Lookout::new(client).guarded() };
         let mut cluster = client.cluster().await.context("asking the cluster for its nodes")?;
         let groups = client.placement().await?.controllers;
         cluster.controllers = groups.iter().filter(|group| group.parent.is_none()).count() as u16;

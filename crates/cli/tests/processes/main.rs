@@ -26,6 +26,7 @@ mod bad_input;
 mod bad_setup;
 mod bad_sources;
 #[cfg(feature = "lab")]
+mod barred;
 mod bench;
 mod broken_links;
 mod builds;

@@ -3,6 +3,7 @@
 pub mod activity;
 pub mod backup;
 pub mod backup_landmark;
+pub mod barred;
 pub mod catalog;
 pub mod closing;
 pub mod cluster;

@@ -17,8 +17,8 @@ use super::input::InPath;
 use super::naming::Addressed;
 use super::objects::{bulk, feed, index, query, read, scan, send, watch};
 use super::operator::{
-    activity, backup, catalog, closing, cluster, draining, machines, nodes, placement, quotas,
-    splitting, switches, tokens, upgrading,
+    activity, backup, barred, catalog, closing, cluster, draining, machines, nodes, placement,
+    quotas, splitting, switches, tokens, upgrading,
 };
 use super::problem::{Code, Limit, Problem};
 use super::{Api, Reply, Shared, openapi, security_log};
@@ -91,6 +91,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(Method::GET, "/metrics", Monitoring, cluster::metrics),
         route(Method::GET, "/healthz", Public, cluster::health),
         route(Method::GET, "/readyz", Public, cluster::readiness),
+        route(Method::GET, "/barred", Public, barred::barred),
         route(Method::GET, "/openapi.json", Public, openapi::document),
         route(Method::GET, "/", Public, console::file),
         route(Method::GET, "/console/{file}", Public, console::file),

@@ -99,7 +99,7 @@ pub async fn offer(State(api): Shared, InQuery(kept): InQuery<Kept>) -> Reply {
         let (keys, replicas) = (placement.range(controller), placement.replicas(controller));
         let mut nodes = Vec::from_iter(replicas.nodes());
         nodes.sort_by_key(|&node| replicas.preferred_leader == node);
-        let urls = nodes.into_iter().map(|node| api.address(&catalog, node).url).collect();
+        let urls = api.urls_for_a_token(&catalog, nodes);
         Holder { keys: KeyRange { first: keys.first.0, last: keys.last.0 }, urls }
     };
     ok(&Offer {
@@ -107,7 +107,7 @@ pub async fn offer(State(api): Shared, InQuery(kept): InQuery<Kept>) -> Reply {
         catalog_version: catalog.version().0,
         settings: settings(&api, &catalog),
         ranges: placement.controllers().map(holder).collect(),
-        nodes: placement.nodes().map(|node| api.address(&catalog, node).url).collect(),
+        nodes: api.urls_for_a_token(&catalog, placement.nodes()),
         landmark: comparison.map(|it| hopwire_backup::Landmark(it.latest.to_string())),
         went_back: comparison.is_some_and(|it| it.is_lacking),
     })

@@ -129,7 +129,7 @@ pub async fn placement(State(api): Shared) -> Reply {
 /// Each controller's keys, where its replicas can be read, and which of them follow.
 #[utoipa::path(
     get, path = "/v1/controllers", tag = "audit", params(Timeout),
-    responses((status = 200, body = Controllers, description = "Every replica, up or not")),
+    responses((status = 200, body = Controllers, description = "Every replica, up or not, but none on a revoked machine")),
 )]
 pub async fn controllers(mut reading: Reading) -> Reply {
     reading.confirm().await?;
@@ -146,7 +146,9 @@ pub async fn controllers(mut reading: Reading) -> Reply {
                 leader: replica.is_some_and(|replica| replica.leader == Some(node)),
             }
         };
-        catalog.placement().replicas(controller).nodes().map(view).collect()
+        // A reader shows these URLs its token.
+        let nodes = catalog.placement().replicas(controller).nodes();
+        nodes.filter(|&node| catalog.is_admitted(node)).map(view).collect()
     };
     let owned = |id: ControllerId| OwnedRange {
         controller: id.0,

@@ -70,6 +70,7 @@ const ADMITTED: &[(&str, &[&str])] = &[
     ("GET /metrics", &["operator", "monitor"]),
     ("GET /healthz", NO_TOKEN_NEEDED),
     ("GET /readyz", NO_TOKEN_NEEDED),
+    ("GET /barred", NO_TOKEN_NEEDED),
     ("GET /openapi.json", NO_TOKEN_NEEDED),
     ("GET /", NO_TOKEN_NEEDED),
     ("GET /console/{file}", NO_TOKEN_NEEDED),
