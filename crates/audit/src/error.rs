@@ -11,6 +11,10 @@ pub type Result<T> = std::result::Result<T, Error>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error(
+        "controller {0} has no such replica while one is on a revoked machine; name an earlier one, or wait until it has moved"
+    )]
+    NoSuchReplica(u16),
     #[error(transparent)]
     Cluster(#[from] hopwire_client::Error),
     #[error("{}: {reason}", path.display())]

@@ -10,8 +10,8 @@ use hopwire_client::{Client, Controller};
 use hopwire_model::{ControllerId, Eras, HistoryId, KeyRange, Retentions, Stretch, Time, encoding};
 use tokio::sync::mpsc;
 
-use crate::Result;
 use crate::error::malformed;
+use crate::{Error, Result};
 
 /// About what a replica gives at a time.
 const PAGE_BYTES: usize = 512 << 10;
@@ -57,8 +57,8 @@ impl Origin {
     ) -> Result<Self> {
         let (direct, only) = match only {
             Some(place) => {
-                let url = replicas.get(usize::from(place)).map(|replica| &replica.url);
-                (client.with_nodes(url)?, url.map(|url| (place, url.clone())))
+                let url = &replicas.get(usize::from(place)).ok_or(Error::NoSuchReplica(id))?.url;
+                (client.with_nodes([url])?, Some((place, url.clone())))
             }
             None => {
                 replicas.sort_by_key(|replica| (!replica.ready, replica.leader));

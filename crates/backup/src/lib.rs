@@ -39,6 +39,7 @@ mod writer;
 
 pub use catalog::{Catalog, Era, Program, Quota, Role, Settings, Token};
 pub use error::{Error, Result};
+pub use files::MANIFEST;
 pub use history::Pages;
 pub use ids::{ClusterId, Hash, Id, InvalidId, KeyRange, KeySpace, Landmark};
 pub use manifest::{Expiry, Identity, Range, Retentions};

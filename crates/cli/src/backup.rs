@@ -1,9 +1,11 @@
 //! `hopwire backup`: copies a running cluster to a folder or S3, once or for as long as it runs.
 
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use hopwire_copier::{Copier, Location, Progress};
+use hopwire_machine::{Downloads, retries};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -37,12 +39,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
         .worker_threads(FETCHING_THREADS)
         .enable_all()
         .build()?;
-    let place = args.to.open(hopwire_machine::Downloads::tried_once("S3"))?;
+    let s3_patience = args.connection.given_patience().unwrap_or(retries::PATIENCE);
+    let downloads = Arc::new(Downloads::repeated_for("S3", s3_patience));
+    let place = args.to.open(downloads.clone())?;
     let progress = Progress::new(place.path(), args.json, crate::output::say_line);
     let finished = runtime.block_on(unless_interrupted(async {
         // With a handler, a write beyond the limit on file size fails as on a full disk.
         drop(signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?);
         let copier = Copier::open(client, &place, args.follow, patience, progress).await?;
+        if args.follow {
+            // A follower begins afresh after any error, for as long as it takes.
+            downloads.retries.stop();
+        }
         copier.run().await
     }))?;
     (finished.or(args.follow.then_some(())))

@@ -8,6 +8,9 @@ use hopwire_client::{Client, Trust};
 use hopwire_local::{ClusterFolder, Lookout};
 use hopwire_machine::config::ClusterConfig;
 
+/// Longer than a try, so that a node that uses all of one is not the only one asked.
+const PATIENCE: Duration = Duration::from_secs(8);
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Finding the cluster")]
 pub struct Connection {
@@ -23,10 +26,9 @@ pub struct Connection {
     /// A folder made by `dev` or `init`, whose nodes, token and certificate are used in place of those
     #[arg(long, value_name = "DIR")]
     cluster: Option<PathBuf>,
-    /// How long to go on trying while nodes are unreachable or busy
-    // Longer than a try, so that a node that uses all of one is not the only one asked.
-    #[arg(long, default_value = "8s", value_parser = hopwire_model::parse_span)]
-    patience: Duration,
+    /// How long to go on trying while nodes are unreachable or busy [default: 8s, and 5m for a backup's S3]
+    #[arg(long, value_parser = hopwire_model::parse_span)]
+    patience: Option<Duration>,
 }
 
 /// What a command takes that asks the cluster something, and prints the answer.
@@ -47,6 +49,10 @@ impl Reporting {
 
 impl Connection {
     pub fn patience(&self) -> Duration {
+        self.patience.unwrap_or(PATIENCE)
+    }
+
+    pub fn given_patience(&self) -> Option<Duration> {
         self.patience
     }
 
@@ -89,13 +95,13 @@ impl Connection {
             let token = token.context("no token given: set HOPWIRE_TOKEN, or pass --token")?;
             let client =
                 Client::new(&self.url, token)?.with_trust(&Trust::load(self.ca.as_deref())?);
-            return Ok(Lookout::new(client.with_patience(self.patience)));
+            return Ok(Lookout::new(client.with_patience(self.patience())));
         };
         let folder = ClusterFolder::new(dir)?;
         let config = ClusterConfig::load(&folder.config_path())?;
         let trust = Trust::load(config.uses_tls().then(|| folder.keys().authority()).as_deref())?;
         let client = Client::new(config.listed().map(|node| &node.address.url), folder.token()?)?;
-        let lookout = Lookout::new(client.with_trust(&trust).with_patience(self.patience));
+        let lookout = Lookout::new(client.with_trust(&trust).with_patience(self.patience()));
         Ok(lookout.noting_in(&folder, config.cluster_id)?)
     }
 }

@@ -334,5 +334,5 @@ async fn offer_at(nodes: &mut Source, path: &str) -> Result<Offer, Error> {
 /// An outage of the cluster, or of the backup's disk or bucket.
 fn is_passing(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(may_pass)
-        || matches!(error.downcast_ref(), Some(hopwire_backup::Error::Io { .. }))
+        || matches!(error.downcast_ref(), Some(hopwire_backup::Error::Io { cause, .. }) if !hopwire_machine::s3::needs_new_credentials(cause))
 }

@@ -12,13 +12,13 @@
 //! dev.sock         where to ask for another
 //! ```
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use hopwire_machine::config::{ArchiveUrl, ClusterConfig};
 use hopwire_machine::tls::{self, KeyFolder};
+use hopwire_storage::fs::{FileSystem, OsFileSystem};
 
 use crate::LocalError;
 
@@ -144,8 +144,9 @@ impl ClusterFolder {
     }
 }
 
+/// It syncs each folder that gains another.
 fn create_private_dir(path: &Path) -> Result<(), LocalError> {
-    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(LocalError::file(path))
+    OsFileSystem.create_dir(path).map_err(LocalError::file(path))
 }
 
 /// Replaces a file atomically with one that only its owner can read.

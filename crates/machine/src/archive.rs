@@ -3,9 +3,9 @@
 mod folder;
 
 use std::io;
+use std::io::ErrorKind::{NotFound, PermissionDenied};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -14,18 +14,18 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use hopwire_storage::Bucket;
 use hopwire_storage::fs::{FileSystem, OsFileSystem};
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
+use object_store::aws::AmazonS3;
 use object_store::local::LocalFileSystem;
+use object_store::multipart::MultipartStore;
 use object_store::path::Path as Key;
-use object_store::{
-    BackoffConfig, ClientConfigKey, MultipartUpload, ObjectStore, ObjectStoreExt, RetryConfig,
-};
+use object_store::{MultipartId, ObjectStore, ObjectStoreExt};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::Semaphore;
 
 use crate::config::ArchiveUrl;
-use crate::downloads::{self, Downloads};
-use crate::tls;
+use crate::downloads::Downloads;
+use crate::retries;
+use crate::s3::{self, Prefix, RETRIES, RETRY_PAUSE_MIN, explain};
 
 /// Short enough that a client, who waits 5 s by default, is told that the archive is at fault.
 const GET_PATIENCE: Duration = Duration::from_secs(2);
@@ -33,16 +33,17 @@ const PUT_PATIENCE: Duration = Duration::from_secs(10);
 /// A request is also given the time that its bytes take at this rate.
 const BYTES_PER_SECOND_MIN: f64 = 256e3;
 const GETS_AT_ONCE: usize = 32;
-/// S3 is asked again for 0.7 to 1.4 s, which outlasts a burst of throttling and fits [`GET_PATIENCE`].
-const RETRIES: u32 = 7;
-const RETRY_PAUSE_MIN: Duration = Duration::from_millis(100);
+/// So much of an object's end is read, to see whether its multipart upload was completed.
+const TAIL_BYTES: usize = 4096;
 
 pub struct ObjectArchive {
-    store: Box<dyn ObjectStore>,
+    store: Store,
     /// It ends with the cluster's id, so that clusters can share a bucket.
     prefix: Key,
-    /// Where that is, if the archive is a folder.
-    folder: Option<PathBuf>,
+    /// The same as earlier releases spelt it, if that differs. What is missing is looked for there.
+    escaped: Option<Key>,
+    /// While this holds, uploads go there too, since some node may look nowhere else.
+    must_escape: Box<dyn Fn() -> bool + Send + Sync>,
     /// `None` only while it is dropped.
     runtime: Option<Runtime>,
     /// They are apart, since an archive that takes no uploads may still be read.
@@ -50,6 +51,11 @@ pub struct ObjectArchive {
     uploads: Breaker,
     /// Takes the place of `reads` in an archive that is [`Self::patient`].
     downloads: Option<Downloads>,
+}
+
+enum Store {
+    S3(AmazonS3),
+    Folder(LocalFileSystem, PathBuf),
 }
 
 /// A circuit breaker. While the last request to end has timed out or used up its retries, only the
@@ -78,7 +84,7 @@ impl Breaker {
         let answer = tokio::time::timeout(patience, request).await;
         let has_failed = matches!(answer, Err(_) | Ok(Err(object_store::Error::Generic { .. })));
         self.is_silent.store(has_failed && began.elapsed() >= RETRY_PAUSE_MIN * RETRIES, Relaxed);
-        Ok(answer.map_err(|_| silence())??)
+        answer.map_err(|_| silence())?.map_err(explain)
     }
 }
 
@@ -88,16 +94,14 @@ impl ObjectArchive {
     pub fn open(url: &ArchiveUrl, base: &Path, name: impl ToString) -> io::Result<Self> {
         match url {
             ArchiveUrl::S3 { bucket, prefix } => {
-                Self::over(open_s3(bucket)?, Key::from(&**prefix).join(name.to_string()))
+                Self::in_s3(s3::open(bucket)?, Prefix::new(prefix), &name.to_string())
             }
             ArchiveUrl::Folder(folder) => {
                 // A key cannot hold `..`. The folder itself may not be there just now.
                 let base = Path::new(".").join(base).canonicalize()?;
                 let folder = base.join(folder).join(name.to_string());
                 let prefix = Key::from_absolute_path(&folder).map_err(io::Error::other)?;
-                let mut archive = Self::over(Box::new(LocalFileSystem::new()), prefix)?;
-                archive.folder = Some(folder);
-                Ok(archive)
+                Self::over(Store::Folder(LocalFileSystem::new(), folder), prefix)
             }
         }
     }
@@ -105,10 +109,21 @@ impl ObjectArchive {
     /// Makes the folder, if the archive is one. No node may: it cannot tell a new archive from
     /// one that is unmounted, and would drop history for copies that the mount then hides.
     pub fn create(&self) -> io::Result<()> {
-        self.folder.iter().try_for_each(|folder| OsFileSystem.create_dir(folder))
+        match &self.store {
+            Store::Folder(_, folder) => OsFileSystem.create_dir(folder),
+            Store::S3(_) => Ok(()),
+        }
     }
 
-    fn over(store: Box<dyn ObjectStore>, prefix: Key) -> io::Result<Self> {
+    fn in_s3(store: AmazonS3, Prefix { literal, escaped }: Prefix, name: &str) -> io::Result<Self> {
+        let escaped = escaped.join(name);
+        let literal = literal.map_or_else(|| escaped.clone(), |it| it.join(name));
+        let mut archive = Self::over(Store::S3(store), literal)?;
+        archive.escaped = Some(escaped).filter(|it| *it != archive.prefix);
+        Ok(archive)
+    }
+
+    fn over(store: Store, prefix: Key) -> io::Result<Self> {
         let runtime = Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("archive")
@@ -117,7 +132,8 @@ impl ObjectArchive {
         Ok(Self {
             store,
             prefix,
-            folder: None,
+            escaped: None,
+            must_escape: Box::new(|| false),
             runtime: Some(runtime?),
             reads: Breaker::new(GET_PATIENCE),
             uploads: Breaker::new(PUT_PATIENCE),
@@ -128,18 +144,14 @@ impl ObjectArchive {
     /// For a command that no client waits for, and that ends at its first error.
     pub fn patient(mut self) -> Self {
         self.downloads = Some(Downloads::repeated("the archive"));
-        self.uploads.patience = downloads::PATIENCE;
+        self.uploads.patience = retries::PATIENCE;
         self
     }
 
-    /// A name that begins with a slash says itself in which part it is. That is how a restored cluster
-    /// reads the history that was prepared from the old one's backup.
-    fn key(&self, name: &str) -> Key {
-        let mut prefix = Vec::from_iter(self.prefix.parts());
-        if name.starts_with('/') {
-            prefix.pop();
-        }
-        prefix.into_iter().chain(Key::from(name).parts()).collect()
+    /// Uploads go under the escaped prefix while `condition` holds. See [`Prefix`].
+    pub fn escaping_while(mut self, condition: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        self.must_escape = Box::new(condition);
+        self
     }
 
     fn wait<T>(&self, work: impl Future<Output = T>) -> T {
@@ -147,66 +159,80 @@ impl ObjectArchive {
     }
 
     async fn fetch(&self, name: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let (key, bytes) = (self.key(name), range.end - range.start);
+        // Without the right to list, S3 refuses a read of what is missing.
+        let may_be_missing =
+            |error: &io::Error| matches!(error.kind(), NotFound | PermissionDenied);
+        match (self.read(&key(&self.prefix, name), range.clone()).await, &self.escaped) {
+            (Err(first), Some(escaped)) if may_be_missing(&first) => {
+                let second = self.read(&key(escaped, name), range).await;
+                second.map_err(|error| if may_be_missing(&error) { first } else { error })
+            }
+            (read, _) => read,
+        }
+    }
+
+    async fn read(&self, key: &Key, range: Range<u64>) -> io::Result<Bytes> {
+        let store: &dyn ObjectStore = match &self.store {
+            Store::S3(store) => store,
+            Store::Folder(store, _) => store,
+        };
         match &self.downloads {
-            Some(downloads) => downloads.get(&*self.store, &key, Some(range)).await.map(|it| it.0),
-            None => self.reads.request(bytes, self.store.get_range(&key, range)).await,
+            Some(downloads) => downloads.get(store, key, Some(range)).await.map(|it| it.0),
+            None => self.reads.request(range.end - range.start, store.get_range(key, range)).await,
+        }
+    }
+
+    /// One request of an upload. Only a patient archive repeats it.
+    async fn write<T, F: Future<Output = object_store::Result<T>>>(
+        &self,
+        key: &Key,
+        bytes: u64,
+        request: impl Fn() -> F,
+    ) -> io::Result<T> {
+        let once = || self.uploads.request(bytes, request());
+        match &self.downloads {
+            Some(downloads) => downloads.retries.repeat(format!("write {key}"), once).await,
+            None => once().await,
         }
     }
 
     async fn put_parts(
         &self,
-        upload: &mut dyn MultipartUpload,
+        store: &AmazonS3,
+        (key, upload): (&Key, &MultipartId),
         parts: impl Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<()> {
-        let mut total = 0;
-        for part in parts {
+        let (mut total, mut stored, mut tail) = (0, Vec::new(), Bytes::new());
+        for (index, part) in parts.enumerate() {
             let part = part?;
-            let bytes = part.len() as u64;
-            self.uploads.request(bytes, upload.put_part(part.into())).await?;
-            total += bytes;
+            let put = || store.put_part(key, upload, index, part.clone().into());
+            stored.push(self.write(key, part.len() as u64, put).await?);
+            total += part.len() as u64;
+            tail = Bytes::copy_from_slice(&part[part.len().saturating_sub(TAIL_BYTES)..]);
         }
         // Some servers copy all the parts at this point, though faster than they take them.
-        self.uploads.request(total / 64, upload.complete()).await.map(drop)
+        match self
+            .write(key, total / 64, || store.complete_multipart(key, upload, stored.clone()))
+            .await
+        {
+            // S3 forgets an upload once it is complete, and a try that got an error may have completed it.
+            Err(error) if error.kind() == NotFound => {
+                let found = self.read(key, total - tail.len() as u64..total).await;
+                found.is_ok_and(|it| it == tail).then_some(()).ok_or(error)
+            }
+            completed => completed.map(drop),
+        }
     }
 }
 
-/// The client of both the archive and backups. It makes no request.
-pub fn open_s3(bucket: &str) -> io::Result<Box<dyn ObjectStore>> {
-    Ok(Box::new(s3(AmazonS3Builder::from_env(), bucket).build().map_err(explain)?))
-}
-
-/// The usual `AWS_` variables give the credentials, the region and the endpoint.
-fn s3(given: AmazonS3Builder, bucket: &str) -> AmazonS3Builder {
-    // The client takes the process's default. If there is one already, it is this one.
-    let _ = Arc::unwrap_or_clone(tls::provider()).install_default();
-    let backoff = BackoffConfig {
-        init_backoff: RETRY_PAUSE_MIN,
-        max_backoff: 2 * RETRY_PAUSE_MIN,
-        base: 2.0,
-    };
-    let retry = RetryConfig { max_retries: RETRIES as usize, backoff, ..RetryConfig::default() };
-    let mut builder = given.with_bucket_name(bucket).with_retry(retry);
-    // A bucket with Object Lock takes no upload that lacks one.
-    if builder.get_config_value(&AmazonS3ConfigKey::Checksum).is_none() {
-        builder = builder.with_checksum_algorithm(Checksum::SHA256);
+/// A name that begins with a slash says itself in which part it is. That is how a restored cluster
+/// reads the history that was prepared from the old one's backup.
+fn key(prefix: &Key, name: &str) -> Key {
+    let mut prefix = Vec::from_iter(prefix.parts());
+    if name.starts_with('/') {
+        prefix.pop();
     }
-    // The client would load the system's authorities all the same, and fail on a machine with none.
-    let endpoint = builder.get_config_value(&AmazonS3ConfigKey::Endpoint);
-    let has_keys = builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_some();
-    if has_keys && endpoint.is_some_and(|url| url.starts_with("http://")) {
-        let key = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
-        builder = builder.with_config(key, "true");
-    }
-    // Each request has a limit of its own.
-    builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1h")
-}
-
-/// With its causes. The library's own text for a machine with no CA certificates is "builder error".
-fn explain(error: object_store::Error) -> io::Error {
-    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |it| it.source());
-    let cause = causes.last().expect("it is among them");
-    io::Error::other(format!("{error}: {cause}"))
+    prefix.into_iter().chain(Key::from(name).parts()).collect()
 }
 
 impl Bucket for ObjectArchive {
@@ -215,25 +241,23 @@ impl Bucket for ObjectArchive {
         name: &str,
         parts: &mut dyn Iterator<Item = io::Result<Bytes>>,
     ) -> io::Result<()> {
-        if let Some(folder) = &self.folder {
-            return folder::put(folder, name, parts);
-        }
-        let (key, first) = (self.key(name), parts.next().transpose()?.unwrap_or_default());
+        let store = match &self.store {
+            Store::Folder(_, folder) => return folder::put(folder, name, parts),
+            Store::S3(store) => store,
+        };
+        let prefix = self.escaped.as_ref().filter(|_| (self.must_escape)()).unwrap_or(&self.prefix);
+        let (key, first) = (&key(prefix, name), parts.next().transpose()?.unwrap_or_default());
         self.wait(async {
             let Some(second) = parts.next() else {
-                let size = first.len() as u64;
-                return self
-                    .uploads
-                    .request(size, self.store.put(&key, first.into()))
-                    .await
-                    .map(drop);
+                let put = || store.put(key, first.clone().into());
+                return self.write(key, first.len() as u64, put).await.map(drop);
             };
-            let mut upload = self.uploads.request(0, self.store.put_multipart(&key)).await?;
-            let put =
-                self.put_parts(&mut *upload, [Ok(first), second].into_iter().chain(parts)).await;
+            let upload = &self.write(key, 0, || store.create_multipart(key)).await?;
+            let parts = [Ok(first), second].into_iter().chain(parts);
+            let put = self.put_parts(store, (key, upload), parts).await;
             if put.is_err() {
                 // If this fails too, the parts take up room, and no more.
-                let _ = self.uploads.request(0, upload.abort()).await;
+                let _ = self.uploads.request(0, store.abort_multipart(key, upload)).await;
             }
             put
         })
@@ -262,6 +286,9 @@ mod tests {
     use std::io::{BufRead, BufReader, Write};
     use std::net::TcpListener;
     use std::os::unix::fs::PermissionsExt;
+
+    use object_store::ClientConfigKey;
+    use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 
     use super::*;
     use crate::config::ClusterId;
@@ -345,7 +372,7 @@ mod tests {
         let no_roots = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
         for (url, lacks_roots) in [("http://127.0.0.1:1", "true"), ("https://127.0.0.1:1", "false")]
         {
-            let builder = s3(given(url), "b");
+            let builder = s3::configure(given(url), "b");
             assert_eq!(builder.get_config_value(&AmazonS3ConfigKey::Checksum).unwrap(), "sha256");
             assert_eq!(builder.get_config_value(&no_roots).unwrap(), lacks_roots);
         }
@@ -363,11 +390,104 @@ mod tests {
     }
 
     fn served_by(server: &TcpListener) -> ObjectArchive {
-        let store = s3(AmazonS3Builder::new(), "b")
+        served_under("", server)
+    }
+
+    fn served_under(prefix: &str, server: &TcpListener) -> ObjectArchive {
+        let given = AmazonS3Builder::new().with_access_key_id("only-for-tests");
+        let store = s3::configure(given.with_secret_access_key("on-loopback"), "b")
             .with_endpoint(format!("http://{}", server.local_addr().unwrap()))
-            .with_allow_http(true)
-            .with_skip_signature(true);
-        ObjectArchive::over(Box::new(store.build().unwrap()), Key::default()).unwrap()
+            .with_allow_http(true);
+        ObjectArchive::in_s3(store.build().unwrap(), Prefix::new(prefix), "id").unwrap()
+    }
+
+    /// Each request must begin as its line of the script does, and gets that line's status and body.
+    fn scripted(
+        prefix: &str,
+        script: &'static [(&str, u16, &str)],
+    ) -> (ObjectArchive, std::thread::JoinHandle<()>) {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let archive = served_under(prefix, &server);
+        let serve = move || {
+            for (expected, status, body) in script {
+                let mut stream = BufReader::new(server.accept().unwrap().0);
+                let lines = (&mut stream).lines().map_while(Result::ok);
+                let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                assert!(head[0].starts_with(expected), "{head:?}");
+                let header = |name| head.iter().find_map(|line| line.strip_prefix(name));
+                let length = header("content-length: ").map_or(0, |it| it.parse().unwrap());
+                io::Read::read_exact(&mut stream, &mut vec![0; length]).unwrap();
+                let range =
+                    header("range: bytes=").map(|it| format!("content-range: bytes {it}/9\r\n"));
+                let (range, length) = (range.unwrap_or_default(), body.len());
+                let rest = format!(
+                    "etag: e\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
+                );
+                write!(stream.get_mut(), "HTTP/1.1 {status} X\r\n{range}{rest}").unwrap();
+            }
+        };
+        let (mut archive, server) = (archive, std::thread::spawn(serve));
+        // This machine may stall.
+        (archive.reads.patience, archive.uploads.patience) = (retries::PATIENCE, retries::PATIENCE);
+        (archive, server)
+    }
+
+    #[test]
+    fn a_patient_upload_repeats_each_request_and_finds_that_a_failed_completion_was_stored() {
+        const TIMEOUT: &str = "<Error><Code>RequestTimeout</Code></Error>";
+        let (archive, server) = scripted(
+            "p",
+            &[
+                ("POST /b/p/id/name?uploads", 400, TIMEOUT),
+                ("POST /b/p/id/name?uploads", 200, "<Begun><UploadId>u</UploadId></Begun>"),
+                ("PUT /b/p/id/name?partNumber=1", 200, ""),
+                ("PUT /b/p/id/name?partNumber=2", 400, TIMEOUT),
+                ("PUT /b/p/id/name?partNumber=2", 200, ""),
+                ("POST /b/p/id/name?uploadId=u", 400, TIMEOUT),
+                ("POST /b/p/id/name?uploadId=u", 404, "<Error><Code>NoSuchUpload</Code></Error>"),
+                ("GET /b/p/id/name", 206, "cd"),
+            ],
+        );
+        archive.patient().put("name", &mut parts(&["ab", "cd"])).unwrap();
+        server.join().unwrap();
+    }
+
+    #[test]
+    fn a_refusal_under_the_status_200_shows_no_credential() {
+        let (archive, server) = scripted(
+            "p",
+            &[
+                ("POST", 200, "<Begun><UploadId>u</UploadId></Begun>"),
+                ("PUT", 200, ""),
+                ("PUT", 200, ""),
+                (
+                    "POST",
+                    200,
+                    "<Error><Code>No</Code><Message>not on-loopback</Message><X>x</X></Error>",
+                ),
+                ("DELETE", 204, ""),
+            ],
+        );
+        let error = archive.put("name", &mut parts(&["ab", "cd"])).unwrap_err();
+        assert_eq!(error.to_string(), "127.0.0.1 answered 200 OK: No: not [hidden]");
+        server.join().unwrap();
+    }
+
+    #[test]
+    fn a_prefix_is_literal_once_every_node_can_read_it_and_escaped_keys_are_still_found() {
+        let (archive, server) = scripted(
+            "a~b",
+            &[
+                ("PUT /b/a~b/id/new", 200, ""),
+                ("GET /b/a~b/id/old", 404, ""),
+                ("GET /b/a%257Eb/id/old", 206, "x"),
+                ("PUT /b/a%257Eb/id/during-an-upgrade", 200, ""),
+            ],
+        );
+        archive.put("new", &mut parts(&["x"])).unwrap();
+        assert_eq!(archive.get("old", 0..1).unwrap(), "x");
+        archive.escaping_while(|| true).put("during-an-upgrade", &mut parts(&["x"])).unwrap();
+        server.join().unwrap();
     }
 
     /// From its first request, it is throttled for so long. Then every object is `x`, but uploads stay throttled.
@@ -393,11 +513,10 @@ mod tests {
 
     #[test]
     fn a_read_outlasts_half_a_second_of_throttling() {
-        let archive = throttled_for(Duration::from_millis(500));
+        let mut archive = throttled_for(Duration::from_millis(500));
         // With more patience than a read has, since this machine may stall.
-        let (key, patient) = (archive.key("name"), Breaker::new(10 * PUT_PATIENCE));
-        let read = patient.request(1, archive.store.get_range(&key, 0..1));
-        assert_eq!(archive.wait(read).unwrap(), "x");
+        archive.reads.patience = 10 * PUT_PATIENCE;
+        assert_eq!(archive.get("name", 0..1).unwrap(), "x");
     }
 
     #[test]

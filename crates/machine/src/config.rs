@@ -133,6 +133,8 @@ pub enum ConfigError {
     DatedIdWindow,
     #[error("{0:?} is not an archive; write s3://BUCKET/PREFIX, or a folder's path without `..`")]
     ArchiveUrl(String),
+    #[error("{}", crate::s3::Prefix::UNUSABLE)]
+    S3Prefix,
     #[error("node {0} is out of order; list the nodes by id, from 0, as `hopwire init` did")]
     OutOfOrder(String),
     #[error("this configuration has no node named {0:?}; a new one must first `hopwire join`")]

@@ -55,7 +55,7 @@ use serde::Serialize;
 use tracing::warn;
 
 use self::anchor::Anchor;
-pub use self::offline::{Copies, StoppedDir, open_archive};
+pub use self::offline::{Copies, StoppedDir};
 use self::outlived::Runs;
 pub use self::protocol::check_not_outdated;
 pub use self::set_aside::SetAside;

@@ -13,11 +13,13 @@ mod error;
 pub mod frame;
 pub mod joining;
 pub mod notes;
+pub mod retries;
+pub mod s3;
 pub mod tls;
 
 pub use hopwire_directory::{Protocols, SPOKEN, WallOffset};
 
-pub use archive::{ObjectArchive, open_s3};
+pub use archive::ObjectArchive;
 pub use data_dir::{Copies, DataDir, StoppedDir, found, holds_data};
 pub use downloads::Downloads;
 pub use error::NodeError;

@@ -3,9 +3,9 @@
 use std::io;
 use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -36,9 +36,10 @@ use crate::pool::{Poller, Pool};
 use crate::renewal::Renewal;
 use crate::replicas::Replicas;
 use crate::{api, chores, indexing, log_thread};
+use hopwire_machine::ObjectArchive;
 use hopwire_machine::RETIRED;
 use hopwire_machine::config::{ClusterConfig, Edits};
-use hopwire_machine::data_dir::{DataDir, check_not_outdated, open_archive};
+use hopwire_machine::data_dir::{DataDir, check_not_outdated};
 use hopwire_machine::notes::{self, Notes, NotesWriter};
 use hopwire_machine::tls::{KeyFolder, Tls};
 use hopwire_machine::{NodeError, clock, joining};
@@ -208,7 +209,14 @@ impl Running {
         directory.cache_landmark(remembered, &room);
         let settings =
             Settings { remembered, log_memory_bytes, timing, limits, balancing, gone, ..usual };
-        let storage = open_storage(options, memory_bytes - log_memory_bytes, &directory, room)?;
+        let later_host = Arc::new(OnceLock::new());
+        let storage = open_storage(
+            options,
+            memory_bytes - log_memory_bytes,
+            &directory,
+            room,
+            later_host.clone(),
+        )?;
         directory.note_gone(&options.gone, !settings.gone.is_empty())?;
 
         let (metrics, poller) = (Arc::new(Metrics::default()), Arc::new(Poller::new()?));
@@ -260,6 +268,7 @@ impl Running {
             index_mail,
             metrics: metrics.clone(),
         });
+        later_host.get_or_init(|| Arc::downgrade(&host));
         let (report_failure, failures) = mpsc::unbounded_channel();
         let (directory, scrub_rate) = (Arc::new(directory), options.scrub_bytes_per_second);
         let running = Self {
@@ -433,6 +442,7 @@ fn open_storage(
     memory_bytes: u64,
     directory: &DataDir,
     room: Room,
+    host: Arc<OnceLock<Weak<Host>>>,
 ) -> Result<Storage, NodeError> {
     let NodeOptions { config, config_folder, .. } = options;
     let mut storage = hopwire_storage::Options {
@@ -449,7 +459,12 @@ fn open_storage(
         ..Default::default()
     };
     if let Some(archive) = &config.archive {
-        storage.bucket = open_archive(config, config_folder).map_err(NodeError::Archive)?;
+        let bucket = ObjectArchive::open(&archive.url, config_folder, config.cluster_id);
+        let may_have_old_nodes = move || {
+            host.get().and_then(Weak::upgrade).is_none_or(|it| !it.node.catalog().may_use(27))
+        };
+        storage.bucket =
+            Some(Arc::new(bucket.map_err(NodeError::Archive)?.escaping_while(may_have_old_nodes)));
         storage.drops_archived = archive.drop_local_copies;
         storage.seal_every = archive.seal_every;
         storage.close_index_every = archive.close_index_every;

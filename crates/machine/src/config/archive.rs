@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{ConfigError, as_span, as_text};
+use crate::s3::Prefix;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -64,6 +65,9 @@ impl ArchiveUrl {
             Self::Folder(folder) => std::path::absolute(folder)
                 .map(Self::Folder)
                 .map_err(|_| ConfigError::ArchiveUrl(text.into())),
+            Self::S3 { prefix, .. } if Prefix::new(&prefix).literal.is_none() => {
+                Err(ConfigError::S3Prefix)
+            }
             url => Ok(url),
         }
     }

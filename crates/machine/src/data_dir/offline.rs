@@ -1,18 +1,15 @@
 //! Data directories in which no node runs, as a restore reads and writes them.
 
 use std::fs::{self, File, TryLockError};
-use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use hopwire_directory::{Catalog, Landmark};
 use hopwire_model::GroupId;
-use hopwire_storage::{Bucket, Owner};
+use hopwire_storage::Owner;
 
 use super::set_aside::SET_ASIDE;
 use super::stamps::Stamp;
 use super::{CATALOG, DATA, DataDir, LOG, group_of, landmark, origin, protocol};
-use crate::archive::ObjectArchive;
 use crate::config::{ClusterConfig, ClusterId};
 use crate::{NodeError, frame};
 
@@ -94,10 +91,4 @@ impl StoppedDir {
         let aside = list(&self.path.join(SET_ASIDE)).filter(|it| it.is_dir());
         [self.path.join(DATA)].into_iter().chain(aside).map(describe).collect()
     }
-}
-
-/// `folder` is where `config` lies.
-pub fn open_archive(config: &ClusterConfig, folder: &Path) -> io::Result<Option<Arc<dyn Bucket>>> {
-    let Some(archive) = &config.archive else { return Ok(None) };
-    Ok(Some(Arc::new(ObjectArchive::open(&archive.url, folder, config.cluster_id)?)))
 }
