@@ -35,6 +35,31 @@ struct Body<'a> {
     sends: Vec<&'a RawValue>,
 }
 
+/// Blanks the `.0` in `2500.0`, which is how pandas writes a whole number once its column has had a
+/// gap. A longer number keeps it and is rejected, since a float may already have lost its last digits.
+pub fn without_empty_fractions(text: String) -> String {
+    let mut bytes = text.into_bytes();
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    for place in 0..bytes.len() {
+        match bytes[place] {
+            _ if is_escaped => is_escaped = false,
+            b'\\' => is_escaped = true,
+            b'"' => is_in_string = !is_in_string,
+            b'.' if !is_in_string => {
+                let (before, after) = (bytes[..place].iter().rev(), &bytes[place + 1..]);
+                let digits = before.take_while(|byte| byte.is_ascii_digit()).count();
+                let zeros = after.iter().take_while(|&&byte| byte == b'0').count();
+                let goes_on = after.get(zeros).is_none_or(u8::is_ascii_alphanumeric);
+                if (1..=f64::DIGITS as usize).contains(&digits) && zeros > 0 && !goes_on {
+                    bytes[place..=place + zeros].fill(b' ');
+                }
+            }
+            _ => {}
+        }
+    }
+    String::from_utf8(bytes).expect("only ASCII was replaced")
+}
+
 /// An array of sends will do too, and so will the body of a request.
 pub fn parse(text: &str) -> Result<Vec<Listed<'_>>> {
     let text = text.trim_start_matches('\u{feff}');
@@ -116,6 +141,15 @@ mod tests {
             assert_eq!(sends[0].arguments.unwrap().get(), r#"{"n":9007199254740993}"#);
             assert_eq!((&*sends[1].object, sends[1].arguments.is_none()), ("account:b", true));
         }
+    }
+
+    #[test]
+    fn a_whole_number_may_end_in_point_zero_unless_it_may_have_been_rounded() {
+        let whole = r#"{"a":2500.0,"b":["\\",-7.000]}"#;
+        assert_eq!(without_empty_fractions(whole.into()), r#"{"a":2500  ,"b":["\\",-7    ]}"#);
+        let others =
+            r#"[2.5, 1.00000000000000000001, 1.0e2, 9007199254740992.0, "1.0", "\" 1.0 "]"#;
+        assert_eq!(without_empty_fractions(others.into()), others);
     }
 
     #[test]

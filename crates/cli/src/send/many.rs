@@ -40,6 +40,7 @@ struct Answer<'a> {
 pub async fn run(client: &Client, path: &Path, as_json: bool) -> Result<ExitCode> {
     let is_input = path == Path::new("-");
     let text = if is_input { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
+    let text = text.map(file::without_empty_fractions);
     let sends = match &text {
         Ok(text) => file::parse(text).map_err(|error| error.to_string()),
         Err(error) => Err(error.to_string()),

@@ -35,7 +35,8 @@ async fn a_file_is_applied_once_however_often_it_is_sent_and_not_at_all_if_it_is
     let expected = (1..=1_200).map(|line| json!([line, "committed", true]));
     assert!(told.eq(expected.chain([json!([1_201, "refused", false])])));
 
-    let mixed = payment("good", 1) + &payment("bad", 1).replace("pay", "pey");
+    let mixed = payment("good", 1).replace("\"amount\":1", "\"amount\":1.0")
+        + &payment("bad", 1).replace("pay", "pey");
     send(&mixed, &[]).expect_code(1).expect_text("line 2, account:a, key \"bad\": rejected");
     assert_eq!(cluster.field("account:b", "balance").await, 1_201);
 }
