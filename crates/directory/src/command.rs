@@ -111,7 +111,10 @@ pub enum Rejection {
     InvalidModule(String),
     #[error("this version would misread stored objects: {0}")]
     Incompatible(String),
-    #[error("the kind \"{kind}\" belongs to the program \"{owner}\"; give yours another name")]
+    #[error(
+        "the kind \"{kind}\" belongs to the program \"{owner}\"; give yours another name, or start a \
+         cluster that has no program with `hopwire dev --empty`"
+    )]
     KindTaken { kind: String, owner: String },
     #[error("this cluster has no such node; `hopwire status` lists those it has")]
     NoSuchNode,

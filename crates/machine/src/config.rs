@@ -232,7 +232,13 @@ impl ClusterConfig {
                 cause: describe_without_quoting(&error, text),
             }
         })?;
-        config.validate()?;
+        config.validate().map_err(|error| ConfigError::Malformed {
+            path: path.into(),
+            cause: match find_bad_name(&error, text) {
+                Some(offset) => format!("line {}: {error}", line_at(offset, text)),
+                None => error.to_string(),
+            },
+        })?;
         Ok(config)
     }
 
@@ -388,8 +394,31 @@ fn certificate_lifetime() -> Duration {
 /// The parser's own message quotes the offending line, which may hold the secret.
 fn describe_without_quoting(error: &toml::de::Error, text: &str) -> String {
     let offset = error.span().map_or(0, |span| span.start);
-    let line = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
-    format!("line {line}: {}", error.message())
+    format!("line {}: {}", line_at(offset, text), error.message())
+}
+
+/// Where `text` has the name of a node or region that `error` is about.
+fn find_bad_name(error: &ConfigError, text: &str) -> Option<usize> {
+    #[derive(Deserialize)]
+    struct File {
+        nodes: Vec<Node>,
+    }
+    #[derive(Deserialize)]
+    struct Node {
+        name: toml::Spanned<String>,
+        region: toml::Spanned<String>,
+    }
+    let ConfigError::Placement(PlacementError::Name(bad) | PlacementError::SharedName(bad)) = error
+    else {
+        return None;
+    };
+    let File { nodes } = toml::from_str(text).ok()?;
+    let mut names = nodes.into_iter().flat_map(|node| [node.region, node.name]);
+    Some(names.rfind(|name| name.get_ref() == bad)?.span().start)
+}
+
+fn line_at(offset: usize, text: &str) -> usize {
+    1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count()
 }
 
 pub fn write_privately(path: &Path, bytes: &[u8]) -> io::Result<()> {
