@@ -40,7 +40,10 @@ export interface Database<S extends Kinds> {
 }
 
 function spell(cut: Cut): string {
-  return cut instanceof Date ? cut.toISOString() : cut;
+  if (cut instanceof Date) return cut.toISOString();
+  // The host refuses a time that is not in whole milliseconds, but reads only nine digits of a
+  // fraction, and must go on doing so for old records. So it is shown any digit that hides behind zeros.
+  return cut.includes(".") ? cut.replace(/(\.\d{3})0+(?=[1-9])/, "$1") : cut;
 }
 
 function at(cut: Cut, id: string): object | null {
