@@ -44,6 +44,9 @@ fn a_bad_configuration_is_explained() {
         fs::write(&path, sound.replace(from, to)).unwrap();
         node("east-1").expect_text(complaint);
     }
+    let line = 1 + sound.lines().position(|line| line.contains("north-1")).unwrap();
+    fs::write(&path, sound.replace("north-1", "North 1")).unwrap();
+    node("east-1").expect_text("cluster.toml").expect_text(&format!("line {line}: \"North 1\""));
     assert!(!dir.path().join("disk").exists());
 }
 

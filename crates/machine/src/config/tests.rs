@@ -78,12 +78,3 @@ fn a_mistyped_secret_is_located_but_not_quoted() {
     let message = ClusterConfig::load(&path).unwrap_err().to_string();
     assert!(message.contains("line 2") && !message.contains(&secret), "{message}");
 }
-
-#[test]
-fn a_bad_name_is_reported_with_its_file_and_line() {
-    let text = example().to_text().replace("name = \"north-1\"", "name = 'North 1'");
-    let line = 1 + text.lines().position(|line| line.contains("North 1")).unwrap();
-    let message = ClusterConfig::parse(&text, Path::new("my.toml")).unwrap_err().to_string();
-    let place = format!("line {line}: \"North 1\" is no name");
-    assert!(message.starts_with("my.toml") && message.contains(&place), "{message}");
-}
