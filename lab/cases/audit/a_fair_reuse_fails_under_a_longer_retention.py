@@ -27,7 +27,8 @@ with dev("--nodes", "3", apart=False) as cluster:
     def has_paid_twice() -> bool:
         # Only the key of a dated send expires.
         date = {"Hopwire-Sent-After": str(cluster.ask("GET", "/v1/now")[1]["milliseconds"])}
-        cluster.fetch(cluster.nodes[0], "POST", "/v1/objects/account:a/pay", {"to": "account:b", "amount": 1}, "k", headers=date)
+        payment = {"to": "account:b", "amount": 1}
+        cluster.fetch(cluster.nodes[0], "POST", "/v1/objects/account:a/pay", payment, "k", headers=date)
         return bool(cluster.get("account:a")[1]["fields"]["balance"] == 0)
 
     assert until(has_paid_twice, 300, every=2)
