@@ -18,19 +18,27 @@ const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../fixtures");
 /// A copy of one archive.
 pub struct Frozen {
     pub path: PathBuf,
-    _dir: TempDir,
+    dir: TempDir,
 }
 
 impl Frozen {
+    /// For a cluster that is to run in this very copy.
+    pub fn into_dir(self) -> TempDir {
+        for entry in fs::read_dir(&self.path).unwrap().map(Result::unwrap) {
+            fs::rename(entry.path(), self.dir.path().join(entry.file_name())).unwrap();
+        }
+        self.dir
+    }
+
     pub fn unpack(name: &str) -> Self {
         Self::of_format(12, name)
     }
 
-    fn of_format(format: u32, name: &str) -> Self {
+    pub fn of_format(format: u32, name: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let archive = format!("{FIXTURES}/format{format}/{name}.tar.gz");
         run(Command::new("tar").args(["-xzf", &archive, "-C"]).arg(dir.path())).expect_code(0);
-        Self { path: dir.path().join(name), _dir: dir }
+        Self { path: dir.path().join(name), dir }
     }
 }
 
@@ -39,7 +47,7 @@ pub fn told(name: &str) -> Value {
     told_in_format(12, name)
 }
 
-fn told_in_format(format: u32, name: &str) -> Value {
+pub fn told_in_format(format: u32, name: &str) -> Value {
     let path = format!("{FIXTURES}/format{format}/{name}.json");
     serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
 }
@@ -52,7 +60,7 @@ pub fn assert_has_digest(cluster: &TestCluster, told: &Value) {
 }
 
 /// Sends each request again, as its client did, and expects its first answer.
-async fn assert_has_receipts(cluster: &TestCluster, told: &Value, revoked: &[&Value]) {
+pub async fn assert_has_receipts(cluster: &TestCluster, told: &Value, revoked: &[&Value]) {
     for receipt in told["receipts"].as_array().unwrap() {
         let [token, object, message, key] =
             ["token", "object", "message", "key"].map(|name| receipt[name].as_str().unwrap());
@@ -331,6 +339,7 @@ fn each_export_passes_the_audit_against_its_digest() {
         (12, "export", "crashed", None),
         (16, "export", "crashed", None),
         (16, "restored-export", "restored", Some(saved.as_str())),
+        (17, "export", "crashed", None),
     ] {
         let (frozen, told) = (Frozen::of_format(format, export), told_in_format(format, cluster));
         let digest = told["digest"].as_str().unwrap();

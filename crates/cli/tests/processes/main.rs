@@ -50,6 +50,7 @@ mod files;
 mod followed_ranges;
 mod forgeries;
 mod frozen;
+mod frozen_17;
 mod full_disk;
 mod hops;
 mod late;
