@@ -18,7 +18,7 @@ and the nodes named a revoked machine to backups, audits, digests and exports fo
 A URL is barred if more of the other nodes bar it than do not, and the note counts as one of them. The note is written only from two nodes that agree, with the lower of their versions, so that a thief cannot write it.
 The client refuses to compose a request for a barred URL, so no path round the choice of a node can leak the token.
 
-**Cost.** A command with several URLs makes one more connection and request to each of up to nine nodes, and waits for three answers or a majority's. If too many hang, it waits 2 s. A command with one URL asks nothing.
+**Cost.** A command with several URLs makes one more connection and request to each of up to nine nodes, and waits for three answers or a majority's. If too many hang, it waits 2 s, or 5 s while at most one has answered and several still may. A command with one URL asks nothing.
 A stranger can confirm a guess of a node's URL. If a thief and one sound node accuse each other and no third answers, the command uses neither, and the operator must give one URL.
 `--replica` counts only the replicas on admitted machines.
 
@@ -27,4 +27,4 @@ A stranger can confirm a guess of a node's URL. If a thief and one sound node ac
 A URL that is given alone is the operator's own choice, and gets the token. So does a thief that is the only one to answer, unless the note bars it, and one that is listed under another spelling of its host.
 Nodes of `c4310433` cannot be asked, so until two are upgraded only the note protects. The client libraries use the URLs that they are given.
 
-**Tests.** `barred.rs` among the tests of processes puts a server at the machine's address, which records every request that bears the token.
+**Tests.** `barred.rs` among the tests of processes puts a server at the machine's address, which records every request that bears the token. All four tests fail with the command of `c4310433`. They use plain HTTP, since the command does the same over TLS.

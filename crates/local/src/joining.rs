@@ -58,7 +58,8 @@ impl Machine {
     /// `urls`, or if there are none, those of its configuration.
     pub async fn replace(&self, urls: &[String], token: &str) -> Result<ClusterConfig, LocalError> {
         let (name, config) = (&self.name, ClusterConfig::load(&self.config_path)?);
-        let others = config.listed().filter(|node| node.name != *name && urls.is_empty());
+        let has_urls = urls.iter().any(|url| !url.trim().is_empty());
+        let others = config.listed().filter(|node| node.name != *name && !has_urls);
         let urls = urls.iter().chain(others.map(|node| &node.address.url));
         let given = Client::new(urls, token)?.with_trust(&self.trust(config.uses_tls())?);
         let guard = |client| {

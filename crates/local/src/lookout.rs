@@ -24,6 +24,8 @@ const ASKED_MAX: usize = 9;
 /// So many answers end the wait, or a majority's, unless one of those who answered is barred by any.
 const ANSWERS_ENOUGH: usize = 3;
 const WAIT: Duration = Duration::from_secs(2);
+/// While at most one has answered and several still may. That one may be a thief, and the rest only slow.
+const WAIT_FOR_A_WITNESS: Duration = Duration::from_secs(5);
 const ASK_AGAIN_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Lookout {
@@ -156,8 +158,11 @@ impl Lookout {
             });
         }
         let enough = ANSWERS_ENOUGH.min(asking.len() / 2 + 1);
-        let (mut answers, deadline) = (Vec::<Answer>::new(), Instant::now() + WAIT);
-        while let Ok(Some(ended)) = timeout_at(deadline, asking.join_next()).await {
+        let (mut answers, began) = (Vec::<Answer>::new(), Instant::now());
+        loop {
+            let wait =
+                if answers.len() < 2 && asking.len() > 1 { WAIT_FOR_A_WITNESS } else { WAIT };
+            let Ok(Some(ended)) = timeout_at(began + wait, asking.join_next()).await else { break };
             let answer = ended.ok().flatten().filter(|(_, it)| it.version >= self.note.version);
             let Some((from, said)) = answer else { continue };
             let bars = urls.iter().filter(|url| said.has(url)).cloned().collect();
