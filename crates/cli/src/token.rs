@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use hopwire_client::{Issued, Token};
+use hopwire_client::{Issued, Token, TokenOptions};
 use serde_json::json;
 
 use crate::connection::Reporting;
@@ -33,9 +33,19 @@ enum Action {
         /// A member's name is what programs know it by. A name may have several tokens
         #[arg(required = true)]
         names: Vec<String>,
-        /// Such as 90days [default: never]
+        /// Such as 90days [default: never, or with the scoped token that issues it]
         #[arg(long, value_parser = hopwire_model::parse_span)]
         expires_in: Option<Duration>,
+        /// Allow only these, with commas between [default: all that the role allows]
+        ///
+        /// The scopes are send, send:KIND, send:KIND.MESSAGE, read, read:KIND, list, list:KIND, changes,
+        /// audit, backup, status, operate, deploy and tokens. A token with `tokens` can issue 20 narrower
+        /// ones under its own name
+        #[arg(long, value_name = "SCOPES", value_delimiter = ',')]
+        may: Option<Vec<String>>,
+        /// The person or system that will hold it, by an opaque id, which is kept for good
+        #[arg(long, value_name = "ID")]
+        subject: Option<String>,
         #[command(flatten)]
         reporting: Reporting,
     },
@@ -53,7 +63,7 @@ enum Action {
         #[command(flatten)]
         reporting: Reporting,
     },
-    /// End a token for good. Ten seconds later no node accepts it
+    /// End a token for good, with those that it issued. Ten seconds later no node accepts it
     Revoke {
         id: String,
         #[command(flatten)]
@@ -63,8 +73,9 @@ enum Action {
 
 pub async fn run(Args { action }: Args) -> Result<ExitCode> {
     match action {
-        Action::Issue { role, names, expires_in, reporting } => {
-            let issued = reporting.client()?.issue_tokens(&role, &names, expires_in).await;
+        Action::Issue { role, names, expires_in, may, subject, reporting } => {
+            let options = TokenOptions { lifetime: expires_in, may, subject };
+            let issued = reporting.client()?.issue_tokens_with(&role, &names, &options).await;
             let issued = issued.map_err(|error| with_advice(error.into()))?;
             reporting.show_secrets(&issued)?;
             check_shown(&issued)
@@ -123,12 +134,16 @@ impl Reporting {
         if self.json {
             return say_json(&json!({"tokens": tokens}));
         }
-        let rows =
-            tokens.iter().cloned().map(|Token { id, role, name, state, issued, expires }| {
-                let issued = issued.unwrap_or_else(|| "at founding".into());
-                [id, role, name, state, issued, expires.unwrap_or_else(|| "never".into())]
-            });
-        say!("{}", Table::new(["ID", "ROLE", "NAME", "STATE", "ISSUED", "EXPIRES"], rows));
+        let row = |Token { id, role, name, state, issued, expires, may, subject, parent }| {
+            let issued = issued.unwrap_or_else(|| "at founding".into());
+            let expires = expires.unwrap_or_else(|| "never".into());
+            let [subject, parent] = [subject, parent].map(|it| it.unwrap_or_else(|| "-".into()));
+            let may = may.map_or("all".into(), |scopes: Vec<_>| scopes.join(","));
+            [id, role, name, state, issued, expires, subject, parent, may]
+        };
+        let headings =
+            ["ID", "ROLE", "NAME", "STATE", "ISSUED", "EXPIRES", "SUBJECT", "PARENT", "MAY"];
+        say!("{}", Table::new(headings, tokens.iter().cloned().map(row)));
         Ok(())
     }
 }

@@ -7,6 +7,7 @@ mod backoff;
 mod balance;
 mod barred;
 mod budget;
+mod changes;
 mod choice;
 mod client;
 mod cluster;
@@ -38,6 +39,7 @@ pub use answer::{Deployed, Entry, Object};
 pub use balance::{Balancer, Drain, Load, Move, Standing};
 pub use barred::Barred;
 pub use budget::ResendBudget;
+pub use changes::{Author, ChangesPage, LoggedChange, NamedToken};
 pub use client::{Client, Response};
 pub use cluster::{
     BlockedLetter, Build, Certificate, Cluster, Detour, Group, InDoubt, KeyRange, Node, Outage,
@@ -60,7 +62,7 @@ pub use scan::{
 };
 pub use send::fresh_key;
 pub use split::SplitOrder;
-pub use tokens::{Issued, Token};
+pub use tokens::{Issued, Token, TokenOptions};
 pub use trust::Trust;
 pub use watch::{Change, Event, Watch, WatchOptions};
 // The nodes use it too.

@@ -1,4 +1,4 @@
-//! What operators do with tokens.
+//! Issuing, listing and ending tokens.
 
 use std::fmt;
 use std::time::Duration;
@@ -26,6 +26,26 @@ pub struct Token {
     pub issued: Option<String>,
     /// In RFC 3339. `None` for never.
     pub expires: Option<String>,
+    /// Its scopes. `None` if it may do all that its role allows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub may: Option<Vec<String>>,
+    /// Who holds it, if that was said.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub subject: Option<String>,
+    /// The id of the scoped token that issued it, and with which it ends.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent: Option<String>,
+}
+
+/// What new tokens are to be like, besides their role and their names.
+#[derive(Clone, Debug, Default)]
+pub struct TokenOptions {
+    /// Without one they never expire, or expire with the scoped token that issues them.
+    pub lifetime: Option<Duration>,
+    /// Their scopes, such as `send:account.accrue` or `read`. `None` allows all that their role does.
+    pub may: Option<Vec<String>>,
+    /// The person or system that will hold them, by an opaque id.
+    pub subject: Option<String>,
 }
 
 /// A new token. Its secret cannot be asked for again.
@@ -51,14 +71,28 @@ impl Client {
         names: &[impl AsRef<str>],
         lifetime: Option<Duration>,
     ) -> Result<Vec<Issued>, Error> {
+        self.issue_tokens_with(role, names, &TokenOptions { lifetime, ..Default::default() }).await
+    }
+
+    /// The same, for tokens that may have scopes or a subject.
+    pub async fn issue_tokens_with(
+        &self,
+        role: &str,
+        names: &[impl AsRef<str>],
+        TokenOptions { lifetime, may, subject }: &TokenOptions,
+    ) -> Result<Vec<Issued>, Error> {
         let names: Vec<&str> = names.iter().map(AsRef::as_ref).collect();
         let seconds = lifetime.map(|lifetime| lifetime.as_secs());
-        let body = json!({"role": role, "names": names, "expires_in_seconds": seconds}).to_string();
+        let mut body = json!({"role": role, "names": names, "expires_in_seconds": seconds});
+        // A node from before scopes refuses a request that has either field, even as null.
+        may.iter().for_each(|may| body["may"] = json!(may));
+        subject.iter().for_each(|subject| body["subject"] = json!(subject));
+        let body = body.to_string();
         let response = self.request_patiently(Method::POST, "/v1/tokens", body.into()).await?;
         Ok(response.success()?.json::<Listed<_>>()?.tokens)
     }
 
-    /// Every token that was ever issued, oldest first.
+    /// Every token that was ever issued, oldest first. A scoped token gets itself and those that it issued.
     pub async fn tokens(&self) -> Result<Vec<Token>, Error> {
         Ok(self.fetch("/v1/tokens").await?.success()?.json::<Listed<_>>()?.tokens)
     }

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_model::{ControllerId, Moment, NodeId, Role};
+use hopwire_model::{ControllerId, Moment, NodeId};
 use hopwire_protocol::{
     Counter, Ending, Failure, Fetch, FetchId, Fetched, Job, Message, Run, Stay, Stop,
 };
@@ -133,7 +133,7 @@ impl Gatherer {
                 run.journey.note_fetch(stop, cost);
                 let copies = piece.needs.into_iter().zip(copies);
                 run.stay.copies.extend(copies.filter_map(|(need, copy)| Some((need, copy?))));
-                if run.payer().role != Role::Operator {
+                if !view.catalog().is_exempt_from_shares(run.payer()) {
                     out.tell(Local::Charge(run.payer().clone(), cost));
                 }
                 if !run.take_portion(view.pool()) {

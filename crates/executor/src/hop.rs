@@ -115,7 +115,7 @@ pub fn serve_in_turn(
     let payer = run.payer().clone();
     let mut run = match proceed(run, start.map_err(Refusal::from), view, out) {
         Ok(run) => run,
-        Err(cost @ 1..) if payer.role == Role::Member => {
+        Err(cost @ 1..) if !view.catalog().is_exempt_from_shares(&payer) => {
             return out.tell(Local::Charge(payer, cost));
         }
         Err(_) => return,

@@ -50,6 +50,9 @@ enum Class {
 
 struct Account<T> {
     caller: Caller,
+    /// Auditors' queries and scoped operators' work are held to the same limits as a member's. Only the
+    /// catalog knows an operator to be scoped, so that is found out before each run and each charge.
+    is_limited: bool,
     waiting: VecDeque<(Moment, T)>,
     /// So many of those are known to be long. They come first: they have passed the quota, and no
     /// more must do so before their cost is known.
@@ -110,7 +113,7 @@ impl<T> Queue<T> {
         if account.waiting.len() >= self.capacity {
             return Some(job);
         }
-        let position = if is_long && account.is_limited() {
+        let position = if is_long && account.is_limited {
             account.known_long += 1;
             account.known_long - 1
         } else {
@@ -124,6 +127,7 @@ impl<T> Queue<T> {
     pub fn pop(&mut self, catalog: &Catalog, now: Moment) -> Option<(Turn<T>, Slot)> {
         let (tag, place) = self.next()?;
         let account = &mut self.accounts[place];
+        account.review(catalog);
         let class = account.class();
         account.known_long = account.known_long.saturating_sub(1);
         let (queued_at, job) = account.waiting.pop_front().expect("it is in the order");
@@ -137,7 +141,7 @@ impl<T> Queue<T> {
         self.running_long += usize::from(class == Class::Long);
         account.running += 1;
         let seconds_over_quota = account.drain(catalog, now).filter(|&seconds| seconds > 0);
-        let may_be_long = class == Class::Long || !account.is_limited();
+        let may_be_long = class == Class::Long || !account.is_limited;
         Some((Turn { job, queued_at, seconds_over_quota, may_be_long }, Slot { place, class }))
     }
 
@@ -162,6 +166,7 @@ impl<T> Queue<T> {
     pub fn charge(&mut self, payer: &Caller, cost: u64, catalog: &Catalog, now: Moment) {
         let place = self.place_of(payer, now);
         let account = &mut self.accounts[place];
+        account.review(catalog);
         account.drain(catalog, now);
         account.spent = account.spent.saturating_add(cost);
     }
@@ -218,7 +223,7 @@ impl<T> Queue<T> {
 
     fn next(&self) -> Option<(u64, usize)> {
         let has_room = |account: &Account<T>| {
-            !account.is_limited()
+            !account.is_limited
                 || account.running < self.threads.div_ceil(2)
                     && match account.class() {
                         Class::Light => true,
@@ -237,6 +242,7 @@ impl<T> Queue<T> {
         let (waiting, known_long, running, tag, weight, spent) = Default::default();
         let account = Account {
             caller: caller.clone(),
+            is_limited: caller.role != Role::Operator,
             waiting,
             known_long,
             running,
@@ -256,14 +262,13 @@ impl<T> Queue<T> {
 }
 
 impl<T> Account<T> {
-    /// An auditor's queries are held to the same limits as a member's work.
-    fn is_limited(&self) -> bool {
-        self.caller.role != Role::Operator
+    fn review(&mut self, catalog: &Catalog) {
+        self.is_limited |= !catalog.is_exempt_from_shares(&self.caller);
     }
 
     fn class(&self) -> Class {
         match self.weight {
-            _ if !self.is_limited() => Class::Light,
+            _ if !self.is_limited => Class::Light,
             _ if self.known_long > 0 => Class::Long,
             fuel::LONG.. => Class::Long,
             fuel::HEAVY.. => Class::Heavy,
@@ -272,7 +277,7 @@ impl<T> Account<T> {
     }
 
     fn quota(&self, catalog: &Catalog) -> Option<u64> {
-        self.is_limited().then(|| catalog.quotas(&self.caller.name).fuel_per_second.max(1))
+        self.is_limited.then(|| catalog.quotas(&self.caller.name).fuel_per_second.max(1))
     }
 
     fn left(&self, catalog: &Catalog, now: Moment) -> u64 {

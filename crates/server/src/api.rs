@@ -11,6 +11,7 @@ mod operator;
 mod privacy;
 mod problem;
 mod routes;
+mod scopes;
 mod security_log;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use serde::Serialize;
 
 use self::backend::Backend;
 use self::limits::enquiries::Enquiries;
+use self::limits::lines::Lines;
 use self::limits::memory::{RequestMemory, Reservation};
 use self::limits::queue::{AdmissionQueue, SlowStart};
 use self::limits::renderers::Renderers;
@@ -62,6 +64,8 @@ pub struct Api {
     enquiries: Enquiries,
     failed_logins: FailedLogins,
     scans: Scans,
+    /// For the requests that scoped tokens make about tokens.
+    issuers: Lines,
     renderers: Renderers,
     inspector: Inspector,
     searches: Searches,
@@ -109,6 +113,7 @@ impl Api {
             enquiries: Enquiries::default(),
             failed_logins: FailedLogins::default(),
             scans: Scans::default(),
+            issuers: Lines::default(),
             inspector: Inspector::default(),
             renderers: Renderers::new(capacity.threads),
             searches: Searches::default(),

@@ -81,6 +81,7 @@ mod restores;
 mod restoring;
 mod returning;
 mod rot;
+mod scopes;
 mod seats;
 mod secrets;
 mod security_log;

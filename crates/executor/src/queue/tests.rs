@@ -1,4 +1,5 @@
-use hopwire_model::Placement;
+use hopwire_directory::Credential;
+use hopwire_model::{Digest, Placement, Scope, TokenAttributes};
 
 use super::*;
 
@@ -49,6 +50,24 @@ fn an_operator_does_not_wait_behind_a_member_of_its_name() {
     push(&mut queue, "a", 100, 500);
     queue.push(&Caller { role: Role::Operator, ..member("a") }, ("O", 10), false, NOW);
     assert!(run(&mut queue, 2).contains('O'));
+}
+
+#[test]
+fn an_operator_with_a_scoped_token_has_a_members_threads_and_quota() {
+    let scopes = Some(vec![Scope::Send(None)]);
+    let attributes = Some(TokenAttributes { scopes, ..TokenAttributes::default() }.into());
+    let (caller, mut catalog) = (Caller { role: Role::Operator, ..member("job") }, catalog());
+    let scoped = Credential { caller, attributes, ..Credential::founding(Digest::default()) };
+    catalog.record(vec![scoped]).unwrap();
+    let threads_and_quota = |name| {
+        let (mut queue, caller) =
+            (Costed::new(8, 9), Caller { role: Role::Operator, ..member(name) });
+        (0..9).for_each(|_| _ = queue.push(&caller, (name, 1), false, NOW));
+        queue.charge(&caller, 3 * catalog.default_quotas().fuel_per_second, &catalog, NOW);
+        let turns = Vec::from_iter(std::iter::from_fn(|| queue.pop(&catalog, NOW)));
+        (turns.len(), turns[0].0.seconds_over_quota)
+    };
+    assert_eq!(["job", "olga"].map(threads_and_quota), [(4, Some(3)), (8, None)]);
 }
 
 #[test]

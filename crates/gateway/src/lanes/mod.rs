@@ -11,7 +11,7 @@ use hopwire_lane::{
     HandOver, HandOverId, Intake, Lane, LaneId, Note, Output, ProgramId, Reply, Return, Runner,
     Scout,
 };
-use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, RequestKey, Role};
+use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, RequestKey};
 use hopwire_protocol::{
     Address, Counter, Ending, Failure, Job, Journey, LeaderRequest, Message, Portion, Run,
     RunResult, Task, ToGateway, ToLane, TransactionId, hand_over_bytes,
@@ -261,7 +261,7 @@ impl Runner for Ration<'_> {
         let cost = burnt + fuel::for_data(&invocation.call, &step);
         self.burnt += cost;
         self.out.note_burnt(burnt);
-        if payer.role == Role::Member {
+        if !self.view.catalog().is_exempt_from_shares(payer) {
             self.pause.note_run(payer, burnt, self.view.now);
             self.out.tell(Local::Charge(payer.clone(), cost));
         }

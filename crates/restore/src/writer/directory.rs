@@ -6,7 +6,7 @@ use bytes::Bytes;
 use hopwire_backup::Hash;
 use hopwire_directory::{Catalog, CatalogVersion, Program};
 use hopwire_format12::Listed;
-use hopwire_model::{Digest, Eras, Placement, Time};
+use hopwire_model::{Digest, Eras, Placement, Rfc3339, Time};
 
 use crate::terms::{credential, quota_settings};
 use crate::{Error, Result};
@@ -37,7 +37,9 @@ pub fn catalog(
     let mut catalog = Catalog::restored(map, CatalogVersion(old.version), programs, tokens, quotas);
     let (cut, era, _) = eras.spelled().last().expect("a restore begins an era");
     catalog.begin_era(eras);
-    let what = format!("restored the cluster to the cut {cut}, and began the era {era}");
+    // The entry bears the cluster's time, which resumes where the sources end, however long ago that was.
+    let now = Rfc3339(hopwire_machine::clock::wall());
+    let what = format!("restored the cut {cut} as the era {era}, at {now} by that machine's clock");
     catalog.continue_log(old.changes, what, time);
     Ok((catalog, outdated))
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{FromRequestParts, Path, Query};
+use axum::extract::{FromRequestParts, Path, Query, RawPathParams};
 use hopwire_directory::CatalogVersion;
 use hopwire_model::json::{self, Misshapen};
 use hopwire_model::{Call, GivenCut, ObjectId, RequestKey, Sent, Time, request_key};
@@ -12,6 +12,7 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
 use serde_json::Value as Json;
 
 use super::Api;
@@ -58,6 +59,20 @@ impl<T: DeserializeOwned> FromRequestParts<Arc<Api>> for InQuery<T> {
         let query = Query::try_from_uri(&parts.uri);
         query.map(|Query(query)| Self(query)).map_err(|error| Code::InvalidParameter.because(error))
     }
+}
+
+/// As its handler will be given it.
+pub async fn path_parameter(request: &mut Parts, wanted: &str) -> Option<String> {
+    let parameters = RawPathParams::from_request_parts(request, &()).await.ok()?;
+    parameters.iter().find(|&(name, _)| name == wanted).map(|(_, text)| text.into())
+}
+
+/// For a field whose absence gives more power. A client that has failed to find a value for it may well
+/// send null.
+pub fn never_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
+    from: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(from).map(Some)
 }
 
 pub fn object_id(text: &str) -> Result<ObjectId, Problem> {

@@ -1,6 +1,7 @@
 //! What a request must be granted before it is served: a turn, memory, or a permit.
 
 pub mod enquiries;
+pub mod lines;
 pub mod memory;
 pub mod pages;
 pub mod queue;

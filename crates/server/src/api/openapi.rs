@@ -16,8 +16,8 @@ use utoipa::{IntoParams, Modify, OpenApi};
 use super::input::{DoubtAfter, Seen, SentAfter, Timeout};
 use super::objects::{bulk, feed, query, read, scan, send, watch};
 use super::operator::{
-    activity, backup, barred, catalog, closing, cluster, draining, machines, nodes, placement,
-    quotas, splitting, switches, tokens, upgrading,
+    activity, backup, barred, catalog, changes, closing, cluster, draining, machines, nodes,
+    placement, quotas, splitting, switches, tokens, upgrading,
 };
 
 #[derive(OpenApi)]
@@ -37,7 +37,7 @@ use super::operator::{
         cluster::cluster, cluster::node, cluster::metrics, cluster::health, cluster::readiness,
         nodes::nodes, draining::drain, draining::keep, draining::look, splitting::split,
         cluster::allow_leap, cluster::cut, placement::placement, activity::activity,
-        barred::barred, cluster::moves::order, closing::set, closing::eras,
+        barred::barred, cluster::moves::order, closing::set, closing::eras, changes::page,
     ),
     security(("token" = [])),
     modifiers(&TrueOfEveryRoute),

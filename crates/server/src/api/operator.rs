@@ -5,6 +5,7 @@ pub mod backup;
 pub mod backup_landmark;
 pub mod barred;
 pub mod catalog;
+pub mod changes;
 pub mod closing;
 pub mod cluster;
 pub mod draining;

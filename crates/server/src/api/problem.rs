@@ -31,6 +31,7 @@ pub enum Code {
     InvalidAddress,
     Unauthorized,
     Forbidden,
+    OutOfScope,
     NotFound,
     UnknownRoute,
     UnknownKind,
@@ -151,7 +152,7 @@ impl Code {
             | IncompleteBody | MalformedJson | InvalidArguments | InvalidModule
             | IncompatibleProgram | InvalidAddress | AbandonedHistory => StatusCode::BAD_REQUEST,
             Unauthorized => StatusCode::UNAUTHORIZED,
-            Forbidden => StatusCode::FORBIDDEN,
+            Forbidden | OutOfScope => StatusCode::FORBIDDEN,
             NotFound | UnknownRoute | UnknownKind | UnknownMessage | UnknownQuery | UnknownNode => {
                 StatusCode::NOT_FOUND
             }

@@ -1,5 +1,5 @@
 //! Every route, and who may use it. The router is built from this table and nothing else, and a
-//! route cannot be written down without its rule.
+//! route cannot be written down without its rule and the scope that it needs.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use axum::extract::{Request, State};
 use axum::handler::Handler;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodFilter, MethodRouter, on};
+use hopwire_model::Scope;
 use http::Method;
 use http::request::Parts;
 use tracing::Instrument;
@@ -17,12 +18,28 @@ use super::input::InPath;
 use super::naming::Addressed;
 use super::objects::{bulk, feed, index, query, read, scan, send, watch};
 use super::operator::{
-    activity, backup, barred, catalog, closing, cluster, draining, machines, nodes, placement,
-    quotas, splitting, switches, tokens, upgrading,
+    activity, backup, barred, catalog, changes, closing, cluster, draining, machines, nodes,
+    placement, quotas, splitting, switches, tokens, upgrading,
 };
 use super::problem::{Code, Limit, Problem};
+use super::scopes::Needs;
 use super::{Api, Reply, Shared, openapi, security_log};
 use crate::console;
+
+const GET: Method = Method::GET;
+const POST: Method = Method::POST;
+const PUT: Method = Method::PUT;
+const DELETE: Method = Method::DELETE;
+
+const AUDIT: Needs = Needs::AnyOf(&[Scope::Audit]);
+const BACKUP: Needs = Needs::AnyOf(&[Scope::Backup]);
+const CHANGES: Needs = Needs::AnyOf(&[Scope::Changes]);
+const DEPLOY: Needs = Needs::AnyOf(&[Scope::Deploy]);
+/// A rollback looks through the earlier versions.
+const MODULES: Needs = Needs::AnyOf(&[Scope::Audit, Scope::Deploy]);
+const OPERATE: Needs = Needs::AnyOf(&[Scope::Operate]);
+const STATUS: Needs = Needs::AnyOf(&[Scope::Status]);
+const TOKENS: Needs = Needs::AnyOf(&[Scope::Tokens]);
 
 pub struct Route {
     #[cfg_attr(not(test), expect(dead_code))]
@@ -33,72 +50,74 @@ pub struct Route {
 
 /// `api/tests/access.rs` says again who may use each of these, and fails on one that it lacks.
 pub fn table(rehearsal: bool) -> Vec<Route> {
+    use Needs::*;
     use Rule::*;
     let mut routes = vec![
-        route(Method::POST, "/v1/objects/{id}/{message}", Senders, send::send),
-        route(Method::POST, "/v1/objects/{id}/history", Senders, send_to_reserved_name),
-        route(Method::POST, "/v1/objects/{id}/owner", Senders, send_to_reserved_name),
-        route(Method::POST, "/v1/sends", Senders, bulk::sends),
-        route(Method::POST, "/v1/objects/{id}/queries/{name}", Callers, query::query),
-        route(Method::GET, "/v1/objects/{id}", Callers, read::object),
-        route(Method::GET, "/v1/objects/{id}/history", Callers, read::history),
-        route(Method::GET, "/v1/objects/{id}/owner", Callers, read::owner),
-        route(Method::GET, "/v1/objects/{id}/requests/{key}", Callers, read::receipt),
-        route(Method::GET, "/v1/now", Callers, read::now),
-        route(Method::GET, "/v1/programs", Callers, catalog::programs),
-        route(Method::GET, "/v1/nodes", Callers, nodes::nodes),
-        route(Method::GET, "/v1/kinds/{kind}/objects", Callers, index::objects),
-        route(Method::GET, "/v1/watch", Callers, watch::watch),
-        route(Method::GET, "/v1/feed", Auditors, feed::feed),
-        route(Method::GET, "/v1/controllers", Auditors, placement::controllers),
-        route(Method::GET, "/v1/scan", Auditors, scan::page),
-        route(Method::GET, "/v1/modules", Auditors, catalog::modules),
-        route(Method::GET, "/v1/modules/{hash}", Auditors, catalog::module),
-        route(Method::GET, "/v1/eras", Auditors, closing::eras),
-        route(Method::GET, "/v1/backup/history", Auditors, backup::history),
-        route(Method::GET, "/v1/backup", Operators, backup::offer),
-        route(Method::GET, "/v1/backup/catalog", Operators, backup::whole_catalog),
-        route(Method::PUT, "/v1/backup/cut", Operators, backup::note_cut),
-        route(Method::GET, "/v1/catalog", Operators, catalog::version),
-        route(Method::POST, "/v1/programs", Operators, catalog::deploy),
-        route(Method::POST, "/v1/modules/{hash}/rollback", Operators, catalog::roll_back),
-        route(Method::PUT, "/v1/members/{name}", Diagnosis, machines::relocate),
-        route(Method::PUT, "/v1/members/{name}/machine", Operators, machines::replace),
-        route(Method::DELETE, "/v1/members/{name}/machine", Operators, machines::revoke_machine),
-        route(Method::POST, "/v1/invitations", Operators, machines::invite),
+        route(POST, "/v1/objects/{id}/{message}", Senders, Sending, send::send),
+        route(POST, "/v1/objects/{id}/history", Senders, Sending, send_to_reserved_name),
+        route(POST, "/v1/objects/{id}/owner", Senders, Sending, send_to_reserved_name),
+        route(POST, "/v1/sends", Senders, Sending, bulk::sends),
+        route(POST, "/v1/objects/{id}/queries/{name}", Callers, ReadObject, query::query),
+        route(GET, "/v1/objects/{id}", Callers, ReadObject, read::object),
+        route(GET, "/v1/objects/{id}/history", Callers, ReadObject, read::history),
+        route(GET, "/v1/objects/{id}/owner", Callers, ReadObject, read::owner),
+        route(GET, "/v1/objects/{id}/requests/{key}", Callers, ReadObject, read::receipt),
+        route(GET, "/v1/now", Callers, Nothing, read::now),
+        route(GET, "/v1/programs", Callers, Nothing, catalog::programs),
+        route(GET, "/v1/nodes", Callers, Nothing, nodes::nodes),
+        route(GET, "/v1/kinds/{kind}/objects", Callers, ListKind, index::objects),
+        route(GET, "/v1/watch", Callers, ReadingKinds, watch::watch),
+        route(GET, "/v1/feed", Auditors, AUDIT, feed::feed),
+        route(GET, "/v1/controllers", Auditors, AUDIT, placement::controllers),
+        route(GET, "/v1/scan", Auditors, AUDIT, scan::page),
+        route(GET, "/v1/modules", Auditors, MODULES, catalog::modules),
+        route(GET, "/v1/modules/{hash}", Auditors, MODULES, catalog::module),
+        route(GET, "/v1/eras", Auditors, AUDIT, closing::eras),
+        route(GET, "/v1/changes", Auditors, CHANGES, changes::page),
+        route(GET, "/v1/backup/history", Auditors, AUDIT, backup::history),
+        route(GET, "/v1/backup", Operators, BACKUP, backup::offer),
+        route(GET, "/v1/backup/catalog", Operators, BACKUP, backup::whole_catalog),
+        route(PUT, "/v1/backup/cut", Operators, BACKUP, backup::note_cut),
+        route(GET, "/v1/catalog", Operators, Nothing, catalog::version),
+        route(POST, "/v1/programs", Operators, DEPLOY, catalog::deploy),
+        route(POST, "/v1/modules/{hash}/rollback", Operators, DEPLOY, catalog::roll_back),
+        route(PUT, "/v1/members/{name}", Diagnosis, Unscoped, machines::relocate),
+        route(PUT, "/v1/members/{name}/machine", Operators, Unscoped, machines::replace),
+        route(DELETE, "/v1/members/{name}/machine", Operators, Unscoped, machines::revoke_machine),
+        route(POST, "/v1/invitations", Operators, Unscoped, machines::invite),
         // It takes a join token, which is good for nothing else, and checks that itself.
-        route(Method::POST, "/v1/join", Public, machines::join),
-        route(Method::PUT, "/v1/nodes/{name}/drain", Operators, draining::drain),
-        route(Method::GET, "/v1/nodes/{name}/drain", Operators, draining::look),
-        route(Method::DELETE, "/v1/nodes/{name}/drain", Operators, draining::keep),
-        route(Method::POST, "/v1/controllers/{controller}/split", Operators, splitting::split),
-        route(Method::PUT, "/v1/time/leap", Operators, cluster::allow_leap),
-        route(Method::PUT, "/v1/closed", Operators, closing::set),
-        route(Method::PUT, "/v1/protocol", Operators, upgrading::finish),
-        route(Method::GET, "/v1/tokens", Operators, tokens::list),
-        route(Method::POST, "/v1/tokens", Operators, tokens::issue),
-        route(Method::PUT, "/v1/tokens/{id}/expiry", Operators, tokens::expire),
-        route(Method::DELETE, "/v1/tokens/{id}", Operators, tokens::revoke),
-        route(Method::GET, "/v1/quotas", Operators, quotas::list),
-        route(Method::PUT, "/v1/quotas", Operators, quotas::set_for_all),
-        route(Method::PUT, "/v1/quotas/{member}", Operators, quotas::set_for_one),
-        route(Method::GET, "/v1/switches", Operators, switches::list),
-        route(Method::PUT, "/v1/switches/{name}", Operators, switches::set),
-        route(Method::GET, "/v1/node", Diagnosis, cluster::node),
-        route(Method::GET, "/v1/cluster", Diagnosis, cluster::cluster),
-        route(Method::GET, "/v1/placement", Diagnosis, placement::placement),
-        route(Method::GET, "/v1/activity", Diagnosis, activity::activity),
-        route(Method::GET, "/metrics", Monitoring, cluster::metrics),
-        route(Method::GET, "/healthz", Public, cluster::health),
-        route(Method::GET, "/readyz", Public, cluster::readiness),
-        route(Method::GET, "/barred", Public, barred::barred),
-        route(Method::GET, "/openapi.json", Public, openapi::document),
-        route(Method::GET, "/", Public, console::file),
-        route(Method::GET, "/console/{file}", Public, console::file),
+        route(POST, "/v1/join", Public, Nothing, machines::join),
+        route(PUT, "/v1/nodes/{name}/drain", Operators, OPERATE, draining::drain),
+        route(GET, "/v1/nodes/{name}/drain", Operators, STATUS, draining::look),
+        route(DELETE, "/v1/nodes/{name}/drain", Operators, OPERATE, draining::keep),
+        route(POST, "/v1/controllers/{controller}/split", Operators, OPERATE, splitting::split),
+        route(PUT, "/v1/time/leap", Operators, OPERATE, cluster::allow_leap),
+        route(PUT, "/v1/closed", Operators, OPERATE, closing::set),
+        route(PUT, "/v1/protocol", Operators, OPERATE, upgrading::finish),
+        route(GET, "/v1/tokens", Issuers, TOKENS, tokens::list),
+        route(POST, "/v1/tokens", Issuers, TOKENS, tokens::issue),
+        route(PUT, "/v1/tokens/{id}/expiry", Operators, Unscoped, tokens::expire),
+        route(DELETE, "/v1/tokens/{id}", Issuers, TOKENS, tokens::revoke),
+        route(GET, "/v1/quotas", Operators, STATUS, quotas::list),
+        route(PUT, "/v1/quotas", Operators, OPERATE, quotas::set_for_all),
+        route(PUT, "/v1/quotas/{member}", Operators, OPERATE, quotas::set_for_one),
+        route(GET, "/v1/switches", Operators, STATUS, switches::list),
+        route(PUT, "/v1/switches/{name}", Operators, OPERATE, switches::set),
+        route(GET, "/v1/node", Diagnosis, STATUS, cluster::node),
+        route(GET, "/v1/cluster", Diagnosis, STATUS, cluster::cluster),
+        route(GET, "/v1/placement", Diagnosis, STATUS, placement::placement),
+        route(GET, "/v1/activity", Diagnosis, STATUS, activity::activity),
+        route(GET, "/metrics", Monitoring, STATUS, cluster::metrics),
+        route(GET, "/healthz", Public, Nothing, cluster::health),
+        route(GET, "/readyz", Public, Nothing, cluster::readiness),
+        route(GET, "/barred", Public, Nothing, barred::barred),
+        route(GET, "/openapi.json", Public, Nothing, openapi::document),
+        route(GET, "/", Public, Nothing, console::file),
+        route(GET, "/console/{file}", Public, Nothing, console::file),
     ];
     if rehearsal {
-        routes.push(route(Method::PUT, "/v1/rehearsal/cuts", Diagnosis, cluster::cut));
-        routes.push(route(Method::PUT, "/v1/rehearsal/moves", Operators, cluster::moves::order));
+        routes.push(route(PUT, "/v1/rehearsal/cuts", Diagnosis, OPERATE, cluster::cut));
+        routes.push(route(PUT, "/v1/rehearsal/moves", Operators, OPERATE, cluster::moves::order));
     }
     routes
 }
@@ -111,22 +130,24 @@ pub fn router(api: Arc<Api>) -> Router {
     router.fallback(unknown_route).method_not_allowed_fallback(unknown_route).with_state(api)
 }
 
-/// The handler runs only for those whom `rule` admits, and can extract them as [`Authorized`].
+/// The handler runs only for those whom `rule` admits and whose scopes, if they have any, meet its
+/// `needs`. It can extract them as [`Authorized`].
 fn route<T: 'static>(
     method: Method,
     path: &'static str,
     rule: Rule,
+    needs: Needs,
     handler: impl Handler<T, Arc<Api>>,
 ) -> Route {
     let guard = move |State(api): Shared, request: Request| async move {
         let (mut parts, body) = request.into_parts();
         // One that nobody will read would pile up while the request waits.
-        let body = Some(body).filter(|_| ![Method::GET, Method::HEAD].contains(&parts.method));
+        let body = Some(body).filter(|_| ![GET, Method::HEAD].contains(&parts.method));
         let addressed = Addressed::of(&parts);
-        let mut answer = match rule.enforce(&api, &mut parts).await {
+        let mut answer = match rule.enforce(needs, &api, &mut parts).await {
             Ok(()) => {
                 let is_command = rule == Rule::Diagnosis && !parts.method.is_safe();
-                let span = (rule == Rule::Operators || is_command)
+                let span = (matches!(rule, Rule::Operators | Rule::Issuers) || is_command)
                     .then(|| security_log::span(&api, &parts));
                 let reader = rule.reader(&parts);
                 let request = Request::from_parts(parts, body.unwrap_or_default());

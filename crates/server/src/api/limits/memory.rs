@@ -1,8 +1,8 @@
 //! Bounds the memory behind open requests. Admission turns work away well before this does,
 //! unless bodies are large or slow to arrive, or answers are left unread.
 //!
-//! Nobody but an operator holds more than its quota, or more than it leaves free. So one
-//! takes half at most, the next half of the rest, and a firm with few requests open finds room.
+//! Nobody but an operator without scopes holds more than its quota, or more than it leaves free. So
+//! one takes half at most, the next half of the rest, and a firm with few requests open finds room.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use bytes::Bytes;
 use foldhash::HashMap;
 use hopwire_directory::Catalog;
-use hopwire_model::{Caller, Role};
+use hopwire_model::Caller;
 use http::request::Parts;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
@@ -55,6 +55,7 @@ struct Holding {
     taken: Arc<Mutex<Taken>>,
     caller: Caller,
     quota_bytes: u64,
+    is_exempt: bool,
     /// A request does one thing at a time, so only one thread changes it at a time.
     count: AtomicUsize,
     /// Its request's first holding, unless this is that.
@@ -94,15 +95,20 @@ impl RequestMemory {
         first: Option<Arc<Holding>>,
         catalog: &Catalog,
     ) -> Reservation {
-        let quota_bytes = match caller.role {
-            Role::Operator => u64::MAX,
-            Role::Member | Role::Auditor | Role::Monitor => {
-                catalog.quotas(&caller.name).memory_bytes
-            }
-        };
+        let is_exempt = catalog.is_exempt_from_shares(caller);
+        let quota_bytes =
+            if is_exempt { u64::MAX } else { catalog.quotas(&caller.name).memory_bytes };
         let (taken, caller) = (self.taken.clone(), caller.clone());
         let (count, large) = Default::default();
-        Reservation(Arc::new(Holding { taken, caller, quota_bytes, count, first, large }))
+        Reservation(Arc::new(Holding {
+            taken,
+            caller,
+            quota_bytes,
+            is_exempt,
+            count,
+            first,
+            large,
+        }))
     }
 
     #[cfg(test)]
@@ -181,7 +187,7 @@ impl Holding {
         if (held * BLOCK_BYTES) as u64 > self.quota_bytes && !is_excused {
             return Err(self.over(format_args!("your memory quota of {} bytes", self.quota_bytes)));
         }
-        if held > left_free && self.caller.role != Role::Operator {
+        if held > left_free && !self.is_exempt {
             return Err(self.over("your fair share of memory"));
         }
         let became_large = usize::from(had <= 1 && count > 1);
@@ -249,6 +255,8 @@ fn full() -> Problem {
 #[cfg(test)]
 mod tests {
     use std::sync::LazyLock;
+
+    use hopwire_model::Role;
 
     use super::*;
     use hopwire_machine::config::example;

@@ -179,7 +179,8 @@ impl Reading {
     }
 
     pub async fn wait_to_scan(&mut self) -> Result<(), Problem> {
-        let permit = self.api.scans.wait(&self.caller, self.deadline).await?;
+        let permit =
+            self.api.scans.wait(&self.caller, &self.api.node.catalog(), self.deadline).await?;
         self.held.scan = Some(Arc::new(permit));
         Ok(())
     }

@@ -3,15 +3,16 @@
 //! No auditor holds more permits than it leaves free, so the last is always left for an operator.
 //! A scan waits for one within its timeout, since an audit begins one for each controller at once.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use hopwire_model::{Caller, Role};
+use hopwire_directory::Catalog;
+use hopwire_model::Caller;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+use super::lines::Lines;
 use crate::api::problem::{Code, Problem};
 
 const PERMITS: usize = 8;
@@ -20,8 +21,7 @@ const PERMITS_OF_OPERATOR: usize = PERMITS - 2;
 
 #[derive(Default)]
 pub struct Scans {
-    /// Entries stay: there are no more of them than tokens.
-    lines: Mutex<HashMap<Caller, Arc<tokio::sync::Mutex<()>>>>,
+    lines: Lines,
     permits: Arc<Permits>,
 }
 
@@ -37,13 +37,18 @@ pub struct ScanPermit {
 }
 
 impl Scans {
-    pub async fn wait(&self, caller: &Caller, deadline: Instant) -> Result<ScanPermit, Problem> {
-        let line = self.lines.lock().entry(caller.clone()).or_default().clone();
+    pub async fn wait(
+        &self,
+        caller: &Caller,
+        catalog: &Catalog,
+        deadline: Instant,
+    ) -> Result<ScanPermit, Problem> {
+        let is_exempt = catalog.is_exempt_from_shares(caller);
         let permit = async {
-            let _front = line.lock().await;
+            let _front = self.lines.reach_front(caller).await;
             loop {
                 let given_back = self.permits.given_back.notified();
-                match self.take(caller) {
+                match self.take(caller, is_exempt) {
                     Some(permit) => return permit,
                     None => given_back.await,
                 }
@@ -55,10 +60,10 @@ impl Scans {
         })
     }
 
-    fn take(&self, caller: &Caller) -> Option<ScanPermit> {
+    fn take(&self, caller: &Caller, is_exempt: bool) -> Option<ScanPermit> {
         let mut holders = self.permits.holders.lock();
         let left_free = PERMITS.checked_sub(holders.len() + 1)?;
-        let most = if caller.role == Role::Operator { PERMITS_OF_OPERATOR } else { left_free };
+        let most = if is_exempt { PERMITS_OF_OPERATOR } else { left_free };
         (holders.iter().filter(|holder| *holder == caller).count() < most).then(|| {
             holders.push(caller.clone());
             ScanPermit { permits: self.permits.clone(), holder: caller.clone() }

@@ -54,14 +54,10 @@ struct OneSend<'a> {
     #[schema(value_type = String)]
     key: CompactString,
     /// Its sender's token, if that is not the request's. For a bureau that acts for many members.
-    #[serde(default, deserialize_with = "never_null")]
+    // A bureau that failed to find a member's token must not act in its own name.
+    #[serde(default, deserialize_with = "input::never_null")]
     #[schema(value_type = String)]
     token: Option<String>,
-}
-
-/// A bureau that failed to find a member's token must not act in its own name.
-fn never_null<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Option<String>, D::Error> {
-    String::deserialize(from).map(Some)
 }
 
 /// What the sends of one request have in common.

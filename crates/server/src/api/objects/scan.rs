@@ -8,7 +8,7 @@ use hopwire_directory::Catalog;
 use hopwire_model::encoding::encode;
 use hopwire_model::letter::Letter;
 use hopwire_model::schema::Named;
-use hopwire_model::{Entry, HistoryId, Key, KeyRange, NodeId, ObjectId, Rfc3339, Role, Stretch};
+use hopwire_model::{Entry, HistoryId, Key, KeyRange, NodeId, ObjectId, Rfc3339, Stretch};
 use hopwire_protocol::{Failure, Found, Query, SCAN_PAGE_BYTES, Scan};
 use hopwire_task::timing::FUTURE_SLACK;
 use http::header;
@@ -207,7 +207,7 @@ pub fn largest_page(Reading { api, caller, .. }: &Reading, keys: KeyRange) -> u3
     let owner = catalog.placement().owner_of_key(keys.first);
     let is_here = catalog.placement().replicas(owner).hosts(api.me)
         && catalog.placement().range(owner).includes(keys);
-    if is_here && caller.role == Role::Operator { Scan::BYTES_MAX } else { SCAN_PAGE_BYTES }
+    if is_here && catalog.is_exempt_from_shares(caller) { Scan::BYTES_MAX } else { SCAN_PAGE_BYTES }
 }
 
 /// The page, and the node whose disk all of it came from.

@@ -200,6 +200,7 @@ impl Sending {
     /// `memory` is its sender's, and has room for its body.
     pub async fn settle(self, api: &Api, memory: Reservation) -> Result<Settled, Problem> {
         input::check_name(&self.message, Code::UnknownMessage)?;
+        self.sender.scopes.check_send(&self.object, &self.message)?;
         let Terms { began, timeout, .. } = self.terms;
         let answer = self.put(api, &memory).await.map_err(|problem| {
             if problem.is_overloaded() {
@@ -234,7 +235,8 @@ impl Sending {
 
     /// The body is parsed only once there is room, so that a refusal costs little.
     async fn put(&self, api: &Api, memory: &Reservation) -> Result<Answer, Problem> {
-        let Self { object, message, body, key, sender: Authorized { caller, token }, terms } = self;
+        let Self { object, message, body, key, sender: Authorized { caller, token, .. }, terms } =
+            self;
         let mut applicant = api.queue.apply(caller, terms.timeout);
         let mut admitted = applicant.admit().await?;
         let mut call =

@@ -19,7 +19,7 @@ use compact_str::CompactString;
 use futures_util::stream;
 use hopwire_directory::Catalog;
 use hopwire_indexer::Changed;
-use hopwire_model::{Caller, Role};
+use hopwire_model::{Caller, Role, Scope};
 use http::{HeaderMap, HeaderName, header};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -32,6 +32,7 @@ use crate::api::input::{self, InQuery, Timeout};
 use crate::api::limits::reading::Reading;
 use crate::api::operator::catalog;
 use crate::api::problem::{Code, Problem};
+use crate::api::scopes::Scopes;
 use crate::api::transport::stall::Endless;
 use crate::api::{Reply, access};
 use crate::indexing::declared_kind;
@@ -75,10 +76,17 @@ struct Interest {
 )]
 pub async fn watch(
     reading: Reading,
+    scopes: Option<Extension<Scopes>>,
     headers: HeaderMap,
     InQuery(wanted): InQuery<Wanted>,
 ) -> Reply {
     let interest = Arc::new(Interest::of(&reading.caller, &wanted)?);
+    if let Some(Extension(scopes)) = scopes {
+        interest
+            .kinds
+            .iter()
+            .try_for_each(|kind| scopes.check(&Scope::Read(Some(kind.clone()))))?;
+    }
     let resumed = headers.get("last-event-id").filter(|id| !id.is_empty());
     let resumed = resumed.map(|id| String::from_utf8_lossy(id.as_bytes()));
     let after = reading.cut(resumed.as_deref().or(wanted.after.as_deref())).await?;

@@ -1,37 +1,33 @@
 //! Issuing, listing, expiring and revoking tokens.
 
-use std::time::{Duration, SystemTime};
+mod application;
+mod parent;
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use hopwire_directory::{Catalog, Command, Credential, token_id};
-use hopwire_model::{Caller, Digest, Role, Time};
+use hopwire_directory::{Command, Credential, SCOPES_PROTOCOL, token_id};
+use hopwire_machine::clock;
+use hopwire_model::{Caller, Digest, Role, Scope, Time, TokenAttributes};
 use http::HeaderMap;
+use http::request::Parts;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use self::application::Application;
+pub use self::application::check_names;
+use self::parent::Parent;
 use super::{catalog, closing};
 use crate::api::input::{self, InPath};
 use crate::api::problem::{Code, Problem};
-use crate::api::{Api, Reply, Shared, access, ok};
-use hopwire_machine::clock;
+use crate::api::{Api, Reply, Shared, access, ok, ok_in};
 
-const NAMES_MAX: usize = 10_000;
-const NAME_BYTES_MAX: usize = 64;
 /// Lets a scanner of source code and logs recognise a leaked token.
 const TOKEN_PREFIX: &str = "hopwire_";
-
-#[derive(Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-struct Application {
-    /// `operator`, `auditor`, `member` or `monitor`.
-    #[schema(value_type = String)]
-    role: Role,
-    /// One token is made for each. A member's name is what programs know it by.
-    names: Vec<String>,
-    /// They never expire unless this is given.
-    expires_in_seconds: Option<u64>,
-}
+/// Room for as many names and scopes as a scoped token can ask for. Its request waits with its body.
+const PARENTS_BODY_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -58,6 +54,18 @@ struct TokenView {
     issued: Option<String>,
     /// RFC 3339. Null for never.
     expires: Option<String>,
+    /// Its scopes. Absent for a token that may do all that its role allows.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>, nullable = false)]
+    may: Option<Vec<Scope>>,
+    /// Who holds it, if that was said.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    subject: Option<String>,
+    /// The id of the scoped token that issued it, and with which it ends.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    parent: Option<String>,
     /// The secret. It is shown once, when it is issued.
     #[serde(skip_serializing_if = "Option::is_none")]
     token: Option<String>,
@@ -66,9 +74,6 @@ struct TokenView {
 impl TokenView {
     fn new(credential: &Credential, now: Time) -> Self {
         let Credential { hash, caller, issued, expires, revoked, .. } = credential;
-        let date = |time: &Time| {
-            humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + time.since(Time(0)))
-        };
         Self {
             id: token_id(hash),
             role: caller.role,
@@ -78,47 +83,84 @@ impl TokenView {
                 (false, true) => "expired",
                 (false, false) => "valid",
             },
-            issued: (*issued != Time(0)).then(|| date(issued).to_string()),
-            expires: (*expires != Time::MAX).then(|| date(expires).to_string()),
+            issued: (*issued != Time(0)).then(|| clock::as_date(*issued).to_string()),
+            expires: (*expires != Time::MAX).then(|| clock::as_date(*expires).to_string()),
+            may: credential.scopes().map(Vec::from),
+            subject: credential.subject().map(String::from),
+            parent: credential.parent().as_ref().map(token_id),
             token: None,
         }
     }
 }
 
 /// Makes tokens. If the answer is lost, ask again: nobody knows the tokens that it held.
+///
+/// A token with the scope `tokens` can issue 20 under its own name, with no wider scopes and no longer life.
 #[utoipa::path(
     post, path = "/v1/tokens", tag = "tokens", request_body = Application,
     responses((status = 200, body = Tokens, description = "In the order of `names`, with secrets")),
 )]
-pub async fn issue(State(api): Shared, headers: HeaderMap, body: Body) -> Reply {
-    let Application { role, names, expires_in_seconds } =
-        input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
-    check_names(&names)?;
-    let lifetime = expires_in_seconds.map(Duration::from_secs);
+pub async fn issue(State(api): Shared, mut head: Parts, body: Body) -> Reply {
+    let parent = Parent::of(&mut head).await?;
+    let body = match &parent {
+        Some(parent) => input::body(body, PARENTS_BODY_BYTES_MAX, Some(&parent.memory())).await?,
+        None => input::body(body, input::JSON_BYTES_MAX, None).await?,
+    };
+    let asked: Application = input::parse_json(&body)?;
+    let mut attributes = asked.attributes()?;
+    parent.iter().try_for_each(|parent| parent.adopt(&asked, &mut attributes))?;
+    let attributes = (attributes != TokenAttributes::default()).then(|| Arc::new(attributes));
+    if attributes.is_some() {
+        check_upgrade_is_finished(&api).await?;
+    }
+    let lifetime = asked.expires_in_seconds.map(Duration::from_secs);
     let issued = closing::start_of(&api, lifetime).await?;
-    let expires = lifetime.map_or(Time::MAX, |lifetime| issued + lifetime);
+    let wanted_end = lifetime.map(|lifetime| issued + lifetime);
+    let expires = match &parent {
+        Some(parent) => parent.end_of_child(wanted_end)?,
+        None => wanted_end.unwrap_or(Time::MAX),
+    };
     let make = |name: String| {
         let token = format!("{TOKEN_PREFIX}{}", hex::encode(rand::random::<[u8; 24]>()));
-        let (hash, caller) = (Digest::of(token.as_bytes()), Caller { role, name: name.into() });
-        let credential =
-            Credential { hash, caller, issued, expires, revoked: false, attributes: None };
+        let (hash, attributes) = (Digest::of(token.as_bytes()), attributes.clone());
+        let caller = Caller { role: asked.role, name: name.into() };
+        let credential = Credential { hash, caller, issued, expires, revoked: false, attributes };
         (TokenView { token: Some(token), ..TokenView::new(&credential, issued) }, credential)
     };
-    let (tokens, credentials) = names.into_iter().map(make).unzip();
-    catalog::command(&api, &headers, Command::Record(credentials)).await?;
+    let (tokens, credentials): (_, Vec<_>) = asked.names.into_iter().map(make).unzip();
+    if parent.is_some() {
+        // The directory would refuse them too, but only once they had been through its log.
+        api.node.catalog().check_room_for(&credentials)?;
+    }
+    catalog::command(&api, &head.headers, Command::Record(credentials)).await?;
     ok(&Tokens { tokens })
 }
 
-/// Every token that was ever issued, without its secret.
+/// Until then a node may go back to a build that cannot read a token's attributes.
+async fn check_upgrade_is_finished(api: &Api) -> Result<(), Problem> {
+    if api.node.catalog().may_use(SCOPES_PROTOCOL)
+        || catalog::refreshed(api).await?.may_use(SCOPES_PROTOCOL)
+    {
+        return Ok(());
+    }
+    Err(Code::Unsafe.because(format_args!(
+        "scopes and subjects need protocol {SCOPES_PROTOCOL}; upgrade every node, and give \
+         `hopwire upgrade finish`"
+    )))
+}
+
+/// Every token that was ever issued, without its secret. A scoped token sees itself and those that it issued.
 #[utoipa::path(
     get, path = "/v1/tokens", tag = "tokens",
     responses((status = 200, body = Tokens, description = "Oldest first")),
 )]
-pub async fn list(State(api): Shared) -> Reply {
-    let mut all: Vec<_> = credentials(&api, &*catalog::refreshed(&api).await?).collect();
+pub async fn list(State(api): Shared, mut head: Parts) -> Reply {
+    let parent = Parent::of(&mut head).await?;
+    let mut all = visible(&api, parent.as_ref(), |_| true).await?;
     all.sort_by(|a, b| (a.issued, &a.caller.name).cmp(&(b.issued, &b.caller.name)));
     let now = cluster_time(&api)?;
-    ok(&Tokens { tokens: all.iter().map(|credential| TokenView::new(credential, now)).collect() })
+    let tokens = Tokens { tokens: all.iter().map(|it| TokenView::new(it, now)).collect() };
+    parent.map_or_else(|| ok(&tokens), |parent| ok_in(parent.memory(), &tokens))
 }
 
 /// Brings a token's expiry forward, to give its holder time to change to another.
@@ -137,28 +179,31 @@ pub async fn expire(
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     let grace = Duration::from_secs(expires_in_seconds);
     let expires = closing::start_of(&api, Some(grace)).await? + grace;
-    curtail(&api, &id, &headers, |known| Credential { expires, ..known }).await
+    curtail(&api, &headers, Credential { expires, ..find(&api, None, &id).await? }).await
 }
 
-/// Revokes a token for good. No node accepts it ten seconds later, even one that is cut off.
+/// Revokes a token for good, with those that it issued. No node accepts it ten seconds later, even one that is cut off.
 #[utoipa::path(
     delete, path = "/v1/tokens/{id}", tag = "tokens", params(("id" = String, Path)),
     responses((status = 200, body = TokenView, description = "The directory has saved it")),
 )]
-pub async fn revoke(State(api): Shared, InPath(id): InPath<String>, headers: HeaderMap) -> Reply {
-    curtail(&api, &id, &headers, |known| Credential { revoked: true, ..known }).await
+pub async fn revoke(State(api): Shared, InPath(id): InPath<String>, mut head: Parts) -> Reply {
+    let parent = Parent::of(&mut head).await?;
+    let known = find(&api, parent.as_ref(), &id).await?;
+    if let Some(parent) = &parent {
+        parent.pace_revocation(&known).await;
+    }
+    curtail(&api, &head.headers, Credential { revoked: true, ..known }).await
 }
 
-async fn curtail(
-    api: &Api,
-    id: &str,
-    headers: &HeaderMap,
-    change: impl FnOnce(Credential) -> Credential,
-) -> Reply {
-    let catalog = catalog::refreshed(api).await?;
-    let known = credentials(api, &catalog).find(|credential| token_id(&credential.hash) == id);
+async fn find(api: &Api, parent: Option<&Parent>, id: &str) -> Result<Credential, Problem> {
     let missing = || Code::NotFound.because("no token has this id; `hopwire token list` has them");
-    let curtailed = change(known.ok_or_else(missing)?);
+    let start = hex::decode(id).map_err(|_| missing())?;
+    let has_id = |it: &Credential| it.hash.0.starts_with(&start) && token_id(&it.hash) == id;
+    visible(api, parent, has_id).await?.pop().ok_or_else(missing)
+}
+
+async fn curtail(api: &Api, headers: &HeaderMap, curtailed: Credential) -> Reply {
     if curtailed.hash == access::token_hash(headers)? {
         return Err(Code::InvalidParameter.because(
             "a token cannot end itself, lest no operator is left; issue another and use that",
@@ -172,24 +217,22 @@ async fn curtail(
     ok(&TokenView::new(saved, cluster_time(api).unwrap_or(before)))
 }
 
-fn credentials(api: &Api, catalog: &Catalog) -> impl Iterator<Item = Credential> {
-    let founding = access::founding_credential(api);
-    let founding = catalog.credential(&founding.hash).is_none().then_some(founding);
-    catalog.credentials().cloned().chain(founding)
-}
-
-/// A name must be able to follow the `@` of an id, and must not hold one.
-pub fn check_names(names: &[String]) -> Result<(), Problem> {
-    let is_name = |name: &String| {
-        (1..=NAME_BYTES_MAX).contains(&name.len())
-            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
-    };
-    if (1..=NAMES_MAX).contains(&names.len()) && names.iter().all(is_name) {
-        return Ok(());
+/// Those that are wanted, of all tokens or of a `parent`'s family.
+async fn visible(
+    api: &Api,
+    parent: Option<&Parent>,
+    is_wanted: impl Fn(&Credential) -> bool,
+) -> Result<Vec<Credential>, Problem> {
+    if let Some(parent) = parent {
+        return Ok(parent
+            .family(&api.node.catalog())
+            .filter(|it| is_wanted(it))
+            .cloned()
+            .collect());
     }
-    Err(Code::InvalidArguments.because(format_args!(
-        "give 1 to {NAMES_MAX} names, each of 1 to {NAME_BYTES_MAX} letters, digits or any of '-_.'"
-    )))
+    let (catalog, founding) = (catalog::refreshed(api).await?, access::founding_credential(api));
+    let unlisted = catalog.credential(&founding.hash).is_none().then_some(&founding);
+    Ok(catalog.credentials().chain(unlisted).filter(|it| is_wanted(it)).cloned().collect())
 }
 
 pub fn cluster_time(api: &Api) -> Result<Time, Problem> {

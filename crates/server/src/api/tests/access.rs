@@ -14,7 +14,7 @@ const NO_TOKEN_NEEDED: &[&str] = &[];
 const JOIN: &str = "POST /v1/join";
 
 /// Deliberately a second copy of the rules: a new route needs a decision in both places.
-const ADMITTED: &[(&str, &[&str])] = &[
+pub const ADMITTED: &[(&str, &[&str])] = &[
     ("POST /v1/objects/{id}/{message}", SENDERS),
     ("POST /v1/objects/{id}/history", SENDERS),
     ("POST /v1/objects/{id}/owner", SENDERS),
@@ -53,6 +53,7 @@ const ADMITTED: &[(&str, &[&str])] = &[
     ("PUT /v1/time/leap", OPERATORS),
     ("PUT /v1/closed", OPERATORS),
     ("GET /v1/eras", AUDITORS),
+    ("GET /v1/changes", AUDITORS),
     ("GET /v1/tokens", OPERATORS),
     ("POST /v1/tokens", OPERATORS),
     ("PUT /v1/tokens/{id}/expiry", OPERATORS),

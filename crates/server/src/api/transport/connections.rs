@@ -142,19 +142,24 @@ impl ClientConnection {
     }
 
     /// The connection counts against the first caller that it carries, and that has room for it.
-    pub fn recognise(&self, caller: &Caller, quota: impl FnOnce() -> u64) -> Result<(), Problem> {
+    /// `quota` gives `None` for a caller that is exempt from fair shares.
+    pub fn recognise(
+        &self,
+        caller: &Caller,
+        quota: impl FnOnce() -> Option<u64>,
+    ) -> Result<(), Problem> {
         if self.is_known() {
             return Ok(());
         }
-        let party = (caller.role, caller.name.to_string());
+        let (party, quota) = ((caller.role, caller.name.to_string()), quota());
         let mut pools = self.all.pools.lock();
-        if caller.role != Role::Operator {
-            pools.callers.check_share(&party, quota())?;
+        if let Some(quota) = quota {
+            pools.callers.check_share(&party, quota)?;
         }
         pools.strangers.leave(&source(self.address), self.number);
         pools.callers.enter(party.clone(), self.number, self.handle.clone());
         let read_budget = || pools.read_budgets.entry(party.clone()).or_default().clone();
-        self.read_budget.get_or_init(|| (caller.role != Role::Operator).then(read_budget));
+        self.read_budget.get_or_init(|| quota.is_some().then(read_budget));
         *self.caller.lock() = Some(party);
         self.handle.unsent.recognise();
         Ok(())

@@ -17,7 +17,12 @@ fn stranger(all: &Arc<Connections>, host: u8) -> ClientConnection {
 
 fn caller(all: &Arc<Connections>, role: Role, name: &str) -> Option<ClientConnection> {
     let connection = stranger(all, 1);
-    connection.recognise(&Caller { role, name: name.into() }, || u64::MAX).ok().map(|()| connection)
+    connection
+        .recognise(&Caller { role, name: name.into() }, || {
+            (role != Role::Operator).then_some(u64::MAX)
+        })
+        .ok()
+        .map(|()| connection)
 }
 
 fn member(all: &Arc<Connections>, name: &str) -> ClientConnection {
