@@ -62,6 +62,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A renamed data directory lacked later commits](renamed-folder-loses-commits.md) | Partly fixed |
 | [A routine `prepare` undid `prepare --afresh`](routine-prepare-undoes-afresh.md) | Fixed |
 | [A program that started twice lost an acknowledged add](second-start-loses-an-add.md) | Fixed |
+| [A server that ignored conditions let two backups destroy one](bucket-ignores-conditions.md) | Fixed |
 | [A slow bucket left a backup far behind, with no warning](slow-bucket-leaves-a-backup-behind.md) | Partly fixed |
 | [A split hid from a backup that its cluster had gone back in time](split-hides-a-rewind-from-a-backup.md) | Fixed |
 | [A backup stopped at the re-reading of an old transaction](backup-stops-at-an-old-transaction.md) | Fixed |
@@ -472,7 +473,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Reads stopped on full disks, and a node could fall silent](reads-stop-on-full-disks.md) | Partly fixed |
 | [After splits, one death filled every disk](parts-of-a-split-fill-the-disks.md) | Fixed |
 | [Filling a replica spent most of a slow link on resends](resends-fill-a-slow-link.md) | Fixed |
-| [A second backup does not take over on a slow S3 server](second-backup-does-not-take-over.md) | Open |
+| [A second backup does not take over on a slow S3 server](second-backup-does-not-take-over.md) | Fixed |
 | [The benchmark calls a cluster wrong after a leap of time](bench-across-a-leap.md) | Fixed |
 | [Restores from S3 gave up on a sound store](restores-from-s3-give-up.md) | Fixed |
 | [A time in the year 0 stopped a generated Python client](year-0-in-python.md) | Fixed |

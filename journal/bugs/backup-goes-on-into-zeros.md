@@ -52,6 +52,15 @@ A reader of the code found that a follower's scrub started over at each restart.
 Each manifest now holds the scrub's position, and a follower goes on from there. The test is `a_scrub_reaches_every_file_though_its_writer_restarts_after_each_page`.
 The scrub of a suspect bucket started over at each refusal. It now tries each page for 5 minutes, by the loop that a single backup uses.
 
+## A read-back that did not reach the disk
+
+A single backup to a folder read 0 blocks from its device, against 288 once the page cache was dropped. The files that it had just written were all in the cache, so a bad sector passed.
+A check now drops each file from the cache before it reads it, with `posix_fadvise`. That covers history, modules, the catalog and the manifest.
+`O_DIRECT` would do the same, but needs aligned buffers and is refused by some file systems. The check of sizes still reads the first bytes of each file from the cache, since it runs every few seconds.
+
+It costs a read from the disk of all that is checked, which is its purpose. A cache in the drive or in a file server is beyond its reach.
+The test, `history_and_modules_that_were_just_written_are_read_back_from_the_disk`, counts the bytes that the kernel fetched from the device.
+
 ## What is left
 
 A follower reports cuts until its scrub reaches a damaged file, or its listing a lost object. No design can close that window.

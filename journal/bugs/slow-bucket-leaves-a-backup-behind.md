@@ -1,6 +1,7 @@
 # A slow bucket left a backup far behind, with no warning
 
-**A commit to S3 is now one round of uploads, and commits overlap on a slow server. So a follower stays within 5 s of one that takes up to about 3.5 s for every request. Behind a slower one it warns.**
+**A follower now stays within 5 s of a server that takes up to 4 s for an upload. Behind a slower one it warns, which is [a limit](#what-is-left).**
+This entry has the first fixes, and [a later one](../a-followers-commits-form-a-chain.md) has the present design.
 
 ## How it showed
 
@@ -79,11 +80,19 @@ Each is one run of `lab/cases/copies/slowness.py`, in debug builds on a busy mac
 **Cost.** While commits overlap, each byte is uploaded up to 17 times. So they do not while the link is full, or over 8 MiB is on its way, and a busier cluster than that keeps the limit of 2.2 s. We did not measure a narrow link.
 A backup that has the slots keeps them, and opening it takes one more round trip.
 
+## What those fixes left
+
+A server that took about 4 s for an upload still put a follower over 5 s behind. So did one that took over 2 s, at a start or under heavy load. [A chain of commits](../a-followers-commits-form-a-chain.md) mended those.
+
 ## What is left
 
-A server that takes about 4 s or more for an upload still puts a follower over 5 s behind. So does a start, which waits for five or six round trips and then for two commits in a row.
-The case `copies/slowest_bucket_leaves_a_follower_behind`, with 5 s, is expected to fail. Between 4 and 5 s, the rest of the age is the half second between fresh cuts and the ticks of a quarter.
-
 No design keeps within 5 s of every server. A transaction is in the bucket only once an upload that began after its commit has ended, so the lag is at least one upload.
-That argument holds only for uploads of 5 s or more. For faster ones, and for a start, a better design is possible and has not been built.
-To remove that limit, the cluster would have to hold back its answers until the backup had caught up, and S3's outages would then be its own.
+The only way to bound it is to hold back the cluster's answers until the backup has caught up, and S3's outages would then be the cluster's own.
+A slow bucket by itself loses nothing, and the follower warns of it. A whole controller must be destroyed too, and the cut that was reported is still true.
+
+That argument holds for uploads of 5 s or more. The case `copies/slowest_bucket_leaves_a_follower_behind` has those, and is expected to fail.
+Between 4 and 5 s the rest of a cut's age is the beat of a third of a second, and the time that fetching takes. A quicker beat would gain a few tenths, at more requests for every backup, so the promise stops at 4 s.
+
+A follower that starts saves nothing until it has read the backup, tested the server, fenced the last writer and made one commit. The last three are an upload each.
+The test must end before the fence, which is harmful on a server that ignores conditions, and the commit needs the ETags that the fence returns.
+So the 5 s are promised from its first cut on, and it warns until then.

@@ -11,12 +11,8 @@ use crate::{Error, Hash, Place, Result, VERSION};
 
 const MAGIC: &str = "hopwire-backup";
 
-pub fn encode(value: &impl Serialize) -> Bytes {
-    encode_in(1, value)
-}
-
 /// Readers from before `version` refuse it.
-pub fn encode_in(version: u32, value: &impl Serialize) -> Bytes {
+pub fn encode(version: u32, value: &impl Serialize) -> Bytes {
     let json = serde_json::to_string(value).expect("it has only strings for keys") + "\n";
     let checksum = Hash::of(json.as_bytes());
     format!("{MAGIC} {version} {checksum}\n{json}").into()

@@ -28,6 +28,10 @@ pub enum Error {
     #[error("another `hopwire backup` has taken over {0}; run only one for each prefix")]
     TakenOver(PathBuf),
     #[error(
+        "the server of {path} ignores `{header}` on an upload, so a second backup or a late upload could destroy the backup; use a server that honours it, or back up to a folder"
+    )]
+    IgnoresConditions { path: PathBuf, header: &'static str },
+    #[error(
         "{0} was copied between a folder and a bucket, so it can be restored but not continued; back up to a new place"
     )]
     Copied(PathBuf),

@@ -1,9 +1,11 @@
 //! Where things are in the folder, and how they get there: privately, and durably.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::Write;
+use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+
+use rustix::fs::{Advice, fadvise};
 
 use crate::error::At;
 use crate::{Hash, KeyRange, Result};
@@ -11,12 +13,13 @@ use crate::{Hash, KeyRange, Result};
 pub const MANIFEST: &str = "manifest";
 pub const CATALOG: &str = "catalog";
 pub const LOCK: &str = "lock";
+pub const PROBE: &str = "probe";
 pub const MODULES: &str = "modules";
 pub const HISTORY: &str = "history";
 /// The extension of a file that is not yet in its place.
 pub const DRAFT: &str = "new";
 
-/// How many manifests a bucket has once its commits overlap.
+/// How many manifests a bucket has once it has been followed.
 pub const SLOTS: usize = 16;
 
 pub fn manifest_in(slot: usize) -> String {
@@ -33,6 +36,23 @@ pub fn range(folder: &Path, keys: KeyRange) -> PathBuf {
 
 pub fn history(folder: &Path, keys: KeyRange, number: u32) -> PathBuf {
     range(folder, keys).join(format!("{number:08}"))
+}
+
+/// The keys and the number in the name of a bucket's object, if that object holds history.
+pub fn split_history(name: &str) -> Option<(KeyRange, u32)> {
+    let (keys, number) = name.strip_prefix(HISTORY)?.strip_prefix('/')?.split_once('/')?;
+    let (first, last) = keys.split_once('-')?;
+    let key = |digits| u64::from_str_radix(digits, 16).ok();
+    Some((KeyRange { first: key(first)?, last: key(last)? }, number.parse().ok()?))
+}
+
+/// With `from_disk`, the kernel first drops its copy of the file, which may have outlived the disk's.
+pub fn open_to_read(path: &Path, from_disk: bool) -> io::Result<File> {
+    let file = File::open(path)?;
+    if from_disk {
+        fadvise(&file, 0, None, Advice::DontNeed)?;
+    }
+    Ok(file)
 }
 
 pub fn open_to_write(path: &Path) -> Result<File> {

@@ -9,7 +9,6 @@
 //! a file that belongs elsewhere fails it.
 
 use std::collections::VecDeque;
-use std::fs::File;
 use std::io::{self, Cursor, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
@@ -86,7 +85,7 @@ impl Pages {
     /// `path` is that of `next_file`, and `last` is the number of the range's last file.
     fn open_next(&mut self, path: &Path, last: u32) -> io::Result<Box<dyn Contents>> {
         if self.fetched.is_empty() && self.place.is_file(path) {
-            return Ok(Box::new(File::open(path)?));
+            return Ok(Box::new(self.place.open_file(path)?));
         }
         if self.fetched.is_empty() {
             let numbers = (self.next_file..=last).take(self.read_ahead);

@@ -29,6 +29,15 @@ impl Inline {
         self.0.iter().map(|it| (it.name.clone(), it.contents.clone()))
     }
 
+    /// Adds those of `other`'s objects that are wanted, unless it has an object of that name.
+    pub fn borrow_from(&mut self, other: &Self, is_wanted: impl Fn(&str) -> bool) {
+        for object in other.0.iter().filter(|it| is_wanted(&it.name)) {
+            if self.0.iter().all(|own| own.name != object.name) {
+                self.0.push(object.clone());
+            }
+        }
+    }
+
     /// `rest` is what follows the JSON in the manifest at `path`.
     pub fn fill(&mut self, path: &Path, mut rest: Bytes) -> Result<()> {
         for object in &mut self.0 {

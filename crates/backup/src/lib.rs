@@ -13,13 +13,15 @@
 //! manifest, and a reader needs no lock. Every byte that a reader uses is under a checksum.
 //!
 //! A bucket has the same names, but no `lock`. Its manifest has a `claim` instead, and ends with
-//! inline copies of the latest objects, which count in place of those in the bucket. Once a server has
-//! been slow it also has `manifest.1` to `manifest.15`, and the one with the highest `sequence` counts.
+//! inline copies of the latest objects, which count in place of those in the bucket. Once it has been
+//! followed it also has `manifest.1` to `manifest.15`, for commits that overlap. `slots.rs` says which
+//! of them counts. The empty object `probe` is only for testing the server.
 //!
 //! The format knows ranges of keys, and not the controllers that held them. Entries and records
 //! stay in the encoding that [`Identity::item_encoding`] names, which this crate never looks into.
 
 mod catalog;
+mod conditions;
 mod document;
 mod error;
 mod files;
@@ -28,11 +30,13 @@ mod history;
 mod ids;
 mod inline;
 mod inventory;
+mod link;
 mod manifest;
 mod page;
 mod place;
 mod reader;
 mod scrub;
+mod slots;
 mod transfer;
 mod uploader;
 mod writer;
@@ -50,6 +54,6 @@ pub use scrub::{Scrub, ScrubPosition};
 pub use transfer::{Delivery, Holder, Offer, Report};
 pub use writer::Writer;
 
-/// Of the folder's layout. A reader refuses a later one. Version 2 added scoped tokens and the log of
-/// changes, and only a catalog that has either is marked with it.
+/// Of the folder's layout. A reader refuses a later one. Version 2 added scoped tokens, the log of changes,
+/// and manifests that rely on those in other slots. Only a document that has one of these is marked with it.
 pub const VERSION: u32 = 2;

@@ -1,7 +1,6 @@
 //! What a backup holds. Its size follows the number of ranges, and not the length of history.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::path::Path;
 use std::time::Duration;
 
@@ -11,11 +10,15 @@ use serde::{Deserialize, Serialize};
 use crate::error::At;
 use crate::inline::Inline;
 use crate::place::if_found;
+use crate::slots::Slots;
 use crate::uploader::Claim;
 use crate::{
     ClusterId, Error, Hash, Id, KeyRange, KeySpace, Landmark, Place, Result, ScrubPosition,
     document, files,
 };
+
+/// How often a reader reads the slots if their writer goes on meanwhile.
+const READS_MAX: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Manifest {
@@ -31,9 +34,15 @@ pub(crate) struct Manifest {
     /// Only a backup that was written to a bucket has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub claim: Option<Claim>,
-    /// Zero in the first slot means that no other counts. Otherwise the slot with the highest does.
+    /// Zero in the first slot means that no other counts. Otherwise [`Slots`] says which does.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub sequence: u64,
+    /// How many of the commits just before this one have history that is neither in its place nor inline here.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub pending: u64,
+    /// A later claim has stored this manifest again, so that its writer can no longer swap the slot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fenced_by: Option<Claim>,
     /// See [`crate::Writer::mark_as_suspect`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_suspect: bool,
@@ -135,6 +144,8 @@ impl Manifest {
             witnessed: None,
             claim,
             sequence: 0,
+            pending: 0,
+            fenced_by: None,
             is_suspect,
             scrubbed,
             inline,
@@ -143,22 +154,42 @@ impl Manifest {
 
     pub fn encode(&self) -> Bytes {
         let inline = self.inline.objects().map(|(_, contents)| contents);
-        Vec::from_iter([document::encode(self)].into_iter().chain(inline)).concat().into()
+        let version = if self.pending > 0 { 2 } else { 1 };
+        Vec::from_iter([document::encode(version, self)].into_iter().chain(inline)).concat().into()
     }
 
     pub fn decode(path: &Path, mut bytes: Bytes) -> Result<Self> {
         let document = bytes.split_to(document::length_in(&bytes));
         let mut manifest: Self = document::decode(path, &document)?;
+        if manifest.pending > 0 && path.ends_with(files::MANIFEST) {
+            return Err(Error::damaged(path, "it belongs in another slot"));
+        }
         manifest.inline.fill(path, bytes).map(|()| manifest)
     }
 
-    /// `None` if the place has none.
+    /// The one that counts. `None` if the place has none.
     pub fn read(place: &Place) -> Result<Option<Self>> {
+        for _ in 1..READS_MAX {
+            let slots = match Self::read_slots(place) {
+                // A slot may have been read just before it was made.
+                Err(Error::Damaged { .. }) => continue,
+                slots => slots?,
+            };
+            let Some(slots) = slots else { return Ok(None) };
+            if let Some(counting) = Some(slots.counting()).filter(|it| !slots.have_outrun(it)) {
+                return Ok(Some(counting));
+            }
+        }
+        Ok(Self::read_slots(place)?.map(|slots| slots.counting()))
+    }
+
+    fn read_slots(place: &Place) -> Result<Option<Slots>> {
         let folder = place.path();
         let path = folder.join(files::MANIFEST);
         if let Some(bytes) = if_found(place.read(&path)).at(&path)? {
             let others = (1..files::SLOTS).map(|slot| folder.join(files::manifest_in(slot)));
-            return Self::decode(&path, bytes)?.or_later(folder, place.read_all(others)).map(Some);
+            let first = Self::decode(&path, bytes)?;
+            return Slots::decode(folder, first, place.read_all(others)).map(Some);
         }
         // A writer saves a manifest before anything else.
         match place.is_folder()
@@ -170,33 +201,17 @@ impl Manifest {
         }
     }
 
-    /// The one that counts, given that this is the first slot's and that the `others` are read after it.
-    pub fn or_later(
-        self,
-        root: &Path,
-        others: impl Iterator<Item = io::Result<Bytes>>,
-    ) -> Result<Self> {
-        let (first, mut latest) = (self.sequence, self);
-        if first == 0 {
-            return Ok(latest);
-        }
-        for (slot, found) in (1..).zip(others) {
-            let path = root.join(files::manifest_in(slot));
-            // The sequence passes 1 only once every slot is there.
-            let bytes = if first == 1 {
-                if_found(found).at(&path)?
-            } else {
-                Some(found.promised_at(&path)?)
-            };
-            match bytes.map(|bytes| Self::decode(&path, bytes)).transpose()? {
-                Some(other) if other.identity != latest.identity => {
-                    return Err(Error::damaged(&path, "it is of another cluster"));
-                }
-                Some(other) if other.sequence > latest.sequence => latest = other,
-                _ => {}
-            }
-        }
-        Ok(latest)
+    /// The history of every commit up to this sequence is in its place, or inline here.
+    pub fn carries_through(&self) -> u64 {
+        self.sequence.saturating_sub(self.pending + 1)
+    }
+
+    /// Whether the object with this name holds some of the history that this manifest has committed.
+    pub fn names_history(&self, name: &str) -> bool {
+        files::split_history(name).is_some_and(|(keys, number)| {
+            let range = self.ranges.iter().find(|it| it.keys == keys);
+            range.and_then(|it| it.end).is_some_and(|end| number <= end.file)
+        })
     }
 
     /// The latest cut that is complete for every key.

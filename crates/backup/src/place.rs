@@ -1,14 +1,15 @@
 //! Where a backup is kept: in a folder, or in a bucket of objects.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::{fs, io};
 
 use bytes::Bytes;
 
-use crate::Error;
 use crate::inline::Inline;
+use crate::{Error, files};
 
 /// So many of a bucket's objects are in memory while they are checked.
 const READ_AT_ONCE: usize = 32;
@@ -53,16 +54,32 @@ pub struct Place {
     pub(crate) bucket: Option<Arc<dyn Bucket>>,
     /// A manifest's copies of objects, by name.
     inline: Arc<BTreeMap<String, Bytes>>,
+    reads_from_disk: bool,
 }
 
 impl Place {
     pub fn folder(path: &Path) -> Self {
-        Self { path: path.into(), bucket: None, inline: Arc::default() }
+        Self { path: path.into(), bucket: None, inline: Arc::default(), reads_from_disk: false }
     }
 
     /// `url` is only for messages.
     pub fn bucket(url: &str, bucket: Arc<dyn Bucket>) -> Self {
-        Self { path: url.into(), bucket: Some(bucket), inline: Arc::default() }
+        Self { bucket: Some(bucket), ..Self::folder(url.as_ref()) }
+    }
+
+    /// The same place, for a check. A folder's files are then read from its disk, and not from the page cache.
+    pub fn uncached(&self) -> Self {
+        Self { reads_from_disk: true, ..self.clone() }
+    }
+
+    pub(crate) fn open_file(&self, path: &Path) -> io::Result<File> {
+        files::open_to_read(path, self.reads_from_disk)
+    }
+
+    fn read_file(&self, path: &Path) -> io::Result<Bytes> {
+        let mut contents = Vec::new();
+        self.open_file(path)?.read_to_end(&mut contents)?;
+        Ok(contents.into())
     }
 
     /// The place as a reader of one manifest sees it.
@@ -109,7 +126,7 @@ impl Place {
                 let names = Vec::from_iter(stored.map(|path| self.name_of(path)));
                 bucket.get_all(&names).into_iter().map(|got| Ok(got?.0)).collect()
             }
-            None => stored.map(|path| fs::read(path).map(Bytes::from)).collect(),
+            None => stored.map(|path| self.read_file(path)).collect(),
         };
         let mut stored = stored.into_iter();
         paths

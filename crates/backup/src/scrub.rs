@@ -1,4 +1,4 @@
-//! Reads all of a backup's history, and checks it as a restore would.
+//! Reads all of a backup's history, and checks it as a restore would. It reads past the page cache.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -32,7 +32,7 @@ impl Scrub {
         let start = ScrubPosition { ranges_left: manifest.ranges.len(), reached: Id::default() };
         let is_amid_a_pass = (1..=start.ranges_left).contains(&from.ranges_left);
         let position = if is_amid_a_pass { from } else { start };
-        Self { place: place.clone(), manifest: manifest.clone(), pages: None, position }
+        Self { place: place.uncached(), manifest: manifest.clone(), pages: None, position }
     }
 
     /// Takes every step that is left. A page that cannot be fetched is tried for as long as `patience`.

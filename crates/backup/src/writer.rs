@@ -7,7 +7,7 @@ use crate::error::At;
 use crate::folder::Folder;
 use crate::manifest::{End, Manifest, Witnessed};
 use crate::reader::read_catalog;
-use crate::uploader::Uploader;
+use crate::uploader::{Until, Uploader};
 use crate::{
     Catalog, Error, Expiry, Hash, Id, Identity, KeyRange, Landmark, Offer, Page, Place, Range,
     Result, Retentions, Scrub, ScrubPosition, document, files, history, inventory,
@@ -98,7 +98,7 @@ impl Writer {
 
     /// For when a check has found damage. The next writer then reads all of history before it goes on.
     pub fn mark_as_suspect(&mut self) -> Result<()> {
-        self.settle(true)?;
+        self.settle(Until::AllHaveEnded)?;
         let manifest = Manifest { is_suspect: true, ..self.committed.clone() };
         match &mut self.output {
             Output::Bucket(uploader) => {
@@ -135,6 +135,11 @@ impl Writer {
     /// As committed.
     pub fn ranges(&self) -> &[Range] {
         &self.committed.ranges
+    }
+
+    /// Whether a commit has ended that makes this a backup which can be opened.
+    pub fn can_be_read(&self) -> bool {
+        self.committed.catalog_version.is_some()
     }
 
     pub fn catalog(&self) -> Option<&Catalog> {
@@ -179,8 +184,7 @@ impl Writer {
                 return Err(Error::ModuleMissing(program.hash));
             }
         }
-        let contents =
-            document::encode_in(catalog.least_version(), &(self.draft.identity, &catalog));
+        let contents = document::encode(catalog.least_version(), &(self.draft.identity, &catalog));
         self.replace(&self.place.path().join(files::CATALOG), &contents)?;
         self.draft.catalog_version = Some(catalog.version);
         self.catalog = Some(catalog);
@@ -313,7 +317,7 @@ impl Writer {
 
     /// Makes all that was given so far durable, and visible to readers.
     pub fn commit(&mut self) -> Result<()> {
-        self.settle(true)?;
+        self.settle(Until::AllHaveEnded)?;
         if self.draft != self.committed {
             match &mut self.output {
                 Output::Bucket(uploader) => uploader.commit(&self.draft)?,
@@ -324,8 +328,19 @@ impl Writer {
         Ok(())
     }
 
+    /// Makes what a bucket needs for [`Self::keep_up`], whose first call would otherwise wait for that.
+    pub fn prepare_to_keep_up(&mut self) -> Result<()> {
+        if let Output::Bucket(uploader) = &mut self.output
+            && !uploader.has_slots()
+        {
+            uploader.make_slots(&self.draft)?;
+            self.committed = self.draft.clone();
+        }
+        Ok(())
+    }
+
     /// As [`Self::commit`], for a follower that calls it several times a second. It does not wait for a
-    /// slow bucket, so only [`Self::cut`] shows what is durable.
+    /// bucket unless the link is full, so only [`Self::cut`] shows what is durable.
     pub fn keep_up(&mut self) -> Result<()> {
         let Output::Bucket(uploader) = &self.output else { return self.commit() };
         match uploader.spacing() {
@@ -337,25 +352,32 @@ impl Writer {
     /// Begins a commit beside those on their way, unless the last began within `spacing`.
     #[doc(hidden)]
     pub fn overlap(&mut self, spacing: Duration) -> Result<()> {
-        self.settle(false)?;
+        self.settle(Until::RoomForAnother)?;
+        self.prepare_to_keep_up()?;
         let Output::Bucket(uploader) = &mut self.output else { return self.commit() };
         let is_due = match uploader.last_begun() {
             Some((manifest, began)) => self.draft != *manifest && began.elapsed() >= spacing,
             None => self.draft != self.committed,
         };
-        if is_due && uploader.begin(&self.draft)? {
-            self.committed = self.draft.clone();
+        if is_due {
+            uploader.begin(&self.draft);
         }
         Ok(())
     }
 
-    /// Before any commit. It takes in those that have ended, or waits for `all`.
-    fn settle(&mut self, all: bool) -> Result<()> {
+    /// Takes in the commits of [`Self::keep_up`] that have ended meanwhile, and says whether there were any.
+    pub fn collect_commits(&mut self) -> Result<bool> {
+        let Output::Bucket(uploader) = &mut self.output else { return Ok(false) };
+        uploader.settle(&mut self.committed, Until::Now)
+    }
+
+    /// Before any commit. It takes in those that have ended.
+    fn settle(&mut self, until: Until) -> Result<()> {
         if let Some(cut) = self.draft.cut() {
             self.draft.ranges.iter_mut().for_each(|it| it.forget_expiries_superseded_at(cut));
         }
         match &mut self.output {
-            Output::Bucket(uploader) => uploader.settle(&mut self.committed, all),
+            Output::Bucket(uploader) => uploader.settle(&mut self.committed, until).map(drop),
             Output::Folder(_) => Ok(()),
         }
     }

@@ -4,6 +4,8 @@
 mod bucket;
 #[path = "folder/landmarks.rs"]
 mod landmarks;
+#[path = "folder/read_back.rs"]
+mod read_back;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -23,7 +23,8 @@ pub struct Args {
     to: Location,
     // Gains a backup that is about a second old at any failure. Off because the command then never
     // returns. Turn it on for every cluster that holds real money. See journal/backups.md.
-    /// Go on copying, within 5 s of the cluster and through any outage, until it is stopped
+    /// Go on copying, through any outage, until it is stopped. Once it has caught up, it stays within 5 s
+    /// of the cluster while every controller answers and no upload or sync takes over 4 s
     #[arg(long)]
     follow: bool,
     /// Print one JSON object, or with --follow one a line, each time the backup's cut moves

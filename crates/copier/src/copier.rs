@@ -1,13 +1,13 @@
 //! The copying. Each range of keys is fetched by itself, so one that is down holds up no other.
 //!
-//! A range is read up to a fresh cut, which its node chooses, and then again. At every tick the
+//! A range is read up to a fresh cut, which its node chooses, and then again. After every beat the
 //! backup's landmark is checked and its catalog is brought up to date, and only then are the pages
 //! committed. So the backup has one past, and the program of every transaction in it.
 //!
 //! Any node serves any keys, so a split or a move ends no request. The next ones go by the new ranges.
 
 use std::cell::LazyCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -18,15 +18,19 @@ use hopwire_backup::{
 };
 use hopwire_client::{Client, Error};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::fetch::{FRESH_CUT_EVERY, Fetch, Fetched};
+use crate::beat::{BEAT, Beats};
+use crate::fetch::{Fetch, Fetched};
 use crate::inspector::{self, News};
 use crate::progress::{Progress, Subject};
 use crate::reporter::Reporter;
 use crate::source::{Source, may_pass};
 
-const TICK: Duration = Duration::from_millis(250);
+/// A range that is down or catching up holds back the others' commit for no longer than this.
+const COMMIT_WITHIN: Duration = Duration::from_millis(500);
+/// A bucket's commits end on other threads, and each should be reported without delay.
+const COLLECT_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Copier {
     given: Source,
@@ -34,6 +38,7 @@ pub struct Copier {
     /// The latest that the cluster has made.
     offer: Offer,
     follows: bool,
+    beats: Beats,
     progress: Progress,
     reporter: Reporter,
     /// From a follower's inspector, once there is a backup to inspect.
@@ -45,15 +50,27 @@ pub struct Copier {
 /// The requests since the start, or the last failure. No key is in two fetches.
 #[derive(Default)]
 struct Requests {
-    /// The cluster's, at the last tick.
+    /// The cluster's, at the last commit.
     ranges: Vec<Holder>,
     running: JoinSet<Fetched>,
+    /// The beat of each fetch that is running.
+    beats: BTreeMap<KeyRange, Instant>,
     /// The ranges that a single backup does without, and why it first did.
     given_up: usize,
     failure: Option<Error>,
 }
 
 impl Requests {
+    fn spawn(&mut self, fetch: Fetch, beats: Beats) {
+        self.beats.insert(fetch.keys, fetch.beat);
+        self.running.spawn(fetch.run(beats));
+    }
+
+    /// The earliest beat whose cut some range has yet to reach.
+    fn awaited_beat(&self) -> Option<Instant> {
+        self.beats.values().min().copied()
+    }
+
     /// Today's ranges, cut to `keys`. They are wider if the node that offered them has yet to hear of
     /// a split, or the cluster has gone back to before one.
     fn parts_of(&self, keys: KeyRange) -> Vec<Holder> {
@@ -95,6 +112,7 @@ impl Copier {
             writer,
             offer,
             follows,
+            beats: Beats::from_now(),
             progress,
             reporter: Reporter::new(client),
             news: None,
@@ -109,7 +127,7 @@ impl Copier {
                 Err(error) if self.follows && is_passing(&error) => {
                     has_failed = true;
                     self.progress.failed(Subject::All, &error);
-                    sleep(TICK).await;
+                    sleep(BEAT).await;
                 }
                 Err(error) if matches!(error.downcast_ref(), Some(WentBack { .. })) => {
                     self.reporter.show_to_all(&self.path_of_offer(), &self.offer.nodes).await;
@@ -126,40 +144,30 @@ impl Copier {
             self.has_checked_modules = false;
             self.writer.roll_back()?;
         }
+        if self.follows {
+            self.writer.prepare_to_keep_up()?;
+        }
         self.renew_offer(nodes).await?;
         *nodes = self.holders()?;
         self.copy_catalog(nodes, true).await?;
-        self.writer.commit()?;
-        if self.follows && self.news.is_none() {
-            self.news = Some(inspector::start(self.writer.place().clone()));
-        }
+        self.commit()?;
         let mut requests = Requests { ranges: self.offer.ranges.clone(), ..Requests::default() };
         for keys in self.narrowest_ranges() {
             for part in requests.parts_of(keys) {
-                requests.running.spawn(self.first_fetch(part)?.run());
+                requests.spawn(self.first_fetch(part)?, self.beats);
             }
         }
         loop {
             self.gather(&mut requests).await?;
             self.renew_offer(nodes).await?;
             self.copy_catalog(nodes, false).await?;
-            if self.follows { self.writer.keep_up() } else { self.writer.commit() }?;
+            self.commit()?;
             self.progress.recovered(Subject::All);
-            while let Some(news) = self.news.as_ref().and_then(|it| it.try_recv().ok()) {
-                match news {
-                    News::Verdict(verdict) => self.heed(verdict)?,
-                    News::Scrubbed(position) => self.writer.note_scrubbed(position),
-                }
-            }
             if requests.running.is_empty() {
                 self.heed(inspector::inspect(self.writer.place(), self.given.patience))?;
                 return self.finish(requests);
             }
-            self.progress.advanced(&self.writer, self.follows)?;
-            if let Some(cut) = self.writer.cut().filter(|_| self.follows) {
-                let report = Report { cluster: self.offer.identity.cluster, cut };
-                self.reporter.report(report, &self.offer.nodes)?;
-            }
+            self.report()?;
             if self.offer.ranges != requests.ranges {
                 *nodes = self.holders()?;
                 requests.ranges = self.offer.ranges.clone();
@@ -167,21 +175,57 @@ impl Copier {
         }
     }
 
-    /// Handles answers for one tick.
-    async fn gather(&mut self, requests: &mut Requests) -> Result<()> {
-        let tick = Instant::now() + TICK;
-        while let Ok(Some(fetched)) = timeout_at(tick, requests.running.join_next()).await {
-            self.handle(fetched?, requests)?;
-            if Instant::now() >= tick {
-                break;
+    fn commit(&mut self) -> hopwire_backup::Result<()> {
+        if self.follows { self.writer.keep_up() } else { self.writer.commit() }
+    }
+
+    /// Says how far the backup has come, unless its inspector has found that it cannot be restored.
+    fn report(&mut self) -> Result<()> {
+        if self.follows && self.news.is_none() && self.writer.can_be_read() {
+            self.news = Some(inspector::start(self.writer.place().clone()));
+        }
+        while let Some(news) = self.news.as_ref().and_then(|it| it.try_recv().ok()) {
+            match news {
+                News::Verdict(verdict) => self.heed(verdict)?,
+                News::Scrubbed(position) => self.writer.note_scrubbed(position),
             }
+        }
+        self.progress.advanced(&self.writer, self.follows)?;
+        if let Some(cut) = self.writer.cut().filter(|_| self.follows) {
+            let report = Report { cluster: self.offer.identity.cluster, cut };
+            self.reporter.report(report, &self.offer.nodes)?;
+        }
+        Ok(())
+    }
+
+    /// Awaits `work`, and reports each commit that ends meanwhile.
+    async fn reporting<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            if self.writer.collect_commits()? {
+                self.report()?;
+            }
+            if let Ok(done) = timeout(COLLECT_EVERY, &mut work).await {
+                return Ok(done);
+            }
+        }
+    }
+
+    /// Handles answers until every range has reached the cut of its next beat, or a commit is overdue.
+    async fn gather(&mut self, requests: &mut Requests) -> Result<()> {
+        let (awaited, deadline) = (requests.awaited_beat(), Instant::now() + COMMIT_WITHIN);
+        while requests.awaited_beat() == awaited && Instant::now() < deadline {
+            let next = timeout_at(deadline, requests.running.join_next());
+            let Ok(Some(fetched)) = self.reporting(next).await? else { break };
+            self.handle(fetched?, requests)?;
         }
         Ok(())
     }
 
     /// Fails if the cluster has gone back in time since the last offer that the backup accepted.
     async fn renew_offer(&mut self, nodes: &mut Source) -> Result<()> {
-        self.offer = offer_at(nodes, &self.path_of_offer()).await?;
+        let path = self.path_of_offer();
+        self.offer = self.reporting(offer_at(nodes, &path)).await??;
         Ok(self.writer.accept(&self.offer)?)
     }
 
@@ -211,24 +255,27 @@ impl Copier {
             reach: self.writer.reach(keys),
             after: self.writer.resume_after(keys),
             cut: None,
-            fresh_cut_at: Instant::now(),
+            beat: self.beats.last(),
             is_far_from_last: false,
         })
     }
 
     /// Starts the fetch, or one for each of its parts if its keys have been split or moved.
-    fn go_on(&self, fetch: Fetch, requests: &mut Requests) -> Result<()> {
+    fn go_on(&self, mut fetch: Fetch, requests: &mut Requests) -> Result<()> {
+        if fetch.cut.is_none() {
+            fetch.beat += BEAT;
+        }
         if !requests.has_outdated(&fetch) {
-            requests.running.spawn(fetch.run());
+            requests.spawn(fetch, self.beats);
             return Ok(());
         }
-        let Fetch { keys, cut, fresh_cut_at, .. } = fetch;
+        let Fetch { keys, cut, beat, .. } = fetch;
         for part in requests.parts_of(keys) {
-            let mut next = Fetch { cut, fresh_cut_at, ..self.first_fetch(part)? };
+            let mut next = Fetch { cut, beat, ..self.first_fetch(part)? };
             if next.keys == keys {
                 (next.after, next.is_far_from_last) = (fetch.after, fetch.is_far_from_last);
             }
-            requests.running.spawn(next.run());
+            requests.spawn(next, self.beats);
         }
         Ok(())
     }
@@ -255,6 +302,7 @@ impl Copier {
     }
 
     fn handle(&mut self, (fetch, answer): Fetched, requests: &mut Requests) -> Result<()> {
+        requests.beats.remove(&fetch.keys);
         match answer {
             Ok(delivery) => return self.take(fetch, delivery, requests),
             Err(error) if !may_pass(&error) => return Err(error.into()),
@@ -275,7 +323,7 @@ impl Copier {
         self.writer.check_is_of(identity)?;
         let repeating_after = self.writer.append(&page, expiry)?;
         self.writer.note_retentions(retentions);
-        self.progress.fetched(fetch.keys, cut, (fetch.fresh_cut_at - FRESH_CUT_EVERY).into_std());
+        self.progress.fetched(fetch.keys, cut, fetch.beat.into_std());
         // Rows of other keys fill a page too, so to begin there again might give this one for ever.
         let is_stuck = page.through < cut && repeating_after < page.through;
         let is_far_from_last =

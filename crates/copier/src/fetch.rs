@@ -1,15 +1,11 @@
 //! The requests for history.
 
-use std::time::Duration;
-
 use hopwire_backup::{Delivery, Id, KeyRange};
 use hopwire_client::{Client, Error};
 use tokio::time::{Instant, sleep_until};
 
+use crate::beat::Beats;
 use crate::source::Source;
-
-/// Each costs an idle controller one write to its log.
-pub const FRESH_CUT_EVERY: Duration = Duration::from_millis(500);
 
 /// One range's next request.
 pub struct Fetch {
@@ -23,8 +19,8 @@ pub struct Fetch {
     pub after: Id,
     /// The cut that it is on its way to. `None` asks for a fresh one.
     pub cut: Option<Id>,
-    /// When it may ask for that.
-    pub fresh_cut_at: Instant,
+    /// The beat at which it asks for that cut, or has asked.
+    pub beat: Instant,
     /// Whether its last transaction is a whole page back, or in an archive that does not answer.
     pub is_far_from_last: bool,
 }
@@ -32,10 +28,10 @@ pub struct Fetch {
 pub type Fetched = (Fetch, Result<Delivery, Error>);
 
 impl Fetch {
-    pub async fn run(mut self) -> Fetched {
+    pub async fn run(mut self, beats: Beats) -> Fetched {
         if self.cut.is_none() {
-            sleep_until(self.fresh_cut_at).await;
-            self.fresh_cut_at = Instant::now() + FRESH_CUT_EVERY;
+            sleep_until(self.beat).await;
+            self.beat = beats.last();
         }
         let (keys, after, cut) = (self.keys, self.after, self.cut);
         if after < self.reach {

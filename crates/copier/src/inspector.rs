@@ -18,7 +18,7 @@ pub enum News {
 
 /// Sends its news until the receiver is dropped.
 pub fn start(place: Place) -> Receiver<News> {
-    let (sender, news) = channel();
+    let ((sender, news), place) = (channel(), place.uncached());
     let (scrubbed, scrub_sender) = (place.clone(), sender.clone());
     thread::spawn(move || {
         let mut begin: fn(&Backup) -> Scrub = Backup::resume_scrub;
@@ -56,7 +56,7 @@ fn scrub(steps: Scrub, news: &Sender<News>) {
 
 /// Both checks, with no rest. A page that cannot be fetched is tried for as long as `patience`.
 pub fn inspect(place: &Place, patience: Duration) -> Result<()> {
-    let backup = Backup::open_at(place)?;
+    let backup = Backup::open_at(&place.uncached())?;
     backup.check_inventory()?;
     backup.scrub().finish(patience)
 }

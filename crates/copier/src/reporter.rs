@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+/// It also reports each new cut at once.
 const EVERY: Duration = Duration::from_millis(500);
 const SHOWING_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -33,7 +34,7 @@ impl Reporter {
     }
 
     pub fn report(&mut self, report: Report, nodes: &[String]) -> Result<(), Error> {
-        self.latest.send_replace(Some(report));
+        self.latest.send_if_modified(|latest| latest.replace(report) != Some(report));
         if self.nodes != nodes {
             (self.nodes, self.tasks) = (nodes.to_vec(), JoinSet::new());
             // The nodes' own URLs may be out of this machine's reach.
@@ -47,10 +48,13 @@ impl Reporter {
 }
 
 /// Even a cut that has not moved, since a node forgets it when it restarts.
-async fn keep_telling(node: Client, latest: watch::Receiver<Option<Report>>) {
+async fn keep_telling(node: Client, mut latest: watch::Receiver<Option<Report>>) {
     loop {
-        let body = serde_json::to_vec(&*latest.borrow()).expect("a report is plain data");
+        let body =
+            serde_json::to_vec(&*latest.borrow_and_update()).expect("a report is plain data");
         drop(node.request(Method::PUT, "/v1/backup/cut", None, body).await);
-        tokio::time::sleep(EVERY).await;
+        if let Ok(Err(_)) = timeout(EVERY, latest.changed()).await {
+            return;
+        }
     }
 }

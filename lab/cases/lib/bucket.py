@@ -26,6 +26,8 @@ class Bucket(http.server.ThreadingHTTPServer):
         self.requests, self.lock = 0, threading.Lock()
         # Each request waits so many seconds, and is then refused if `fault` gives a status.
         self.delay = 0.0
+        # An upload waits this much longer.
+        self.upload_delay = 0.0
         self.fault: Callable[[], int | None] = lambda: None
         threading.Thread(target=self.serve_forever, daemon=True).start()
         for name in [name for name in os.environ if name.startswith("AWS_")]:
@@ -62,7 +64,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         name, query = urllib.parse.unquote(url.path), dict(urllib.parse.parse_qsl(url.query, True))
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         bucket.requests += 1
-        time.sleep(bucket.delay)
+        time.sleep(bucket.delay + (bucket.upload_delay if self.command == "PUT" else 0))
         if status := bucket.fault():
             self.reply(status)
         elif "list-type" in query:

@@ -1,5 +1,7 @@
 //! A backup in a bucket whose writes fail, and arrive later.
 
+#[path = "conditions.rs"]
+mod conditions;
 #[path = "overlapping.rs"]
 mod overlapping;
 
@@ -29,21 +31,28 @@ struct State {
     failures: u32,
     held: Vec<Put>,
     latency: Duration,
+    /// Whether the server takes an upload as if it did not have this condition.
+    ignores: Option<fn(&Condition) -> bool>,
     rounds_of_gets: usize,
     rounds_of_puts: usize,
 }
 
 impl State {
     fn put(&mut self, put: &Put) -> io::Result<ETag> {
-        let fails = self.failures & 1 == 1;
-        self.failures >>= 1;
-        if fails || self.puts_left == Some(0) {
-            self.held.push(put.clone());
-            return Err(ErrorKind::TimedOut.into());
+        // The tests count the puts of a backup's contents, so the probe of the server never fails.
+        if put.name != "probe" {
+            let fails = self.failures & 1 == 1;
+            self.failures >>= 1;
+            if fails || self.puts_left == Some(0) {
+                self.held.push(put.clone());
+                return Err(ErrorKind::TimedOut.into());
+            }
+            self.puts_left = self.puts_left.map(|left| left - 1);
         }
-        self.puts_left = self.puts_left.map(|left| left - 1);
         let found = self.objects.get(&put.name).map(|(_, tag)| Condition::Matches(tag.clone()));
-        if ![Condition::None, found.unwrap_or(Condition::IsAbsent)].contains(&put.condition) {
+        let holds =
+            [Condition::None, found.unwrap_or(Condition::IsAbsent)].contains(&put.condition);
+        if !holds && !self.ignores.is_some_and(|ignores| ignores(&put.condition)) {
             return Err(ErrorKind::AlreadyExists.into());
         }
         let tag = ETag(Hash::of(&put.contents).to_string());

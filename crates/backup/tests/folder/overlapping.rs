@@ -1,5 +1,8 @@
 //! Commits that overlap, as they do on a slow server.
 
+#[path = "chains.rs"]
+mod chains;
+
 use std::hash::{BuildHasher, RandomState};
 use std::sync::RwLock;
 use std::sync::atomic::AtomicU64;
@@ -54,7 +57,7 @@ fn cut_of(place: &Place) -> u64 {
     Backup::open_at(place).unwrap().cut().unwrap().time()
 }
 
-/// Its first slot has 3, and the last, 4, is in the second.
+/// Its first slot has 2, and the later commits, of 3 and 4, are in the next two.
 fn with_a_later_slot() -> (Arc<Memory>, Place, Writer) {
     let (bucket, place, _) = begin();
     let gate = Arc::new(RwLock::new(()));
@@ -88,7 +91,9 @@ fn if_each_upload_takes_three_seconds_a_followers_commit_waits_for_no_earlier_on
     });
     let mut writer = Writer::open_at(&slow, IDENTITY).unwrap();
     (3..=4).for_each(|it| add_rows(&mut writer, it).and_then(|()| writer.keep_up()).unwrap());
-    *stuck.lock().unwrap() = Some("manifest".to_owned());
+    writer.commit().unwrap();
+    // The commit of 4 is in the first slot that overlaps, so that of 5 takes the next.
+    *stuck.lock().unwrap() = Some("manifest.2".to_owned());
     add_rows(&mut writer, 5).and_then(|()| writer.keep_up()).unwrap();
     add_rows(&mut writer, 6).unwrap();
     while cut_of(&place) < 6 {
@@ -145,8 +150,10 @@ fn a_mark_of_suspicion_comes_after_every_commit_on_its_way_and_names_nothing_unc
     assert!(matches!(Writer::open_at(&place, IDENTITY), Err(Error::Damaged { .. })));
 }
 
+type AddRows = fn(&mut Writer, u64) -> Result<()>;
+
 /// Follows a cluster for a while, unless it is taken over, and notes the latest that it reports.
-fn follow(place: &Place, clock: &AtomicU64, reported: &AtomicU64) -> Result<()> {
+fn follow(place: &Place, add_rows: AddRows, clock: &AtomicU64, reported: &AtomicU64) -> Result<()> {
     let mut writer = Writer::open_at(place, IDENTITY)?;
     let mut step = |has_failed| {
         if has_failed {
@@ -171,7 +178,11 @@ fn follow(place: &Place, clock: &AtomicU64, reported: &AtomicU64) -> Result<()> 
 
 #[test]
 fn whichever_overlapping_uploads_of_rival_writers_are_lost_or_late_every_reported_cut_is_whole() {
-    for _ in 0..40 {
+    race_rival_writers(40, add_rows);
+}
+
+fn race_rival_writers(rounds: usize, add_rows: AddRows) {
+    for _ in 0..rounds {
         let (bucket, place, _) = begin();
         let faulty = delayed(&bucket, |_| {
             thread::sleep(Duration::from_micros(below(3_000)));
@@ -187,7 +198,7 @@ fn whichever_overlapping_uploads_of_rival_writers_are_lost_or_late_every_reporte
         };
         let restart_again_and_again = || {
             for _ in 0..6 {
-                let outcome = follow(&faulty, &clock, &reported);
+                let outcome = follow(&faulty, add_rows, &clock, &reported);
                 assert!(
                     matches!(outcome, Ok(()) | Err(Error::Io { .. } | Error::TakenOver(_))),
                     "{outcome:?}"
