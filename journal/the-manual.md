@@ -48,6 +48,24 @@ Sample files were written again with other line ends, byte order marks, spaces, 
 | A token, in its file or in the variable | 20 | 18 | The empty file, which is only called an unknown token |
 | A program's tests | 23 | 21 | The empty file, and a terminal's colour codes |
 
+## Links, and the package's manual
+
+The package had only `docs/*.md`, so 107 of its links were dead, and it lacked the SDKs' guides and the known issues.
+
+| Option | Verdict |
+|---|---|
+| Point those links at the repository's web address | No. The project has none, and a page would then describe another commit than the binary |
+| Ship a chosen list of pages | No. The known issues link into the journal, and the list would go stale |
+| **Ship every Markdown page and picture, in the repository's layout. A link to source code becomes its text and its path** | Built. It is 4.6 MB, or 1.2 MB compressed |
+
+`scripts/links.py` makes that copy, and checks paths and headings in it and in the repository. It also checks the entries of the journal that comments name. It takes under a second, and needs only Python's own library,
+so `scripts/quick` can run it. Given the old package's pages, it reports the same 107. Its first runs also found five comments and two entries that moves of files had just left dead.
+
+## Plainer words
+
+A reader who was new to the project found the prose too compressed to follow, and the known issues written in private terms. The tour was one page of 4,900 words, and is now seven pages of about 6,600.
+So our earlier finding held: plain sentences are longer. We accepted that. The README went from 2,400 words to about 1,000, by moving the list of bugs to a page of its own.
+
 ## What is left
 
-No test checks the links. The scripts in `lab/` are not run from their pages.
+The scripts in `lab/` are not run from their pages.
