@@ -97,6 +97,7 @@ impl Log {
     pub fn push(&mut self, entry: LogEntry) {
         self.slots.truncate(self.count_through(entry.position.index - 1));
         assert_eq!(entry.position.index, self.last().index + 1, "the log has no holes");
+        assert!(entry.position.term >= self.last().term, "terms never fall along the log");
         let offset = self.offset_of(u64::MAX) + weight(&entry.data);
         self.slots.push_back(Slot { entry, offset });
     }

@@ -178,6 +178,7 @@ impl Group {
         };
         let index = unneeded.min(self.checkpoints.durable.index).min(self.applied.index);
         if index > self.log().base().index && self.gap.is_none() {
+            self.assert_may_trim(index);
             self.raft.mut_store().trim_through(index);
             self.disk.trim_below(index);
         }

@@ -189,6 +189,7 @@ impl Group {
         let Some(standing) = self.standing().filter(|it| it.is_claim_due) else { return };
         if self.disk.busy_since().is_none() && self.may_win() {
             let claim = self.claim(self.raft.term, standing.votes.clone());
+            self.assert_may_claim();
             self.granted_mut().request = Some(GroupRequest::Claim(claim));
             self.standing_mut().expect("it stands").is_claim_due = false;
         }

@@ -58,6 +58,7 @@ impl Group {
         if listing.members.is_full() && listing.position.term == term {
             let index = self.synced_under(listing).min(end);
             if index > self.raft.raft_log.committed {
+                self.assert_members_may_commit(index, &listing.members);
                 self.learn_commit(LogPosition { term, index });
             }
         }
@@ -75,6 +76,7 @@ impl Group {
             (&self.granted().landmarks, index > self.raft.raft_log.committed);
         let is_due = self.leadership.is_some() && self.now >= landmarks.ask_again_at;
         if is_due || (is_awaited && position > landmarks.asked) {
+            self.assert_may_mark(position, &listing.members);
             let landmark = Landmark { position, members: listing.members.clone() };
             let ask_again_at = self.now + self.settings.tuning.landmark_every;
             let awaited_since = landmarks.awaited_since.or(is_awaited.then_some(self.now));

@@ -125,12 +125,16 @@ impl Group {
         let (term, leader) = (self.raft.term, self.raft.leader_id);
         if self.leadership.is_some() {
             let index = self.quorum_value(|it| self.matched(it)).unwrap_or(0);
+            self.assert_quorum_may_commit(index);
+            let before = self.raft.raft_log.committed;
             // Raft's rule: a leader counts the copies of its own entries only.
             self.raft.raft_log.maybe_commit(index, term);
+            self.assert_counted_its_own(before);
             self.follow_log(&[]);
         } else if leader != raft::INVALID_ID
             && let Some(index) = self.synced_by_a_quorum()
         {
+            self.assert_quorum_may_commit(index);
             self.learn_commit(LogPosition { term, index });
         }
     }
