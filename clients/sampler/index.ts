@@ -36,8 +36,13 @@ export const db = schema({
     nothing: t.record({}).default({}),
   }),
   decimal: kind({}),
+  ladder: kind({
+    fills: t.sorted(Fill, ["-price", "at"]),
+    terms: t.queue(Terms).was("waiting"),
+    sizes: t.queue(t.i64.default(1n)),
+  }),
 });
-const { deal, note, odd_one } = db.kinds;
+const { deal, ladder, note, odd_one } = db.kinds;
 
 export const strike = deal.create(
   "strike",
@@ -76,3 +81,10 @@ export const list = odd_one.query(
   { args: odd, returns: t.array(t.optional(t.i32)) },
   (_, given) => Object.values(given),
 );
+
+export const begin = ladder.create(
+  "begin",
+  { args: { fills: t.array(Fill) } },
+  (_, given) => given,
+);
+export const best = ladder.query("best", { returns: t.array(Fill) }, ({ fills }) => [...fills]);

@@ -33,6 +33,16 @@ def api(cluster: DevCluster) -> Iterator[Api]:
         yield Api(client)
 
 
+def test_a_collection_shows_its_root_and_its_items_only_through_a_query(api: Api) -> None:
+    ladder, dearer = api.ladder("1"), replace(FILL, price=Decimal(10))
+    ladder.begin(fills=[FILL, dearer])
+    found = ladder.get()
+    assert found is not None
+    assert found.fields.fills.root is not None
+    assert found.fields.terms.root is None
+    assert ladder.best().result == [dearer, FILL]
+
+
 def test_every_type_comes_back_as_it_was_sent(api: Api) -> None:
     deal = api.deal("1@acme")
     struck = deal.strike(firm="acme", terms=TERMS)

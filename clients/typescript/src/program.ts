@@ -9,8 +9,12 @@ export type Id<K extends string> = `${K}:${string}`;
 export type KindOf<I> = I extends `${infer K}:${string}` ? K : never;
 export type Kind<P extends Program, K> = P["db"]["~kinds"][K & KindName<P>];
 
-/** Outside a program, a tally is only its value. */
-type Plain<Out> = Out extends { add(delta: bigint): void } ? bigint : Out;
+/** Outside a program, a collection is only the id of its first page, and a tally is only its value. */
+type Plain<Out> = Out extends { first(): unknown }
+  ? { root: string | null }
+  : Out extends { add(delta: bigint): void }
+    ? bigint
+    : Out;
 
 /** The fields of an object of the kind `K`. */
 export type State<P extends Program, K> = K extends unknown

@@ -66,6 +66,15 @@ test("a typed client", async (context) => {
     assert.deepEqual(states, [{ ...fields, paid: 0n }, fields, fields]);
   });
 
+  await context.test("sees a collection's root, and its items through a query", async () => {
+    const fills = ["9.5", "10"].map((price) => ({ at: NOON, price }));
+    await hopwire.send("ladder:1", "begin", { fills });
+    const { fields } = (await hopwire.get("ladder:1"))!;
+    assert.match(fields.fills.root!, /^ladder_page0_/);
+    assert.deepEqual(fields.terms, { root: null });
+    assert.deepEqual((await hopwire.query("ladder:1", "best")).result, [fills[1], fills[0]]);
+  });
+
   await context.test("is told when a send committed", async () => {
     const then = await hopwire.get("deal:1", { at: struck.historyId });
     assert.deepEqual(struck.committedAt, then!.time);

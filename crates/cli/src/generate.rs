@@ -1,5 +1,6 @@
 //! `hopwire generate`: source code that follows from programs' schemas.
 
+mod collections;
 mod declarations;
 mod program;
 mod python;
@@ -67,8 +68,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         (_, 0) if names.is_empty() => bail!("no program is deployed"),
         (_, 0) | (Language::Schema, 2..) => bail!("name one of the deployed programs: {names}"),
         (Language::Schema, _) => program::source(&kinds),
-        (Language::Typescript, _) => declarations::source(&kinds),
-        (Language::Python, _) => python::source(&kinds),
+        (Language::Typescript, _) => declarations::source(&collections::without_pages(&kinds)),
+        (Language::Python, _) => python::source(&collections::without_pages(&kinds)),
     };
     say!("{}", source.trim_end());
     Ok(ExitCode::SUCCESS)

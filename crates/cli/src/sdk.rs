@@ -46,10 +46,11 @@ pub fn equip(dir: &Path, language: Language) -> Result<()> {
     let copy = |name: &str, bytes: &[u8]| write_if_changed(&dir.join(COPY).join(name), bytes);
     match language {
         Language::TypeScript => {
-            fs::read_dir(installed(language)?.join("dist"))?.try_for_each(|file| {
-                let file = file?;
-                copy(&file.file_name().to_string_lossy(), &fs::read(file.path())?)
-            })
+            let declarations = installed(language)?.join("dist");
+            let sources = TYPESCRIPT_FILES.iter().filter_map(|(name, _)| name.strip_prefix("src/"));
+            sources
+                .map(|source| source.replace(".ts", ".d.ts"))
+                .try_for_each(|name| copy(&name, &fs::read(declarations.join(&name))?))
         }
         Language::AssemblyScript if wants("tsconfig.json") => {
             let sdk = installed(language)?;

@@ -1,5 +1,11 @@
 // A program's way to its objects.
 
+import {
+  type Collections,
+  destroyCollections,
+  withCollections,
+  withFirstItems,
+} from "./collections/fields.js";
 import { engine } from "./engine.js";
 import { type Handlers, type Kind, type StoredWith, declareKind } from "./kinds.js";
 import type { Frozen, Id, Ins } from "./types.js";
@@ -60,11 +66,38 @@ function getAll(ids: readonly string[]): object[] {
   return ids.map(engine.get);
 }
 
+const { get, find, create, destroy } = engine;
+const PLAIN = { get, find, getAll, at, prefetch, create, destroy };
+
+/** The same functions, for a schema in which some kinds have collections. */
+function withHolders(holders: ReadonlyMap<string, Collections>): typeof PLAIN {
+  const none: Collections = new Map();
+  // The engine has the words for an id that is no string.
+  const of = (id: string): Collections =>
+    (typeof id === "string" && holders.get(id.slice(0, id.indexOf(":")))) || none;
+  const getOne = (id: string): object => withCollections(of(id), get(id));
+  return {
+    get: getOne,
+    find: (id) => withCollections(of(id), find(id)),
+    getAll: (ids) => (prefetch(ids), ids.map(getOne)),
+    at: (cut, id) => withCollections(of(id), at(cut, id), spell(cut)),
+    prefetch,
+    create: (id, fields) => withCollections(of(id), create(id, withFirstItems(of(id), id, fields))),
+    destroy: (id) => {
+      if (of(id) !== none) destroyCollections(of(id), find(id));
+      destroy(id);
+    },
+  };
+}
+
 /** Declares the program's kinds of object. Its name is that in `package.json`. */
 export function schema<S extends Kinds>(declared: S): Database<S> {
-  const kinds = Object.fromEntries(
-    Object.entries(declared).map(([name, kind]) => [name, declareKind(name, kind)]),
-  );
-  const { get, find, create, destroy } = engine;
-  return { kinds, get, find, getAll, at, prefetch, create, destroy } as unknown as Database<S>;
+  const kinds: Record<string, object> = {};
+  const holders = new Map<string, Collections>();
+  for (const [name, kind] of Object.entries(declared)) {
+    const { handlers, collections } = declareKind(name, kind);
+    kinds[name] = handlers;
+    if (collections.size > 0) holders.set(name, collections);
+  }
+  return { kinds, ...(holders.size > 0 ? withHolders(holders) : PLAIN) } as unknown as Database<S>;
 }

@@ -1,5 +1,8 @@
 // Kinds of object and their handlers: their types, and their way into the module's schema.
 
+import { DeclaredCollection } from "./collections/declared.js";
+import { type Collections, withCollections, withFirstItems } from "./collections/fields.js";
+import { Items } from "./collections/items.js";
 import { engine } from "./engine.js";
 import { type Index, schemaOfIndexes } from "./indexes.js";
 import { finishLoading } from "./lacking.js";
@@ -14,8 +17,6 @@ import type {
   Ins,
   Outs,
   Shape,
-  Tally,
-  TallyType,
   ValueShape,
   ValueType,
 } from "./types.js";
@@ -48,11 +49,14 @@ export function kind<
   return { fields, indexes, watched };
 }
 
-type TalliesIn<F extends Shape> = { [N in keyof F]: F[N] extends TallyType ? N : never }[keyof F];
+/** Tallies and collections, which take no default. Their methods change them, and they cannot be assigned. */
+type FixedIn<F extends Shape> = {
+  [N in keyof F]: F[N] extends { default: unknown } ? never : N;
+}[keyof F];
 
 /** Change it as any other object, at any depth. What differs when the handler returns is saved. */
 export type StoredWith<K extends string, F extends Shape> = Flat<
-  { readonly id: Id<K> } & Outs<Omit<F, TalliesIn<F>>> & { readonly [N in TalliesIn<F>]: Tally }
+  { readonly id: Id<K> } & Outs<Omit<F, FixedIn<F>>> & { readonly [N in FixedIn<F>]: Infer<F[N]> }
 >;
 
 /** A declared message. `send` takes one that is `posted`. */
@@ -186,8 +190,40 @@ function declareMessage(
   return new DeclaredMessage(number, schema);
 }
 
-/** @internal */
-export function declareKind(name: string, { fields, indexes, watched }: Kind): object {
+type AnyHandler = (addressed: never, args: unknown) => object;
+
+/** A kind with no collections keeps its handlers as they are, and pays nothing. */
+function handlerFor(collections: Collections, creates: boolean, handler: AnyHandler): AnyHandler {
+  if (collections.size === 0) return handler;
+  return creates
+    ? (id, args) => withFirstItems(collections, id, handler(id, args))
+    : (self, args) => handler(withCollections(collections, self), args);
+}
+
+/** @internal It also declares a kind for the pages of each of its collections. */
+export function declareKind(
+  name: string,
+  given: Kind,
+): { handlers: object; collections: Collections } {
+  const collections = new Map<string, Items>();
+  const fields: Record<string, unknown> = { ...given.fields };
+  for (const [position, [field, type]] of Object.entries(fields).entries()) {
+    if (!(type instanceof DeclaredCollection)) continue;
+    const items = new Items(name, field, position, type);
+    collections.set(field, items);
+    fields[field] = items.field;
+  }
+  const handlers = declareStored(name, { ...given, fields: fields as Shape }, collections);
+  for (const { pageKind, pageFields } of collections.values())
+    declareStored(pageKind, kind(pageFields as unknown as Shape), new Map());
+  return { handlers, collections };
+}
+
+function declareStored(
+  name: string,
+  { fields, indexes, watched }: Kind,
+  collections: Collections,
+): object {
   const members = membersOf(fields);
   const named = (role: string): string[] =>
     members.filter(([, type]) => type.role === role).map(([field]) => field);
@@ -209,7 +245,8 @@ export function declareKind(name: string, { fields, indexes, watched }: Kind): o
   kinds.push({ schema, messages, queries });
   const declarer =
     (list: DeclaredMessage[], creates = false) =>
-    (called: string, options: AnyOptions, handler: unknown): DeclaredMessage => {
+    (called: string, options: AnyOptions, given: AnyHandler): DeclaredMessage => {
+      const handler = handlerFor(collections, creates, given);
       const message = declareMessage(number, creates, called, options, handler);
       list.push(message);
       return message;

@@ -1,5 +1,7 @@
 // The types of fields, arguments and results. Each is a value, from which TypeScript's type follows.
 
+import { DeclaredCollection, queueOf, sortedOf } from "./collections/declared.js";
+import type { By, CollectionType, KeyIn, PageOptions, Queue, Sorted } from "./collections/types.js";
 import { type Layout, SORTS } from "./engine.js";
 
 /** An id is a plain string, so `===`, `Map` and JSON work on it. */
@@ -43,7 +45,9 @@ export type Frozen<T> = T extends Tally
     ? T
     : T extends Map<string, infer Value>
       ? ReadonlyMap<string, Frozen<Value>>
-      : { readonly [N in keyof T]: Frozen<T[N]> };
+      : T extends { shift(): unknown; root: string | null }
+        ? Omit<T, "add" | "update" | "delete" | "push" | "shift" | "updateFirst">
+        : { readonly [N in keyof T]: Frozen<T[N]> };
 
 export interface TallyType extends Pick<FieldType<Tally, bigint, false>, "~"> {
   /** Renames a field of a kind. Every later version must keep this. */
@@ -97,6 +101,17 @@ interface Types {
   map<T extends ValueType>(value: T): Type<Map<string, Infer<T>>, ReadonlyMap<string, Given<T>>>;
   record<S extends ValueShape>(members: S): Type<Outs<S>, Ins<S>>;
 
+  /** Any number of records, in the order of some of their members. A change stores a few kilobytes. */
+  sorted<T extends ValueType, const Order extends readonly [By<Infer<T>>, ...By<Infer<T>>[]]>(
+    item: T,
+    order: Order,
+    options?: PageOptions,
+  ): CollectionType<Sorted<Infer<T>, KeyIn<Infer<T>, Order[number]>, Given<T>>, Given<T>>;
+  /** Any number of values, first in and first out. A change stores a few kilobytes. */
+  queue<T extends ValueType>(
+    item: T,
+    options?: PageOptions,
+  ): CollectionType<Queue<Infer<T>, Given<T>>, Given<T>>;
   /** A member's transaction may call `tryAdd` on it only if that member may read the object. */
   tally: TallyType;
   /** Any member's transaction may call `tryAdd` on it, and so can find out its value. */
@@ -118,21 +133,29 @@ export class Declared {
     readonly role?: "owner" | "shared",
     readonly fallback?: unknown,
     readonly earlierNames: readonly string[] = [],
+    /** Only a record has them. */
+    readonly members?: [string, Declared][],
   ) {}
 
   default(value: unknown): Declared {
-    return new Declared(this.schema, this.layout, this.toJson, this.role, value, this.earlierNames);
+    return this.#with(value, this.earlierNames);
   }
 
   was(name: string): Declared {
-    const names = [...this.earlierNames, name];
-    return new Declared(this.schema, this.layout, this.toJson, this.role, this.fallback, names);
+    return this.#with(this.fallback, [...this.earlierNames, name]);
+  }
+
+  #with(fallback: unknown, earlierNames: readonly string[]): Declared {
+    const { toJson, role, members } = this;
+    return new Declared(this.schema, this.layout, toJson, role, fallback, earlierNames, members);
   }
 }
 
 /** @internal */
 export function declared(type: unknown, what: string): Declared {
   if (type instanceof Declared) return type;
+  if (type instanceof DeclaredCollection)
+    throw new TypeError(`${what} cannot be a collection: only a field of a kind can`);
   throw new TypeError(`${what} needs a type from t, such as t.string`);
 }
 
@@ -171,10 +194,12 @@ export function record(shape: object): Declared {
     );
   };
   const schema = { toJSON: (): object => ({ record: schemaOf(members) }) };
-  return new Declared(schema, layout("record", "a plain object", layouts), toJson);
+  const whole = layout("record", "a plain object", layouts);
+  return new Declared(schema, whole, toJson, undefined, undefined, [], members);
 }
 
-function optional(type: unknown): Declared {
+/** @internal */
+export function optional(type: unknown): Declared {
   const inner = declared(type, "t.optional");
   const kind = (inner.schema as { id?: string }).id;
   return new Declared(
@@ -187,7 +212,8 @@ function optional(type: unknown): Declared {
   );
 }
 
-function array(type: unknown): Declared {
+/** @internal */
+export function array(type: unknown): Declared {
   const element = declared(type, "t.array");
   return new Declared(
     { array: element.schema },
@@ -206,6 +232,11 @@ function map(type: unknown): Declared {
   );
 }
 
+/** @internal */
+export function enumeration(...words: string[]): Declared {
+  return new Declared({ enum: words }, layout("enum", `one of "${words.join('", "')}"`, words));
+}
+
 const text = layout("string", "a string of whole characters");
 const names = { ...layout("array", "an array of up to 16 names", text), most: 16 };
 const tally = layout("tally", "a field of a kind");
@@ -222,14 +253,17 @@ export const t = {
     layout("decimal", 'a string such as "12.5", of up to 38 digits'),
   ),
   time: new Declared("time", layout("time", "a valid Date in the years 1 to 9999")),
-  enum: (...words: string[]) =>
-    new Declared({ enum: words }, layout("enum", `one of "${words.join('", "')}"`, words)),
+  enum: enumeration,
   id: (kind: string) =>
     new Declared({ id: kind }, layout("id", `an id such as "${kind}:name"`, `${kind}:`)),
   optional,
   array,
   map,
   record,
+  sorted: (item: unknown, order: unknown, options?: PageOptions) =>
+    sortedOf(declared(item, "the item of t.sorted"), order, options),
+  queue: (item: unknown, options?: PageOptions) =>
+    queueOf(declared(item, "the item of t.queue"), options),
   tally: new Declared("tally", tally),
   sharedTally: new Declared("tally", tally, undefined, "shared"),
   owner: new Declared("string", text, undefined, "owner"),

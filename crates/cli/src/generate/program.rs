@@ -3,6 +3,7 @@
 use hopwire_model::schema::{Condition, Field, Index, Kind, Message, Retry, Senders, Type};
 use serde_json::{Value as Json, json};
 
+use super::collections::{Collection, without_pages};
 use super::{joined, property, quoted};
 
 pub fn source(kinds: &[Kind]) -> String {
@@ -21,11 +22,11 @@ export const db = schema({{
 // Replace every use of this before you deploy.
 const notWritten = (): never => refuse("not_written");
 {handlers}"#,
-        joined(kinds, "", kind),
+        joined(without_pages(kinds), "", |it| kind(&it, kinds)),
     )
 }
 
-fn kind(kind: &Kind) -> String {
+fn kind(kind: &Kind, all: &[Kind]) -> String {
     let field = |field: &Field| {
         let is_shared = kind.shared.iter().flatten().any(|name| name == field.name);
         let base = match &field.r#type {
@@ -33,9 +34,10 @@ fn kind(kind: &Kind) -> String {
             _ if kind.owner.as_ref() == Some(&field.name) => "t.owner".into(),
             r#type => spell(r#type),
         };
+        let whole = Collection::in_field(field, all).map_or(base + &default(field), collection);
         let renamed = kind.renamed.iter().filter(|renamed| renamed.field == field.name);
         let was = joined(renamed, "", |renamed| format!(".was({})", quoted(&renamed.was)));
-        format!("    {}: {base}{}{was},\n", property(&field.name), default(field))
+        format!("    {}: {whole}{was},\n", property(&field.name))
     };
     let indexes = joined(&kind.indexes, ", ", |it| index(it, kind));
     let options = [
@@ -52,6 +54,14 @@ fn kind(kind: &Kind) -> String {
         property(&kind.name),
         joined(&kind.fields, "", field)
     )
+}
+
+fn collection(Collection { item, order, .. }: Collection) -> String {
+    let item = spell(&item.r#type) + &default(&item);
+    match joined(order, ", ", quoted) {
+        none if none.is_empty() => format!("t.queue({item})"),
+        order => format!("t.sorted({item}, [{order}])"),
+    }
 }
 
 fn index(Index { name, on, only }: &Index, kind: &Kind) -> String {

@@ -9,7 +9,7 @@ use crate::restoring::open_anyway;
 
 const CELL: &str = "cell:a";
 
-async fn restored_from(original: &TestCluster) -> TestCluster {
+pub async fn restored_from(original: &TestCluster) -> TestCluster {
     let (backup, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     run(original.hopwire(["backup", "--patience", "90s", "--to"]).arg(backup.path()))
         .expect_code(0);

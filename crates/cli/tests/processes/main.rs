@@ -35,6 +35,7 @@ mod checkpoints;
 mod client;
 mod clocks;
 mod closing;
+mod collections;
 mod commands;
 mod crashes;
 mod crowding;

@@ -29,7 +29,7 @@ curl() { command curl --silent --show-error --fail --noproxy '*' --retry "$PATIE
 "#;
 
 /// A page's blocks in one language.
-fn blocks(page: &str, language: &str) -> Vec<String> {
+pub fn blocks(page: &str, language: &str) -> Vec<String> {
     let text = fs::read_to_string(Path::new("../..").join(page)).unwrap();
     let fenced = text.split("```").skip(1).step_by(2).filter_map(|block| block.split_once('\n'));
     let found = Vec::from_iter(fenced.filter(|it| it.0 == language).map(|it| it.1.to_owned()));

@@ -11,10 +11,15 @@ use crate::feed::follow;
 use crate::harness::{TestCluster, eventually, hopwire, run};
 use crate::ledger::Ledger;
 
-/// The balancer may be moving it, above all just after a split, and the order is then refused.
 pub async fn split(cluster: &TestCluster, controller: u16) -> Value {
+    split_with(cluster, controller, &[]).await
+}
+
+/// The balancer may be moving it, above all just after a split, and the order is then refused.
+pub async fn split_with(cluster: &TestCluster, controller: u16, options: &[&str]) -> Value {
     let order = async || {
         let mut command = cluster.hopwire(["split", "--json", &controller.to_string()]);
+        command.args(options);
         let told = tokio::task::spawn_blocking(move || run(&mut command)).await.unwrap();
         (!told.stderr.contains("is being split or moved")).then_some(told)
     };

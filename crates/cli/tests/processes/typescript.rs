@@ -16,7 +16,7 @@ use crate::harness::{TestCluster, committed, copy_dir, eventually, hopwire, run}
 use crate::ledger::Ledger;
 use crate::members::client_for;
 
-fn built(name: &str, write: impl FnOnce(&Path)) -> Vec<u8> {
+pub fn built(name: &str, write: impl FnOnce(&Path)) -> Vec<u8> {
     let parent = tempfile::tempdir().unwrap();
     let dir = parent.path().join(name);
     run(hopwire(["new"]).arg(&dir)).expect_code(0);
