@@ -25,9 +25,12 @@
 | A direct `eval` in an ES module cannot see renamed variables | The build warns |
 | `with`, and an assignment to `arguments` | The build fails, and names the line |
 
-**Test.** `sdk/typescript/test/bundling.test.js` runs each set of files in Node.js and in a handler. Four of its five tests failed before. The fifth fails with plain `keepNames`.
+**A trap.** esbuild follows a package's own source map, so the bundle's map named files that are not run, and sometimes had no text for them. The first version of this fix then crashed,
+or took a strict file for a sloppy one. Such links are now dropped in the second run. Changing every file in the first run would not do: a plugin is also asked for the files that a package has switched off for browsers.
 
-**The limit.** In a file that is loaded by `import()` or `require`, esbuild declares the variables apart from their values, so one that is read too early is still `undefined`.
+**Test.** `sdk/typescript/test/bundling.test.js` runs each set of files in Node.js and in a handler. Four of its tests failed before. Another fails with plain `keepNames`, and the last pins the trap above.
+
+**The limit.** In a file that is loaded by `import()` or `require`, esbuild declares the variables apart from their values, so one that is read too early is still `undefined`. The build warns of each such file.
 A package that says that it has no side effects is believed. A sloppy file has no lines in the table of places, even if it is the author's own.
 
 **Cost.** These figures are for this fix, [the missing globals](package-swallows-a-missing-global.md) and [dates](impossible-date-is-parsed.md) together. Builds are three runs of each in turn, on four cores of a busy machine.

@@ -16,7 +16,7 @@
 
 **Fix.** `lib/mend/lacking.js` parses the bundle with acorn, and resolves its names with eslint-scope. A bare `URL` becomes `(globalThis.URL ?? missing(...))`, unless
 `typeof` stands before it. The global object and its members are followed through variables, patterns and the parameters of functions that are called at once.
-Such a value is guarded only where `undefined` would throw anyway. `require` and `import()` of Node's modules, and `import.meta.url`, are guarded too.
+Such a value is guarded only where `undefined` would throw anyway. So is `scope.URL` on any variable, after a check that it holds the global object. `require` and `import()` of Node's modules, and `import.meta.url`, are guarded too.
 
 Listing the members of every global in both engines found more of the kind. `RegExp.$1` was `undefined` in silence, and now traps. `console.table`, `console.assert`,
 `performance.mark` and `TextEncoder`'s `encodeInto` threw, and are now provided.
@@ -28,9 +28,9 @@ For the same reason `localStorage` is not on the list: `debug` tries it, and Nod
 **Test.** `sdk/typescript/test/lacking.test.js`, whose six tests all failed before. It takes the list of globals from the Node.js that runs it.
 Besides, one call each of 24 packages was compared with Node.js 20: ajv, big.js, bignumber.js, crypto-js, currency.js, date-fns, dayjs, debug, ibantools, immer, js-sha256, lodash,
 long, luxon, moment, @noble/hashes, papaparse, qs, semver, uuid, valibot, validator, yup and zod. All but two agreed. luxon traps and names `Intl`, and valibot's `url()` traps and names `URL`.
-Only `long` gets a warning.
+Only `long` and `qs` get a warning.
 
-**The limit.** The build cannot see a use in text that is put together for `eval`, a name that is computed, or a value that was read from `globalThis` and then
-passed to another function or kept in a property. It warns if the literal text given to `eval` or `Function` names such a global. To end these as well, an engine would have to tell a test from a use.
+**The limit.** The build cannot see a use in text that is put together for `eval` or `Function`. It warns if the literal text that they are given names such a global. It also does not follow a value
+that was read from `globalThis` into another function or a property, and warns there. To end these as well, an engine would have to tell a test from a use.
 
 **Cost.** A handler that relied on `try` to do without a global now traps. [The cost of the parser](bundler-changes-what-code-means.md) is with the bundler's entry.

@@ -4,13 +4,15 @@ import { readFile } from "node:fs/promises";
 import { isBuiltin } from "node:module";
 import { join, resolve } from "node:path";
 import { build } from "esbuild";
-import { ENTRY, SDK } from "./sources.js";
+import { ENTRY, SDK, isPackages } from "./sources.js";
 
 /**
- * @typedef {{ sources: string[], sourcesContent: string[], mappings: string }} SourceMap
+ * @typedef {{ sources: string[], sourcesContent: (string | null)[], mappings: string }} SourceMap
  * @typedef {{ code: string, map: SourceMap }} Bundled
  */
 
+const OUTPUT = "program.js";
+const LINK_TO_MAP = /\/\/[#@] sourceMappingURL=[^\s"'`]*\s*$/;
 const NO_NODE =
   "is part of Node.js. A program has no files, network or processes, so use a package in plain JavaScript";
 
@@ -46,34 +48,65 @@ export async function bundle(folder, name) {
     legalComments: "eof",
     sourcemap: "external",
     metafile: true,
-    outfile: "program.js",
+    outfile: OUTPUT,
     write: false,
     logLevel: "warning",
   };
-  let built = await build(options).catch(explainBuiltIns);
-  const scripts = Object.entries(built.metafile.inputs)
-    .filter(([file, { format, bytes }]) => !format && bytes > 0 && /\.c?js$/.test(file))
-    .map(([file]) => resolve(folder, file));
-  if (scripts.length > 0)
-    built = await build({ ...options, logLevel: "error", plugins: [asCommonJs(scripts)] });
-  const [map, code] = built.outputFiles.map((file) => file.text);
-  return { code, map: JSON.parse(map) };
+  const built = await build(options).catch(explainBuiltIns);
+  const changes = changesFor(built.metafile, bundledIn(built).map);
+  if (changes.size === 0) return bundledIn(built);
+  return bundledIn(
+    await build({ ...options, logLevel: "error", plugins: [changing(folder, changes)] }),
+  );
 }
 
 /**
- * esbuild takes a file with no imports or exports for an ES module, and Node.js for CommonJS. A
- * `this` at the top level settles it, unless the file's package says that it holds modules.
+ * @param {{ outputFiles: { text: string }[] }} built
+ * @returns {Bundled}
+ */
+function bundledIn({ outputFiles: [map, code] }) {
+  return { code: code.text, map: JSON.parse(map.text) };
+}
+
+/**
+ * Finds the files that esbuild must be given again, with a change.
  *
- * @param {string[]} files
+ * @param {import("esbuild").Metafile} metafile
+ * @param {SourceMap} map
+ * @returns {Map<string, (text: string) => string>}
+ */
+function changesFor({ inputs, outputs }, map) {
+  const mapped = new Set(map.sources.map(decodeURIComponent));
+  const changes = new Map();
+  for (const [file, { format, bytes }] of Object.entries(inputs)) {
+    if (bytes === 0 || !/\.[cm]?js$/.test(file)) continue;
+    // A package's own source map would lead to other files than those that are run.
+    const isKept = outputs[OUTPUT].inputs[file]?.bytesInOutput > 0;
+    const hasMap = isPackages(file) && isKept && !mapped.has(file);
+    // esbuild takes a file with no imports or exports for an ES module, and Node.js for CommonJS. A
+    // `this` at the top level settles it, unless the file's package says that it holds modules.
+    const ending = format ? "" : "\n;this";
+    /** @type {(text: string) => string} */
+    const change = (text) => (hasMap ? text.replace(LINK_TO_MAP, "") : text) + ending;
+    if (hasMap || ending) changes.set(file, change);
+  }
+  return changes;
+}
+
+/**
+ * @param {string} folder
+ * @param {Map<string, (text: string) => string>} changes
  * @returns {import("esbuild").Plugin}
  */
-function asCommonJs(files) {
+function changing(folder, changes) {
+  const byPath = new Map(Array.from(changes, ([file, change]) => [resolve(folder, file), change]));
   return {
-    name: "as-common-js",
+    name: "hopwire",
     setup: (builder) =>
-      builder.onLoad({ filter: /\.c?js$/ }, async ({ path }) =>
-        files.includes(path) ? { contents: `${await readFile(path, "utf8")}\n;this` } : undefined,
-      ),
+      builder.onLoad({ filter: /\.[cm]?js$/ }, async ({ path }) => {
+        const change = byPath.get(path);
+        return change && { contents: change(await readFile(path, "utf8")) };
+      }),
   };
 }
 

@@ -2,7 +2,13 @@
 
 import { shortenDates } from "./mend/dates.js";
 import { guardWhatIsLacking } from "./mend/lacking.js";
-import { findDirectEvals, keepDeadZones, keepNamespaces, keepSloppyMode } from "./mend/modules.js";
+import {
+  findDirectEvals,
+  findLateModules,
+  keepDeadZones,
+  keepNamespaces,
+  keepSloppyMode,
+} from "./mend/modules.js";
 import { keepNames } from "./mend/names.js";
 import { encloseNestedNew } from "./mend/nested-new.js";
 
@@ -17,7 +23,7 @@ export function mend(bundle, folder) {
   keepNamespaces(bundle);
   shortenDates(bundle);
   encloseNestedNew(bundle);
-  const warnings = guardWhatIsLacking(bundle, folder);
-  keepSloppyMode(bundle);
-  return [...warnings, ...findDirectEvals(bundle)];
+  const warnings = guardWhatIsLacking(bundle);
+  keepSloppyMode(bundle, folder);
+  return [...warnings, ...findDirectEvals(bundle), ...findLateModules(bundle)];
 }

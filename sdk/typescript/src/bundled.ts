@@ -11,6 +11,12 @@ function missing(name: string, user: string): never {
   lack(new ReferenceError(`${name} is not defined: ${reason}`));
 }
 
+/** Gives back the computed name of a member that is about to be used. */
+function checkedKey(object: unknown, key: string, user: string, lacking: string[]): string {
+  if (object === globalThis && lacking.includes(key) && !(key in globalThis)) missing(key, user);
+  return key;
+}
+
 /**
  * Imports a CommonJS file with esbuild's `toNamespace`. That follows later changes to `exports`,
  * but Node.js keeps the values that the file's top level left.
@@ -32,5 +38,5 @@ function imported(
 }
 
 Object.defineProperty(globalThis, "__hopwireBundle", {
-  value: { missing, imported, CheckedDate, EngineDate },
+  value: { missing, checkedKey, imported, CheckedDate, EngineDate },
 });

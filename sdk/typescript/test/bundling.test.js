@@ -96,6 +96,10 @@ test("CommonJS is sloppy unless it says that it is strict", () => {
       "wrapped",
       "(function (root, make) { root.Money = make(); })(this, function () { return [typeof this, `${1}\\n`]; });",
     ),
+    ...packageOf("shimmed", "exports.one = (require('./native.js'), 1);", {
+      browser: { "./native.js": false },
+    }),
+    "src/node_modules/shimmed/native.js": "exports.files = require('fs');",
     "src/own.cjs": MODES,
     "src/cases.js": `
       import sloppy from "sloppy";
@@ -103,12 +107,29 @@ test("CommonJS is sloppy unless it says that it is strict", () => {
       import own from "./own.cjs";
       import wrapped from "wrapped";
       import "script";
+      import "shimmed";
       import "bare";
       const top = typeof this;
       export const cases = {
         sloppy: sloppy.modes, strict: strict.modes, own: own.modes,
         others: () => [top, installed, inModule, wrapped, typeof Money, typeof module, typeof exports],
       };`,
+  });
+});
+
+test("a package's own source map changes nothing", () => {
+  const map = { version: 3, sources: ["webpack:///was.ts"], names: [], mappings: "AAAA" };
+  const link = `\n//# sourceMappingURL=data:application/json;base64,${btoa(JSON.stringify(map))}\n`;
+  const early = "const early = (() => { try { return late; } catch { return 0; } })(), late = 1;";
+  agreesWithNode({
+    ...packageOf("strict", `"use strict"; ${MODES}${link}`),
+    ...packageOf("helper", "exports.twice = (n) => 2 * n;"),
+    ...packageOf("modern", `${early} export { early };${link}`, { type: "module" }),
+    "src/own.cjs": `"use strict"; ${MODES}${link}`,
+    "src/own.js": `export const one = 1;${link}`,
+    "src/cases.js": `import strict from "strict"; import own from "./own.cjs";
+      import { early } from "modern"; import { one } from "./own.js";
+      export const cases = { strict: strict.modes, own: own.modes, early: () => [early, one] };`,
   });
 });
 
@@ -149,6 +170,7 @@ test("the build says where a file cannot mean what it does in Node.js", () => {
     ["with (Math) exports.pi = PI;", 1, "old/index.js:1"],
     ["\nexports.f = function () { arguments = []; };", 1, "old/index.js:2"],
     ["export const f = (name) => eval(name); f('1');", 0, "the package old calls eval"],
+    ["import('./index.js'); export const one = 1;", 0, "the package old is reached by import()"],
   ]) {
     const files = { ...packageOf("old", code), "src/cases.js": 'import "old"; export let cases;' };
     const ran = hopwireTest(programOfCases(files, ["test it builds"]));

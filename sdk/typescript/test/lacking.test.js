@@ -55,6 +55,9 @@ test("a missing global ends the transaction, however it is reached and caught", 
       ["1 instanceof Blob", "Blob is not defined"],
       ['new globalThis.URL("a:b")', "URL is not defined"],
       ['global["Buffer"].from("a")', "Buffer is not defined"],
+      ['new root[["U", "RL"].join("")]("a:b")', "URL is not defined"],
+      ['root[String("structuredClone")](1)', "structuredClone is not defined"],
+      ['[root].map((scope) => new scope.URL("a:b"))', "URL is not defined"],
       ["root.structuredClone(1)", "structuredClone is not defined"],
       ['new Link("a:b")', "URL is not defined"],
       ["new Query()", "URLSearchParams is not defined"],
@@ -119,6 +122,20 @@ test("at the top level only a package that is loading may catch it, and the buil
     [`${probe} check();`, "module", "", 0, named],
     [`${probe} globalThis.check = check;`, "commonjs", "check();", 1, named],
     [`${probe} globalThis.check = check;`, "module", "check();", 1, named],
+    [
+      "exports.kept = { Link: globalThis.URL };",
+      "commonjs",
+      "",
+      0,
+      "prober passes on the global URL",
+    ],
+    [
+      "exports.made = Object(globalThis.Blob);",
+      "commonjs",
+      "",
+      0,
+      "prober passes on the global Blob",
+    ],
     ['globalThis.check = Function("new URL(0)");', "module", "", 0, "evaluates code that uses URL"],
   ]) {
     const files = {
@@ -143,4 +160,8 @@ test("the lesser methods of the globals that a program has work as in Node.js", 
       }),
     };`,
   });
+});
+
+test("a missing global in text that is put together ends the transaction", { todo: true }, () => {
+  eachTraps([['Function(["new U", "RL(0)"].join(""))()', "URL is not defined"]]);
 });

@@ -2,7 +2,7 @@
 // transaction. A getter on the global object could not do it, since it would also end every test.
 
 import { isBuiltin } from "node:module";
-import { isSdks, userOf } from "../sources.js";
+import { userOf } from "../sources.js";
 import { asNode } from "../syntax.js";
 
 /**
@@ -27,22 +27,22 @@ export const LACKING = new Set(
 const LACKING_IN_META = new Set(["url", "dirname", "filename", "resolve"]);
 /** Stands for the global object among the names of globals. */
 const GLOBAL = "globalThis";
+/** @type {Record<string, string>} */
+const THIS = { ThisExpression: "this" };
 
 /**
  * @param {Bundle} bundle
- * @param {string} folder
  * @returns {string[]} Warnings about what can be seen but not guarded.
  */
-export function guardWhatIsLacking(bundle, folder) {
+export function guardWhatIsLacking(bundle) {
   const flow = new Flow(bundle);
   const requires = new Set(bundle.helper("__require").calls);
   const warnings = new Set();
   for (const node of bundle.nodes) {
+    const user = () => userOf(bundle.fileOf(node));
     /** @type {(name: string) => string} */
-    const missing = (name) => {
-      const given = [name, userOf(bundle.fileOf(node))].map((text) => JSON.stringify(text));
-      return `__hopwireBundle.missing(${given})`;
-    };
+    const missing = (name) =>
+      `__hopwireBundle.missing(${JSON.stringify(name)},${JSON.stringify(user())})`;
     const reference = bundle.references.get(node);
     if (reference?.resolved === null) {
       if (LACKING.has(node.name) && !reference.isWrite() && node.parent.operator !== "typeof")
@@ -57,13 +57,25 @@ export function guardWhatIsLacking(bundle, folder) {
       if (node.parent.operator !== "typeof")
         bundle.wrap(node, `(${missing(`import.meta.${keyOf(node)}`)},`, ")");
     } else if (failsIfUndefined(node)) {
-      const name = [...flow.globalsIn(node)].find((it) => it !== GLOBAL);
-      if (name && !isSdks(folder, bundle.fileOf(node))) guardUse(bundle, node, missing(name));
+      const object = node.optional ? "" : (node.object?.name ?? THIS[node.object?.type]);
+      if (object && LACKING.has(keyOf(node))) {
+        // The object is left in its place, so a call keeps its `this`.
+        const check = `${object}===globalThis&&(${object}.${keyOf(node)}??${missing(keyOf(node))})`;
+        bundle.wrap(node.object, `(${check},`, ")");
+      } else if (object && !keyOf(node) && flow.globalsIn(node.object).has(GLOBAL)) {
+        const more = [user(), [...LACKING]].map((it) => JSON.stringify(it));
+        bundle.wrap(node.property, `__hopwireBundle.checkedKey(${object},(`, `),${more})`);
+      } else if (!isInOptionalChain(node) && !(node.object && node.parent.callee === node)) {
+        const name = flow.lackingIn(node);
+        if (name) bundle.wrap(node, "((", `)??${missing(name)})`);
+      }
+    } else if (isPassedOn(node) && flow.lackingIn(node)) {
+      const harm =
+        "which a program does not have. A use of it there throws an error that can be caught";
+      warnings.add(`${user()} passes on the global ${flow.lackingIn(node)}, ${harm}`);
     }
-    for (const name of namesInEvaluatedText(bundle, node)) {
-      const user = userOf(bundle.fileOf(node));
-      warnings.add(`${user} evaluates code that uses ${name}, which a program does not have`);
-    }
+    for (const name of namesInEvaluatedText(bundle, node))
+      warnings.add(`${user()} evaluates code that uses ${name}, which a program does not have`);
   }
   return [...warnings];
 }
@@ -81,18 +93,19 @@ function guardName(bundle, node, missing) {
 }
 
 /**
- * @param {Bundle} bundle
  * @param {Node} node
- * @param {string} missing
+ * @returns {boolean} Whether its value goes where `Flow` does not follow it.
  */
-function guardUse(bundle, node, missing) {
-  if (node.type === "MemberExpression" && node.parent.callee === node) {
-    // The call must keep its `this`.
-    if (node.object.type === "Identifier" && !node.optional)
-      bundle.wrap(node.object, `(${node.object.name}.${keyOf(node)}??${missing},`, ")");
-  } else if (!isInOptionalChain(node)) {
-    bundle.wrap(node, "((", `)??${missing})`);
-  }
+function isPassedOn(node) {
+  const { parent } = node;
+  return (
+    (parent?.arguments?.includes(node) && !parent.callee.params) ||
+    (parent?.value === node && parent.parent.type !== "ObjectPattern") ||
+    (parent?.right === node &&
+      parent.type === "AssignmentExpression" &&
+      Boolean(parent.left.object) &&
+      parent.left.object.name !== GLOBAL)
+  );
 }
 
 /**
@@ -148,6 +161,14 @@ class Flow {
   /** @param {Bundle} bundle */
   constructor(bundle) {
     this.bundle = bundle;
+  }
+
+  /**
+   * @param {Node} node
+   * @returns {string | undefined} One of `LACKING` that its value may be.
+   */
+  lackingIn(node) {
+    return [...this.globalsIn(node)].find((name) => name !== GLOBAL);
   }
 
   /**

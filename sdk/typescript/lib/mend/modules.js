@@ -1,5 +1,7 @@
 // Gives back to each file what it loses by becoming part of one ES module.
 
+import { readFileSync } from "node:fs";
+import { resolve } from "node:path";
 import { tokTypes, tokenizer } from "acorn";
 import { isSdks, userOf } from "../sources.js";
 import { lineStartsOf } from "../syntax.js";
@@ -26,7 +28,7 @@ export function keepDeadZones(bundle, folder) {
     const { offset, source, line, column } = bundle.originAt(statement.start);
     if (offset !== statement.start || source < 0 || isSdks(folder, bundle.sources[source]))
       continue;
-    const text = bundle.texts[source];
+    const text = bundle.texts[source] ?? "";
     LEXICAL.lastIndex = (lineStarts[source] ??= lineStartsOf(text))[line] + column;
     // Those of a file that runs only on demand are declared in one place and set in another.
     const variables = bundle.scopes.getDeclaredVariables(statement);
@@ -61,13 +63,16 @@ export function keepNamespaces(bundle) {
  * such a file is compiled from a string. This must be the last change to the bundle.
  *
  * @param {Bundle} bundle
+ * @param {string} folder
  */
-export function keepSloppyMode(bundle) {
+export function keepSloppyMode(bundle, folder) {
   for (const call of bundle.helper("__commonJS").calls) {
     const [property] = call.arguments[0].properties;
     const wrapper = property.value;
-    const source = bundle.sources.indexOf(property.key.value);
-    if (!/\.c?js$/.test(property.key.value) || saysStrict(bundle.texts[source] ?? "")) continue;
+    const file = resolve(folder, property.key.value);
+    // A package can have esbuild put an empty file in the place of one that needs Node.js.
+    if (wrapper.body.body.length === 0 || !/\.c?js$/.test(file)) continue;
+    if (saysStrict(readFileSync(file, "utf8"))) continue;
     // esbuild adds this to the author's files, if the program's tsconfig.json is strict.
     const [first] = wrapper.body.body;
     if (first?.directive === "use strict") bundle.edited.remove(first.start, first.end);
@@ -108,4 +113,19 @@ export function findDirectEvals(bundle) {
     .map((node) => userOf(bundle.fileOf(node)));
   const harm = "calls eval, which may not see the variables at the top level of its file";
   return [...new Set(users)].map((user) => `${user} ${harm}`);
+}
+
+/**
+ * The variables of an ES module that runs only on demand are declared in one place and set in
+ * another, so `keepDeadZones` cannot help them.
+ *
+ * @param {Bundle} bundle
+ * @returns {string[]} Warnings.
+ */
+export function findLateModules(bundle) {
+  const users = bundle.helper("__esm").calls.map((call) => call.arguments[0].properties[0]);
+  const harm = "a constant of it that is read before it is set is undefined, where Node.js throws";
+  return [...new Set(users.map(({ key }) => userOf(key.value)))].map(
+    (user) => `${user} is reached by import() or require, so ${harm}`,
+  );
 }
