@@ -7,7 +7,7 @@
 | An argument, or a value that an index is searched for | Refused with any digit but zero after the third | Times are stored in whole milliseconds, and are never rounded |
 | A cut, such as `?at=` or `--to` | Refused with any digit but zero after the ninth | History identifiers have nanoseconds |
 | A cut that a program names, in `db.at` | Refused in a program that is built with today's SDK. The VM itself still passes over digits after the ninth | The VM's verdict is in the record, and the audit must get the same one. In an older module the cut is less than a nanosecond early |
-| The limit of a leap | Unchanged | It is an upper bound on a count of nanoseconds, so dropping further digits changes nothing |
+| The limit of a leap | Digits after the ninth are dropped. It now has the same parser, since its own [ignored a zone](../small-fixes-tried-from-outside.md) | It is an upper bound on a count of nanoseconds, so dropping further digits changes nothing |
 
 **How it showed.** An argument that ended in `00.0010000000001Z` was stored as `00.001Z`. The check for whole milliseconds looked at chrono's result, and chrono drops digits after the ninth.
 

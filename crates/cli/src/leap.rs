@@ -14,7 +14,7 @@ pub const MARGIN: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The true time in UTC, such as 2031-05-17T12:00:00Z [default: this machine's]. Time may
+    /// The true time with its zone, such as 2031-05-17T12:00:00Z [default: this machine's]. Time may
     /// leap up to a minute past it, since the clocks move on meanwhile
     #[arg(long, value_parser = parse_time)]
     to: Option<SystemTime>,
@@ -23,7 +23,7 @@ pub struct Args {
 }
 
 fn parse_time(text: &str) -> Result<SystemTime> {
-    let time = humantime::parse_rfc3339_weak(text)?;
+    let time = hopwire_model::parse_system_time(text)?;
     let last = SystemTime::UNIX_EPOCH + Time::MAX.since(Time(0)) - MARGIN;
     let end = humantime::format_rfc3339_seconds(last);
     ensure!(time <= last, "the cluster cannot count past {end}; give the true time");

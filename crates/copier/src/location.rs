@@ -32,6 +32,7 @@ pub struct Location(ArchiveUrl);
 impl Location {
     pub fn parse(text: &str) -> Result<Self, String> {
         let url = match text.split_once("://") {
+            _ if ArchiveUrl::is_mistyped_bucket(text) => None,
             None => Some(ArchiveUrl::Folder(text.into())),
             Some(("file", path)) => Some(ArchiveUrl::Folder(path.into())),
             Some(_) => text.parse().ok(),

@@ -20,6 +20,9 @@ impl BarredUrls {
     }
 }
 
+/// Spellings that differ in case, a last slash or the scheme's usual port have one digest.
 pub fn digest_of(url: &str) -> String {
-    Digest::of(url.trim_end_matches('/').to_ascii_lowercase().as_bytes()).to_string()
+    let url = url.trim_end_matches('/').to_ascii_lowercase();
+    let usual_port = if url.starts_with("https:") { ":443" } else { ":80" };
+    Digest::of(url.strip_suffix(usual_port).unwrap_or(&url).as_bytes()).to_string()
 }

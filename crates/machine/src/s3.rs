@@ -21,7 +21,16 @@ pub(crate) const RETRY_PAUSE_MIN: Duration = Duration::from_millis(100);
 
 /// It makes no request. Pass each of its errors through [`explain`] before anyone is shown it.
 pub fn open(bucket: &str) -> io::Result<AmazonS3> {
-    configure(AmazonS3Builder::from_env(), bucket).build().map_err(explain)
+    configure(settings_from_variables(), bucket).build().map_err(explain)
+}
+
+/// As the library reads them, but trimmed, since a file of variables may have Windows line ends.
+fn settings_from_variables() -> AmazonS3Builder {
+    let settings = std::env::vars_os().filter_map(|(name, value)| {
+        let name = name.to_str().filter(|it| it.starts_with("AWS_"))?;
+        Some((name.to_ascii_lowercase().parse().ok()?, value.to_str()?.trim().to_owned()))
+    });
+    settings.fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value))
 }
 
 /// The usual `AWS_` variables give the credentials, the region and the endpoint.

@@ -37,6 +37,7 @@ struct Body<'a> {
 
 /// Blanks the `.0` in `2500.0`, which is how pandas writes a whole number once its column has had a
 /// gap. A longer number keeps it and is rejected, since a float may already have lost its last digits.
+/// So does `2.000`, which is how much of Europe writes two thousand.
 pub fn without_empty_fractions(text: String) -> String {
     let mut bytes = text.into_bytes();
     let (mut is_in_string, mut is_escaped) = (false, false);
@@ -50,7 +51,8 @@ pub fn without_empty_fractions(text: String) -> String {
                 let digits = before.take_while(|byte| byte.is_ascii_digit()).count();
                 let zeros = after.iter().take_while(|&&byte| byte == b'0').count();
                 let goes_on = after.get(zeros).is_none_or(u8::is_ascii_alphanumeric);
-                if (1..=f64::DIGITS as usize).contains(&digits) && zeros > 0 && !goes_on {
+                let is_exact = (1..=f64::DIGITS as usize).contains(&digits);
+                if is_exact && matches!(zeros, 1 | 2) && !goes_on {
                     bytes[place..=place + zeros].fill(b' ');
                 }
             }
@@ -145,10 +147,10 @@ mod tests {
 
     #[test]
     fn a_whole_number_may_end_in_point_zero_unless_it_may_have_been_rounded() {
-        let whole = r#"{"a":2500.0,"b":["\\",-7.000]}"#;
-        assert_eq!(without_empty_fractions(whole.into()), r#"{"a":2500  ,"b":["\\",-7    ]}"#);
+        let whole = r#"{"a":2500.0,"b":["\\",-7.00]}"#;
+        assert_eq!(without_empty_fractions(whole.into()), r#"{"a":2500  ,"b":["\\",-7   ]}"#);
         let others =
-            r#"[2.5, 1.00000000000000000001, 1.0e2, 9007199254740992.0, "1.0", "\" 1.0 "]"#;
+            r#"[2.5, 2.000, 1.00000000000000000001, 1.0e2, 9007199254740992.0, "1.0", "\" 1.0 "]"#;
         assert_eq!(without_empty_fractions(others.into()), others);
     }
 

@@ -8,6 +8,7 @@ use axum::extract::Request;
 use axum::response::IntoResponse;
 use axum::{Json, Router};
 use hopwire_local::Shape;
+use hopwire_machine::barred::{BarredUrls, digest_of};
 use hopwire_model::Digest;
 use serde_json::json;
 use tokio::net::TcpListener;
@@ -146,4 +147,15 @@ async fn a_follower_that_began_before_a_drain_stops_showing_that_machine_its_tok
     cluster.names()[1..].iter().for_each(|name| cluster.kill(name).unwrap());
     await_rounds().await;
     assert_eq!(thief.shown.lock().unwrap().len(), shown);
+}
+
+/// A node's URL always has a port, but people leave out the usual one.
+#[test]
+fn a_url_is_barred_whether_or_not_it_spells_out_the_usual_port() {
+    let digests = ["https://east-1.example:443", "http://[::1]:80"].map(digest_of).into();
+    let barred = BarredUrls { version: 1, digests };
+    for url in ["https://East-1.example/", "https://east-1.example:443", "http://[::1]"] {
+        assert!(barred.has(url), "{url}");
+    }
+    assert!(!barred.has("https://east-1.example:4443") && !barred.has("http://[::1]:443"));
 }

@@ -309,3 +309,20 @@ async fn the_command_allows_no_leap_of_more_than_a_minute_past_the_time_that_it_
     let said = run(&mut cluster.hopwire(["leap", "--to", "2001-05-17T12:00:00Z"])).expect_code(0);
     assert!(said.stdout.contains("up to 2001-05-17T12:01:00Z"), "{}", said.stdout);
 }
+
+/// A leap cannot be undone, and Python's `isoformat` writes a fraction and a zone.
+#[tokio::test]
+async fn the_limit_of_a_leap_is_read_in_its_own_zone() {
+    let cluster = TestCluster::start_small().await;
+    for to in ["2001-05-17T14:00:00.123456+02:00", "2001-05-17T07:00:00-05:00"] {
+        run(&mut cluster.hopwire(["leap", "--to", to]))
+            .expect_code(0)
+            .expect_text("up to 2001-05-17T12:01:00Z");
+        cluster.client.allow_leap(to).await.unwrap();
+        run(&mut cluster.hopwire(["changes"])).expect_text("up to 2001-05-17T12:00:00");
+    }
+    for to in ["2001-05-17T12:00:00.5+junk!", "2001-05-17 12:00:00"] {
+        run(&mut cluster.hopwire(["leap", "--to", to])).expect_code(2).expect_text("its zone");
+        assert!(cluster.client.allow_leap(to).await.is_err(), "{to}");
+    }
+}

@@ -41,6 +41,21 @@ async fn a_file_is_applied_once_however_often_it_is_sent_and_not_at_all_if_it_is
     assert_eq!(cluster.field("account:b", "balance").await, 1_201);
 }
 
+/// Much of Europe writes two thousand as `2.000`.
+#[tokio::test]
+async fn a_point_before_three_zeros_is_not_taken_for_an_empty_fraction() {
+    let cluster = TestCluster::start_small().await;
+    cluster.commit("account:a", "open", json!({"balance": 10_000})).await;
+    cluster.commit("account:b", "open", json!({"balance": 0})).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let line = |amount: &str| payment(amount, 1).replace(":1}", &format!(":{amount}}}"));
+    fs::write(&file, String::from_iter(["10.0", "300.00", "2.000"].map(line))).unwrap();
+    run(cluster.hopwire(["send", "--patience=90s", "--file"]).arg(file.path()))
+        .expect_code(1)
+        .expect_text("key \"2.000\": rejected");
+    assert_eq!(cluster.field("account:b", "balance").await, 310);
+}
+
 #[tokio::test]
 async fn a_file_or_a_chosen_key_that_is_sent_again_after_the_retention_pays_nothing() {
     let cluster = TestCluster::start_small().await;

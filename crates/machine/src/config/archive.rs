@@ -62,6 +62,7 @@ impl ArchiveUrl {
     /// For a command line, where a relative folder is within the current one.
     pub fn from_argument(text: &str) -> Result<Self, ConfigError> {
         match text.parse()? {
+            _ if Self::is_mistyped_bucket(text) => Err(ConfigError::ArchiveUrl(text.into())),
             Self::Folder(folder) => std::path::absolute(folder)
                 .map(Self::Folder)
                 .map_err(|_| ConfigError::ArchiveUrl(text.into())),
@@ -70,6 +71,11 @@ impl ArchiveUrl {
             }
             url => Ok(url),
         }
+    }
+
+    /// Libraries for paths turn `s3://bucket` into `s3:/bucket`, which must not pass for a local folder.
+    pub fn is_mistyped_bucket(text: &str) -> bool {
+        text.to_ascii_lowercase().starts_with("s3:") && !text.starts_with("s3://")
     }
 }
 

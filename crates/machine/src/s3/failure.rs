@@ -42,8 +42,9 @@ pub fn explain(error: object_store::Error) -> io::Error {
         Some((status, body)) => refused(status, Refusal::parse(body.unwrap_or_default())),
         None => {
             let kind = causes().find_map(|it| it.downcast_ref()).map(HttpError::kind);
-            // What lies above that repeats it, and gives a URL that may hold a password.
-            let start = causes().position(|it| it.is::<Unanswered>()).unwrap_or_default();
+            // The outer errors repeat the inner ones, and give a URL that may hold a password.
+            let below_url = causes().position(|it| it.is::<RetryError>()).map_or(0, |it| it + 1);
+            let start = causes().position(|it| it.is::<Unanswered>()).unwrap_or(below_url);
             Failure {
                 text: describe(causes().skip(start)),
                 may_pass: kind.is_some_and(|it| it != HttpErrorKind::InvalidRequest),

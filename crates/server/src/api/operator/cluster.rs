@@ -129,9 +129,8 @@ pub async fn readiness(State(api): Shared) -> Result<&'static str, Problem> {
 pub async fn allow_leap(State(api): Shared, headers: HeaderMap, body: Body) -> Reply {
     let limit: LeapLimit =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
-    let to = humantime::parse_rfc3339_weak(&limit.to).map_err(|_| {
-        Code::InvalidArguments.because("give `to` as a time in UTC, like 2031-05-17T12:00:00Z")
-    })?;
+    let to = hopwire_model::parse_system_time(&limit.to)
+        .map_err(|why| Code::InvalidArguments.because(format_args!("as `to`, {why}")))?;
     catalog::replace(&api, &headers, Command::AllowLeap(clock::as_time(to))).await?;
     ok(&limit)
 }
