@@ -25,10 +25,13 @@
 | A direct `eval` in an ES module cannot see renamed variables | The build warns |
 | `with`, and an assignment to `arguments` | The build fails, and names the line |
 
-**A trap.** esbuild follows a package's own source map, so the bundle's map named files that are not run, and sometimes had no text for them. The first version of this fix then crashed,
+**Two traps.** esbuild follows a package's own source map, so the bundle's map named files that are not run, and sometimes had no text for them. The first version of this fix then crashed,
 or took a strict file for a sloppy one. Such links are now dropped in the second run. Changing every file in the first run would not do: a plugin is also asked for the files that a package has switched off for browsers.
 
-**Test.** `sdk/typescript/test/bundling.test.js` runs each set of files in Node.js and in a handler. Four of its tests failed before. Another fails with plain `keepNames`, and the last pins the trap above.
+Taking out a needless call also took out the parentheses of `(function named() {})()`, and such a file did not build. None of the 24 packages that were tried first had that form.
+Afterwards 72 entry points of packages were built, some of them minified. 66 load, and the other six do not build with the earlier SDK either.
+
+**Test.** `sdk/typescript/test/bundling.test.js` runs each set of files in Node.js and in a handler. Four of its tests failed before. Another fails with plain `keepNames`, and the last pins the first trap above.
 
 **The limit.** In a file that is loaded by `import()` or `require`, esbuild declares the variables apart from their values, so one that is read too early is still `undefined`. The build warns of each such file.
 A package that says that it has no side effects is believed. A sloppy file has no lines in the table of places, even if it is the author's own.

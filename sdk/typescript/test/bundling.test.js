@@ -28,6 +28,10 @@ const NAMED = `
     const object = { key: () => {}, "a b": function () {}, 7: class {}, ["com" + "puted"]: () => {}, method() {} };
     return [before, ...[helper, fresh, arrow, unique, Payment, assigned, turns, plain, ...Object.values(object)].map((it) => it.name)];
   }
+  (function atOnce() { early.push(atOnce.name); })();
+  (function called() { early.push(called.name); }).call();
+  (async function waited() { early.push(waited.name); })();
+  early.push((() => (function inner() {}).name)(), new (function Made() { this.name = Made.name; })().name);
   const names = () => [
     early, nested(), Payment.seen, Payment.none.constructor.name, Payment.none.pay.name, Payment.none.own().name,
     String(new LimitError()), typeof Spoken.name, Object.getOwnPropertyDescriptor(Payment, "name"),

@@ -18,7 +18,8 @@ export function keepNames(bundle) {
       if (ownName(block.parent.parent) === name) bundle.edited.remove(block.start, block.end);
     } else if (target.type !== "Identifier") {
       if ((target.id?.name ?? nameFromPlace(call)) !== name) continue;
-      bundle.edited.update(call.start, target.start, " ").remove(target.end, call.end);
+      // The parentheses stay, or a function that begins a statement would become a declaration.
+      bundle.edited.update(call.start, target.start, "(").update(target.end, call.end, ")");
     } else if (definition) {
       nameDeclared(bundle, call, definition.parent);
     }
