@@ -10,7 +10,7 @@ No payment ran twice and none was lost. Six faults were found and mended, and ea
 | `backup --to s3:/b/p`, which is what a library for paths makes of the URL, wrote a local folder named `s3:` and exited with 0. `--archive` took it too | It is refused. A `cluster.toml` that has such a folder still opens | `copies/s3_settings_with_slips` |
 | `AWS_` variables that ended in a carriage return gave "failed to parse header value" | They are trimmed | The same |
 | A redirect with no `Location`, which is S3's answer to a wrong region, was shown with the request's URL and any password in it | The URL is left out of every such error | The same |
-| A machine that was revoked at `https://host:443` was not barred as `https://host`, and so would be shown the token | The digest leaves out the usual port | `a_url_is_barred_whether_or_not_it_spells_out_the_usual_port` |
+| A machine that was revoked at `https://host:443` was not barred as `https://host`, and was shown the token | The digest leaves out the usual port | `a_url_is_barred_whether_or_not_it_spells_out_the_usual_port` |
 
 ## What was tried, and held
 
@@ -21,7 +21,7 @@ No payment ran twice and none was lost. Six faults were found and mended, and ea
 | Receipts | `?caller=` with 17 tokens of different roles and scopes. Only those that may read the kind got the receipt, and a rival got 403 |
 | Caching | Errors, the console, `/barred`, `OPTIONS *` and both forms of `/v1/sends` bear `no-store`. The HTTP library's own empty 431 does not |
 | Splits | Thirty copies of one request, spread over three nodes and 4.5 s, made one split. On `c4310433` they made 21. A copy after a restart of every node was `overtaken` |
-| Revocation | A founder was revoked through the API, and a server took its address. Twenty commands, a running follower and `join` with an older token asked it only `/barred`. So did a command with `--cluster` while every node was down. The server judged by the size of each request's head, which a control with the token exceeded |
+| Revocation | A founder was revoked through the API, and a server took its address. Twenty commands, a running follower and `join` with an older token asked it only `/barred`. So did a command with `--cluster` while every node was down. The server judged by the size of each request's head, which a control with the token exceeded. A backup and `token list` did the same over TLS, where the server had the founder's own certificate. After `replace` at that address, the folder's note was cleared and commands used the new machine |
 | S3 | Ten prefixes with blanks, `+`, `%20`, `?`, `#`, `*`, a backslash or Japanese were stored literally and restored. Refusals that quoted the token in HTML, in their code, in their message or in another element showed none of it. `--patience` bounded the wait on 503 and 507 |
 | Moves | On three founders and two nodes that had joined: one founder, one joined node, one while the cluster was down, all, most, and all again after a drain and a replacement. In most of those a copy ran at a former address. The cluster served each time, and the copy answered only 503 |
 | The audit | `--sum` named the handlers of a letter that another letter had sent, and of a refused letter that an operator retried. An export with a key that was used again after 82 s got no verdict, passed with `--retention 1m` and failed with `1h`. Work folders in which `c4310433` had judged either matter were refused |
