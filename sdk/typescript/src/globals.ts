@@ -40,6 +40,7 @@ for (const [object, names] of [
 ]) {
   for (const name of names.split(" ")) object[name] = (): void => {};
 }
+Reflect.set(globalThis, "global", globalThis);
 globalThis.TextEncoder = Utf8Encoder;
 globalThis.TextDecoder = Utf8Decoder;
 

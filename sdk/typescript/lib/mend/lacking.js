@@ -65,7 +65,10 @@ export function guardWhatIsLacking(bundle) {
       } else if (object && !keyOf(node) && flow.globalsIn(node.object).has(GLOBAL)) {
         const more = [user(), [...LACKING]].map((it) => JSON.stringify(it));
         bundle.wrap(node.property, `__hopwireBundle.checkedKey(${object},(`, `),${more})`);
-      } else if (!isInOptionalChain(node) && !(node.object && node.parent.callee === node)) {
+      } else if (object === "__require" && keyOf(node) === "resolve") {
+        bundle.wrap(node.object, `(${missing("require.resolve")},`, ")");
+      } else if (!isInOptionalChain(node)) {
+        // Such a call loses its `this`, which no function of the global object needs.
         const name = flow.lackingIn(node);
         if (name) bundle.wrap(node, "((", `)??${missing(name)})`);
       }
@@ -207,7 +210,8 @@ class Flow {
    */
   #member(node, ofObject) {
     const key = keyOf(node);
-    return new Set(LACKING.has(key) && ofObject().has(GLOBAL) ? [key] : []);
+    const name = key === "global" ? GLOBAL : key;
+    return new Set((name === GLOBAL || LACKING.has(name)) && ofObject().has(GLOBAL) ? [name] : []);
   }
 
   /**
