@@ -11,6 +11,10 @@ use hopwire_task::{Outputs, View};
 /// A node's copy may be out of date, and a renewal may cross the recall. The third end is the owner's last word.
 const ENDS_EXCUSED: u8 = 3;
 
+/// A writer looks again after this long, which is a lease's usual term. A lease seems to last far
+/// longer if its owner has made a leap of time that this node has yet to hear of.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+
 /// A lease that keeps a transaction from appending.
 pub struct Barrier {
     pub object: ObjectId,
@@ -42,14 +46,11 @@ impl Barrier {
     /// Until it is worth running the program again. Dating the write ahead instead would raise
     /// closed timestamps beyond the clock, and every later commit would have to wait.
     pub fn wait(&self, view: &View) -> Duration {
-        let left = self.left(view);
-        if self.is_recalled { left } else { left.min(view.timing.resend_after) }
+        self.left(view).min(if self.is_recalled { WAIT_MAX } else { view.timing.resend_after })
     }
 
-    /// No lease has more than a term left. One seems to if its owner has made a leap of time that
-    /// this node has yet to hear of.
     pub fn left(&self, view: &View) -> Duration {
-        self.end.next().since(view.attempt_time().unwrap_or(self.end)).min(view.timing.lease.term)
+        self.end.next().since(view.attempt_time().unwrap_or(self.end))
     }
 }
 

@@ -334,7 +334,7 @@ fn a_gateway_stops_waiting_for_a_hand_over_whose_deadline_a_leap_has_passed() {
 
 /// The lane's answer is that of a node which has made a leap that the gateway has yet to hear of.
 #[test]
-fn a_writer_waits_no_longer_than_a_term_for_a_lease_that_is_dated_after_a_leap() {
+fn a_writer_waits_no_longer_than_a_second_for_a_lease_that_is_dated_after_a_leap() {
     let mut world = stage();
     let [cell, ..] = open_cells(&mut world);
     let hand_over = lose_the_hand_over_of_one_of_two_rivals(&mut world, &cell);
@@ -343,4 +343,20 @@ fn a_writer_waits_no_longer_than_a_term_for_a_lease_that_is_dated_after_a_leap()
     world.run_for(ms(2_500));
     assert_eq!(world.coverage().times(Counter::WriterAwaitedLease), 1);
     assert_eq!(history(&mut world, &cell).len(), 3, "the writer still waits");
+}
+
+/// Its owner's build may give longer leases than the gateway's.
+#[test]
+fn a_writer_waits_out_a_lease_that_is_longer_than_its_own_nodes_term() {
+    let mut plan = Plan::ordinary(1, 3);
+    plan.timing.lease.term = ms(20);
+    let mut world = stage_planned(plan);
+    let [cell, ..] = open_cells(&mut world);
+    let hand_over = lose_the_hand_over_of_one_of_two_rivals(&mut world, &cell);
+    let end = world.cluster_time() + ms(900);
+    forge_return(&mut world, hand_over, Return::Leased(cell.parse().unwrap(), end));
+    world.ambush = Some((Sign::Hop, 0));
+    let is_a_launch = |notice: &Notice| matches!(notice, Notice::Sprung { .. });
+    assert!(!world.run_for(ms(700)).iter().any(is_a_launch), "it did not wait for the lease");
+    assert!(world.run_for(ms(300)).iter().any(is_a_launch), "it was not tried again");
 }
