@@ -28,7 +28,7 @@ These are the places where a gateway, a lane or a controller turns a cluster tim
 The second forges the lane's answer, since no seed has been seen to reach that race.
 
 **What failed.** The first fix for leases took it that none has more than the gateway's own term left, and cut the send's patience to match. But the lease's owner may run with a longer term.
-Seed 2001974546003, the first failure in 800 fresh seeds, had a gateway with a term of 20 ms meet a lease of 0.9 s, and tell its client `contended`. The limit is now a fixed second, and shortens only the rest between two tries.
+Seed 2001974546003, the first failure in 800 fresh seeds, had a gateway with a term of 20 ms meet a lease of 0.9 s, and tell its client `contended`. Seed 76023444003 failed in the same way. The limit is now a fixed second, and shortens only the rest between two tries.
 `a_writer_waits_out_a_lease_that_is_longer_than_its_own_nodes_term` failed with the first fix.
 
 **Cost.** One comparison at each tick of a send that is in a lane.
