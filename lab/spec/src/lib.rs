@@ -28,6 +28,7 @@ pub mod orders;
 pub mod outgrown;
 pub mod outsiders;
 pub mod quorum;
+pub mod reboots;
 pub mod receipt;
 pub mod rejoin;
 pub mod roll_call;

@@ -12,6 +12,9 @@ use crate::logs::{Replica, Set, bit, each, has, need};
 
 pub const ONE_GROUP: &str = "two old disks of a large group never finish a start by old news alone";
 
+pub const ONE_SERVICE: &str =
+    "two machines that go back to snapshots never serve by old news alone";
+
 const NODES: Replica = 6;
 /// The two whose disks come back.
 const PAIR: Set = 0b011;
@@ -19,8 +22,10 @@ const PAIR: Set = 0b011;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     TwoVotersWaitForAThird,
-    /// No rule, but the limit of the promise: one that has been dead ever since has a third old disk.
+    /// No rule, but the limit of that one: a machine that has been dead ever since has a third old disk.
     NoMachineAsOldIsCutOffWithThem,
+    /// It holds beyond that limit. `reboots` has its steps.
+    ARebootedQuorumIsClosed,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,11 +67,20 @@ impl Outgrown {
     }
 
     fn is_one_group(&self, state: &State) -> bool {
+        self.hears_news(state, !self.keeps(Rule::NoMachineAsOldIsCutOffWithThem))
+    }
+
+    /// Snapshots come with a new boot. A voter that has been dead ever since may have kept its own.
+    fn is_one_service(&self, state: &State) -> bool {
+        let pair_is_a_quorum = state.snapshot.is_some_and(|it| it.members.count_ones() == 3);
+        self.hears_news(state, true)
+            || (pair_is_a_quorum && self.keeps(Rule::ARebootedQuorumIsClosed))
+    }
+
+    fn hears_news(&self, state: &State, may_be_as_old: bool) -> bool {
         let Some(old) = state.snapshot.filter(|&it| it != state.latest) else { return true };
-        let may_bring_no_news = |node: Replica| {
-            state.disks[usize::from(node)] <= old.changes
-                && !self.keeps(Rule::NoMachineAsOldIsCutOffWithThem)
-        };
+        let may_bring_no_news =
+            |node: Replica| may_be_as_old && state.disks[usize::from(node)] <= old.changes;
         let waits = old.voters == PAIR && self.keeps(Rule::TwoVotersWaitForAThird);
         let awaited = (if waits { old.members } else { old.voters }) & !PAIR;
         state.latest.members.count_ones() <= 3 || !each(awaited).all(may_bring_no_news)
@@ -114,6 +128,7 @@ impl Model for Outgrown {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(ONE_GROUP, Self::is_one_group),
+            Property::always(ONE_SERVICE, Self::is_one_service),
             Property::sometimes("two voters have become five", |_, state: &State| {
                 state.snapshot.is_some_and(|it| it.voters == PAIR)
                     && state.latest.voters == (bit(NODES) - 1) & !bit(2)
@@ -137,5 +152,7 @@ mod tests {
         for rule in [Rule::TwoVotersWaitForAThird, Rule::NoMachineAsOldIsCutOffWithThem] {
             assert_breaks(Outgrown { changes: 8, without: Some(rule) }, ONE_GROUP);
         }
+        let without = Some(Rule::ARebootedQuorumIsClosed);
+        assert_breaks(Outgrown { changes: 8, without }, ONE_SERVICE);
     }
 }
