@@ -84,6 +84,8 @@ They are tested on processes, and only former addresses are in the model. There 
 - A node that joined makes up to one more handshake a second. Nothing on a request's path changed, and no speed was measured.
 
 ## What is left
+Since [reboots close the cluster](reboots.md), the run that loses data waits for an operator, and so does its twin. The rest of this section is from before that rule.
+
 [Notes off the disk](bugs/machines-are-forgotten-with-the-disk.md) and [a record of how machines moved](bugs/copy-with-no-founder-lends.md) have closed what a node can know of.
 In each pair below, the nodes that hear each other have the same disks, notes and files in both runs, and all others are silent. So they act alike, and the twin is promised.
 

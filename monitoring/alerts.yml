@@ -37,7 +37,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: The cluster refuses every send, after a halt or a long outage. Run hopwire status, and then hopwire open.
+          summary: The cluster refuses every send, after a halt, reboots or a long outage. Run hopwire status, which says how to open it.
       - alert: HopwireSendsFailing
         expr: >-
           sum by (job) (rate(hopwire_sends_total{outcome=~"contended|overloaded|unreachable|unknown"}[5m]))

@@ -11,9 +11,9 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Accepting a loss let a laggard overwrite the disks that still had the commits](accepted-loss-overwrites-real-disks.md) | Fixed |
 | [An accepted loss wrote over the only copy of what it gave up](accepted-loss-destroys-the-only-copy.md) | Fixed |
 | [An old disk beside an empty one lost commits in silence](old-disk-beside-an-empty-one.md) | Partly fixed |
-| [Every disk of the directory forgot its last seconds unnoticed, and revoked tokens worked again](old-directory-goes-unnoticed.md) | Partly fixed |
-| [Two forgetful disks of a directory of three lost commands and decisions unnoticed](two-of-three-directory-disks.md) | Partly fixed |
-| [All three disks of a controller forgot its last commits, and other controllers kept their halves](three-disks-forget-a-half.md) | Partly fixed |
+| [Every disk of the directory forgot its last seconds unnoticed, and revoked tokens worked again](old-directory-goes-unnoticed.md) | Fixed: [reboots close the cluster](../reboots.md) |
+| [Two forgetful disks of a directory of three lost commands and decisions unnoticed](two-of-three-directory-disks.md) | Fixed: [reboots close the cluster](../reboots.md) |
+| [All three disks of a controller forgot its last commits, and other controllers kept their halves](three-disks-forget-a-half.md) | [Reboots close the cluster](../reboots.md). The last 2 s are a stated limit |
 | [Only one node had to remember the directory's answer](one-node-remembered-the-answer.md) | Fixed |
 | [Once the directory has lost its disks, a controller's old disks go unnoticed](old-controller-beside-a-lost-directory.md) | Closed by [the restore](../backups.md) |
 | [A restore from disks of different ages lacks transactions below its cut](restore-from-disks-of-different-ages.md) | Fixed, with a limit |
@@ -59,7 +59,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A node served a copy of its cluster](node-serves-a-copy.md) | Fixed, with limits |
 | [A restore says *proven whole* on the operator's word, or of folders that the nodes have left](proven-on-a-word.md) | Partly fixed |
 | [A prepared restore did not miss a lost segment](prepared-base-lacks-a-segment.md) | Fixed |
-| [A renamed data directory lacked later commits](renamed-folder-loses-commits.md) | Partly fixed |
+| [A renamed data directory lacked later commits](renamed-folder-loses-commits.md) | Fixed: [reboots close the cluster](../reboots.md) |
 | [A routine `prepare` undid `prepare --afresh`](routine-prepare-undoes-afresh.md) | Fixed |
 | [A program that started twice lost an acknowledged add](second-start-loses-an-add.md) | Fixed |
 | [A server that ignored conditions let two backups destroy one](bucket-ignores-conditions.md) | Fixed |

@@ -26,6 +26,8 @@ A listed machine may now lend from a new address on the same terms, so a node al
 The model has such moves on both sides.
 
 ## What is left
+Since [reboots close the cluster](../reboots.md), the first run below waits for an operator, and so does its twin. The rest of this section is from before that rule.
+
 Both need a node that was down during the move, or that has lost [its notes](machines-are-forgotten-with-the-disk.md) with its disk.
 
 | Goes wrong | Its twin, in which that node has the same files and hears the same |

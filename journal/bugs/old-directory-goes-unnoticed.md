@@ -68,6 +68,8 @@ So does `replicas/full_outsider_misses_a_revocation`, which a tester found to pa
 The simulator has no notes, so its old disks are whole machines.
 
 ## What is left
+Since [reboots close the cluster](../reboots.md), the run that loses data waits for an operator, and so does its twin. The rest of this section is from before that rule.
+
 From here on, a *disk* includes the node's notes, as it does in a snapshot of a whole machine, or if they share a device.
 
 In each pair of runs, the nodes that are up at the last start have the same disks, bit for bit, and hear only each other. So whatever they do in one they do in the other. The second is a power cut beside

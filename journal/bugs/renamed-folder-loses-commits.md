@@ -60,6 +60,7 @@ It costs one small file at each start, and a few reads a second. A lone node tha
 The tests are `no_node_starts_in_a_directory_that_was_moved_to_another_disk_while_it_ran` and `a_moved_directory_that_is_linked_back_at_once_gets_every_write`, with `a_move_is_noted_though_it_leaves_the_folders_and_the_configuration_is_read_only` and, on real processes, `a_node_does_not_start_in_a_copy_whose_original_it_had_to_write_again`.
 
 ## What is left
+Since [reboots close the cluster](../reboots.md), the run that loses data waits for an operator, and so does its twin. The rest of this section is from before that rule.
 
 A copy that starts where it can see no note, as on another machine, is an old disk. So is that of a node that was killed before it noticed the deletion.
 No start can know better. Compare a node that is killed and then copied, with one that is copied at the same instant and runs on: the copies have the same bytes.

@@ -30,6 +30,8 @@ A position in each report, one for each other participant in a seal or an outcom
 A checkpoint has one more table. A group whose replicas have all restarted takes a round trip longer to elect. It waits for a dead node until that is suspected, and 10 s for one that cannot open its replicas.
 
 ## What is left
+Since [reboots close the cluster](../reboots.md), the run that loses data waits for an operator, and so does its twin. The rest of this section is from before that rule.
+
 In each pair of runs, the nodes that are up have the same disks and hear only each other, and the second run is promised to heal.
 
 **A transaction on that controller alone,** if its coordinator restarts too:

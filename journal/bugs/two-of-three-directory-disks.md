@@ -36,6 +36,8 @@ Setting `REGIONS_MIN` to 2 would end that, but a start would then do without tha
 Two regions never survive the loss of the other one, so the wait was kept. `so_do_eight` is expected to fail.
 
 ## What is left
+Since [reboots close the cluster](../reboots.md), the run that loses data waits for an operator, and so does its twin. The rest of this section is from before that rule.
+
 If the notes survive, a command is noticed unless they took over half a second to write. A payment is noticed once a later landmark has been noted, within about 500 ms.
 If they go back too, take three nodes, and two runs:
 

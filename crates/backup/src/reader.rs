@@ -71,6 +71,11 @@ impl Backup {
         self.manifest.cut()
     }
 
+    /// Of the directory's log, from after every page was fetched. `None` if the cluster never gave one.
+    pub fn landmark(&self) -> Option<&crate::Landmark> {
+        self.manifest.witnessed.as_ref().map(|it| &it.landmark)
+    }
+
     pub fn retentions(&self) -> &Retentions {
         &self.manifest.retentions
     }

@@ -69,7 +69,7 @@ impl Arrival {
         if self.no_run {
             Ok(ExitCode::SUCCESS)
         } else {
-            crate::node::serve(self.node, config, Vec::new())
+            crate::node::serve(self.node, config, Vec::new(), None)
         }
     }
 }

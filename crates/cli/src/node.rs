@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use hopwire_machine::config::ClusterConfig;
 use hopwire_machine::tls::{self, KeyFolder};
 use hopwire_server::stderr::{self, Stderr};
-use hopwire_server::{NodeOptions, OtlpEndpoint, TraceOptions};
+use hopwire_server::{BootNotes, Confirmation, NodeOptions, OtlpEndpoint, TraceOptions};
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -21,6 +21,8 @@ pub struct Args {
     /// `hopwire status` says when that is needed. May be given several times. Ignored if the last start had it too
     #[arg(long, value_name = "NODE")]
     gone: Vec<String>,
+    #[command(flatten)]
+    evidence: crate::reboots::Args,
 }
 
 #[derive(clap::Args)]
@@ -40,6 +42,15 @@ pub struct NodeArgs {
     /// A folder off this node's disk, where it notes which machines there are [default: cluster.notes, for cluster.toml]
     #[arg(long, value_name = "DIR")]
     notes: Option<PathBuf>,
+    /// A folder that outlives this process, where it notes that its machine has not rebooted [default: /run/hopwire, or else one in /dev/shm]
+    #[arg(long, env = "HOPWIRE_BOOT_NOTES", value_name = "DIR")]
+    boot_notes: Option<PathBuf>,
+    // Gains service with no operator after a power cut; there is no figure to measure. Off because
+    // machines that were put back to snapshots then serve too, without what was acknowledged since.
+    // Turn it on only for development, as `hopwire dev` does. See journal/reboots.md.
+    /// For development: never close the cluster for this machine's reboots, even if it has gone back to a snapshot
+    #[arg(long)]
+    no_boot_notes: bool,
     /// Listen here, such as 0.0.0.0, and not on the host that the configuration names
     #[arg(long, value_name = "HOST")]
     pub listen: Option<String>,
@@ -82,7 +93,7 @@ impl NodeArgs {
 
     /// The options without which another start would not be the same node in the same place.
     pub fn places(&self) -> String {
-        let Self { name, config, data_dir, keys, notes, listen, .. } = self;
+        let Self { name, config, data_dir, keys, notes, boot_notes, listen, .. } = self;
         let path = |it: &PathBuf| it.display().to_string();
         let options = [
             ("name", Some(name.clone())),
@@ -90,6 +101,7 @@ impl NodeArgs {
             ("data-dir", Some(path(data_dir))),
             ("keys", keys.as_ref().map(path)),
             ("notes", notes.as_ref().map(path)),
+            ("boot-notes", boot_notes.as_ref().map(path)),
             ("listen", listen.clone()),
         ];
         let given = options.into_iter().filter_map(|(name, it)| Some(format!("--{name} {}", it?)));
@@ -99,10 +111,16 @@ impl NodeArgs {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let config = ClusterConfig::load(&args.node.config)?;
-    serve(args.node, config, args.gone)
+    let confirmation = args.evidence.confirmation(&config)?;
+    serve(args.node, config, args.gone, confirmation)
 }
 
-pub fn serve(args: NodeArgs, config: ClusterConfig, gone: Vec<String>) -> Result<ExitCode> {
+pub fn serve(
+    args: NodeArgs,
+    config: ClusterConfig,
+    gone: Vec<String>,
+    confirmation: Option<Confirmation>,
+) -> Result<ExitCode> {
     let node = config.node_named(&args.name)?;
     stderr::stop_waiting()?;
     log_to_stderr(args.log_format);
@@ -119,6 +137,10 @@ pub fn serve(args: NodeArgs, config: ClusterConfig, gone: Vec<String>) -> Result
     let config_folder = args.config.parent().map(Into::into).unwrap_or_default();
     // A copy of the cluster may be run from another file in the same folder.
     let notes_folder = args.notes.clone().unwrap_or_else(|| args.config.with_extension("notes"));
+    let boot_notes = match args.no_boot_notes {
+        true => BootNotes::Nowhere,
+        false => args.boot_notes.clone().map_or(BootNotes::Usual, BootNotes::In),
+    };
     let (keys, NodeArgs { data_dir, listen, threads, .. }) = (args.keys(), args);
     if let Some(cause) = hopwire_vm::obstacle_to_native_code() {
         tracing::warn!(cause, "programs are interpreted, which is slow; allow executable memory");
@@ -127,6 +149,8 @@ pub fn serve(args: NodeArgs, config: ClusterConfig, gone: Vec<String>) -> Result
         config,
         config_folder,
         notes_folder,
+        boot_notes,
+        confirmation,
         node,
         data_dir,
         keys,

@@ -37,7 +37,9 @@ pub async fn run(Args { all, nodes, reporting }: Args) -> Result<ExitCode> {
     if !nodes {
         show_groups(&cluster, all);
     }
-    if cluster.closed {
+    if let Some(unconfirmed) = &cluster.unconfirmed {
+        say!("\n{}", crate::reboots::explain(unconfirmed));
+    } else if cluster.closed {
         say!(
             "\nThe cluster is CLOSED, so no send runs and no letter is delivered. `hopwire open` opens it."
         );

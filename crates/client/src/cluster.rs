@@ -19,8 +19,11 @@ pub struct Cluster {
     /// Of the answering node's copy, which may be behind.
     #[serde(default)]
     pub catalog_version: u64,
-    /// By that copy: it was halted or restored, and has not been opened since.
+    /// By that copy: it was halted or restored and has not been opened since, or it is `unconfirmed`.
     pub closed: bool,
+    /// Machines have rebooted, and no operator has yet confirmed where the history ends.
+    #[serde(default)]
+    pub unconfirmed: Option<Unconfirmed>,
     /// The version of the protocol between nodes that is in force.
     #[serde(default)]
     pub protocol: u32,
@@ -38,6 +41,15 @@ pub struct Cluster {
     /// Everything else.
     #[serde(flatten)]
     pub rest: Map<String, Value>,
+}
+
+/// Why a cluster serves nothing after reboots.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unconfirmed {
+    /// Whose machines rebooted. `None` for the directory.
+    pub controller: Option<u16>,
+    /// Why the last evidence that an operator gave was refused.
+    pub refusal: Option<String>,
 }
 
 /// A process, which holds replicas of many groups.

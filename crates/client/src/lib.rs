@@ -43,7 +43,7 @@ pub use changes::{Author, ChangesPage, LoggedChange, NamedToken};
 pub use client::{Client, Response};
 pub use cluster::{
     BlockedLetter, Build, Certificate, Cluster, Detour, Group, InDoubt, KeyRange, Node, Outage,
-    Placement, ReplicaStatus, Split,
+    Placement, ReplicaStatus, Split, Unconfirmed,
 };
 pub use discovery::{ListedNode, NodeList};
 pub use error::Error;

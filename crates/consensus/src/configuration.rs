@@ -114,7 +114,7 @@ impl Configuration {
 
     /// Whether these alone may have committed a later entry than this one. The outgoing voters commit a
     /// joint configuration by themselves, and with it whatever they have of the entries after it.
-    pub(crate) fn may_have_committed(&self, is_in: impl Fn(ReplicaId) -> bool) -> bool {
+    pub fn may_have_committed(&self, is_in: impl Fn(ReplicaId) -> bool) -> bool {
         match &self.stage {
             Stage::Joint(previous) => self.are_enough((previous, self.was_large), &[], is_in),
             Stage::Left(_) | Stage::Settled => self.is_quorum(is_in),

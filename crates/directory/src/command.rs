@@ -1,14 +1,15 @@
 //! What an operator may ask of the directory, and why it may say no.
 
 use bytes::Bytes;
-use hopwire_model::{Digest, NodeId, PlacementError, Standing, Step, Time};
+use hopwire_model::{Digest, GroupId, NodeId, PlacementError, Standing, Step, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::INVITATIONS_MAX;
 use crate::credentials::{ATTRIBUTE_BYTES_MAX, CHILDREN_MAX, CREDENTIALS_MAX};
 use crate::rollback::save::Need;
 use crate::{
-    Address, Catalog, Credential, MachineChange, Move, Program, QuotaSettings, SPOKEN, Switch,
+    Address, Catalog, Credential, Evidence, MachineChange, Move, Program, QuotaSettings, SPOKEN,
+    Switch,
 };
 
 const ADDRESS_BYTES_MAX: usize = 512;
@@ -48,6 +49,10 @@ pub enum Command {
     RequireProtocol(u32),
     /// Lets nodes use a version that is required. Give it only once every node has saved that.
     UseProtocol(u32),
+    /// From a node: too many of that group's machines have rebooted. Needs protocol 27.
+    CloseAfterReboot(GroupId),
+    /// From a node that its operator has started with this evidence. Needs protocol 27.
+    ConfirmHistory(Evidence),
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -86,6 +91,8 @@ pub(crate) enum Change {
     },
     RequireProtocol(u32),
     UseProtocol(u32),
+    CloseAfterReboot(GroupId),
+    ConfirmHistory(Evidence),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -153,6 +160,10 @@ pub enum Rejection {
         ATTRIBUTE_BYTES_MAX >> 20
     )]
     TooManyScopes,
+    #[error(
+        "machines have rebooted, so the cluster serves nothing until its operator confirms where its history ends; `hopwire status` says how"
+    )]
+    Unconfirmed,
 }
 
 impl Change {
@@ -164,6 +175,8 @@ impl Change {
             }
             // Repairs are made of these, and must not wait for the nodes that they do without.
             Self::Place(_) => None,
+            // The history may be a false one, whose landmark would replace a paused node's proof of that.
+            Self::CloseAfterReboot(_) | Self::ConfirmHistory(_) => None,
             _ => Some(Need::WellNodes),
         }
     }
@@ -177,6 +190,23 @@ impl Change {
                 | Self::Record(_)
                 | Self::Curtail(_)
                 | Self::SetClosed(_)
+                | Self::CloseAfterReboot(_)
+                | Self::ConfirmHistory(_)
+        )
+    }
+
+    /// Whether a node may give it of its own accord while the history is unconfirmed. These let the
+    /// cluster start, or report what a group has done already. None begins a move.
+    pub fn needs_no_confirmation(&self) -> bool {
+        matches!(
+            self,
+            Self::CloseAfterReboot(_)
+                | Self::ConfirmHistory(_)
+                | Self::Relocate { .. }
+                | Self::Machine(MachineChange::Revoke { .. })
+                | Self::Place(
+                    Step::Confirm { .. } | Step::ConfirmSplit(_) | Step::ForgoSplit { .. }
+                )
         )
     }
 }
@@ -249,6 +279,8 @@ impl From<Command> for Change {
                 Self::SetStanding { node, standing: Standing::Draining, keeps_layout: true }
             }
             Command::SetClosed(closed) => Self::SetClosed(closed),
+            Command::CloseAfterReboot(group) => Self::CloseAfterReboot(group),
+            Command::ConfirmHistory(evidence) => Self::ConfirmHistory(evidence),
             Command::SetSwitch { switch, is_on } => Self::SetSwitch { switch, is_on },
             Command::RequireProtocol(to) => Self::RequireProtocol(to),
             Command::UseProtocol(to) => Self::UseProtocol(to),

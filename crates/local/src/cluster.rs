@@ -346,7 +346,9 @@ fn describe(binary: &Path, folder: &ClusterFolder, shape: Shape, node: &NodeConf
         ["--threads", &threads],
         ["--memory", &memory],
     ];
-    let command = command.into_iter().flatten().map(String::from).collect();
+    // Its folder may be copied or resumed on any machine, with nobody to confirm anything.
+    let words = command.into_iter().flatten().chain(["--no-boot-notes"]);
+    let command = words.map(String::from).collect();
     DevNode { name, region, url: address.url, pid: 0, data_dir, command }
 }
 

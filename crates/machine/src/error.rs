@@ -55,6 +55,10 @@ pub enum NodeError {
         "cannot write to {path} ({cause}); give --notes a folder that is not on this node's disk"
     )]
     Notes { path: PathBuf, cause: io::Error },
+    #[error(
+        "cannot use {path} ({cause}), so this node could not tell a restart from a reboot; give --boot-notes a folder that only its user can write to"
+    )]
+    BootNotes { path: PathBuf, cause: io::Error },
     #[error("cannot use {path} ({cause}); check its permissions and the disk's free space")]
     Directory { path: PathBuf, cause: io::Error },
     #[error(

@@ -5,6 +5,7 @@
 
 pub mod archive;
 pub mod barred;
+pub mod boot_note;
 pub mod clock;
 pub mod config;
 pub mod data_dir;
@@ -17,7 +18,7 @@ pub mod retries;
 pub mod s3;
 pub mod tls;
 
-pub use hopwire_directory::{Protocols, SPOKEN, WallOffset};
+pub use hopwire_directory::{Evidence, Protocols, SPOKEN, WallOffset};
 
 pub use archive::ObjectArchive;
 pub use data_dir::{Copies, DataDir, StoppedDir, found, holds_data};

@@ -14,7 +14,7 @@ mod writer;
 
 use std::fs::{self, DirBuilder};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use hopwire_directory::{Catalog, Landmark};
@@ -131,6 +131,12 @@ fn machines(catalog: &Catalog) -> Machines {
 pub fn make_folder(folder: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
     Ok(access(folder, Access::WRITE_OK)?)
+}
+
+/// Whether they would be lost, or go back in time, together with the data directory.
+pub fn share_a_disk(folder: &Path, data_dir: &Path) -> bool {
+    let device = |path| fs::metadata(path).ok().map(|it| it.dev());
+    device(folder).is_some_and(|it| Some(it) == device(data_dir))
 }
 
 /// Off the disk no stamp says whose a file is, so each names its cluster.

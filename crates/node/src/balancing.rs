@@ -101,7 +101,7 @@ impl Balancing {
             false => self.balancer = Balancer::new(*self.balancer.rules()),
         }
         *node.load.0.lock() = (report, leads.then(|| self.balancer.findings(map)));
-        if !leads || !may_plan {
+        if !leads || !may_plan || view.catalog().unconfirmed().is_some() {
             return Vec::new();
         }
         self.balancer.keep_layout_for(view.catalog().drains_keeping_layout());

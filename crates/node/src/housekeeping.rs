@@ -20,6 +20,7 @@ use crate::balancing::Balancing;
 use crate::gone::Gone;
 use crate::lately::Lately;
 use crate::liveness::{Liveness, PeerNews};
+use crate::reboots::{Reboots, Steps};
 use crate::survey::Surveys;
 use crate::tasks::{COMPILER, Input};
 use crate::usage::Usage;
@@ -47,6 +48,7 @@ pub struct Housekeeping {
     liveness: Liveness,
     balancing: Balancing,
     gone: Gone,
+    reboots: Reboots,
     surveys: Surveys,
     usage: Usage,
     lag: Lag,
@@ -58,7 +60,7 @@ pub struct Housekeeping {
     tell_of_room_at: Moment,
 }
 
-#[derive(PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 enum Petitioner {
     Client(Ticket),
     Deployer(Ticket),
@@ -73,6 +75,10 @@ enum Petitioner {
     Balancer,
     /// Has a machine revoked that the operator has said is gone.
     Revoker(NodeId),
+    /// Has the cluster closed after reboots.
+    Closer,
+    /// Gives the operator's evidence, which may end that.
+    Confirmer,
 }
 
 impl Housekeeping {
@@ -90,6 +96,7 @@ impl Housekeeping {
             has_news: false,
             balancing: Balancing::new(settings.balancing, now),
             gone: Gone::new(settings.gone.clone(), now),
+            reboots: Reboots::default(),
             surveys: Surveys::default(),
             usage: Usage::default(),
             lag: Lag::default(),
@@ -146,6 +153,7 @@ impl Housekeeping {
             }
         }
         self.write_off_the_gone(node, view);
+        self.follow_reboots(node, view, out);
         self.advance_subscriber(node, view, out, io);
         self.remember_landmark(node, view.now, io);
         // The map may have grown.
@@ -179,6 +187,18 @@ impl Housekeeping {
                 let command = Command::Machine(MachineChange::Revoke { node: gone });
                 self.submit_own(Petitioner::Revoker(gone), command, view);
             }
+        }
+    }
+
+    fn follow_reboots<S: Store>(&mut self, node: &Node<S>, view: &View, out: &mut Outputs) {
+        let Steps { claims, command } = self.reboots.advance(node, view, out);
+        claims.into_iter().for_each(|(of, claim)| self.subscriber.submit_for_group(of, claim));
+        let Some(command) = command else { return };
+        let is_evidence = matches!(command, Command::ConfirmHistory(_));
+        let petitioner = if is_evidence { Petitioner::Confirmer } else { Petitioner::Closer };
+        if !self.is_petitioning(petitioner) {
+            let (own, seen) = (self.enrol(petitioner, view), view.catalog().version());
+            self.subscriber.submit(own, (command, Digest::default()), Some(seen), view.now);
         }
     }
 
@@ -218,7 +238,9 @@ impl Housekeeping {
                 self.subscriber.refer(from, referrals, times_sent, view.now)
             }
             Input::Local(Local::ToDirectory(controller, request)) => {
-                self.subscriber.submit_for_group(controller, request)
+                if let Some(request) = self.reboots.pass(controller, request, &node.boot) {
+                    self.subscriber.submit_for_group(controller, request)
+                }
             }
             Input::Local(Local::Stored(controller, stored)) => {
                 self.usage.hear_count(controller, &stored)
@@ -234,6 +256,7 @@ impl Housekeeping {
                 self.liveness.handle_link_down(peer, &node.traffic, view)
             }
             Input::Remembered(landmark) => self.subscriber.handle_saved(landmark),
+            Input::Evidence(evidence) => self.reboots.hear_evidence(evidence),
             Input::ReplicaStarted => self.liveness.repeat_doubts(view.now),
             Input::DiskNearlyFull => {
                 // Any node may be asked to change the directory.
@@ -262,6 +285,13 @@ impl Housekeeping {
             ToNode::Pong(pong) => self.liveness.handle_pong(from, pong, &node.traffic, view, out),
             ToNode::Hail { gateway, read } => {
                 out.send(from, Message::Gateway(gateway, ToGateway::Hailed { read, node: view.me }))
+            }
+            ToNode::AskProof { group, question } => {
+                let is_proven = self.reboots.is_proven(group, &node.boot);
+                out.send(from, Message::Node(ToNode::Proof { group, question, is_proven }))
+            }
+            ToNode::Proof { group, question, is_proven } => {
+                self.reboots.hear(from, group, question, is_proven)
             }
             ToNode::Load(report) => self.balancing.hear(from, *report),
             ToNode::Lag(at, lag) if view.placement().has_node(at) => {
@@ -430,7 +460,10 @@ impl Housekeeping {
                 SubscriberEvent::Decided(to, decisions) => {
                     out.tell(Local::Decided { to, decisions })
                 }
-                SubscriberEvent::Record(of, reply) => out.tell(Local::FromDirectory(of, reply)),
+                SubscriberEvent::Record(of, reply) => {
+                    self.reboots.note_record(of, &reply, &node.boot);
+                    out.tell(Local::FromDirectory(of, reply))
+                }
                 SubscriberEvent::Compared { ticket, comparison } => {
                     if let Some(Petitioner::Client(ticket)) = self.petitioners.remove(&ticket) {
                         out.answer(ticket, Answer::Compared(comparison), None)
@@ -449,7 +482,12 @@ impl Housekeeping {
                             node.is_directory_silent.store(result.is_err(), SeqCst);
                             node.slots.iter().for_each(|it| node.review_slot(it.group, view.now));
                         }
-                        Petitioner::Leader(_) | Petitioner::Balancer | Petitioner::Revoker(_) => {}
+                        Petitioner::Confirmer if result.is_ok() => self.reboots.forget_evidence(),
+                        Petitioner::Leader(_)
+                        | Petitioner::Balancer
+                        | Petitioner::Revoker(_)
+                        | Petitioner::Closer
+                        | Petitioner::Confirmer => {}
                         Petitioner::Gateway { gateway, serial } => {
                             out.tell(Local::Refreshed { gateway, serial, is_fresh: result.is_ok() })
                         }

@@ -26,6 +26,8 @@ pub struct Settings {
     pub founding_protocol: u32,
     /// The last [`Output::Remember`] that was saved.
     pub remembered: Landmark,
+    /// An earlier process of this node was proven on this machine, since the machine last booted.
+    pub has_boot_note: bool,
     /// Must differ at every start.
     pub seed: u64,
     /// Each coordinates its share of the node's requests, on one thread at a time.
@@ -150,6 +152,7 @@ impl Settings {
             founded_with: founding.placement().clone(),
             founding_protocol: founding.protocol().in_force,
             remembered: Landmark::default(),
+            has_boot_note: false,
             seed,
             gateways: threads.div_ceil(4).clamp(1, 8) as u8,
             program_threads: threads.saturating_sub(1).max(1),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use hopwire_consensus::{LogBudget, Tenure};
-use hopwire_directory::Catalog;
+use hopwire_directory::{Catalog, Evidence};
 use hopwire_executor::{Gatherer, LeaseKeeper, Queue};
 use hopwire_gateway::Gateway;
 use hopwire_model::{Caller, GroupId, Health, Moment, NodeId, Store, StoreResult, WriteNumber};
@@ -26,6 +26,7 @@ use crate::balancing::{Meter, Published};
 use crate::compiling::Compilations;
 use crate::housekeeping::Housekeeping;
 use crate::liveness::Traffic;
+use crate::reboots::Boot;
 use crate::replica::Hosted;
 use crate::routing::Batch;
 use crate::scheduler::{Scheduler, TaskId};
@@ -44,6 +45,7 @@ pub struct Node<S> {
     pub(crate) traffic: Traffic,
     pub(crate) meter: Meter,
     pub(crate) load: Published,
+    pub(crate) boot: Boot,
 
     pub(crate) housekeeping: Mutex<Housekeeping>,
     pub(crate) gateways: Vec<Mutex<Gateway>>,
@@ -99,6 +101,7 @@ impl<S: Store> Node<S> {
             traffic: Traffic::new(&placement),
             meter: Meter::default(),
             load: Published::default(),
+            boot: Boot::new(settings.has_boot_note),
             housekeeping: housekeeping.into(),
             gateways: (0..gateways).map(|it| Gateway::new(it, random.random()).into()).collect(),
             slots: Slots::new(),
@@ -158,6 +161,7 @@ impl<S: Store> Node<S> {
                 let mut hosted =
                     Hosted::start((group, id), placement, settings, saved, store, now)?;
                 hosted.group_mut().share_log_budget(&self.log_budget);
+                hosted.directory_mut().into_iter().for_each(|it| self.boot.before_start_of(it));
                 Tenant::Running(hosted)
             }
             None => {
@@ -281,6 +285,12 @@ impl<S: Store> Node<S> {
     /// An [`crate::Output::Remember`] is durable.
     pub fn handle_remembered(&self, landmark: hopwire_directory::Landmark, now: Moment) {
         self.scheduler.post(HOUSEKEEPING, Some(Input::Remembered(landmark)), now);
+    }
+
+    /// The operator has shown when the cluster last served. That is judged once, if reboots have closed
+    /// the cluster by when this node can tell the time, and is otherwise dropped.
+    pub fn handle_evidence(&self, evidence: Evidence, now: Moment) {
+        self.scheduler.post(HOUSEKEEPING, Some(Input::Evidence(evidence)), now);
     }
 
     /// The store of `group` has finished something in the background.

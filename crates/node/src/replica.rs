@@ -287,6 +287,11 @@ impl<S: Store> Hosted<S> {
         Some(directory)
     }
 
+    pub fn directory_mut(&mut self) -> Option<&mut Directory> {
+        let Duty::Directory(directory, _) = &mut self.duty else { return None };
+        Some(directory)
+    }
+
     /// Whoever restarts nodes in turn must wait for this, before the group can spare the next.
     pub fn counts(&self, now: Moment) -> bool {
         self.group().is_ready()

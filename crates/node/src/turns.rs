@@ -196,8 +196,10 @@ impl<S: Store> Node<S> {
         if slot.is_log_damaged.swap(false, SeqCst) {
             hosted.group_mut().rewrite_log();
         }
+        hosted.directory_mut().into_iter().for_each(|it| self.boot.before_turn_of(it));
         let error = match hosted.turn(&mut worker.inputs, &view, &mut worker.out) {
             Ok(wakeup) => {
+                hosted.directory().inspect(|it| self.boot.after_turn_of(it));
                 let consensus = hosted.group();
                 slot.commit_wait_nanos
                     .store(consensus.commit_wait(view.now).as_nanos() as u64, Relaxed);

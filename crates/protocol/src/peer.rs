@@ -7,7 +7,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use hopwire_directory::SettledMark;
 use hopwire_model::encoding::{decode, encode};
-use hopwire_model::{Caller, ControllerId, NodeId, Split, StoredBytes};
+use hopwire_model::{Caller, ControllerId, GroupId, NodeId, Split, StoredBytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, Overdraft, Pool, Portion, Status};
@@ -52,6 +52,17 @@ pub enum ToNode {
     Directory(hopwire_directory::Message),
     /// From a replica of a controller whose replicas have all restarted.
     AskWitnessed(ControllerId),
+    /// From a node whose machine has rebooted: whether the receiver's replica of `group` is known not
+    /// to have gone back in time. Needs protocol 27.
+    AskProof {
+        group: GroupId,
+        question: u64,
+    },
+    Proof {
+        group: GroupId,
+        question: u64,
+        is_proven: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ use hopwire_storage::{Storage, Usage};
 use tokio::task::spawn_blocking;
 use tracing::{info, warn};
 
+use crate::confirming::ClosureReport;
 use crate::disk_space::DiskSpace;
 use crate::handle::{NodeHandle, Touch};
 use crate::host::Host;
@@ -60,6 +61,7 @@ pub fn keep_disk(
             directory.cache_catalog(&catalog);
         }
         let unsaved = host.unsaved_landmark.lock().take();
+        unsaved.inspect(|&landmark| host.boot_note.lock().note_landmark(landmark));
         notes.keep(&catalog, &addresses, unsaved);
         if let Some(saved) = unsaved
             && directory.cache_landmark(saved, &storage.options().room)
@@ -165,9 +167,14 @@ pub async fn keep_touch(host: &Host) {
 }
 
 pub fn report_progress(host: &Host) {
-    let mut progress = Progress::default();
+    let (mut progress, mut closure) = (Progress::default(), ClosureReport::default());
     while !host.pool.is_stopping() {
         let (status, catalog) = (host.node.status(clock::now), host.node.catalog());
+        // After the status and before `/readyz`, so a node that has said it is ready has a boot note.
+        if host.node.is_proven() {
+            host.boot_note.lock().note_proven();
+            closure.update(&catalog);
+        }
         progress.report(&status, catalog.placement(), &host.metrics, clock::now());
         let pause = EVERY * (1 + status.replicas.len() / REPLICAS_PER_STATUS) as u32;
         host.readiness.note(status.ready, clock::now() + pause);

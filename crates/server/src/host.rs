@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::answers::Answers;
 use crate::batching::Cadence;
+use crate::booting::BootNoteWriter;
 use crate::handle::Touch;
 use crate::indexing::IndexMail;
 use crate::log_thread::LogQueue;
@@ -35,6 +36,7 @@ pub struct Host {
     pub threshold: Mutex<Option<Threshold>>,
     pub last_touch: Mutex<Option<Touch>>,
     pub unsaved_landmark: Mutex<Option<Landmark>>,
+    pub boot_note: Mutex<BootNoteWriter>,
     pub readiness: Readiness,
     pub observer: Observer,
     /// `None` without TLS.

@@ -17,7 +17,9 @@
 mod answers;
 mod api;
 mod batching;
+mod booting;
 mod chores;
+mod confirming;
 pub mod console;
 mod descriptors;
 mod disk_space;
@@ -41,6 +43,8 @@ pub mod stderr;
 mod wire;
 
 pub use api::{error_codes, forbid_caching};
+pub use booting::BootNotes;
+pub use confirming::Confirmation;
 pub use descriptors::raise_limit as allow_many_open_files;
 pub use observe::{OtlpEndpoint, TraceOptions};
 pub use process::{NodeOptions, run};

@@ -23,6 +23,8 @@ use tracing::{info, warn};
 
 use crate::answers::Answers;
 use crate::batching::Cadence;
+use crate::booting::{BootNoteWriter, BootNotes};
+use crate::confirming::{self, Confirmation};
 use crate::descriptors::{self, Shares};
 use crate::disk_space::DiskSpace;
 use crate::handle::NodeHandle;
@@ -66,6 +68,8 @@ pub struct NodeOptions {
     pub config_folder: PathBuf,
     /// For what must outlive the disk.
     pub notes_folder: PathBuf,
+    pub boot_notes: BootNotes,
+    pub confirmation: Option<Confirmation>,
     pub node: NodeId,
     pub data_dir: PathBuf,
     /// Not read unless the cluster uses TLS.
@@ -164,6 +168,7 @@ impl Running {
         let (me, config) = (options.node, Arc::new(options.config.clone()));
         let tls = Tls::load(&options.keys, &config, me)?;
         let (directory, peer_listener, http_listener) = claim_directory_and_ports(options)?;
+        let mut boot_note = BootNoteWriter::open(&options.boot_notes, &config, me)?;
         let waits_for_room = Arc::new(AtomicBool::new(false));
         let room = room(waits_for_room.clone());
         directory.check_not_outlived(&options.notes_folder)?;
@@ -207,8 +212,18 @@ impl Running {
         let remembered = directory.cached_landmark().max(notes.landmark()).unwrap_or_default();
         // So that the file is there before the disk can fill.
         directory.cache_landmark(remembered, &room);
-        let settings =
-            Settings { remembered, log_memory_bytes, timing, limits, balancing, gone, ..usual };
+        boot_note.note_landmark(remembered);
+        let (remembered, has_boot_note) = (boot_note.landmark(), boot_note.is_proven());
+        let settings = Settings {
+            remembered,
+            has_boot_note,
+            log_memory_bytes,
+            timing,
+            limits,
+            balancing,
+            gone,
+            ..usual
+        };
         let later_host = Arc::new(OnceLock::new());
         let storage = open_storage(
             options,
@@ -218,6 +233,9 @@ impl Running {
             later_host.clone(),
         )?;
         directory.note_gone(&options.gone, !settings.gone.is_empty())?;
+        let confirmation = options.confirmation.as_ref();
+        let is_new =
+            directory.note_evidence(confirmation.map(|it| &*it.flags), !logs.is_empty())?;
 
         let (metrics, poller) = (Arc::new(Metrics::default()), Arc::new(Poller::new()?));
         let cadence = Arc::new(Cadence::new(metrics.peer_writes.clone()));
@@ -261,6 +279,7 @@ impl Running {
             threshold: Default::default(),
             last_touch: Default::default(),
             unsaved_landmark: Default::default(),
+            boot_note: boot_note.into(),
             readiness: Default::default(),
             observer: Observer::start(me, config.clone(), &options.traces, metrics.clone()),
             renewal,
@@ -293,6 +312,9 @@ impl Running {
         indexing::start(host.clone(), index_questions, options.index_memory, memory_bytes)?;
 
         let http = HttpThreads::start(http_threads, &host)?;
+        if let Some(confirmation) = confirmation.filter(|_| is_new) {
+            http.first().spawn(confirming::confirm(host.clone(), confirmation.clone()));
+        }
         let capacity = api::Capacity { threads: cores, memory_bytes };
         let folders =
             api::Folders { config: options.config_folder.clone(), keys: options.keys.clone() };
@@ -407,13 +429,20 @@ impl Drop for Running {
 /// A founder's `cluster.toml` says where the founders are now. The catalog that a node joined with is never
 /// edited, so that node does not run without notes. A full disk may pass, and stops no start.
 fn open_notes(options: &NodeOptions) -> Result<(Notes, Option<Catalog>), NodeError> {
-    let NodeOptions { config, notes_folder, node, .. } = options;
+    let NodeOptions { config, notes_folder, boot_notes, node, data_dir, .. } = options;
     let (notes, noted) = Notes::open(notes_folder, config, *node);
     if let Err(cause) = notes::make_folder(notes_folder)
         && !config.is_founder(*node)
         && !hopwire_storage::is_lack_of_room(&cause)
     {
         return Err(NodeError::Notes { path: notes_folder.clone(), cause });
+    }
+    // A cluster for development keeps no boot notes, and has all its files in one folder.
+    if notes::share_a_disk(notes_folder, data_dir) && !matches!(boot_notes, BootNotes::Nowhere) {
+        warn!(
+            notes = %notes_folder.display(),
+            "this node's notes are on the same disk as its data, so they would be lost with it; give --notes a folder on another"
+        );
     }
     Ok((notes, noted))
 }
@@ -521,6 +550,8 @@ mod tests {
             config,
             config_folder: folder.path().into(),
             notes_folder: folder.path().join("notes"),
+            boot_notes: BootNotes::Nowhere,
+            confirmation: None,
             node: NodeId(0),
             data_dir: folder.path().into(),
             keys: KeyFolder(folder.path().into()),

@@ -65,6 +65,8 @@ impl Cluster {
                 build: String::new(),
                 config_folder: Default::default(),
                 notes_folder: folder.path().join("notes"),
+                boot_notes: hopwire_server::BootNotes::Nowhere,
+                confirmation: None,
                 scrub_bytes_per_second: None,
                 config,
                 node,

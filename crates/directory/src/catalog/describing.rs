@@ -165,6 +165,13 @@ impl Catalog {
             }
             Change::SetClosed(true) => ("close", "closed the cluster".into()),
             Change::SetClosed(false) => ("open", "opened the cluster".into()),
+            Change::CloseAfterReboot(group) => {
+                ("close", format!("closed the cluster, since the machines of {group} had rebooted"))
+            }
+            Change::ConfirmHistory(evidence) => match self.unconfirmed()?.check(*evidence) {
+                Ok(()) => ("confirm", format!("confirmed the history by {evidence}")),
+                Err(_) => ("confirm", format!("refused to confirm the history by {evidence}")),
+            },
             Change::RequireProtocol(to) => {
                 ("upgrade", format!("required protocol {to} of every node"))
             }

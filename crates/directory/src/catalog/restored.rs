@@ -2,17 +2,10 @@
 
 use std::sync::Arc;
 
-use hopwire_model::{Placement, Time};
-use serde::{Deserialize, Serialize};
+use hopwire_model::Placement;
 
 use super::{Catalog, CatalogVersion, EVERY_MEMBER, Program};
 use crate::{Credential, QuotaSettings};
-
-/// What a restore leaves for the operator who first opens its cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Unopened {
-    suspends_tokens_before: Time,
-}
 
 impl Catalog {
     /// Each program comes with whether it is in force. The versions go on from `old`, so a command
@@ -37,22 +30,5 @@ impl Catalog {
             catalog.listing.quotas.insert(member.unwrap_or_else(|| EVERY_MEMBER.into()), setting);
         }
         catalog
-    }
-
-    /// Until the cluster is first opened, no token works that was issued before `suspends_tokens_before`.
-    pub fn await_opening(&mut self, suspends_tokens_before: Time) {
-        self.listing.unopened = Some(Unopened { suspends_tokens_before });
-    }
-
-    /// Whether a restore made the cluster, and nobody has opened it since.
-    pub fn awaits_opening(&self) -> bool {
-        self.listing.unopened.is_some()
-    }
-
-    /// Whether the token may have a revocation that the restore's sources lacked. The new founding
-    /// token is the only one from time zero.
-    pub fn suspends(&self, token: &Credential) -> bool {
-        let before = self.listing.unopened.map_or(Time(0), |it| it.suspends_tokens_before);
-        (Time(1)..before).contains(&token.issued)
     }
 }

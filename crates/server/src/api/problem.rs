@@ -312,6 +312,7 @@ impl From<DirectoryError> for Problem {
                 Rejection::Placement(_)
                 | Rejection::UnspokenProtocol(_)
                 | Rejection::StrandsDirectory => Code::Unsafe,
+                Rejection::Unconfirmed => Code::Closed,
                 Rejection::NoSuchNode => Code::UnknownNode,
                 Rejection::InvalidAddress => Code::InvalidAddress,
                 Rejection::Overtaken(_) => Code::Overtaken,

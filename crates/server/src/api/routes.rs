@@ -13,7 +13,7 @@ use http::Method;
 use http::request::Parts;
 use tracing::Instrument;
 
-use super::access::{self, Authorized, Rule};
+use super::access::{Authorized, Rule};
 use super::input::InPath;
 use super::naming::Addressed;
 use super::objects::{bulk, feed, index, query, read, scan, send, watch};
@@ -159,7 +159,7 @@ fn route<T: 'static>(
                     }
                     None => answer.await,
                 };
-                let refusal = reader.and_then(|token| access::check_again(&api, token).err());
+                let refusal = reader.and_then(|token| rule.check_again(&api, token).err());
                 refusal.map_or(answer, Problem::into_response)
             }
             Err(problem) => problem.into_response(),

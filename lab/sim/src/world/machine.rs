@@ -28,6 +28,8 @@ pub struct Machine {
     pub(super) restarts_from: Duration,
     /// The operator's word for its next start.
     pub(super) gone: Vec<NodeId>,
+    /// A power cut erases it, and the death of the process does not.
+    pub(super) has_boot_note: bool,
     pub(super) paused_until: Duration,
     pub(super) disk_stalled_until: Duration,
     /// Until when each sync takes longer, and by how much.
@@ -39,6 +41,8 @@ impl Machine {
     /// Ends the process. Of what it had not synced, the first few writes survive, or none, and
     /// perhaps the beginning of the next. Its stores' jobs get as far as any step.
     pub(super) fn stop(&mut self, death: Death, random: &mut impl Rng) -> Option<Process> {
+        let is_proven = self.process.as_ref().map_or(self.has_boot_note, |it| it.node.is_proven());
+        self.has_boot_note = is_proven && death == Death::Killed;
         let mut process = self.process.take()?;
         self.disk.files.fail_after(random.random_range(0..16), Fault::Stop);
         process.jobs.drain(..).for_each(|(.., job)| job.run());

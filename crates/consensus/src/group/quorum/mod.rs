@@ -21,7 +21,7 @@ use self::rejoin::Rejoin;
 pub(crate) use self::rejoin::{Question, Report};
 use super::scheme::Rules;
 use super::{Group, Peers};
-use crate::configuration::{Logged, Stage};
+use crate::configuration::{Configuration, Logged, Stage};
 use crate::disk::HardState;
 use crate::summary::Summary;
 
@@ -111,6 +111,12 @@ impl Group {
         let has_answered = |it: &ReplicaId| it.node == node && self.quorum().rejoin.has_heard(*it);
         node == self.settings.me.node
             || (!self.gone().contains(&node) && self.contacts().iter().any(has_answered))
+    }
+
+    /// The directory's configurations under which it may last have committed before this replica
+    /// started. There are none until the replica has heard its voters.
+    pub fn configurations_at_start(&self) -> &[Configuration] {
+        self.quorum().rejoin.last_configurations()
     }
 
     /// The machines that this replica has been told are gone, by its owner or by a peer.

@@ -39,7 +39,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hopwire_model::{LogPosition, NodeId, ReplicaId, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
-use crate::configuration::{Logged, is_majority};
+use crate::configuration::{Configuration, Logged, is_majority};
 
 /// Counts an incarnation's rounds of asking.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -105,6 +105,8 @@ pub(crate) struct Rejoin {
     stage: Stage,
     /// Everything committed before this incarnation is at or below this position.
     ready_at: Option<LogPosition>,
+    /// Those under which anything may have been committed last, as of the end of the wait.
+    last_configurations: Vec<Configuration>,
 }
 
 impl Rejoin {
@@ -121,6 +123,7 @@ impl Rejoin {
             gone: Vec::new(),
             stage: Stage::Asking,
             ready_at: None,
+            last_configurations: Vec::new(),
         }
     }
 
@@ -217,7 +220,12 @@ impl Rejoin {
     pub fn finish(&mut self, own: &Report) -> u64 {
         self.stage = Stage::BelowBar;
         self.ready_at = Some(self.highest_position().max(own.last));
+        self.last_configurations = self.latest_configurations().copied().collect();
         self.highest_term.max(own.term)
+    }
+
+    pub fn last_configurations(&self) -> &[Configuration] {
+        &self.last_configurations
     }
 
     pub fn is_finished(&self) -> bool {
@@ -283,11 +291,15 @@ impl Rejoin {
         }
     }
 
-    /// A pending configuration counts, since those that knew of its commit may have forgotten it.
     fn may_be_a_quorum(&self, is_in: impl Fn(ReplicaId) -> bool) -> bool {
+        self.latest_configurations().any(|it| it.may_have_committed(&is_in))
+    }
+
+    /// A pending configuration counts, since those that knew of its commit may have forgotten it.
+    fn latest_configurations(&self) -> impl Iterator<Item = &Configuration> {
         let pending = self.reports.values().chain(&self.own).flat_map(|it| &it.pending);
         let later = pending.filter(|it| it.position > self.committed.position);
-        later.chain([&self.committed]).any(|it| it.configuration.may_have_committed(&is_in))
+        later.chain([&self.committed]).map(|it| &it.configuration)
     }
 
     /// One that cannot tell how far it had got, or is gone, may have been as far as any.
@@ -315,7 +327,6 @@ impl Rejoin {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Configuration;
 
     fn replica(node: u16) -> ReplicaId {
         ReplicaId::founding(NodeId(node))

@@ -103,7 +103,7 @@ impl Watcher {
                 }
             }
         }
-        access::check_again(&self.api, self.token)?;
+        access::Rule::Callers.check_again(&self.api, self.token)?;
         let catalog = self.api.node.catalog();
         let piece = match self.unsent.is_empty() {
             true => events::empty(self.place, &catalog),

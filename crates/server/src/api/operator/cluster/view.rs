@@ -28,8 +28,10 @@ pub struct ClusterView<'a> {
     link_delay_ms: f64,
     /// Of this node's copy, which may be behind.
     catalog_version: u64,
-    /// By that copy: it was halted or restored, and has not been opened since.
+    /// By that copy: it was halted or restored and has not been opened since, or it is `unconfirmed`.
     closed: bool,
+    /// Null unless machines have rebooted, and no operator has yet confirmed where the history ends.
+    unconfirmed: Option<UnconfirmedView>,
     /// The version of the protocol between nodes that is in force.
     protocol: u32,
     /// The version that every node's build must speak. It is higher while an upgrade is half finished.
@@ -47,6 +49,14 @@ pub struct ClusterView<'a> {
     outages: Vec<OutageView<'a>>,
     /// The members that have used 90% of their storage quotas.
     short_of_storage: Vec<ShortOfStorage>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct UnconfirmedView {
+    /// Whose machines rebooted. Null for the directory.
+    controller: Option<u16>,
+    /// Why the last evidence that an operator gave was refused. Null if none was given.
+    refusal: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -209,6 +219,10 @@ impl<'a> ClusterView<'a> {
             link_delay_ms: api.config.link_delay.as_micros() as f64 / 1000.0,
             catalog_version: catalog.version().0,
             closed: catalog.is_closed(),
+            unconfirmed: catalog.unconfirmed().map(|it| UnconfirmedView {
+                controller: it.rebooted.controller().map(|controller| controller.0),
+                refusal: it.mismatch().map(|mismatch| mismatch.to_string()),
+            }),
             protocol: catalog.protocol().in_force,
             protocol_required: catalog.protocol().required,
             archive: api.config.archive.as_ref().map(|archive| archive.url.to_string()),

@@ -1,0 +1,109 @@
+//! How an operator confirms, after reboots, where the cluster's history should end.
+
+use anyhow::{Context, Result, ensure};
+use chrono::DateTime;
+use hopwire_backup::Backup;
+use hopwire_client::Unconfirmed;
+use hopwire_copier::Location;
+use hopwire_machine::config::ClusterConfig;
+use hopwire_machine::{Downloads, Evidence};
+use hopwire_model::{HistoryId, PublicId, Time};
+use hopwire_server::Confirmation;
+
+#[derive(clap::Args)]
+#[group(id = "evidence", multiple = false)]
+pub struct Args {
+    /// After reboots have closed the cluster: when it last served, by records from outside its machines. Give a time such as
+    /// 2031-05-17T12:00:00Z, or the identifier of the last transaction that it answered, or several of those.
+    /// Disks that end earlier, or lack one, are refused. Give it to one node. Ignored if the last start had it too
+    #[arg(long, value_name = "TIME")]
+    last_served: Vec<String>,
+    /// The same, but taken from the folder or s3://BUCKET/PREFIX of a backup that followed the cluster until it stopped
+    #[arg(long, value_name = "PLACE")]
+    last_backup: Option<String>,
+}
+
+impl Args {
+    pub fn confirmation(&self, config: &ClusterConfig) -> Result<Option<Confirmation>> {
+        if let Some(place) = &self.last_backup {
+            let read = read_backup(place, config);
+            return read.map(Some).with_context(|| format!("cannot use --last-backup {place}"));
+        }
+        let points = self.last_served.iter().map(|text| read_point(text));
+        let points = points.collect::<Result<Vec<_>>>()?;
+        let Some(last) = points.iter().max() else { return Ok(None) };
+        Ok(Some(Confirmation {
+            flags: format!("--last-served {}", self.last_served.join(" --last-served ")),
+            evidence: Evidence::LastServed(last.time),
+            transactions: points
+                .into_iter()
+                .filter(|&it| it != HistoryId::cut_at(it.time))
+                .collect(),
+            landmark: None,
+        }))
+    }
+}
+
+/// A time with no zone is refused, since a local time that is taken for UTC would let old disks pass.
+fn read_point(text: &str) -> Result<HistoryId> {
+    let text = hopwire_model::text::trimmed(text);
+    let identifier = text.parse::<PublicId>().ok().map(|it| it.unchecked());
+    let nanoseconds =
+        DateTime::parse_from_rfc3339(text).ok().and_then(|it| it.timestamp_nanos_opt());
+    let time = nanoseconds.and_then(|it| it.try_into().ok()).map(Time);
+    identifier.or(time.map(HistoryId::cut_at)).with_context(|| {
+        format!("cannot use --last-served {text:?}; give a time with its zone, such as 2031-05-17T12:00:00Z, or a history identifier")
+    })
+}
+
+fn read_backup(place: &str, config: &ClusterConfig) -> Result<Confirmation> {
+    let location = Location::parse(place).map_err(anyhow::Error::msg)?;
+    let backup = Backup::open_at(&location.open(Downloads::repeated("S3"))?)?;
+    ensure!(
+        backup.identity().cluster.0 == config.cluster_id.0,
+        "it is a backup of another cluster"
+    );
+    let reach = backup.ranges().iter().map(|range| Time(range.complete_through.time())).max();
+    Ok(Confirmation {
+        flags: format!("--last-backup {place}"),
+        evidence: Evidence::Backup(reach.unwrap_or_default()),
+        transactions: Vec::new(),
+        landmark: backup
+            .landmark()
+            .map(|it| it.0.parse())
+            .transpose()
+            .map_err(anyhow::Error::msg)?,
+    })
+}
+
+/// What the operator is to do.
+pub fn explain(Unconfirmed { controller, refusal }: &Unconfirmed) -> String {
+    let machines = controller.map_or("most of the directory's machines".into(), |it| {
+        format!("all the machines of controller {it}")
+    });
+    let refusal = refusal.as_ref().map(|it| format!("\nThe last confirmation was REFUSED: {it}."));
+    format!(
+        "The cluster is CLOSED, since {machines} have rebooted, and their disks may have gone back in time.
+It serves nothing, and no token can open it. Find out when it last served, from records outside its machines, and restart
+one node with `--last-served TIME`. Or give that node `--last-backup PLACE`, if a backup followed the cluster until it stopped.{}",
+        refusal.unwrap_or_default()
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_needs_its_zone_and_may_have_any() {
+        let noon = HistoryId::cut_at(Time(1_936_785_600_000_000_000));
+        for text in
+            ["2031-05-17T12:00:00Z", "2031-05-17 07:00:00-05:00", " 2031-05-17T12:00:00.000000Z\n"]
+        {
+            assert_eq!(read_point(text).unwrap(), noon);
+        }
+        for text in ["2031-05-17T12:00:00", "2031-05-17", "now", ""] {
+            assert!(read_point(text).is_err());
+        }
+    }
+}
