@@ -37,7 +37,7 @@ def move(place: int) -> None:
 move(0)
 move(1)
 for node, home in zip(copies, homes, strict=True):
-    cluster.start(node, config=home / "cluster.toml", data=home / "data")
+    cluster.start(node, config=home / "cluster.toml", data=home / "data", HOPWIRE_BOOT_NOTES=str(home / "memory"))
 cluster.kill(third)
 shutil.rmtree(ways[2]["data"])
 if not os.environ.get("CONTROL"):

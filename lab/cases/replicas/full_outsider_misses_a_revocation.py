@@ -51,7 +51,7 @@ for node in five:
 for note in (c.dir / "cluster.notes").glob("*.landmark"):
     note.unlink()
 for node in c.nodes:
-    c.start(node)
+    c.start(node, "--no-boot-notes")
 works = until(lambda: c.fetch(five[0], "GET", "/v1/tokens", token=made["token"])[0] == 200, 35, 0.5)
 print(c.command("status").stdout[-900:])
 verdict(bool(works), f"the revoked token works: {bool(works)}")

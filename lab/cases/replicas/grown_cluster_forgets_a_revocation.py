@@ -8,7 +8,7 @@ import shutil
 import time
 
 from cluster import until, verdict
-from machines import init, scratch
+from machines import init, reboot, scratch
 from outsiders import directory, issue, join, serves, start
 
 c = init("--nodes", 5, "--controllers", 2).up().tallyhall(a=1000, b=0)
@@ -51,8 +51,10 @@ print(
 assert directory(c) == five
 c.command("token", "revoke", made["id"]).check_returncode()
 assert pay() == 401 and c.pay("a", "b", 100)[0] == 200
+last_served = c.ask("GET", "/v1/now")[1]["history_id"]
 time.sleep(6)
 c.down()
+reboot()
 for part in parts:
     (c.dir / part).rename(real / part)
     shutil.copytree(old / part, c.dir / part)
@@ -66,10 +68,12 @@ for node in c.nodes[len(first) :]:
 time.sleep(15)
 print("with all eight:", pay(), c.command("status").stdout[-1200:])
 c.down()
+reboot()
 for part in parts:
     shutil.rmtree(c.dir / part)
     (real / part).rename(c.dir / part)
-for node in c.nodes:
+start(c, five[0], "--last-served", last_served)
+for node in c.nodes[1:]:
     start(c, node)
 took = serves(c, five[0], 45)
 print("with the real disks back, it serves after", took, c.command("status").stdout[-1200:] if took is None else "")

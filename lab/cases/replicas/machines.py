@@ -3,6 +3,7 @@
 import atexit
 import os
 import pathlib
+import shutil
 import subprocess
 import tempfile
 import time
@@ -16,6 +17,11 @@ atexit.register(lambda: [(child.kill(), child.wait()) for child in started])
 
 def scratch():
     return pathlib.Path(tempfile.mkdtemp())
+
+
+def reboot() -> None:
+    """Of every machine. Their nodes must be down."""
+    shutil.rmtree(os.environ["HOPWIRE_BOOT_NOTES"], ignore_errors=True)
 
 
 def hopwire(*words, **options):

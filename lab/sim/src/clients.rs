@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use hopwire_check::{Call, Edition, Record, Reply, Workload};
 use hopwire_model::{KeyRange, NodeId, Stretch};
 use hopwire_node::Priority;
-use hopwire_protocol::{Answer, Found, Ticket};
+use hopwire_protocol::{Answer, Failure, Found, Ticket};
 use rand_chacha::ChaCha8Rng;
 
 use crate::chance::{Chance, ms};
@@ -112,6 +112,9 @@ impl Clients {
                     return self.put(open, world);
                 }
                 feed::page(&open.stretches, at)
+            }
+            Some(Answer::Failed(Failure::Closed)) if world.was_closed_by_reboots(open.node) => {
+                interface::reply(&open.call, &Answer::Failed(Failure::NoClock))
             }
             Some(answer) => {
                 interface::reply(&open.call, &self.keys.recall(&open.call, answer, world))

@@ -29,11 +29,15 @@ pub const STOPPED_FOR_A_LOSS: &str = "stops_for_a_loss";
 /// All the replicas of a controller forgot, and it stopped until two real ones were back.
 pub const STOPPED_FOR_THREE_DISKS: &str = "stops_for_three_disks";
 
+/// So many machines rebooted that the cluster closed, until the operator confirmed its history.
+pub const CLOSED_AFTER_REBOOTS: &str = "closures_after_reboots";
+
 /// Faults that no counter of a node shows.
 pub const WILD_CLOCKS: &str = "wild_clocks";
 pub const LASTING_FAULT: &str = "lasting_faults";
 
-const NOTED: [&str; 8] = [
+const NOTED: [&str; 9] = [
+    CLOSED_AFTER_REBOOTS,
     KEY_USED_AGAIN,
     REPLICA_RESTARTED,
     DIRECTORY_MOVED,

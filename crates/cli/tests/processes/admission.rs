@@ -2,13 +2,14 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use hopwire_client::Client;
 use hopwire_local::{ClusterFolder, PortPair, Shape};
 use hopwire_machine::config::{ClusterConfig, NodeAddress, NodeConfig};
 
 use crate::harness::{
-    Background, TestCluster, apart, committed, copy_dir, eventually, hopwire, packed, run,
+    Background, PATIENCE, TestCluster, apart, committed, copy_dir, eventually, hopwire, packed, run,
 };
 use crate::joining::{NewMachine, invite};
 use crate::ledger::Ledger;
@@ -232,7 +233,7 @@ async fn nodes_that_joined_move_with_the_rest_when_every_file_is_edited() {
     let (machines, processes) = outlive_two_founders(&cluster).await;
     drop(processes);
     stop_and_move_all(&cluster, &machines, "127.0.0.9");
-    cluster.restart("east-1").unwrap();
+    restart_confirming(&cluster, "east-1");
     let _processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.9:").await;
     for machine in &machines {
@@ -242,6 +243,13 @@ async fn nodes_that_joined_move_with_the_rest_when_every_file_is_edited() {
 
 fn start_all(machines: &[NewMachine]) -> Vec<Background> {
     machines.iter().map(|it| Background::start(&mut it.command("node"))).collect()
+}
+
+/// A node at a new address has no boot note, so a move of most of the directory closes the cluster.
+fn restart_confirming(cluster: &TestCluster, name: &str) {
+    let long_before_the_stop = SystemTime::now() - 2 * PATIENCE;
+    let flag = format!("--last-served={}", humantime::format_rfc3339(long_before_the_stop));
+    cluster.restart_with(name, |command| command.push(flag)).unwrap();
 }
 
 fn set_host(node: &mut NodeConfig, host: &str) {
@@ -358,13 +366,13 @@ async fn an_old_catalog_lets_in_a_machine_that_has_gone_back_to_its_configured_a
         let noted = async || fs::read(&path).ok().filter(|it| *it != before);
         notes.push((eventually("a start to note the edit", noted).await, path));
     }
-    cluster.restart("east-1").unwrap();
+    restart_confirming(&cluster, "east-1");
     let processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.9:").await;
     drop(processes);
     stop_and_move_all(&cluster, &machines, "127.0.0.1");
     notes.iter().for_each(|(early, path)| fs::write(path, early).unwrap());
-    cluster.restart("east-1").unwrap();
+    restart_confirming(&cluster, "east-1");
     let _processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.1:").await;
     pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
@@ -385,7 +393,7 @@ async fn an_edit_outlasts_an_earlier_move_that_was_logged_and_not_yet_cached() {
     caches.iter().for_each(|(old, path)| fs::write(path, old).unwrap());
     lose_notes(cluster.folder().path(), "east-1");
     lose_notes(&machines[0].folder, machines[0].name);
-    cluster.restart("east-1").unwrap();
+    restart_confirming(&cluster, "east-1");
     let _processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.9:").await;
     pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;

@@ -412,6 +412,7 @@ pub fn hopwire(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Comman
     command.args(arguments).env_remove("HOPWIRE_URL").env_remove("HOPWIRE_TOKEN");
     command.env_remove("HOPWIRE_CA");
     command.env("HOPWIRE_CACHE", env!("CARGO_TARGET_TMPDIR"));
+    command.env("HOPWIRE_BOOT_NOTES", concat!(env!("CARGO_TARGET_TMPDIR"), "/boot-notes"));
     command
 }
 

@@ -132,6 +132,7 @@ class Node:
             SHIM_SOURCE=self.ip,
             SHIM_BAD=str(self.bad),
             SHIM_CLOCK=str(self.clock_file),
+            HOPWIRE_BOOT_NOTES=str(c.dir / "boot-notes"),
             HOPWIRE_DISK_RESERVE=f"{RESERVE >> 20}MiB",
         )
         path = c.dir / "logs" / f"{self.name}.log"

@@ -25,6 +25,9 @@ impl World {
         if let Some(status) = self.status(node) {
             self.coverage.count(&status);
         }
+        if death == Death::PowerCut {
+            self.note_time_of_service();
+        }
         let machine = &mut self.machines[usize::from(node.0)];
         (machine.down_until, machine.refuses) = (self.now + span, death == Death::Killed);
         machine.paused_until = self.now;

@@ -13,6 +13,7 @@ mod hints;
 mod io;
 mod machine;
 mod network;
+mod operator;
 mod process;
 mod receipts;
 mod replacing;
@@ -47,6 +48,7 @@ pub use self::harm::Death;
 use self::machine::Machine;
 use self::network::Network;
 pub use self::network::{Cut, Sent, Traffic, Weather};
+use self::operator::Operator;
 use self::process::{Input, Process};
 use self::receipts::Settlements;
 pub use self::replacing::Backup;
@@ -101,6 +103,7 @@ pub struct World {
     watched: Option<Commits>,
     settlements: Settlements,
     revocations: Revocations,
+    operator: Operator,
     /// Of the lives that have ended.
     coverage: Coverage,
     fingerprint: Xxh3,
@@ -162,6 +165,7 @@ impl World {
             watched: None,
             settlements: Settlements::default(),
             revocations: Revocations::default(),
+            operator: Operator::default(),
             coverage: Coverage::default(),
             fingerprint: Xxh3::new(),
             placement,

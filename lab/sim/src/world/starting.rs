@@ -27,6 +27,7 @@ impl World {
         let settings = Settings {
             me: self.network.identity(node),
             remembered: machine.disk.landmark,
+            has_boot_note: machine.has_boot_note,
             seed: self.random.random(),
             gateways: self.plan.gateways,
             program_threads: self.plan.threads,
@@ -52,6 +53,7 @@ impl World {
         machine.process = Some(Process::new(started, wal, storage, self.plan.threads));
         self.trace(format_args!("{node:?} starts"));
         self.wake(node, self.now);
+        self.attend_to(node);
     }
 
     /// Starts it now, with the operator's word that the machines of `gone` will never run again.

@@ -58,6 +58,8 @@ impl World {
             && self.now >= self.revocations.excused_until
             && let Some(process) = self.process(node)
             && process.node.time_if_current(|| self.moment(node)).is_some()
+            // While its history is unconfirmed, a node believes no token at all.
+            && process.node.catalog().unconfirmed().is_none()
         {
             let is_revoked = process.node.catalog().credential(hash).is_some_and(|c| c.revoked);
             assert!(

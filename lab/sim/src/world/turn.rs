@@ -192,6 +192,7 @@ impl World {
                     }
                 }
                 machine.disk.catalog = Some(catalog);
+                self.attend_to(node);
             }
             Output::Open(group) | Output::Delete(group) => {
                 process.stores.remove(&group);

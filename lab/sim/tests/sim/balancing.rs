@@ -139,6 +139,7 @@ fn a_map_from_before_a_move_does_not_take_the_newcomers_copy() {
     assert!(copy.term_and_vote.is_some());
 
     world.let_diverge(GroupId::Directory);
+    world.mislead_operator();
     let others = everyone.into_iter().zip(old).filter(|(node, _)| *node != newcomer);
     for (node, backup) in others.filter(|(node, _)| !before.contains(node)) {
         world.restore(node, backup);
