@@ -74,6 +74,7 @@ mod proofs;
 mod queries;
 mod quotas;
 mod races;
+mod reboots;
 mod refused_letters;
 mod regions;
 mod resends;

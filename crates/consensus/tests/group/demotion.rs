@@ -96,16 +96,19 @@ fn two_outgrown_disks() -> World {
     world
 }
 
-/// Its disk is a third old one, so the three are just as they were before the group grew.
+/// Its disk is a third old one, so the three are just as they were before the group grew. Only the
+/// two's reboots show that, and their nodes then close the cluster.
 #[test]
-#[should_panic(expected = "has two leaders")]
-fn two_outgrown_disks_wait_even_beside_the_machine_that_was_dead_meanwhile() {
+fn two_outgrown_disks_beside_the_machine_that_was_dead_meanwhile_know_that_they_are_a_quorum() {
     let mut world = two_outgrown_disks();
     [3, 4, 5].into_iter().for_each(|other| world.cut_between(2, other));
     world.machine(2).stale_map = Some(founding_aim());
     world.start(2);
-    world.run(5000);
-    assert_eq!(world.status(0).role, Role::Rejoining);
+    for node in [0, 1] {
+        world.run_until(5000, |world| world.status(node).role != Role::Rejoining).unwrap();
+        let configurations = world.process(node).unwrap().group.configurations_at_start();
+        assert!(configurations.iter().any(|it| it.may_have_committed(|voter| voter.node.0 < 2)));
+    }
 }
 
 #[test]

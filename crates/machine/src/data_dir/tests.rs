@@ -450,10 +450,3 @@ fn is_refused_after_a_move_of_files(gone: &str) -> bool {
 fn a_move_is_noted_though_it_leaves_the_folders_and_the_configuration_is_read_only() {
     assert!(is_refused_after_a_move_of_files("machine/disk"));
 }
-
-/// Open: see journal/bugs/renamed-folder-loses-commits.md.
-#[test]
-#[should_panic(expected = "it starts as an old disk")]
-fn a_copy_that_was_outlived_is_refused_on_another_machine_too() {
-    assert!(is_refused_after_a_move_of_files("machine"), "it starts as an old disk");
-}

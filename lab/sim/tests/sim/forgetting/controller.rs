@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use hopwire_model::{Layout, NodeId};
+use hopwire_model::{GroupId, Layout, NodeId};
 use hopwire_sim::world::{Backup, Death, Notice, Sign, World};
 use hopwire_sim::{Cluster, Plan, await_service};
 
-use super::{GROUP, assert_stops_and_says_so, stop_all};
+use super::{GROUP, assert_stops_and_says_so, assert_waits_for_its_operator, stop_all};
 use crate::stage::*;
 
 /// Those of [`GROUP`].
@@ -351,11 +351,13 @@ fn forget_one_half_while_the_other_is_down() -> World {
     world
 }
 
-/// See journal/bugs/three-disks-forget-a-half.md.
 #[test]
-#[should_panic(expected = "it went on")]
-fn so_is_a_group_whose_only_witness_is_down() {
-    assert_stops_and_says_so(&mut forget_one_half_while_the_other_is_down(), GROUP);
+fn a_group_whose_only_witness_is_down_waits_for_the_operator() {
+    let Scene { mut world, .. } = forget_one_half(ms(400));
+    world.send_operator_away();
+    world.let_diverge(GROUP.into());
+    world.others(&spread(1)).into_iter().for_each(|node| world.start_now(node));
+    assert_waits_for_its_operator(&mut world, GroupId::Directory);
 }
 
 #[test]
@@ -415,11 +417,25 @@ fn a_gateway_that_keeps_running_notices_the_loss_of_what_it_has_acknowledged() {
     assert_stops_and_says_so(&mut world, GROUP);
 }
 
-/// See journal/bugs/three-disks-forget-a-half.md. No disk is left with a trace of the payment.
+/// No disk is left with a trace of the payment, and its gateway has forgotten it too.
 #[test]
-#[should_panic(expected = "a payment was lost")]
-fn three_disks_that_all_forget_their_last_moment_are_noticed() {
-    assert_whole_groups_last_moment_is_noticed(&[0, 1, 2]);
+fn three_disks_that_all_forget_their_last_moment_do_not_serve_unasked() {
+    for turn in 0..6 {
+        let mut world = stage();
+        let [own, ..] = open_cells(&mut world);
+        world.send_operator_away();
+        world.run_for(ms(1_000 + 45 * turn));
+        let old = NODES.map(|node| (node, world.backup(node)));
+        assert!(is_committed(&world.ask(GATEWAY, append(&[&own], "last"))));
+        stop(&mut world, NODES);
+        world.crash(GATEWAY, Death::Killed, ms(100));
+        old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
+        NODES.into_iter().for_each(|node| world.start_now(node));
+        world.run_for(ms(15_000));
+        if !world.has_stopped_for_a_loss(GROUP.into()) {
+            assert_waits_for_its_operator(&mut world, GROUP);
+        }
+    }
 }
 
 #[test]

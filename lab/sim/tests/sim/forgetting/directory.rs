@@ -10,8 +10,8 @@ use hopwire_sim::world::{Backup, Cut, Death, FOUNDER, Notice, World};
 use hopwire_sim::{Cluster, Plan, await_drained, await_service};
 
 use super::{
-    GROUP, assert_serves, assert_stops_and_says_so, is_acknowledged_within, is_in_force_within,
-    restart_everything, stop_all, time, token,
+    GROUP, assert_serves, assert_stops_and_says_so, assert_waits_for_its_operator,
+    is_acknowledged_within, is_in_force_within, restart_everything, stop_all, time, token,
 };
 use crate::stage::*;
 
@@ -293,7 +293,7 @@ fn the_directory_restarts_without_a_controller_that_is_gone() {
 }
 
 /// There is no other node to remember.
-fn assert_two_old_disks_of_three_nodes_lose_no_command(ail_third: impl Fn(&mut World, NodeId)) {
+fn put_back_two_of_three_nodes_after_a_command(ail_third: impl Fn(&mut World, NodeId)) -> World {
     let plan = Plan { cluster: Cluster::packed(1, Layout::Spread), ..Plan::ordinary(1, 1) };
     let (mut world, [a, b, c]) = (stage_planned(plan), DIRECTORY);
     world.run_for(ms(5_000));
@@ -305,22 +305,25 @@ fn assert_two_old_disks_of_three_nodes_lose_no_command(ail_third: impl Fn(&mut W
     world.let_diverge(GroupId::Directory);
     old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
     restart_everything(&mut world);
+    world
+}
+
+#[test]
+fn two_old_disks_of_three_nodes_lose_no_command_that_a_slow_third_could_save() {
+    let mut world =
+        put_back_two_of_three_nodes_after_a_command(|world, it| world.stall_disk(it, ms(700)));
     world.run_for(ms(15_000));
     if token(&world, 0) != [Some(false); 3] {
         assert_stops_and_says_so(&mut world, GroupId::Directory);
     }
 }
 
+/// No disk is left with a trace of the command.
 #[test]
-fn two_old_disks_of_three_nodes_lose_no_command_that_a_slow_third_could_save() {
-    assert_two_old_disks_of_three_nodes_lose_no_command(|world, it| world.stall_disk(it, ms(700)));
-}
-
-/// See journal/bugs/two-of-three-directory-disks.md. No disk is left with a trace of the command.
-#[test]
-#[should_panic(expected = "it went on")]
 fn two_old_disks_of_three_nodes_lose_no_command_in_silence() {
-    assert_two_old_disks_of_three_nodes_lose_no_command(|world, it| stop(world, [it]));
+    let mut world = put_back_two_of_three_nodes_after_a_command(|world, it| stop(world, [it]));
+    world.send_operator_away();
+    assert_waits_for_its_operator(&mut world, GroupId::Directory);
 }
 
 #[test]

@@ -4,11 +4,12 @@ mod controller;
 mod directory;
 mod last_moment;
 mod outsiders;
+mod reboots;
 mod restored;
 
 use hopwire_model::{ControllerId, Digest, GroupId, NodeId, Time};
 use hopwire_node::Request;
-use hopwire_protocol::Answer;
+use hopwire_protocol::{Answer, Failure};
 use hopwire_sim::world::{Notice, World};
 
 use crate::stage::*;
@@ -31,6 +32,16 @@ fn assert_stops_and_says_so(world: &mut World, group: impl Into<GroupId>) {
     world.run_for(ms(8_000));
     assert_eq!(world.leader(group), None, "it went on");
     assert!(world.has_stopped_for_a_loss(group), "it has stopped, but does not say why");
+}
+
+#[track_caller]
+fn assert_waits_for_its_operator(world: &mut World, rebooted: impl Into<GroupId>) {
+    world.run_for(ms(20_000));
+    let closure = world.catalog(GATEWAY).unwrap().unconfirmed().copied().expect("it went on");
+    assert_eq!(closure.rebooted, rebooted.into());
+    let cell = cells(world, GROUP.0).next().unwrap();
+    let answer = world.ask(GATEWAY, append(&[&cell], "closed"));
+    assert!(matches!(answer, Answer::Failed(Failure::Closed)), "{answer:?}");
 }
 
 /// On each node, whether it is revoked, if it is known.

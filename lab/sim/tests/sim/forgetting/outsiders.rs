@@ -4,7 +4,9 @@ use hopwire_model::{GroupId, Layout, NodeId};
 use hopwire_sim::world::World;
 use hopwire_sim::{Cluster, Plan};
 
-use super::{assert_stops_and_says_so, is_acknowledged_within, stop_all};
+use super::{
+    assert_stops_and_says_so, assert_waits_for_its_operator, is_acknowledged_within, stop_all,
+};
 use crate::stage::*;
 
 /// Returns the outsiders too.
@@ -157,10 +159,8 @@ fn so_do_eight() {
     assert_second_of_two_regions_is_borne(8);
 }
 
-/// Open: see journal/bugs/old-directory-goes-unnoticed.md.
 #[test]
-#[should_panic(expected = "it went on")]
-fn an_outsider_that_was_away_at_the_copy_is_awaited_too() {
+fn an_outsider_that_was_away_at_the_copy_is_not_needed_to_keep_old_disks_from_serving() {
     let (mut world, outsiders) = stage_of(6);
     stop(&mut world, outsiders.clone());
     world.run_for(ms(8_000));
@@ -172,7 +172,7 @@ fn an_outsider_that_was_away_at_the_copy_is_awaited_too() {
     stop_all(&mut world);
     old.into_iter().for_each(|(node, disk)| world.restore(node, disk));
     world.let_diverge(GroupId::Directory);
+    world.send_operator_away();
     cut_power_and_start_all_but(&mut world, &outsiders);
-    world.run_for(ms(2_500));
-    assert_eq!(world.leader(GroupId::Directory), None, "it went on");
+    assert_waits_for_its_operator(&mut world, GroupId::Directory);
 }

@@ -1,0 +1,315 @@
+//! Machines that reboot, with their own disks or with snapshots. A reboot is the loss of a node's boot note.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use hopwire_client::{Client, Method, Unconfirmed};
+use hopwire_local::Shape;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::backups::until_backed_up;
+use crate::harness::{
+    Background, TestCluster, committed, copy_dir, eventually, hopwire, packed, run,
+};
+use crate::ledger::Ledger;
+
+/// More than the disks may end before the time that an operator gives.
+const BEYOND_THE_MARGIN: Duration = Duration::from_secs(3);
+
+/// A cluster whose nodes keep boot notes, as those of `hopwire dev` do not.
+struct Machines {
+    cluster: TestCluster,
+    ledger: Ledger,
+}
+
+impl Machines {
+    /// Each node starts without a note, so this is a rolling reboot.
+    async fn start(shape: Shape) -> Self {
+        let cluster = TestCluster::start_shaped(shape).await;
+        let machines = Self { ledger: Ledger::open(&cluster, 3).await, cluster };
+        for name in machines.cluster.names() {
+            machines.start_node(&name, &[]);
+            machines.cluster.wait_ready().await.unwrap();
+        }
+        machines
+    }
+
+    fn memory_of(&self, name: &str) -> PathBuf {
+        self.cluster.folder().path().join("memory").join(name)
+    }
+
+    fn start_node(&self, name: &str, flags: &[&str]) {
+        let edit = |command: &mut Vec<String>| {
+            command.retain(|word| word != "--no-boot-notes");
+            command.push(format!("--boot-notes={}", self.memory_of(name).display()));
+            command.extend(flags.iter().map(|&it| it.into()));
+        };
+        self.cluster.restart_with(name, edit).unwrap();
+    }
+
+    fn start_all(&self) {
+        self.cluster.names().iter().for_each(|name| self.start_node(name, &[]));
+    }
+
+    fn cut_power(&self, names: &[String]) {
+        names.iter().for_each(|name| self.cluster.pause(name).unwrap());
+        for name in names {
+            self.cluster.kill(name).unwrap();
+            fs::remove_dir_all(self.memory_of(name)).unwrap();
+        }
+    }
+
+    /// Of every machine, with its notes.
+    async fn take_snapshots(&self) -> TempDir {
+        let (folder, old) = (self.cluster.folder().path(), tempfile::tempdir().unwrap());
+        let copy = async { PARTS.map(|it| copy_dir(&folder.join(it), &old.path().join(it))) };
+        self.cluster.while_paused(&self.cluster.names(), copy).await;
+        old
+    }
+
+    fn boot_from(&self, snapshots: &Path) {
+        self.cut_power(&self.cluster.names());
+        self.put_back(snapshots);
+        self.start_all();
+    }
+
+    fn put_back(&self, snapshots: &Path) {
+        for part in PARTS {
+            let path = self.cluster.folder().path().join(part);
+            fs::remove_dir_all(&path).unwrap();
+            copy_dir(&snapshots.join(part), &path);
+        }
+    }
+
+    /// Returns the payment's identifier.
+    async fn pay(&self) -> String {
+        let (ledger, client) = (&self.ledger, &self.cluster.client);
+        committed(ledger.pay(client, &ledger.accounts[0], &ledger.accounts[1], 1).await).history_id
+    }
+
+    /// Every node is then ready, and shows it.
+    async fn await_closure(&self, is_awaited: impl Fn(&Unconfirmed) -> bool) -> Unconfirmed {
+        self.cluster.wait_ready().await.unwrap();
+        let mut closure = None;
+        for name in self.cluster.names() {
+            let client = self.cluster.client_of(&name);
+            let shown = async || client.cluster().await.ok()?.unconfirmed.filter(&is_awaited);
+            closure = Some(eventually("the closure to show", shown).await);
+        }
+        closure.unwrap()
+    }
+
+    /// Gives one node these flags, and returns what another node's log then says.
+    async fn await_refusal_of(&self, flags: &[&str]) -> String {
+        let refusals = || {
+            let log = self.cluster.log_of("west-1");
+            Vec::from_iter(log.lines().filter(|it| it.contains("stays closed")).map(String::from))
+        };
+        let earlier = refusals().len();
+        self.start_node("east-1", flags);
+        eventually("a refusal", async || refusals().get(earlier).cloned()).await
+    }
+
+    async fn assert_serves_nothing(&self, client: &Client) {
+        let account = format!("/v1/objects/{}", self.ledger.accounts[0]);
+        let payment = json!({"to": self.ledger.accounts[1], "amount": 1});
+        for (method, path, body) in [
+            (Method::GET, account.clone(), json!(null)),
+            (Method::POST, format!("{account}/pay"), payment),
+            (Method::GET, "/v1/backup".into(), json!(null)),
+            (Method::POST, "/v1/tokens".into(), json!({"role": "operator", "names": ["thief"]})),
+            (Method::PUT, "/v1/closed".into(), json!({"closed": false})),
+        ] {
+            eventually("a node to refuse a request", async || {
+                let sent =
+                    client.request(method.clone(), &path, Some("key"), body.to_string()).await;
+                let response = sent.ok()?;
+                assert_eq!(response.status, 503, "{method} {path} was served");
+                (response.json::<Value>().unwrap()["code"] == "closed").then_some(())
+            })
+            .await;
+        }
+    }
+
+    async fn assert_serves_with_every_payment(&self) {
+        self.pay().await;
+        self.ledger.audit(&self.cluster.client).await;
+    }
+}
+
+const PARTS: [&str; 2] = ["nodes", "cluster.notes"];
+
+fn now() -> String {
+    humantime::format_rfc3339_millis(SystemTime::now()).to_string()
+}
+
+#[tokio::test]
+async fn a_rolling_reboot_a_restart_of_every_process_and_a_lost_region_need_no_operator() {
+    let machines = Machines::start(Shape::default()).await;
+    machines.pay().await;
+    machines.cluster.kill_all();
+    machines.start_all();
+    machines.assert_serves_with_every_payment().await;
+
+    machines.cluster.wait_ready().await.unwrap();
+    let region = ["east-1", "east-2"].map(String::from);
+    machines.cut_power(&region);
+    machines.pay().await;
+    region.iter().for_each(|name| machines.start_node(name, &[]));
+    machines.cluster.wait_ready().await.unwrap();
+    machines.assert_serves_with_every_payment().await;
+    assert!(!machines.cluster.log_of("east-1").contains("the cluster is closed"));
+}
+
+#[tokio::test]
+async fn after_a_power_cut_it_serves_once_confirmed_and_a_flag_that_is_left_confirms_nothing() {
+    let machines = Machines::start(packed(3)).await;
+    let (cluster, last) = (&machines.cluster, machines.pay().await);
+    machines.cut_power(&cluster.names());
+    machines.start_all();
+    assert_eq!(machines.await_closure(|_| true).await.controller, None);
+    machines.assert_serves_nothing(&cluster.client).await;
+    run(&mut cluster.hopwire(["status"])).expect_code(0).expect_text("--last-served TIME");
+
+    // Restarts of the processes do not erase the doubt.
+    cluster.kill_all();
+    machines.start_all();
+    machines.await_closure(|_| true).await;
+    machines.start_node("west-1", &["--last-served", &last]);
+    machines.assert_serves_with_every_payment().await;
+
+    cluster.wait_ready().await.unwrap();
+    machines.cut_power(&cluster.names());
+    machines.start_node("west-1", &["--last-served", &last]);
+    ["east-1", "north-1"].into_iter().for_each(|name| machines.start_node(name, &[]));
+    machines.await_closure(|_| true).await;
+    assert!(cluster.log_of("west-1").contains("ignoring --last-served"));
+    machines.assert_serves_nothing(&cluster.client).await;
+}
+
+#[tokio::test]
+async fn snapshots_obey_no_revoked_token_and_are_refused_by_the_time_and_by_the_backup() {
+    let machines = Machines::start(packed(3)).await;
+    let (cluster, backup) = (&machines.cluster, tempfile::tempdir().unwrap());
+    let issued = cluster.client.issue_tokens("operator", &["fired"], None).await.unwrap().remove(0);
+    let snapshots = machines.take_snapshots().await;
+    cluster.client.revoke_token(&issued.about.id).await.unwrap();
+    tokio::time::sleep(BEYOND_THE_MARGIN).await;
+    machines.pay().await;
+    let last_served = now();
+    run(cluster.hopwire(["backup", "--to"]).arg(backup.path())).expect_code(0);
+
+    machines.boot_from(snapshots.path());
+    machines.await_closure(|_| true).await;
+    let url = cluster.address_of("east-1").url;
+    machines.assert_serves_nothing(&Client::new([url], &issued.token).unwrap()).await;
+    run(&mut cluster.hopwire(["open", "--keep-time", "--keep-tokens", "--patience=2s"]))
+        .expect_text("until its operator confirms");
+
+    let folder = backup.path().to_str().unwrap();
+    for flags in [["--last-served", &last_served], ["--last-backup", folder]] {
+        let refusal = machines.await_refusal_of(&flags).await;
+        assert!(refusal.contains("the disks end at least"), "{refusal}");
+    }
+    machines.await_closure(|it| it.refusal.is_some()).await;
+    run(&mut cluster.hopwire(["status"])).expect_text("REFUSED").expect_text("`hopwire restore`");
+    machines.assert_serves_nothing(&cluster.client).await;
+}
+
+/// The copies are of running nodes, as `mv` makes them, and are too recent for a time to tell.
+#[tokio::test]
+async fn folders_that_lack_only_the_last_moment_are_refused_by_its_transaction_and_by_the_backup() {
+    let machines = Machines::start(packed(3)).await;
+    let (cluster, backup) = (&machines.cluster, tempfile::tempdir().unwrap());
+    let kept = machines.pay().await;
+    let copies = machines.take_snapshots().await;
+    let lost = machines.pay().await;
+    run(cluster.hopwire(["backup", "--to"]).arg(backup.path())).expect_code(0);
+    machines.boot_from(copies.path());
+    machines.await_closure(|_| true).await;
+
+    for (flags, cause) in [
+        (&["--last-served", &kept, "--last-served", &lost][..], &*lost),
+        (&["--last-backup", backup.path().to_str().unwrap()], "history that the backup has"),
+    ] {
+        let refusal = machines.await_refusal_of(flags).await;
+        // On a slow machine the time tells too, and is then named instead.
+        assert!(refusal.contains(cause) || refusal.contains("the disks end at least"), "{refusal}");
+        println!("{refusal}");
+    }
+    machines.assert_serves_nothing(&cluster.client).await;
+}
+
+#[tokio::test]
+async fn two_snapshots_beside_a_third_machine_that_has_been_dead_since_make_no_second_cluster() {
+    let machines = Machines::start(packed(3)).await;
+    let cluster = &machines.cluster;
+    let founders = cluster.names();
+    cluster.kill("north-1").unwrap();
+    let (folder, snapshots) = (cluster.folder().path(), tempfile::tempdir().unwrap());
+    let copy = async { PARTS.map(|it| copy_dir(&folder.join(it), &snapshots.path().join(it))) };
+    cluster.while_paused(&founders[..2], copy).await;
+    let mut joined = Vec::new();
+    for region in ["north", "east", "west"] {
+        joined.push(cluster.add_node(region).await.unwrap().name);
+    }
+    machines.pay().await;
+
+    joined.iter().for_each(|name| cluster.kill(name).unwrap());
+    machines.cut_power(&founders[..2]);
+    machines.put_back(snapshots.path());
+    // The founders' machines would have no newcomer's catalog.
+    fs::remove_file(folder.join("catalog")).unwrap();
+    founders.iter().for_each(|name| machines.start_node(name, &[]));
+    let client = cluster.client_of("east-1");
+    eventually("the closure to show", async || client.cluster().await.ok()?.unconfirmed).await;
+    machines.assert_serves_nothing(&client).await;
+}
+
+#[tokio::test]
+async fn a_backup_that_followed_to_the_end_confirms_the_disks_and_a_halt_stays_in_force() {
+    let machines = Machines::start(packed(3)).await;
+    let (cluster, backup) = (&machines.cluster, tempfile::tempdir().unwrap());
+    let follower =
+        Background::start(cluster.hopwire(["backup", "--follow", "--to"]).arg(backup.path()));
+    machines.pay().await;
+    run(&mut cluster.hopwire(["halt"])).expect_code(0);
+    until_backed_up(cluster, backup.path()).await;
+    drop(follower);
+    machines.cut_power(&cluster.names());
+
+    machines.start_node("east-1", &["--last-backup", backup.path().to_str().unwrap()]);
+    ["west-1", "north-1"].into_iter().for_each(|name| machines.start_node(name, &[]));
+    cluster.client.now().await.unwrap();
+    assert!(cluster.client.cluster().await.unwrap().closed);
+    run(&mut cluster.hopwire(["open"])).expect_code(0);
+    machines.assert_serves_with_every_payment().await;
+}
+
+#[tokio::test]
+async fn the_reboot_of_all_three_machines_of_a_controller_closes_the_cluster() {
+    let machines = Machines::start(Shape { small_directory: true, ..Shape::default() }).await;
+    let (cluster, last) = (&machines.cluster, machines.pay().await);
+    let replicas = cluster.replicas(0);
+    machines.cut_power(&replicas);
+    replicas.iter().for_each(|name| machines.start_node(name, &[]));
+    assert_eq!(machines.await_closure(|_| true).await.controller, Some(0));
+    machines.assert_serves_nothing(&cluster.client).await;
+    machines.start_node(&replicas[0], &["--last-served", &last]);
+    machines.assert_serves_with_every_payment().await;
+}
+
+#[test]
+fn evidence_that_cannot_be_read_stops_the_node_before_it_starts() {
+    let dir = tempfile::tempdir().unwrap();
+    run(hopwire(["init", "--nodes=3", "--dir"]).arg(dir.path())).expect_code(0);
+    for (flag, cause) in [
+        ("--last-served=2031-05-17T12:00:00", "give a time with its zone"),
+        ("--last-backup=nowhere", "cannot use --last-backup nowhere"),
+    ] {
+        let mut node = hopwire(["node", "--name=east-1", "--data-dir=nodes/east-1", flag]);
+        run(node.current_dir(&dir)).expect_text(cause);
+    }
+}

@@ -1,0 +1,131 @@
+//! Machines reboot with disks that have lost nothing. Only too many at once need the operator.
+
+use hopwire_model::{GroupId, Layout, NodeId};
+use hopwire_sim::world::{Death, World};
+use hopwire_sim::{Cluster, Plan};
+
+use super::{GROUP, assert_waits_for_its_operator, stop_all};
+use crate::stage::*;
+
+fn stage_of(nodes: u16) -> (World, String) {
+    let cluster = Cluster { nodes, regions: 3, controllers: 3, layout: Layout::Spread };
+    let plan = Plan { cluster, has_small_directory: false, ..Plan::ordinary(1, 3) };
+    let mut world = stage_planned(plan);
+    let [cell, ..] = open_cells(&mut world);
+    world.send_operator_away();
+    (world, cell)
+}
+
+fn reboot(world: &mut World, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| world.crash(node, Death::PowerCut, ms(200)));
+    world.run_for(ms(300));
+}
+
+#[track_caller]
+fn assert_serves(world: &mut World, cell: &String, key: &str) {
+    world.run_for(ms(20_000));
+    assert!(is_committed(&world.ask(GATEWAY, append(&[cell], key))));
+}
+
+fn await_ready(world: &mut World, node: NodeId) {
+    let is_ready = |_| {
+        world.run_for(ms(10));
+        world.status(node).is_some_and(|it| it.ready)
+    };
+    assert!((0..3_000).any(is_ready), "{node:?} is never ready");
+}
+
+#[test]
+fn a_rolling_reboot_a_restart_of_every_process_and_a_lost_region_need_no_operator() {
+    for nodes in [3, 4, 5, 9] {
+        let (mut world, cell) = stage_of(nodes);
+        let map = world.placement();
+        for node in map.nodes() {
+            reboot(&mut world, &[node]);
+            await_ready(&mut world, node);
+        }
+        map.nodes().for_each(|node| world.crash(node, Death::Killed, ms(200)));
+        map.nodes().for_each(|node| await_ready(&mut world, node));
+        for region in map.regions() {
+            reboot(&mut world, &Vec::from_iter(map.nodes_in(region)));
+            map.nodes_in(region).for_each(|node| await_ready(&mut world, node));
+        }
+        assert_serves(&mut world, &cell, "after");
+        assert!(!world.has_needed_an_operator(), "on {nodes} nodes");
+    }
+}
+
+#[test]
+fn one_of_the_last_two_voters_may_reboot_beside_a_third_that_is_long_dead() {
+    let (mut world, cell) = stage_of(3);
+    stop(&mut world, [DIRECTORY[2]]);
+    world.run_for(ms(10_000));
+    reboot(&mut world, &DIRECTORY[..1]);
+    assert_serves(&mut world, &cell, "after");
+}
+
+#[test]
+fn a_quorum_of_rebooted_voters_closes_the_cluster_until_the_operator_confirms_it() {
+    for (nodes, rebooted) in [(3, 2), (3, 3), (4, 3), (5, 3), (9, 5)] {
+        let (mut world, cell) = stage_of(nodes);
+        let voters = world.members(GroupId::Directory);
+        reboot(&mut world, &voters[..rebooted]);
+        assert_waits_for_its_operator(&mut world, GroupId::Directory);
+        world.confirm_history(voters[0]);
+        assert_serves(&mut world, &cell, "after");
+    }
+}
+
+#[test]
+fn so_does_a_rebooted_voter_beside_one_that_is_declared_gone() {
+    let (mut world, _) = stage_of(3);
+    let [rebooted, restarted, gone] = DIRECTORY;
+    stop(&mut world, [rebooted, gone]);
+    world.crash(restarted, Death::Killed, ms(100));
+    world.run_for(ms(500));
+    world.start_without(rebooted, &[gone]);
+    assert_waits_for_its_operator(&mut world, GroupId::Directory);
+}
+
+#[test]
+fn no_restart_of_the_processes_at_any_moment_erases_the_doubt() {
+    for after_ms in (0..2_500).step_by(100) {
+        let (mut world, _) = stage_of(3);
+        stop_all(&mut world);
+        DIRECTORY.into_iter().for_each(|node| world.start_now(node));
+        world.run_for(ms(after_ms));
+        DIRECTORY.into_iter().for_each(|node| world.crash(node, Death::Killed, ms(10)));
+        assert_waits_for_its_operator(&mut world, GroupId::Directory);
+    }
+}
+
+#[test]
+fn snapshots_that_end_before_the_cluster_last_served_are_refused() {
+    let (mut world, cell) = stage_of(3);
+    let snapshots = DIRECTORY.map(|node| (node, world.backup(node)));
+    world.run_for(ms(2_500));
+    assert!(is_committed(&world.ask(GATEWAY, append(&[&cell], "lost"))));
+    stop_all(&mut world);
+    world.placement().groups().for_each(|group| world.let_diverge(group));
+    for (node, snapshot) in snapshots {
+        world.restore(node, snapshot);
+        world.start_now(node);
+    }
+    assert_waits_for_its_operator(&mut world, GroupId::Directory);
+    world.confirm_history(GATEWAY);
+    assert_waits_for_its_operator(&mut world, GroupId::Directory);
+    assert!(world.catalog(GATEWAY).unwrap().unconfirmed().unwrap().mismatch().is_some());
+}
+
+#[test]
+fn all_three_machines_of_a_controller_close_it_too_and_two_do_not() {
+    let mut world = stage();
+    let ([cell, ..], replicas) = (open_cells(&mut world), world.replicas(GROUP));
+    world.send_operator_away();
+    reboot(&mut world, &replicas[..2]);
+    assert_serves(&mut world, &cell, "two");
+    reboot(&mut world, &replicas);
+    assert_waits_for_its_operator(&mut world, GROUP);
+    world.confirm_history(GATEWAY);
+    assert_serves(&mut world, &cell, "three");
+}
