@@ -2,7 +2,7 @@
 
 **`scripts/test` runs the workspace's tests with nextest, in two runs at once: those in real time, and the simulated ones at the lowest priority.**
 The few that hold a node to a time run last, when the machine is quiet.
-`.ci/run` runs the lints, the large models and the release build beside it, and the cases afterwards. A part that fails does not stop the others.
+`.ci/run` runs the lints and the large models beside it. [The later order of the parts](#shortening-a-run) is at the end. A part that fails does not stop the others.
 
 The joined tree has over 1,900 tests, and CI should take half an hour on 32 cores. Tests on real clusters mostly wait, and simulated ones only compute.
 
@@ -60,3 +60,35 @@ jemalloc does not split a free run that is over 64 times what it needs, and take
 | `dirty_decay_ms:0` | 78, but every freed run then goes back to the kernel |
 
 The effect on speed, and on fragmentation over days, has not been measured.
+
+## Shortening a run
+
+A run had grown to about 35 minutes, and there was no quick test. The aim is under 20, with every test that can fail and as many fresh seeds. **Whether it is met is not known:** no whole run has been timed on a quiet machine.
+
+| Option | Verdict |
+|---|---|
+| Begin the builds before the installs | Built |
+| Run the clients, the check from outside and the package beside the tests in real time | Built, but one at a time, so that they add only one cluster |
+| Run the simulator in the scheduler's idle class, through the cases too | Built. At `nice -n 19` its hundreds of threads together weigh as much as several ordinary ones |
+| Compile the simulator's tests at `opt-level=3`, with the same assertions | Built. See below |
+| Run a case for every four cores, and not every eight | Built. All 29 passed three at a time on four cores that builds also used. They took 1,103 s between them, and about 400 s of processor time |
+| Move the cases of open bugs to `scripts/nightly` | Built. They could not fail a run |
+| Run the large models only when `lab/spec` changes | No. They can fail, and they fit beside the rest |
+| Run the cases or the timed tests beside the other clusters | Not tried. A flaky run costs more than a slow one |
+| Optimise the whole debug build more | Not tried. It would lengthen the first stage, and change the speed of the nodes that floods are sized for |
+| Give the simulator's tests mimalloc | No. `malloc` and `free` were about 6% of one profile |
+
+We had guessed that the simulator's scripted scenarios were cheap beside its seeds. They are not: of its 724 tests, over a fifth need more than 3 s of processor time, and five took over three minutes each on four busy cores.
+These are single runs on a busy machine, in seconds of processor time. The second column's build was incremental, and the gap between it and the third is probably noise.
+
+| Test | `opt-level=1`, incremental | `opt-level=1` | `opt-level=3` |
+|---|--:|--:|--:|
+| `broken_links::a_bearer_that_is_lost_is_replaced` | 14.4 | 17.2 | 15.5 |
+| `contention::three_counters_at_once` | 7.9 | 8.6 | 5.6 |
+| `directory::wait::jitter_is_filtered_out` | 30.0 | 32.0 | 14.3 |
+| `seeds::a_send_that_grew_old_for_want_of_room…` | 8.8 | 15.4 | 6.2 |
+| Compiling the workspace's part | | 319 | 541 |
+
+So `scripts/quick` cannot run every scripted scenario, as we had planned. It leaves out 16 modules and the sweeps, which keeps about 430 tests. After a change of one line in `gateway` it took 156 s on four busy cores, of which 8 s were the build.
+
+The first run in the new order shared its 32 cores with several builds and test suites, at a load of 100 to 180. The debug build took 468 s, the installs 187, the Python client 132, the TypeScript client 133 and the check from outside 137.
