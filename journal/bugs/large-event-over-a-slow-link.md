@@ -27,4 +27,5 @@ With three events of 240 kB for each, at 60 kB a second, all of eight streams fa
 With TLS an unfinished record looks like silence, so an event of 45 kB still failed at 700 B a second, and once in two tries at 1,050. One of 200 kB passed at 3 kB a second.
 
 On one connection, a stream that queues looks like one whose node is paused behind a balancer, so a longer wait brings that bug back. [A connection for each stream](unread-watches-stop-a-client.md) would tell them apart, and has not been tried.
+Since then, [watches have left the connection that reads use](watches-fill-a-proxys-connection.md), but they still share one with each other.
 `a_stream_opens_behind_the_large_events_of_another` is expected to fail.

@@ -19,11 +19,20 @@ const BUSY_BYTES_PER_SECOND: f64 = 1_000.0;
 const AHEAD_BYTES_MAX: u64 = 64 << 20;
 /// How often a wait for the end of a frame looks whether that has come.
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A read of this much is no reply to a ping.
+const BULK_BYTES: usize = 500;
+/// So long may a ping's reply queue behind the bulk of other connections. No longer, since behind a
+/// balancer those may lead to another node.
+const BEHIND_OTHERS_MAX: Duration = Duration::from_secs(5);
 const FRAME_HEAD_BYTES: usize = 9;
 
-/// What has come from one node. Clones share it.
+/// What has come from one node, on the connection for requests or on one for watches. Clones share it.
 #[derive(Clone, Default)]
-pub struct Arrivals(Arc<Mutex<Counts>>);
+pub struct Arrivals {
+    counts: Arc<Mutex<Counts>>,
+    /// When any connection to the node last brought a bulk of bytes.
+    latest_bulk: Arc<Mutex<Option<Instant>>>,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Counts {
@@ -63,8 +72,16 @@ impl Frames {
 pub struct Download<'a>(&'a Arrivals);
 
 impl Arrivals {
+    /// For another connection over the same link.
+    pub fn beside(&self) -> Self {
+        Self { counts: Arc::default(), latest_bulk: self.latest_bulk.clone() }
+    }
+
     pub fn note(&self, bytes: usize) {
-        let mut counts = lock(&self.0);
+        if bytes >= BULK_BYTES {
+            *lock(&self.latest_bulk) = Some(Instant::now());
+        }
+        let mut counts = lock(&self.counts);
         counts.bytes += bytes as u64;
         counts.latest = Some(Instant::now());
     }
@@ -74,13 +91,13 @@ impl Arrivals {
         let (arrivals, mut frames) = (self.clone(), Frames::default());
         move |bytes| {
             frames.pass(bytes);
-            lock(&arrivals.0).unfinished =
+            lock(&arrivals.counts).unfinished =
                 (frames.read > 0).then(|| (frames.ended, Instant::now()));
         }
     }
 
     pub fn begin_download(&self) -> Download<'_> {
-        lock(&self.0).downloads += 1;
+        lock(&self.counts).downloads += 1;
         Download(self)
     }
 
@@ -125,24 +142,27 @@ impl Arrivals {
     }
 
     fn counts(&self) -> Counts {
-        *lock(&self.0)
+        *lock(&self.counts)
     }
 }
 
 impl Drop for Download<'_> {
     fn drop(&mut self) {
-        lock(&self.0.0).downloads -= 1;
+        lock(&self.0.counts).downloads -= 1;
     }
 }
 
-/// Hyper times a client's pings with this, and nothing else. Each arrival starts a sleep afresh.
+/// Hyper times a client's pings with this. Each arrival starts a sleep afresh.
 impl Timer for Arrivals {
     fn sleep(&self, span: Duration) -> Pin<Box<dyn Sleep>> {
-        let (arrivals, mut since) = (self.clone(), Instant::now());
+        let (arrivals, began) = (self.clone(), Instant::now());
+        let mut since = began;
         Box::pin(Silence(Some(Box::pin(async move {
             loop {
                 sleep_until(since + span).await;
-                match arrivals.counts().latest {
+                let own = arrivals.counts().latest;
+                let may_be_queued = own.unwrap_or(began).elapsed() < BEHIND_OTHERS_MAX;
+                match own.max(lock(&arrivals.latest_bulk).filter(|_| may_be_queued)) {
                     Some(latest) if latest > since => since = latest,
                     _ => return,
                 }
@@ -235,6 +255,22 @@ mod tests {
         sleep.as_mut().await;
         sleep.await;
         assert_eq!(began.elapsed().as_secs(), 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_the_bulk_of_another_connection_excuses_silence_and_not_for_long() {
+        for (bytes, seconds) in [(39, 1), (1_400, 5)] {
+            let (arrivals, began) = (Arrivals::default(), Instant::now());
+            let other = arrivals.beside();
+            tokio::spawn(async move {
+                loop {
+                    tokio::time::sleep(Duration::from_millis(200)).await;
+                    other.note(bytes);
+                }
+            });
+            arrivals.sleep(Duration::from_secs(1)).await;
+            assert_eq!(began.elapsed().as_secs(), seconds);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -28,7 +28,8 @@ const GRACE: Duration = Duration::from_secs(1);
 /// With no other node to turn to, hanging up on a busy one gains nothing.
 const SILENCE_ALONE: Duration = Duration::from_secs(12);
 
-/// A handle on a cluster. Clones are cheap and share one connection to each node.
+/// A handle on a cluster. Clones are cheap and share one connection to each node. Watches
+/// share others, as many as the node or a proxy makes them need.
 ///
 /// A connection is opened on first use and is driven by the Tokio runtime that opened it. With
 /// one runtime per thread, make one client per thread.

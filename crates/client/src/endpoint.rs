@@ -1,4 +1,4 @@
-//! One node, and the single HTTP/2 connection that carries every request to it.
+//! One node, and the single HTTP/2 connection that carries every request to it, other than watches.
 //! A proxy that lacks HTTP/2 gets a connection for each open request.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -11,7 +11,7 @@ use http::{HeaderMap, Request, Uri};
 use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use hyper::client::conn::TrySendError;
-use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper::client::conn::http2::{Builder, Connection, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::io::InspectReader;
 
 use crate::arrivals::Arrivals;
+use crate::carriers::Carriers;
 use crate::client::IDEMPOTENCY_KEY;
 use crate::gather::{Gathering, OPEN_MAX};
 use crate::health::Health;
@@ -35,11 +36,15 @@ const UPLOAD_BYTES_PER_SECOND: u64 = 16 << 10;
 const WINDOW_BYTES: u32 = i32::MAX as u32;
 /// A node makes a system call for each frame of an answer, on the thread that also serves payments.
 const FRAME_BYTES: u32 = 256 << 10;
+/// The least that HTTP/2 advises a peer to allow.
+const STREAMS_AT_FIRST: usize = 100;
 
-type Sender = SendRequest<Full<Bytes>>;
+pub type Sender = SendRequest<Full<Bytes>>;
+/// It must be polled for as long as its connection is in use.
+pub type Driver = Connection<TokioIo<Box<dyn Transport>>, Full<Bytes>, TokioExecutor>;
 type Sent = Result<http::Response<Incoming>, TrySendError<Request<Full<Bytes>>>>;
 
-trait Transport: AsyncRead + AsyncWrite + Unpin + Send {}
+pub trait Transport: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Transport for T {}
 
 pub(crate) struct Endpoint {
@@ -55,6 +60,7 @@ pub(crate) struct Endpoint {
     pub gathering: Mutex<Gathering>,
     /// For open sends.
     pub places: Semaphore,
+    pub carriers: tokio::sync::Mutex<Carriers>,
     /// Held while connecting. It keeps the last failure, and when that was.
     dialing: tokio::sync::Mutex<Option<(Instant, Error)>>,
 }
@@ -77,7 +83,7 @@ impl Endpoint {
         let (url, (sender, health, gathering, dialing)) =
             (format!("{scheme}://{authority}"), Default::default());
         let places = Semaphore::new(OPEN_MAX);
-        let (fallback, arrivals, resolver) = Default::default();
+        let (fallback, arrivals, resolver, carriers) = Default::default();
         Self {
             url,
             scheme,
@@ -90,6 +96,7 @@ impl Endpoint {
             health,
             gathering,
             places,
+            carriers,
             dialing,
         }
     }
@@ -139,7 +146,19 @@ impl Endpoint {
         silence: Duration,
         read: impl FnOnce(Response, Incoming) -> F,
     ) -> Result<T, Error> {
-        let (sender, wait) = (self.sender(silence).await?, with_upload(wait, &request));
+        self.converse_on(self.sender(silence).await?, request, wait, silence, read).await
+    }
+
+    /// With no `sender`, the request goes by HTTP/1.1.
+    pub async fn converse_on<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        sender: Option<Sender>,
+        request: Request<Full<Bytes>>,
+        wait: Duration,
+        silence: Duration,
+        read: impl FnOnce(Response, Incoming) -> F,
+    ) -> Result<T, Error> {
+        let wait = with_upload(wait, &request);
         let answer = async {
             let (head, body) = self.transmit(sender, request, silence).await?;
             read(head, body).await
@@ -171,11 +190,15 @@ impl Endpoint {
     /// `None` if the request has to go by HTTP/1.1.
     async fn sender(&self, silence: Duration) -> Result<Option<Sender>, Error> {
         Ok(match self.open_sender() {
-            _ if self.fallback.is_needed() => None,
+            _ if self.needs_http1() => None,
             Some(sender) => Some(sender),
             // Boxed, so that the future of every request does not carry room for a handshake.
             None => Some(Box::pin(self.dial(silence)).await?),
         })
+    }
+
+    pub fn needs_http1(&self) -> bool {
+        self.fallback.is_needed()
     }
 
     pub async fn read_whole(&self, head: Response, body: Incoming) -> Result<Response, Error> {
@@ -247,7 +270,11 @@ impl Endpoint {
         result
     }
 
-    async fn connect(&self, silence: Duration) -> Result<Box<dyn Transport>, Error> {
+    async fn connect(
+        &self,
+        arrivals: &Arrivals,
+        silence: Duration,
+    ) -> Result<Box<dyn Transport>, Error> {
         let deadline = Instant::now() + CONNECT_TIMEOUT.min(silence);
         let (host, is_secure) = (self.authority.host(), self.scheme == Scheme::HTTPS);
         let port = self.authority.port_u16().unwrap_or(if is_secure { 443 } else { 80 });
@@ -260,7 +287,7 @@ impl Endpoint {
                 TcpStream::connect(&*addresses).await.map_err(|error| error.to_string())?;
             socket.set_nodelay(true).map_err(|error| error.to_string())?;
             // Below TLS, which hands over only whole records.
-            let arrivals = self.arrivals.clone();
+            let arrivals = arrivals.clone();
             let socket = InspectReader::new(socket, move |bytes| arrivals.note(bytes.len()));
             Ok::<Box<dyn Transport>, String>(match is_secure {
                 true => Box::new(self.trust.secure(host, socket).await?),
@@ -273,7 +300,7 @@ impl Endpoint {
     }
 
     async fn speak_http1(&self, silence: Duration) -> Result<http1::Sender, Error> {
-        let stream = TokioIo::new(self.connect(silence).await?);
+        let stream = TokioIo::new(self.connect(&self.arrivals, silence).await?);
         let shaken = hyper::client::conn::http1::handshake(stream).await;
         let (sender, connection) = shaken.map_err(|error| self.unreachable(error))?;
         tokio::spawn(connection);
@@ -281,27 +308,39 @@ impl Endpoint {
     }
 
     async fn speak_http2(&self, silence: Duration) -> Result<Sender, Error> {
-        let stream = self.fallback.sniff(self.connect(silence).await?);
-        let stream = InspectReader::new(stream, self.arrivals.follow_frames());
-        let (sender, connection) = Builder::new(TokioExecutor::new())
-            .timer(self.arrivals.clone())
+        let (sender, driver) = self.shake_hands(&self.arrivals, STREAMS_AT_FIRST, silence).await?;
+        tokio::spawn(driver);
+        Ok(sender)
+    }
+
+    /// Opens an HTTP/2 connection, which takes `streams_at_first` until the peer has given its limit.
+    pub async fn shake_hands(
+        &self,
+        arrivals: &Arrivals,
+        streams_at_first: usize,
+        silence: Duration,
+    ) -> Result<(Sender, Driver), Error> {
+        let stream = self.fallback.sniff(self.connect(arrivals, silence).await?);
+        let stream = InspectReader::new(stream, arrivals.follow_frames());
+        let stream: Box<dyn Transport> = Box::new(Unhurried::new(stream));
+        Builder::new(TokioExecutor::new())
+            .initial_max_send_streams(streams_at_first)
+            .timer(arrivals.clone())
             // A machine that loses power closes nothing, so silence has to be noticed.
             .keep_alive_interval(silence / 4)
             .keep_alive_timeout(silence - silence / 4)
             .initial_connection_window_size(WINDOW_BYTES)
             .max_frame_size(FRAME_BYTES)
-            .handshake(TokioIo::new(Unhurried::new(stream)))
+            .handshake(TokioIo::new(stream))
             .await
-            .map_err(|error| self.unreachable(error))?;
-        tokio::spawn(connection);
-        Ok(sender)
+            .map_err(|error| self.unreachable(error))
     }
 
     fn open_sender(&self) -> Option<Sender> {
         lock(&self.sender).as_ref().filter(|sender| !sender.is_closed()).cloned()
     }
 
-    fn unreachable(&self, reason: impl ToString) -> Error {
+    pub fn unreachable(&self, reason: impl ToString) -> Error {
         Error::Unreachable { url: self.url.clone(), reason: reason.to_string() }
     }
 

@@ -3,16 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use http::Method;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tokio::time::Instant;
 
 use crate::backoff::Backoff;
+use crate::carriers::Carrier;
 use crate::client::escaped;
 use crate::endpoint::Endpoint;
+use crate::events::EventReader;
 use crate::{Client, Error, Problem, Response};
 
 /// A node sends an event every 5 s, or gives up within 10 s more.
@@ -63,9 +66,9 @@ pub struct Watch {
 struct Connection {
     endpoint: Arc<Endpoint>,
     body: Incoming,
-    unread: BytesMut,
-    /// So much of that is known to have no end of an event.
-    searched: usize,
+    /// `None` by HTTP/1.1.
+    carrier: Option<Arc<Carrier>>,
+    events: EventReader,
 }
 
 impl Client {
@@ -134,18 +137,26 @@ impl Watch {
         client.send_probes();
         let (endpoint, path) = (client.best_endpoint(), format!("{path}{after}"));
         let request = client.compose(&endpoint, Method::GET, &path, None, Bytes::new())?;
-        let opened =
-            endpoint.converse(request, client.wait(), client.silence, async |head, body| {
+        let carrier = endpoint.carrier(client.silence).await;
+        let carrier = carrier.inspect_err(|error| endpoint.note(Err(error)))?;
+        let sender = carrier.as_ref().map(|carrier| carrier.sender.clone());
+        let opened = endpoint.converse_on(
+            sender,
+            request,
+            client.wait(),
+            client.silence,
+            async |head, body| {
                 Ok(match head.status {
                     200 => (head, Some(body)),
                     _ => (endpoint.read_whole(head, body).await?, None),
                 })
-            });
+            },
+        );
         let opened: Result<(Response, _), _> = opened.await;
         endpoint.note(opened.as_ref().map(|(head, _)| head));
         match opened? {
             (_, Some(body)) => {
-                Ok(Connection { endpoint, body, unread: BytesMut::new(), searched: 0 })
+                Ok(Connection { endpoint, body, carrier, events: EventReader::default() })
             }
             (refusal @ Response { status: 502..=504, .. }, _) if refusal.problem().is_err() => {
                 Err(endpoint.no_answer(format_args!("HTTP {}", refusal.status)))
@@ -157,29 +168,35 @@ impl Watch {
 
 impl Connection {
     async fn read(&mut self) -> Result<Event, Error> {
+        let Self { endpoint, body, carrier, events } = self;
+        let arrivals = carrier.as_ref().map_or(&endpoint.arrivals, |carrier| &carrier.arrivals);
+        let malformed = |error| Error::Malformed(format!("an event: {error}"));
+        let (mut heard, mut bytes_heard) = (Instant::now(), 0);
         loop {
-            if let Some(end) = memchr::memmem::find(&self.unread[self.searched..], b"\n\n") {
-                let end = std::mem::take(&mut self.searched) + end + 2;
-                return parse(&self.unread.split_to(end));
+            while let Some(message) = events.next() {
+                match &*message.name {
+                    b"" | b"message" => {
+                        return serde_json::from_slice(&message.data).map_err(malformed);
+                    }
+                    b"error" => {
+                        let problem = serde_json::from_slice::<Problem>(&message.data);
+                        return Err(Error::Answered(Box::new(problem.map_err(malformed)?)));
+                    }
+                    _ => {}
+                }
             }
-            self.searched = self.unread.len().saturating_sub(1);
-            match self.endpoint.arrivals.wait_for_frame(self.body.frame(), SILENCE_MAX).await {
-                Some(Some(Ok(frame))) => self.unread.extend(frame.into_data().ok()),
-                Some(Some(Err(error))) => return Err(self.endpoint.no_answer(error)),
-                Some(None) => return Err(self.endpoint.no_answer("the stream ended")),
-                None => return Err(self.endpoint.no_answer("the stream fell silent")),
+            // A proxy's comments are no sign of the node's life.
+            if events.bytes_of_next() > bytes_heard {
+                (heard, bytes_heard) = (Instant::now(), events.bytes_of_next());
+            } else if heard.elapsed() > SILENCE_MAX {
+                return Err(endpoint.no_answer("the stream fell silent"));
+            }
+            match arrivals.wait_for_frame(body.frame(), SILENCE_MAX).await {
+                Some(Some(Ok(frame))) => events.push(&frame.into_data().unwrap_or_default()),
+                Some(Some(Err(error))) => return Err(endpoint.no_answer(error)),
+                Some(None) => return Err(endpoint.no_answer("the stream ended")),
+                None => return Err(endpoint.no_answer("the stream fell silent")),
             }
         }
     }
-}
-
-fn parse(event: &[u8]) -> Result<Event, Error> {
-    let mut lines = event.split(|&byte| byte == b'\n');
-    let data = lines.find_map(|line| line.strip_prefix(b"data:")).unwrap_or_default();
-    let malformed = |error| Error::Malformed(format!("an event: {error}"));
-    if event.starts_with(b"event: error\n") {
-        let problem: Problem = serde_json::from_slice(data).map_err(malformed)?;
-        return Err(Error::Answered(Box::new(problem)));
-    }
-    serde_json::from_slice(data).map_err(malformed)
 }
