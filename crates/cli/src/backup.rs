@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::connection::Connection;
-use crate::interrupt::unless_interrupted;
+use crate::interrupt::{ignore_reloads, unless_interrupted};
 
 /// They only fetch. The folder is written by the main thread, whose syncs thus delay no ping.
 const FETCHING_THREADS: usize = 2;
@@ -35,6 +35,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    if args.follow {
+        ignore_reloads()?;
+    }
     let (client, patience) = (args.connection.client()?, args.connection.patience());
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(FETCHING_THREADS)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::Result;
+use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Runs `work` until it ends, or drops it and returns `None` on Ctrl-C or SIGTERM.
@@ -30,4 +31,16 @@ pub fn flag() -> Result<Arc<AtomicBool>> {
         }
     });
     Ok(flag)
+}
+
+/// For a service. Tools send these signals to have one reload or reopen its files, and a terminal
+/// sends SIGHUP when it closes. Left alone, each would end the process.
+pub fn ignore_reloads() -> Result<()> {
+    crate::block_on(async {
+        for ignored in [Signal::HUP, Signal::USR1, Signal::USR2] {
+            // The handler stays for the life of the process.
+            drop(signal(SignalKind::from_raw(ignored.as_raw()))?);
+        }
+        Ok(())
+    })
 }

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use hopwire_machine::DataDir;
 use hopwire_machine::config::ClusterConfig;
 use hopwire_machine::tls::{self, KeyFolder};
 use hopwire_server::stderr::{self, Stderr};
@@ -54,7 +55,7 @@ pub struct NodeArgs {
     /// Listen here, such as 0.0.0.0, and not on the host that the configuration names
     #[arg(long, value_name = "HOST")]
     pub listen: Option<String>,
-    /// The one budget for all its replicas' caches and logs [default: 2GiB]
+    /// The one budget for all its replicas' caches and logs [default: 2GiB, or what fits in the memory of its machine or cgroup]
     #[arg(long, env = "HOPWIRE_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
     /// The budget for programs' indexes, on top of --memory [default: a quarter of that]
@@ -78,6 +79,10 @@ pub struct NodeArgs {
     /// An OpenTelemetry collector to send traces to, such as http://localhost:4318
     #[arg(long, env = "HOPWIRE_OTLP_ENDPOINT", value_name = "URL")]
     otlp_endpoint: Option<OtlpEndpoint>,
+    /// The exit code after SIGTERM or SIGINT. A retired node always ends with 0, so any other code
+    /// lets a supervisor tell the two apart
+    #[arg(long, env = "HOPWIRE_STOP_CODE", default_value_t = 0, value_name = "CODE")]
+    stop_code: u8,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -121,6 +126,7 @@ pub fn serve(
     gone: Vec<String>,
     confirmation: Option<Confirmation>,
 ) -> Result<ExitCode> {
+    crate::interrupt::ignore_reloads()?;
     let node = config.node_named(&args.name)?;
     stderr::stop_waiting()?;
     log_to_stderr(args.log_format);
@@ -141,7 +147,7 @@ pub fn serve(
         true => BootNotes::Nowhere,
         false => args.boot_notes.clone().map_or(BootNotes::Usual, BootNotes::In),
     };
-    let (keys, NodeArgs { data_dir, listen, threads, .. }) = (args.keys(), args);
+    let (keys, NodeArgs { data_dir, listen, threads, stop_code, .. }) = (args.keys(), args);
     if let Some(cause) = hopwire_vm::obstacle_to_native_code() {
         tracing::warn!(cause, "programs are interpreted, which is slow; allow executable memory");
     }
@@ -152,7 +158,7 @@ pub fn serve(
         boot_notes,
         confirmation,
         node,
-        data_dir,
+        data_dir: data_dir.clone(),
         keys,
         listen,
         gone,
@@ -164,7 +170,7 @@ pub fn serve(
         traces,
         build: concat!(env!("CARGO_PKG_VERSION"), "+", env!("HOPWIRE_COMMIT")).into(),
     })?;
-    Ok(ExitCode::SUCCESS)
+    Ok(if DataDir::is_retired(&data_dir) { ExitCode::SUCCESS } else { stop_code.into() })
 }
 
 fn log_to_stderr(format: LogFormat) {

@@ -13,6 +13,7 @@ pub mod downloads;
 mod error;
 pub mod frame;
 pub mod joining;
+pub mod memory;
 pub mod notes;
 pub mod retries;
 pub mod s3;

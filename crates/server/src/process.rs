@@ -44,12 +44,11 @@ use hopwire_machine::config::{ClusterConfig, Edits};
 use hopwire_machine::data_dir::{DataDir, check_not_outdated};
 use hopwire_machine::notes::{self, Notes, NotesWriter};
 use hopwire_machine::tls::{KeyFolder, Tls};
-use hopwire_machine::{NodeError, clock, joining};
+use hopwire_machine::{NodeError, clock, joining, memory};
 
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(100);
 const START_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const THREADS_END_WITHIN: Duration = Duration::from_secs(3);
-const MEMORY_BYTES_DEFAULT: u64 = 2 << 30;
 /// Of the memory, log entries get one part in this many, and storage the rest.
 const LOG_MEMORY_DIVISOR: u64 = 8;
 /// A request for each trade takes a fifth of its work, which would fill one thread beside four cores.
@@ -83,7 +82,7 @@ pub struct NodeOptions {
     pub scrub_bytes_per_second: Option<NonZeroU64>,
     /// How many cores to use. `None` is all that the process may.
     pub threads: Option<NonZeroUsize>,
-    /// Bytes for the caches and logs of all its replicas together. `None` is 2 GiB.
+    /// Bytes for the caches and logs of all its replicas together. `None` is what fits, up to 2 GiB.
     pub memory: Option<u64>,
     /// Bytes for the programs' indexes, on top of that. `None` is a quarter of it.
     pub index_memory: Option<u64>,
@@ -191,7 +190,7 @@ impl Running {
         // The one more is kept from programs.
         let workers = cores + 1;
         let http_threads = cores.div_ceil(CORES_PER_HTTP_THREAD).min(HTTP_THREADS_MAX);
-        let memory_bytes = options.memory.unwrap_or(MEMORY_BYTES_DEFAULT);
+        let memory_bytes = memory::budget(options.memory, options.index_memory);
         let log_memory_bytes = memory_bytes / LOG_MEMORY_DIVISOR;
         let timing = Timing {
             receipt_retention: config.receipt_retention,

@@ -8,6 +8,7 @@ use std::{io, thread};
 
 use hopwire_directory::CatalogVersion;
 use hopwire_indexer::{Plan, Question, Refusal, Shard, Share, Wanted, shares_to_drop};
+use hopwire_machine::memory::INDEX_DIVISOR;
 use hopwire_model::{HistoryId, KeyRange, NodeId};
 use tokio::runtime::Builder;
 use tokio::sync::Semaphore;
@@ -29,8 +30,6 @@ const IDLE_REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// A share of an index that was too large may have shrunk.
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(10 * 60);
 const BUILDERS: usize = 4;
-/// Of the node's memory, and on top of it.
-const INDEX_MEMORY_DIVISOR: u64 = 4;
 /// Of the indexes' memory, and on top of it: for recent changes, and for replayed ones.
 const CHANGES_DIVISOR: usize = 4;
 const REPLAYED_DIVISOR: usize = 8;
@@ -61,7 +60,7 @@ pub fn start(
     index_bytes: Option<u64>,
     node_bytes: u64,
 ) -> io::Result<()> {
-    let index_bytes_max = index_bytes.unwrap_or(node_bytes / INDEX_MEMORY_DIVISOR) as usize;
+    let index_bytes_max = index_bytes.unwrap_or(node_bytes / INDEX_DIVISOR) as usize;
     let runtime = Builder::new_current_thread().enable_time().build()?;
     let run = move || {
         let source = Source::new(host);
