@@ -17,6 +17,7 @@ tests:
       - {series: 'hopwire_disk_free_bytes{job="hopwire"}', values: '1000x59 990-10x59'}
       - {series: 'hopwire_damaged{job="hopwire"}', values: '0+0x59 1x59'}
       - {series: 'hopwire_certificate_expiry_seconds{job="hopwire"}', values: '604800x59 86400x59'}
+      - {series: 'hopwire_authority_expiry_seconds{job="hopwire"}', values: '31536000x59 864000x59'}
       - {series: 'hopwire_archive_failing{job="hopwire"}', values: '0+0x59 1x59'}
       - {series: 'hopwire_backup_lag_seconds{job="hopwire"}', values: '1x59 30x59'}
       - {series: 'hopwire_letters_blocked{job="hopwire"}', values: '0+0x59 1x59'}
@@ -45,6 +46,7 @@ tests:
           - {labels: '{alertname="HopwireDiskFilling"}', value: 1}
           - {labels: '{alertname="HopwireDamageUnrepaired"}', value: 1}
           - {labels: '{alertname="HopwireCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="HopwireAuthorityExpiring"}', value: 1}
           - {labels: '{alertname="HopwireArchiveFailing"}', value: 1}
           - {labels: '{alertname="HopwireBackupBehind"}', value: 1}
           - {labels: '{alertname="HopwireLettersBlocked"}', value: 1}

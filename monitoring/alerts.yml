@@ -75,7 +75,13 @@ groups:
         for: 15m
         labels: {severity: critical}
         annotations:
-          summary: The certificate expires within two days. Check that a running node has ca.key.
+          summary: The certificate or its authority expires within two days. Check that a running node has ca.key.
+      - alert: HopwireAuthorityExpiring
+        expr: hopwire_authority_expiry_seconds - time() < 30 * 86400
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The authority expires within 30 days. Every node and client needs a new ca.pem by then.
       - alert: HopwireArchiveFailing
         expr: hopwire_archive_failing > 0
         for: 15m

@@ -206,6 +206,10 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A client takes its own upload for a node's silence](upload-is-taken-for-silence.md) | Fixed |
 | [The Python client took a slow link for a silent node](python-takes-a-slow-link-for-silence.md) | Fixed on Linux |
 | [A large event never reached a Rust client over a slow link](large-event-over-a-slow-link.md) | Partly fixed |
+| [A hundred watches stopped a Rust client behind a proxy](watches-fill-a-proxys-connection.md) | Fixed |
+| [SIGHUP stopped a node for good](sighup-stops-a-node.md) | Fixed |
+| [An operator's authority could expire unnoticed, or found a cluster that never ran](own-authority-is-not-checked.md) | Fixed |
+| [A counter fell, a metric lacked the commit, and traces were dropped too soon](metrics-mislead-their-readers.md) | Fixed |
 | [Streams that were not being read stopped a Rust client](unread-watches-stop-a-client.md) | Fixed |
 | [The command asked only one node, if that one had just been cut off](command-never-leaves-a-cut-off-node.md) | Fixed |
 | [One lost controller held up a Python client's sends to the others](lost-controller-stalls-a-python-client.md) | Fixed |

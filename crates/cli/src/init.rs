@@ -11,7 +11,7 @@ use anyhow::Result;
 use hopwire_local::ClusterFolder;
 use hopwire_machine::config::{ArchiveConfig, ArchiveUrl};
 use hopwire_machine::config::{ClusterConfig, NodeAddress, NodeConfig};
-use hopwire_machine::tls::dns_name;
+use hopwire_machine::tls::{authority_warning, dns_name};
 use hopwire_model::{GroupId, Layout, NodeId, Placement, REPLICAS};
 use serde_json::{Value, json};
 
@@ -105,6 +105,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let folder = ClusterFolder::new(&args.dir)?;
     folder.found(&mut config, &token)?;
     warn_of_shared_machines(&config);
+    warn_of_authority(&folder, &config);
     ask_for_archive(&folder, &config);
     if args.json {
         say_json(&describe_as_json(&folder, &config)?)?
@@ -166,6 +167,13 @@ pub fn warn_of_shared_machines(config: &ClusterConfig) {
         eprintln!(
             "warning: replicas of {group} share a machine, so its loss can stop that group; give more --hosts"
         );
+    }
+}
+
+pub fn warn_of_authority(folder: &ClusterFolder, config: &ClusterConfig) {
+    let expires = config.nodes.first().and_then(|node| folder.keys().authority_expires(&node.name));
+    if let Some(warning) = expires.and_then(authority_warning) {
+        eprintln!("warning: {warning}");
     }
 }
 

@@ -5,6 +5,7 @@
 //! authority cannot make a node, and no expiry or wall clock can part a running cluster.
 
 mod authority;
+mod expiry;
 mod identity;
 mod keys;
 mod pinning;
@@ -29,6 +30,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 pub use self::authority::Authority;
 pub use self::authority::certify_all;
+pub use self::expiry::{authority_expires, authority_warning};
 pub use self::identity::{Identity, Kept, key_in};
 pub use self::keys::{KeyError, KeyFolder, PrivateKey, is_exposed};
 use self::pinning::AnyKeyHolder;

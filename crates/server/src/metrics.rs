@@ -1,9 +1,10 @@
 //! What a node measures, in Prometheus's text format.
 
 mod replicas;
+mod scrubs;
 mod sends;
 
-use hopwire_model::Placement;
+use hopwire_model::{Placement, Time};
 use hopwire_protocol::Status;
 use parking_lot::Mutex;
 use prometheus_client::encoding::text;
@@ -14,6 +15,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
+use self::scrubs::Scrubs;
 use self::sends::Sends;
 pub use self::sends::{Ending, SendCounts, send_buckets};
 use hopwire_machine::clock;
@@ -49,6 +51,9 @@ pub struct Metrics {
     pub closed: Gauge,
     /// Left out while no backup has reported, since zero would read as healthy.
     pub backup_lag_ms: Mutex<Option<u64>>,
+    /// When the authority of this node's certificate ends.
+    pub authority_expires: Mutex<Option<Time>>,
+    scrubs: Mutex<Scrubs>,
     sends: Sends,
 }
 
@@ -84,6 +89,8 @@ impl Default for Metrics {
             watchers: Gauge::default(),
             closed: Gauge::default(),
             backup_lag_ms: Mutex::default(),
+            authority_expires: Mutex::default(),
+            scrubs: Mutex::default(),
             sends: Sends::default(),
         }
     }
@@ -93,7 +100,7 @@ impl Metrics {
     pub fn render(&self, status: &Status, placement: &Placement) -> String {
         let mut registry = Registry::with_prefix("hopwire");
         self.register(&mut registry);
-        register_process(&mut registry);
+        register_process(&mut registry, status);
         register_node(&mut registry, status, placement);
         replicas::register(
             &mut registry,
@@ -103,12 +110,27 @@ impl Metrics {
         if let Some(certificate) = status.certificate {
             let expiry = Gauge::<i64>::default();
             expiry.set(certificate.expires.since(Default::default()).as_secs() as i64);
-            let help = "When this node's certificate expires, since 1970";
+            let help = "When this node's certificate or its authority expires, since 1970";
             registry.register("certificate_expiry_seconds", help, expiry);
         }
+        if let Some(expires) = *self.authority_expires.lock() {
+            let expiry = ConstGauge::new(expires.since(Time(0)).as_secs() as i64);
+            let help = "When the authority of this node's certificate expires, since 1970";
+            registry.register("authority_expiry_seconds", help, expiry);
+        }
+        registry.register(
+            "scrubs",
+            "Times the log and every replica's files were read in search of damage",
+            ConstCounter::new(self.scrubs.lock().count(status)),
+        );
         let mut rendered = String::new();
         text::encode(&mut rendered, &registry).expect("writing to a string cannot fail");
         rendered
+    }
+
+    /// `None` for an authority that outlasts all times, as those do that `hopwire init` makes.
+    pub fn authority_end(&self) -> Option<Time> {
+        self.authority_expires.lock().filter(|&end| end < Time::MAX)
     }
 
     fn register(&self, registry: &mut Registry) {
@@ -184,11 +206,13 @@ impl Metrics {
     }
 }
 
-fn register_process(registry: &mut Registry) {
+fn register_process(registry: &mut Registry, status: &Status) {
+    let commit = status.build.version.split_once('+');
+    let commit = commit.map_or("unknown", |(_, commit)| commit).to_owned();
     registry.register(
         "build",
         "The running binary",
-        Info::new([("version", env!("CARGO_PKG_VERSION"))]),
+        Info::new([("version", env!("CARGO_PKG_VERSION").to_owned()), ("commit", commit)]),
     );
     let cpu = ConstCounter::new(clock::cpu_used().as_secs_f64());
     registry.register("process_cpu_seconds", "User and system time of all threads", cpu);

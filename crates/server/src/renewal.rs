@@ -20,11 +20,13 @@ use crate::wire::Wire;
 use hopwire_machine::clock;
 use hopwire_machine::config::{ClusterConfig, NodeAddress};
 use hopwire_machine::data_dir::DataDir;
-use hopwire_machine::tls::{Authority, Identity, KeyError, KeyFolder};
+use hopwire_machine::tls::{self, Authority, Identity, KeyError, KeyFolder};
 
 const EVERY: Duration = Duration::from_millis(250);
 /// About once a minute.
 const ROUNDS_PER_WARNING: u32 = 240;
+/// About once an hour, since this warning goes on for weeks.
+const ROUNDS_PER_AUTHORITY_WARNING: u32 = 60 * ROUNDS_PER_WARNING;
 /// Signers answer at once, so only one that has just started should need more than a round.
 const EAGER_ROUNDS: u32 = 40;
 const ROUNDS_PER_PATIENT_REQUEST: u32 = 8;
@@ -59,7 +61,7 @@ impl Renewal {
 
     pub fn run(&self, host: &Host, directory: &DataDir) {
         let (mut shown, mut saved) = (self.identity.chain(), directory.cached_certificate());
-        let (mut rounds, mut rounds_due) = (0, 0);
+        let (mut rounds, mut rounds_due, mut rounds_warned) = (0, 0, 0);
         while !host.pool.is_stopping() {
             if let Err(error) = self.read_folder(host)
                 && rounds % ROUNDS_PER_WARNING == 0
@@ -73,6 +75,17 @@ impl Renewal {
                 info!(until = %clock::as_date(expires), "renewed this node's certificate");
                 shown = chain;
             }
+            let authority_expires = self.note_authority(host, &shown);
+            match authority_expires.and_then(tls::authority_warning) {
+                Some(warning) => {
+                    if rounds_warned == 0 {
+                        warn!("{warning}");
+                    }
+                    rounds_warned = (rounds_warned + 1) % ROUNDS_PER_AUTHORITY_WARNING;
+                }
+                None => rounds_warned = 0,
+            }
+            let expires = expires.min(authority_expires.unwrap_or(Time::MAX));
             let kept = self.identity.kept();
             if kept != saved {
                 directory.cache_certificate(kept.as_ref());
@@ -121,9 +134,19 @@ impl Renewal {
         let path = self.keys.certificate(name);
         if path.exists() {
             let adopted = self.identity.adopt_file(self.keys.chain(name)?, &clocks(host));
-            adopted.map_err(|cause| KeyError::Unfit { path, cause })?;
+            adopted.map_err(|cause| KeyError::unfit(path, cause))?;
         }
         Ok(())
+    }
+
+    /// Returns when the authority behind `shown` ends. The operator may renew it in `ca.pem` at any time.
+    /// While that file is unreadable or has only other authorities, the last answer stands.
+    fn note_authority(&self, host: &Host, shown: &tls::Chain) -> Option<Time> {
+        let found =
+            self.keys.authorities().ok().and_then(|all| tls::authority_expires(shown, &all));
+        let mut noted = host.metrics.authority_expires.lock();
+        *noted = found.or(*noted);
+        *noted
     }
 
     /// After a third of its life, which leaves twice as long to mend whatever is in the way.

@@ -23,6 +23,7 @@ pub struct Report<'a> {
 impl Report<'_> {
     pub fn warn(&self) {
         self.warnings().iter().for_each(|warning| eprintln!("warning: {warning}"));
+        init::warn_of_authority(&self.destination.folder, &self.destination.config);
         init::ask_for_archive(&self.destination.folder, &self.destination.config);
         if !hopwire_local::is_local(&self.destination.config) {
             init::warn_of_shared_machines(&self.destination.config);

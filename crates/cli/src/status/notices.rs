@@ -7,7 +7,8 @@ use bytesize::ByteSize;
 use hopwire_client::{
     Balancer, BlockedLetter, Cluster, Detour, Move, Node, ReplicaStatus, ShortOfStorage,
 };
-use hopwire_machine::WallOffset;
+use hopwire_machine::tls::authority_warning;
+use hopwire_machine::{WallOffset, clock};
 
 use super::group_name;
 use crate::output::Table;
@@ -113,6 +114,11 @@ Make room, or `hopwire drain` the node.",
 }
 
 fn explain_certificates(cluster: &Cluster) {
+    let date = cluster.rest.get("authority_expires").and_then(|date| date.as_str());
+    let expires = date.and_then(|date| humantime::parse_rfc3339(date).ok()).map(clock::as_time);
+    if let Some(warning) = expires.and_then(authority_warning) {
+        say!("\nWarning: {warning}.");
+    }
     let all = || cluster.nodes.iter().filter_map(|node| Some((node, node.certificate.as_ref()?)));
     if let Some(first) = all().map(|(_, it)| &it.expires).min()
         && !all().any(|(_, it)| it.signer)

@@ -111,3 +111,29 @@ async fn a_dead_backups_lag_grows_on_a_node_that_is_cut_off() {
     drop(follower);
     await_metric(&node, LAG, |lag| lag > 10.0).await;
 }
+
+#[tokio::test]
+async fn the_count_of_scrubs_does_not_fall_when_a_replica_arrives() {
+    let cluster = TestCluster::start_small().await;
+    let (node, highest) = (cluster.client_of("west-1"), std::cell::Cell::new(0.0));
+    let await_more = async |scrubs: f64| {
+        let has_more = |count| {
+            assert!(count >= highest.replace(count), "it fell to {count}");
+            count > scrubs
+        };
+        await_metric(&node, "hopwire_scrubs_total", has_more).await;
+    };
+    await_more(1.0).await;
+    let replicas = cluster.client.placement().await.unwrap().controllers.len() as f64 + 1.0;
+    cluster.client.split(0, None).await.unwrap();
+    await_metric(&node, "hopwire_replicas_running", |it| it > replicas).await;
+    await_more(highest.get()).await;
+}
+
+#[tokio::test]
+async fn a_metric_names_the_commit_that_runs() {
+    let metrics = TestCluster::start_small().await.client.metrics().await.unwrap();
+    let line = metrics.lines().find(|line| line.starts_with("hopwire_build_info")).unwrap();
+    let commit = line.split_once("commit=\"").and_then(|(_, it)| it.split('"').next()).expect(line);
+    run(&mut crate::harness::hopwire(["--version"])).expect_text(&format!("commit {commit},"));
+}

@@ -10,10 +10,13 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
     KeyIdMethod, KeyPair, KeyUsagePurpose, SigningKey, SubjectPublicKeyInfo,
 };
+use rustls::RootCertStore;
+use x509_parser::certificate::X509Certificate;
 use x509_parser::extensions::ParsedExtension;
 
 use super::dns_name;
-use super::identity::check_host;
+use super::expiry::{authority_expires, time};
+use super::identity::{check_host, check_issuer};
 use super::keys::{self, KeyError, KeyFolder, PrivateKey};
 use crate::clock;
 use crate::config::{ClusterConfig, ClusterId, NodeAddress};
@@ -29,6 +32,9 @@ pub struct Authority {
     /// Its subject, in DER.
     name: Vec<u8>,
     has_key_id: bool,
+    roots: RootCertStore,
+    /// Why clients would refuse what it signs, though nodes would not.
+    flaw: Option<String>,
 }
 
 impl Authority {
@@ -49,10 +55,13 @@ impl Authority {
             issuer: Issuer::new(terms, key),
             name: own.subject().as_raw().into(),
             has_key_id,
+            roots: folder.roots()?,
+            flaw: flaw(&own),
         })
     }
 
     /// `now` spans the clocks that the signer has: a certificate must hold by any of them.
+    /// What a node would refuse is an error here.
     pub fn sign(
         &self,
         config: &ClusterConfig,
@@ -63,7 +72,7 @@ impl Authority {
         let names = [&[dns_name(node, config.cluster_id), host], &*config.shared_hosts].concat();
         names.iter().try_for_each(|name| check_host(name))?;
         let date = |time: Time| (UNIX_EPOCH + time.since(Time(0))).into();
-        let mut terms = CertificateParams::new(names)?;
+        let mut terms = CertificateParams::new(names.clone())?;
         terms.not_before = date(*now.start() - BACKDATED_BY);
         terms.not_after = date(*now.end() + config.certificate_lifetime);
         // By default it would be the same in every renewal, which some browsers refuse.
@@ -73,7 +82,14 @@ impl Authority {
         terms.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         terms.use_authority_key_identifier_extension = self.has_key_id;
         let draft = terms.signed_by(&SubjectPublicKeyInfo::from_der(&key.0)?, &self.issuer)?;
-        Ok(Pem::new("CERTIFICATE", self.sign_in_own_name(draft.der())?))
+        let signed = self.sign_in_own_name(draft.der())?;
+        match check_issuer(&[signed[..].into()], &self.roots, *now.start()) {
+            Ok(()) => Ok(Pem::new("CERTIFICATE", signed)),
+            Err(cause) if keys::breaks_name_constraints(&cause) => {
+                Err(KeyError::Constrained(format!("a certificate for {}", names.join(" and "))))
+            }
+            Err(cause) => Err(KeyError::Refused(cause)),
+        }
     }
 
     /// Clients compare an issuer's name byte for byte, and rcgen cannot write one that repeats a
@@ -91,6 +107,23 @@ impl Authority {
     }
 }
 
+/// rustls takes a root's dates and rights on trust, and OpenSSL does not.
+fn flaw(authority: &X509Certificate<'_>) -> Option<String> {
+    let forbids_signing = authority.iter_extensions().any(|it| match it.parsed_extension() {
+        ParsedExtension::BasicConstraints(constraints) => !constraints.ca,
+        ParsedExtension::KeyUsage(usage) => !usage.key_cert_sign(),
+        _ => false,
+    });
+    let begins = time(authority.validity().not_before);
+    if forbids_signing {
+        Some("may not sign certificates, by its basic constraints or its key usage".into())
+    } else {
+        // It may have been made a moment ago, by a clock that is ahead of this one.
+        (begins > clock::wall() + BACKDATED_BY)
+            .then(|| format!("does not begin until {}", clock::as_date(begins)))
+    }
+}
+
 fn split(sequence: &[u8]) -> Vec<Vec<u8>> {
     yasna::parse_der(sequence, |it| it.collect_sequence_of(|part| part.read_der()))
         .expect("rcgen writes DER")
@@ -103,23 +136,35 @@ fn sequence(parts: &[Vec<u8>]) -> Vec<u8> {
 }
 
 /// Writes a certificate for every node in `config`, and first a key for each that lists none.
-/// It makes an authority, unless the operator has put one in `folder`.
+/// It makes an authority, unless the operator has put one in `folder`. If that cannot certify every
+/// node, nothing is written.
 pub fn certify_all(folder: &KeyFolder, config: &mut ClusterConfig) -> Result<(), KeyError> {
     if !folder.authority().exists() {
         found(folder, config.cluster_id)?;
     }
     let (authority, terms, now) = (Authority::load(folder)?, config.clone(), clock::wall());
-    let lines = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    if let Some(flaw) = &authority.flaw {
+        return Err(KeyError::UnusableAuthority(flaw.clone()));
+    }
+    let (authorities, mut signed) = (folder.authorities()?, Vec::new());
     for node in config.listed_mut() {
-        let key = match &mut node.key {
-            Some(key) => key,
-            unlisted => {
-                let key = PrivateKey::generate()?;
-                folder.save_key(&node.name, &key)?;
-                unlisted.insert(key.public())
-            }
+        let (key, new_key) = match node.key.clone() {
+            Some(key) => (key, None),
+            None => PrivateKey::generate().map(|key| (key.public(), Some(key)))?,
         };
-        let certificate = authority.sign(&terms, (&node.name, &node.address, key), now..=now)?;
+        let certificate = authority.sign(&terms, (&node.name, &node.address, &key), now..=now)?;
+        let expires = authority_expires(&[certificate.contents().into()], &authorities);
+        if let Some(date) = expires.filter(|&expires| expires <= now).map(clock::as_date) {
+            return Err(KeyError::UnusableAuthority(format!("expired at {date}")));
+        }
+        signed.push((node, new_key, certificate));
+    }
+    let lines = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    for (node, new_key, certificate) in signed {
+        if let Some(key) = new_key {
+            folder.save_key(&node.name, &key)?;
+            node.key = Some(key.public());
+        }
         folder.write(&folder.certificate(&node.name), &pem::encode_config(&certificate, lines))?;
     }
     Ok(())

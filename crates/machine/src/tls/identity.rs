@@ -4,7 +4,6 @@
 //! the better certificate is shown. What is [`Kept`] makes a restart change nothing in this.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use hopwire_directory::PublicKey;
 use hopwire_model::{NodeId, Time};
@@ -17,6 +16,7 @@ use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, Error, RootCertStore, SignatureScheme};
 
+use super::expiry::time;
 use super::{Chain, KeyError, KeyFolder, dns_name, provider};
 use crate::clock;
 use crate::config::{ClusterConfig, ClusterId, NodeConfig};
@@ -76,7 +76,7 @@ impl Identity {
         if *listed != Some(key.public()) {
             return Err(KeyError::Unlisted(folder.node_key(name)));
         }
-        let unfit = |cause| KeyError::Unfit { path: folder.certificate(name), cause };
+        let unfit = |cause| KeyError::unfit(folder.certificate(name), cause);
         let certified = CertifiedKey::from_der(vec![key.self_signed()?], key.der(), &provider());
         let certified = certified.map_err(unfit)?.into();
         config.shared_hosts.iter().try_for_each(|host| check_host(host))?;
@@ -171,13 +171,7 @@ impl Identity {
     /// Whether the authority vouches for `chain` as that of `node`, at that time.
     pub fn check(&self, chain: &[CertificateDer<'_>], node: &str, at: Time) -> Result<(), Error> {
         check_name(chain, &dns_name(node, self.cluster))?;
-        verify_server_cert_signed_by_trust_anchor(
-            &parse(chain)?,
-            &self.roots,
-            &chain[1..],
-            UnixTime::since_unix_epoch(at.since(Time(0))),
-            provider().signature_verification_algorithms.all,
-        )
+        check_issuer(chain, &self.roots, at)
     }
 }
 
@@ -211,6 +205,20 @@ pub(super) fn check_host(host: &str) -> Result<(), KeyError> {
     if is_name { Ok(()) } else { Err(KeyError::Host(host.into())) }
 }
 
+pub(super) fn check_issuer(
+    chain: &[CertificateDer<'_>],
+    roots: &RootCertStore,
+    at: Time,
+) -> Result<(), Error> {
+    verify_server_cert_signed_by_trust_anchor(
+        &parse(chain)?,
+        roots,
+        &chain[1..],
+        UnixTime::since_unix_epoch(at.since(Time(0))),
+        provider().signature_verification_algorithms.all,
+    )
+}
+
 fn check_name(chain: &[CertificateDer<'_>], name: &str) -> Result<(), Error> {
     let name = ServerName::try_from(name).map_err(|_| CertificateError::NotValidForName)?;
     verify_server_name(&parse(chain)?, &name)
@@ -219,6 +227,5 @@ fn check_name(chain: &[CertificateDer<'_>], name: &str) -> Result<(), Error> {
 fn validity(chain: &[CertificateDer<'_>]) -> Result<(Time, Time), Error> {
     let parsed = x509_parser::parse_x509_certificate(chain.first().map_or(&[], |first| first));
     let validity = parsed.map_err(|_| CertificateError::BadEncoding)?.1.validity().clone();
-    let time = |seconds: i64| Time(0) + Duration::from_secs(seconds.try_into().unwrap_or(0));
-    Ok((time(validity.not_before.timestamp()), time(validity.not_after.timestamp())))
+    Ok((time(validity.not_before), time(validity.not_after)))
 }

@@ -14,12 +14,12 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use hopwire_directory::PublicKey;
-use hopwire_model::Digest;
+use hopwire_model::{Digest, Time};
 use pem::Pem;
 use rcgen::{CertificateParams, KeyPair, PKCS_ECDSA_P256_SHA256, PublicKeyData};
-use rustls::RootCertStore;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{CertificateError, RootCertStore};
 
 use super::Chain;
 use crate::config::write_privately;
@@ -49,6 +49,14 @@ pub enum KeyError {
     #[error("{path} is not for this node ({cause}); delete it, and the node will ask for another")]
     Unfit { path: PathBuf, cause: rustls::Error },
     #[error(
+        "the name constraints of the authority in ca.pem forbid {0}; use an authority that permits the nodes' hosts and the domain hopwire.internal, and that does not constrain directory names"
+    )]
+    Constrained(String),
+    #[error("nodes would refuse what the authority in ca.pem signs ({0}); use another authority")]
+    Refused(rustls::Error),
+    #[error("clients would refuse what the authority in ca.pem signs, since it {0}; use another")]
+    UnusableAuthority(String),
+    #[error(
         "{0:?} cannot be named in a certificate; in cluster.toml, give an IP address or a DNS name, with no wildcard or final dot"
     )]
     Host(String),
@@ -56,6 +64,23 @@ pub enum KeyError {
     NoAuthorityFor(PathBuf),
     #[error("cannot make a certificate ({0}); check that ca.key is the key of ca.pem, in PKCS #8")]
     Signing(#[from] rcgen::Error),
+}
+
+impl KeyError {
+    /// For the certificate at `path`, which a node has refused.
+    pub fn unfit(path: PathBuf, cause: rustls::Error) -> Self {
+        match breaks_name_constraints(&cause) {
+            true => Self::Constrained(format!("a name in {}", path.display())),
+            false => Self::Unfit { path, cause },
+        }
+    }
+}
+
+pub(super) fn breaks_name_constraints(error: &rustls::Error) -> bool {
+    let rustls::Error::InvalidCertificate(CertificateError::Other(other)) = error else {
+        return false;
+    };
+    matches!(other.0.downcast_ref(), Some(webpki::Error::NameConstraintViolation))
 }
 
 impl PrivateKey {
@@ -143,6 +168,11 @@ impl KeyFolder {
     /// Never empty.
     pub fn chain(&self, node: &str) -> Result<Chain, KeyError> {
         certificates(&self.certificate(node))
+    }
+
+    /// When the first of the authorities behind the certificate in that node's file ends.
+    pub fn authority_expires(&self, node: &str) -> Option<Time> {
+        super::authority_expires(&self.chain(node).ok()?, &self.authorities().ok()?)
     }
 
     pub(super) fn write(&self, path: &Path, text: &str) -> Result<(), KeyError> {

@@ -4,7 +4,6 @@
 
 use hopwire_model::GroupId;
 use hopwire_protocol::{ReplicaStatus, Status};
-use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
@@ -90,12 +89,6 @@ pub fn register(registry: &mut Registry, status: &Status, placed: &[GroupId]) {
     ] {
         registry.register(name, help, ConstGauge::new(longest.unwrap_or_default().as_secs_f64()));
     }
-    let scrubs = replicas().map(|it| it.disk.scrubs).fold(status.log.scrubs, u64::min);
-    registry.register(
-        "scrubs",
-        "Times the log and every replica's files were read in search of damage",
-        ConstCounter::new(scrubs),
-    );
     registry.register("replica_problem", "What is wrong with a replica", problems(status, placed));
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{Request, Response, Uri, header};
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use serde_json::{Value, json};
@@ -68,8 +68,7 @@ pub fn start(
     tokio::spawn(async move {
         let (mut batch, mut was_failing) = (Vec::new(), false);
         while queued.recv_many(&mut batch, BATCH_TRACES).await > 0 {
-            let posted = timeout(POST_TIMEOUT, endpoint.post(request(&batch, cluster))).await;
-            let posted = posted.unwrap_or_else(|elapsed| Err(elapsed.into()));
+            let posted = endpoint.post(request(&batch, cluster), POST_TIMEOUT).await;
             match (&posted, was_failing) {
                 (Err(error), false) => warn!(%error, endpoint.address, "dropping traces"),
                 (Ok(()), true) => info!("exporting traces again"),
@@ -89,20 +88,34 @@ pub fn start(
 }
 
 impl OtlpEndpoint {
-    /// A collector that is busy is tried again for as long as this is polled.
-    async fn post(&self, body: Value) -> Result<(), Failure> {
+    /// A collector that is busy or cannot be reached, as while it restarts, is tried again for `patience`.
+    async fn post(&self, body: Value, patience: Duration) -> Result<(), Failure> {
         let body = Bytes::from(body.to_string());
-        loop {
-            let reply = self.post_once(body.clone()).await?;
-            match reply.status().as_u16() {
-                200..300 => return check_all_taken(reply.body()),
-                429 | 502..=504 => {}
-                _ => return Err(format!("the collector answered {}", reply.status()).into()),
+        let mut last_failure = Failure::from("the collector did not answer in time");
+        let tries = async {
+            loop {
+                let mut pause = BATCH_DELAY;
+                last_failure = match self.post_once(body.clone()).await {
+                    Ok(reply) if reply.status().is_success() => {
+                        return check_all_taken(reply.body());
+                    }
+                    Ok(reply) => {
+                        let failure = format!("the collector answered {}", reply.status()).into();
+                        if !matches!(reply.status().as_u16(), 429 | 502..=504) {
+                            return Err(failure);
+                        }
+                        let seconds = reply.headers().get(header::RETRY_AFTER);
+                        let seconds = seconds.and_then(|it| it.to_str().ok()?.parse().ok());
+                        pause = pause.max(Duration::from_secs(seconds.unwrap_or(0)));
+                        failure
+                    }
+                    Err(failure) if failure.is::<LengthLimitError>() => return Err(failure),
+                    Err(failure) => failure,
+                };
+                sleep(pause).await;
             }
-            let seconds = reply.headers().get(header::RETRY_AFTER);
-            let seconds = seconds.and_then(|it| it.to_str().ok()?.parse().ok());
-            sleep(Duration::from_secs(seconds.unwrap_or(0)).max(BATCH_DELAY)).await;
-        }
+        };
+        timeout(patience, tries).await.unwrap_or(Err(last_failure))
     }
 
     async fn post_once(&self, body: Bytes) -> Result<Response<Bytes>, Failure> {
@@ -209,6 +222,8 @@ mod tests {
 
     use super::*;
 
+    const PATIENCE: Duration = Duration::from_secs(90);
+
     #[tokio::test]
     async fn a_full_url_is_kept_a_busy_collector_is_tried_again_and_rejected_spans_are_a_failure() {
         let replies = Arc::new(Mutex::new(vec![
@@ -223,8 +238,25 @@ mod tests {
             axum::serve(listener, axum::Router::new().route("/v1/traces", reply)).into_future(),
         );
         let endpoint: OtlpEndpoint = url.parse().unwrap();
-        endpoint.post(json!({})).await.unwrap();
-        let failure = endpoint.post(json!({})).await.unwrap_err().to_string();
+        endpoint.post(json!({}), PATIENCE).await.unwrap();
+        let failure = endpoint.post(json!({}), PATIENCE).await.unwrap_err().to_string();
         assert!(failure.contains("rejected spans"), "{failure}");
+    }
+
+    #[tokio::test]
+    async fn a_collector_that_refuses_or_drops_the_connection_is_tried_again() {
+        // A port that is bound, and not yet listened on, refuses connections.
+        let port = tokio::net::TcpSocket::new_v4().unwrap();
+        port.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let endpoint: OtlpEndpoint =
+            format!("http://{}", port.local_addr().unwrap()).parse().unwrap();
+        let mut posting = std::pin::pin!(endpoint.post(json!({}), PATIENCE));
+        assert!(timeout(BATCH_DELAY, &mut posting).await.is_err(), "it has given up");
+        let listener = port.listen(8).unwrap();
+        tokio::spawn(async move {
+            drop(listener.accept().await);
+            axum::serve(listener, axum::Router::new().fallback(async || "{}")).await
+        });
+        posting.await.unwrap();
     }
 }

@@ -43,6 +43,9 @@ pub struct ClusterView<'a> {
     /// Whether a backup has shown this node that the cluster has gone back in time. It then refuses to open.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     went_back: bool,
+    /// When the authority of this node's certificate ends, in RFC 3339. Left out if it never does.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    authority_expires: Option<String>,
     nodes: Vec<NodeView<'a>>,
     balancer: BalancerView<'a>,
     /// The groups that are stopped until a node returns or is replaced.
@@ -111,7 +114,8 @@ struct BuildView<'a> {
 
 #[derive(Serialize, ToSchema)]
 struct CertificateView {
-    /// RFC 3339. It is 1970 if the node has none that a client would accept.
+    /// When it ends, or its authority if that is sooner, in RFC 3339. It is 1970 if the node has none
+    /// that a client would accept.
     expires: String,
     /// It has asked for another, and no signer answers.
     overdue: bool,
@@ -228,6 +232,8 @@ impl<'a> ClusterView<'a> {
             archive: api.config.archive.as_ref().map(|archive| archive.url.to_string()),
             backup: BackupView::of(api),
             went_back: api.went_back.is_known(),
+            authority_expires: (api.metrics.authority_end())
+                .map(|end| hopwire_machine::clock::as_date(end).to_string()),
             nodes: placement.nodes().map(view).collect(),
             short_of_storage: ShortOfStorage::all(catalog, &api.node.stored()),
             balancer: BalancerView::new(catalog, statuses),
