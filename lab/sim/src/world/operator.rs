@@ -1,12 +1,17 @@
 //! The operator who confirms where the history ends, whenever reboots have closed the cluster.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopwire_directory::{Catalog, Evidence};
 use hopwire_model::{NodeId, Time};
 
 use super::World;
 use super::process::Input;
+
+/// A witness that was paused, or whose clock jumped, may date requests up to the end of its lease
+/// before it has renewed that. So the manual has the operator overrule a refusal by no more than this.
+const REFUSED_WRONGLY_BY_MAX: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Operator {
@@ -30,7 +35,11 @@ impl World {
 
     /// Tells `node` when the cluster last served.
     pub fn confirm_history(&mut self, node: NodeId) {
-        let evidence = Evidence::LastServed(self.operator.last_served);
+        self.give_evidence(node, self.operator.last_served);
+    }
+
+    fn give_evidence(&mut self, node: NodeId, last_served: Time) {
+        let evidence = Evidence::LastServed(last_served);
         self.trace(format_args!("{node:?} is given {evidence:?}"));
         self.deliver(node, Input::Evidence(evidence));
     }
@@ -67,8 +76,14 @@ impl World {
         };
         self.operator.has_seen_a_closure = true;
         self.coverage.note(crate::coverage::CLOSED_AFTER_REBOOTS);
-        if !self.operator.is_away && closure.refused.is_none() {
-            self.confirm_history(node);
+        let (is_away, last_served) = (self.operator.is_away, self.operator.last_served);
+        match closure.refused {
+            _ if is_away => {}
+            None => self.confirm_history(node),
+            Some(it) if it == Evidence::LastServed(last_served) => {
+                self.give_evidence(node, last_served - REFUSED_WRONGLY_BY_MAX)
+            }
+            Some(_) => {}
         }
     }
 }
