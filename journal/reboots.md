@@ -77,7 +77,7 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
 - A rebooted node's first claim of a controller takes one more round trip, or 0.4 s beside a silent member.
 - A node writes a file of about 100 bytes to memory whenever it saves a landmark, at most four times a second unless a command waits. A request takes one more look at the node's catalog. No speed was measured.
 - Containers must keep the folder across restarts, or restart one at a time.
-- The simulator has an operator, who confirms every closure with the true time. So each storm with a mass power cut also shows that honest disks are never refused.
+- The simulator has an operator, who confirms every closure with the true time. So each storm with a mass power cut also shows that sound disks are refused by 4 s at most.
 
 ## What is left
 
@@ -90,6 +90,8 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
 ## Wrong guesses
 
 - The closure first had every node save its landmark, as an operator's command does. A paused node then took that landmark in place of its own, which was the only proof that the directory had gone back. An existing test of a late landmark failed, and the closure now asks nobody to save anything.
+- Sound disks were thought never to be refused. In seed 7300014 three witnesses' clocks jumped just before a power cut, and the disks seemed to end 2.1 s too early: a witness counts its 1.25 s from when it asks for a renewal, which is late after a pause or a jump.
+  A bound that always holds is the end of the lease, 6 s, and would let snapshots of that age pass. A wrong refusal loses nothing and can be overruled, so the margin stays at 2 s, and the manual says so.
 - The first plan exempted a founding by each node's own disk, and judged controllers by the placement map. Late starters would then have closed a cluster at its founding. A controller is now judged only when a replica claims a term of a group that has had a leader.
 
 ## A pause cannot be mended

@@ -1,13 +1,12 @@
 //! How an operator confirms, after reboots, where the cluster's history should end.
 
 use anyhow::{Context, Result, ensure};
-use chrono::DateTime;
 use hopwire_backup::Backup;
 use hopwire_client::Unconfirmed;
 use hopwire_copier::Location;
 use hopwire_machine::config::ClusterConfig;
-use hopwire_machine::{Downloads, Evidence};
-use hopwire_model::{HistoryId, PublicId, Time};
+use hopwire_machine::{Downloads, Evidence, clock};
+use hopwire_model::{HistoryId, PublicId, Time, parse_system_time};
 use hopwire_server::Confirmation;
 
 #[derive(clap::Args)]
@@ -48,9 +47,8 @@ impl Args {
 fn read_point(text: &str) -> Result<HistoryId> {
     let text = hopwire_model::text::trimmed(text);
     let identifier = text.parse::<PublicId>().ok().map(|it| it.unchecked());
-    let nanoseconds =
-        DateTime::parse_from_rfc3339(text).ok().and_then(|it| it.timestamp_nanos_opt());
-    let time = nanoseconds.and_then(|it| it.try_into().ok()).map(Time);
+    // A date alone would mean its first moment, which old disks reach too.
+    let time = parse_system_time(text).ok().filter(|_| text.contains(':')).map(clock::as_time);
     identifier.or(time.map(HistoryId::cut_at)).with_context(|| {
         format!("cannot use --last-served {text:?}; give a time with its zone, such as 2031-05-17T12:00:00Z, or a history identifier")
     })

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use hopwire_directory::{
-    Catalog, CatalogVersion, Command, Landmark, MachineChange, SettledMark, Subscriber,
+    Catalog, CatalogVersion, Command, Evidence, Landmark, MachineChange, SettledMark, Subscriber,
     SubscriberEvent,
 };
 use hopwire_model::{Digest, GroupId, Moment, NodeId, Placement, Store, Time};
@@ -78,7 +78,7 @@ enum Petitioner {
     /// Has the cluster closed after reboots.
     Closer,
     /// Gives the operator's evidence, which may end that.
-    Confirmer,
+    Confirmer(Evidence),
 }
 
 impl Housekeeping {
@@ -194,8 +194,10 @@ impl Housekeeping {
         let Steps { claims, command } = self.reboots.advance(node, view, out);
         claims.into_iter().for_each(|(of, claim)| self.subscriber.submit_for_group(of, claim));
         let Some(command) = command else { return };
-        let is_evidence = matches!(command, Command::ConfirmHistory(_));
-        let petitioner = if is_evidence { Petitioner::Confirmer } else { Petitioner::Closer };
+        let petitioner = match command {
+            Command::ConfirmHistory(evidence) => Petitioner::Confirmer(evidence),
+            _ => Petitioner::Closer,
+        };
         if !self.is_petitioning(petitioner) {
             let (own, seen) = (self.enrol(petitioner, view), view.catalog().version());
             self.subscriber.submit(own, (command, Digest::default()), Some(seen), view.now);
@@ -482,12 +484,12 @@ impl Housekeeping {
                             node.is_directory_silent.store(result.is_err(), SeqCst);
                             node.slots.iter().for_each(|it| node.review_slot(it.group, view.now));
                         }
-                        Petitioner::Confirmer if result.is_ok() => self.reboots.forget_evidence(),
+                        Petitioner::Confirmer(it) if result.is_ok() => self.reboots.note_judged(it),
                         Petitioner::Leader(_)
                         | Petitioner::Balancer
                         | Petitioner::Revoker(_)
                         | Petitioner::Closer
-                        | Petitioner::Confirmer => {}
+                        | Petitioner::Confirmer(_) => {}
                         Petitioner::Gateway { gateway, serial } => {
                             out.tell(Local::Refreshed { gateway, serial, is_fresh: result.is_ok() })
                         }

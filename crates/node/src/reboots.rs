@@ -133,8 +133,9 @@ impl Reboots {
         self.evidence = Some(evidence);
     }
 
-    pub fn forget_evidence(&mut self) {
-        self.evidence = None;
+    /// Other evidence may have come meanwhile.
+    pub fn note_judged(&mut self, evidence: Evidence) {
+        self.evidence.take_if(|it| *it == evidence);
     }
 
     /// Returns the request, unless it is a claim that must wait.
