@@ -16,9 +16,11 @@ abstract class Collection {
   constructor(
     items: Items,
     holder: string,
-    public root: string | null,
+    readonly root: string | null,
     cut?: string,
   ) {
+    // If `Object.assign` could write it, two objects could come to share pages.
+    Object.defineProperty(this, "root", { writable: false });
     this.#items = items;
     this.#tree = new Tree(items, new Pages(items.pageKind, holder, cut), this);
     this.#isPast = cut !== undefined;

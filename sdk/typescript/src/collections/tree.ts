@@ -55,7 +55,7 @@ export class Tree {
   constructor(
     private readonly shape: TreeShape,
     private readonly pages: Pages,
-    private readonly field: { root: string | null },
+    private readonly field: { readonly root: string | null },
   ) {
     this.#columns = shape.columns;
   }
@@ -131,7 +131,9 @@ export class Tree {
   }
 
   #plant(): void {
-    this.field.root ??= this.pages.idOf(this.pages.add(this.shape.emptyPage()));
+    if (this.field.root !== null) return;
+    const value = this.pages.idOf(this.pages.add(this.shape.emptyPage()));
+    Object.defineProperty(this.field, "root", { value });
   }
 
   /** Adds to `path` the way down from the page `id`. */
