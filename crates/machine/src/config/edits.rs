@@ -108,7 +108,10 @@ impl Edits {
         let former = self.saved.former.get(&node);
         let uncached = self.uncached.iter().filter(|(it, _)| *it == node).map(|(_, it)| it);
         let mut unlogged = uncached.chain(self.announced.get(&node));
-        former.is_some_and(|it| it == address || is_in_file(node, address, config))
+        // A move from before the edit may reach the catalog only now, and take the edit's place.
+        let is_moving = former.is_some() || self.is_edited(node, config);
+        former.is_some_and(|it| it == address)
+            || (is_moving && is_in_file(node, address, config))
             || unlogged.any(|it| it.address == address && it.instead_of == logged(node, catalog))
     }
 
