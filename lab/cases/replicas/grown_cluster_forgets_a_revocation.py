@@ -72,9 +72,11 @@ reboot()
 for part in parts:
     shutil.rmtree(c.dir / part)
     (real / part).rename(c.dir / part)
-start(c, five[0], "--last-served", last_served)
-for node in c.nodes[1:]:
+for node in c.nodes:
     start(c, node)
+if c.ready(five[0]):
+    c.kill(five[0])
+    start(c, five[0], "--last-served", last_served)
 took = serves(c, five[0], 45)
 print("with the real disks back, it serves after", took, c.command("status").stdout[-1200:] if took is None else "")
 verdict(bool(paid) or took is None, f"revoked token paid: {bool(paid)}; the real disks serve: {took is not None}")

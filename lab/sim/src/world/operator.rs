@@ -8,6 +8,7 @@ use hopwire_model::{NodeId, Time};
 
 use super::World;
 use super::process::Input;
+use crate::faults::Fault;
 
 /// A witness that was paused, or whose clock jumped, may date requests up to the end of its lease
 /// before it has renewed that. So the manual has the operator overrule a refusal by no more than this.
@@ -20,6 +21,8 @@ pub(super) struct Operator {
     /// When the cluster last served before a power cut, as its members' records would show.
     last_served: Time,
     has_seen_a_closure: bool,
+    /// A machine has been paused, or its clock has jumped. Otherwise no refusal is overruled.
+    pub has_seen_time_skip: bool,
 }
 
 impl World {
@@ -77,10 +80,12 @@ impl World {
         self.operator.has_seen_a_closure = true;
         self.coverage.note(crate::coverage::CLOSED_AFTER_REBOOTS);
         let (is_away, last_served) = (self.operator.is_away, self.operator.last_served);
+        let may_overrule =
+            self.operator.has_seen_time_skip || self.plan.faults.contains(&Fault::WildClocks);
         match closure.refused {
             _ if is_away => {}
             None => self.confirm_history(node),
-            Some(it) if it == Evidence::LastServed(last_served) => {
+            Some(it) if may_overrule && it == Evidence::LastServed(last_served) => {
                 self.give_evidence(node, last_served - REFUSED_WRONGLY_BY_MAX)
             }
             Some(_) => {}
