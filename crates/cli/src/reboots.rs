@@ -14,7 +14,8 @@ use hopwire_server::Confirmation;
 pub struct Args {
     /// After reboots have closed the cluster: when it last served, by records from outside its machines. Give a time such as
     /// 2031-05-17T12:00:00Z, or the identifier of the last transaction that it answered, or several of those.
-    /// Disks that end earlier, or lack one, are refused. Give it to one node. Ignored if the last start had it too
+    /// Disks that end earlier, or lack one, are refused. A change of tokens or programs counts as service too.
+    /// Restart one node with it. Ignored at the first start after a reboot, or if the last start had it too
     #[arg(long, value_name = "TIME")]
     last_served: Vec<String>,
     /// The same, but taken from the folder or s3://BUCKET/PREFIX of a backup that followed the cluster until it stopped
@@ -82,8 +83,9 @@ pub fn explain(Unconfirmed { controller, refusal }: &Unconfirmed) -> String {
     let refusal = refusal.as_ref().map(|it| format!("\nThe last confirmation was REFUSED: {it}."));
     format!(
         "The cluster is CLOSED, since {machines} have rebooted, and their disks may have gone back in time.
-It serves nothing, and no token can open it. Find out when it last served, from records outside its machines, and restart
-one node with `--last-served TIME`. Or give that node `--last-backup PLACE`, if a backup followed the cluster until it stopped.{}",
+It serves nothing, and no token can open it. Find out when it last served, from records outside its machines. An operator's
+change, such as a revocation, counts as service too. Then restart one node with `--last-served TIME`.
+Or give that node `--last-backup PLACE`, if a backup followed the cluster until it stopped.{}",
         refusal.unwrap_or_default()
     )
 }

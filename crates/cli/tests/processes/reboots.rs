@@ -182,10 +182,18 @@ async fn after_a_power_cut_it_serves_once_confirmed_and_a_flag_that_is_left_conf
 
     cluster.wait_ready().await.unwrap();
     machines.cut_power(&cluster.names());
-    machines.start_node("west-1", &["--last-served", &last]);
-    ["east-1", "north-1"].into_iter().for_each(|name| machines.start_node(name, &[]));
-    machines.await_closure(|_| true).await;
-    assert!(cluster.log_of("west-1").contains("ignoring --last-served"));
+    // It is left in options that all the nodes share, though only one was started with it.
+    for _ in ["after the reboot", "after a crash"] {
+        cluster.kill_all();
+        cluster
+            .names()
+            .iter()
+            .for_each(|name| machines.start_node(name, &["--last-served", &last]));
+        machines.await_closure(|_| true).await;
+    }
+    for name in cluster.names() {
+        assert_eq!(cluster.log_of(&name).matches("ignoring --last-served").count(), 2);
+    }
     machines.assert_serves_nothing(&cluster.client).await;
 }
 
@@ -280,9 +288,12 @@ async fn a_backup_that_followed_to_the_end_confirms_the_disks_and_a_halt_stays_i
     drop(follower);
     machines.cut_power(&cluster.names());
 
+    machines.start_all();
+    machines.await_closure(|_| true).await;
     machines.start_node("east-1", &["--last-backup", backup.path().to_str().unwrap()]);
-    ["west-1", "north-1"].into_iter().for_each(|name| machines.start_node(name, &[]));
-    cluster.client.now().await.unwrap();
+    for name in cluster.names() {
+        cluster.client_of(&name).now().await.unwrap();
+    }
     assert!(cluster.client.cluster().await.unwrap().closed);
     run(&mut cluster.hopwire(["open"])).expect_code(0);
     machines.assert_serves_with_every_payment().await;
