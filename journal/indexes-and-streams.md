@@ -11,7 +11,7 @@ for each controller, and checks again who may see each state. A stream that is o
 | When a page is read | The shard reads up to the page's cut at once, and is told to while the date is asked for | Waiting for the next 100 ms tick, which alone would miss the aim |
 | Building an index | Pages of the kind, each at the shard's cut of the moment, skipping objects that changed meanwhile | One cut for all, which holds up the stream or makes cold reads of the past |
 | Resuming a stream | Memory, and then history | A file every 20 s, grouped by member: 22 GB an hour for a node by the trial. History is needed anyway after a move or a restart |
-| A slow watcher | Is cut loose from the hub, and catches up by itself | Disconnecting it |
+| A slow watcher | Is cut loose from the hub, and [catches up with others that are behind](bugs/resuming-streams-starve-each-other.md) | Disconnecting it |
 | A row that fails the second check | The page fails | Leaving it out, which is a wrong answer, and whose cursor could show another's id |
 
 Only the first row was measured. **The problem** was that a member could not list its own orders, that keeping such a list by hand added 123 MB of history for 3,000, and that nothing was pushed.

@@ -376,6 +376,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Slow uploads failed reads of the archive](slow-uploads-fail-old-reads.md) | Fixed |
 | [With a small memory quota, a stream never catches up](small-quota-never-resumes-a-stream.md) | Fixed |
 | [256 streams stopped every other call of a Python client](streams-use-up-pythons-places.md) | Fixed |
+| [Streams that resumed together starved each other](resuming-streams-starve-each-other.md) | Fixed |
 | [A send was turned away by its own launches](turned-away-by-its-own-launches.md) | Fixed |
 
 | Disks, restarts and the rest | Status |

@@ -90,6 +90,7 @@ mod secrets;
 mod security_log;
 mod small_disk;
 mod splitting;
+mod streams;
 mod supervisors;
 mod surroundings;
 mod tls;

@@ -34,6 +34,11 @@ impl Raw {
         self.0.get_ref().set_nonblocking(false).unwrap();
     }
 
+    /// All that comes until the node hangs up.
+    pub fn into_lines(self) -> impl Iterator<Item = String> {
+        self.0.lines().map(Result::unwrap)
+    }
+
     /// The next HTTP/1.1 answer.
     pub fn read(&mut self) -> Told {
         let lines = (&mut self.0).lines().map(Result::unwrap);

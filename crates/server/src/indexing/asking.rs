@@ -49,13 +49,16 @@ impl Indexers {
     }
 
     /// One part for each controller that has any of `keys`.
+    ///
+    /// For changes, `time` counts from the latest part. Replays run a few at a time, and giving up
+    /// while they are getting through the controllers would waste those that are done.
     pub async fn ask(
         &self,
         keys: KeyRange,
         wanted: Wanted,
         time: Duration,
     ) -> Result<Vec<Part>, Uncovered> {
-        let (wanted, deadline) = (Arc::new(wanted), Instant::now() + time);
+        let (wanted, mut deadline) = (Arc::new(wanted), Instant::now() + time);
         let (mut cover, mut open) = (Cover::new(keys), FuturesUnordered::new());
         while let Some(chosen) = self.next_to_ask(&mut cover, Instant::now() >= deadline)? {
             for (node, ranges) in chosen {
@@ -63,6 +66,9 @@ impl Indexers {
             }
             tokio::select! {
                 Some(parts) = open.next() => {
+                    if parts.iter().any(|(_, part)| matches!(part, Ok(Part::Changes(_)))) {
+                        deadline = Instant::now() + time;
+                    }
                     parts.into_iter().for_each(|(from, part)| cover.take(from, part, clock::now()));
                 }
                 () = sleep(LOOK_EVERY) => {}

@@ -1,9 +1,10 @@
 //! The stream of one member's changes, as server-sent events.
 //!
 //! What follows a place depends on nothing but that place, so no node remembers a watcher, and no
-//! failure can cause a gap or a repeat. A watcher reads by itself until it has caught up, and from
-//! there the node's [`Hub`] reads for all of them together.
+//! failure can cause a gap or a repeat. [`catch_up`] reads for the watchers that are behind, and the
+//! node's [`Hub`] reads for all the others together.
 
+mod catch_up;
 mod events;
 mod hub;
 mod round;

@@ -1,6 +1,6 @@
 //! Reads for all of a node's watchers together, while it has any, and deals the changes out.
 //!
-//! It waits for none of them. A watcher whose inbox is full is cut loose, and catches up by itself.
+//! It waits for none of them. A watcher whose inbox is full is cut loose, and must catch up.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use compact_str::CompactString;
 use hopwire_indexer::Changed;
-use hopwire_model::schema::EVERY_READER;
 use hopwire_model::{Caller, HistoryId};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::Interest;
+use super::catch_up::CatchUp;
 use super::round::{self, Round};
 use crate::api::Api;
 use crate::api::limits::memory::Reservation;
@@ -25,15 +25,11 @@ const STREAMS_OF_MEMBER_MAX: usize = 16;
 const ROUND_BYTES: usize = 16 << 20;
 const ROUND_TAKES_AT_LEAST: Duration = Duration::from_millis(10);
 const INBOX_BYTES_MAX: usize = 2 << 20;
-/// How many watchers fetch for themselves at once, and how many of one caller's.
-const CATCHING_UP_MAX: usize = 32;
-const CATCHING_UP_OF_CALLER_MAX: usize = 4;
 
+#[derive(Default)]
 pub struct Hub {
     door: Mutex<Door>,
-    /// Entries stay: there are no more of them than tokens.
-    lines: Mutex<HashMap<Caller, Arc<Semaphore>>>,
-    catching_up: Arc<Semaphore>,
+    pub(super) catch_up: CatchUp,
     /// By caller, and by the member that is watched.
     streams: Arc<Mutex<HashMap<(Caller, CompactString), usize>>>,
 }
@@ -68,13 +64,6 @@ pub struct Inbox {
     pub end: Option<Result<(), Problem>>,
 }
 
-impl Default for Hub {
-    fn default() -> Self {
-        let (door, lines, streams) = Default::default();
-        Self { door, lines, catching_up: Semaphore::new(CATCHING_UP_MAX).into(), streams }
-    }
-}
-
 impl Hub {
     pub(super) fn open(&self, caller: &Caller, member: &str) -> Result<OpenStream, Problem> {
         let (of, mut streams) =
@@ -88,13 +77,6 @@ impl Hub {
         }
         *count += 1;
         Ok(OpenStream { streams: self.streams.clone(), of })
-    }
-
-    pub(super) async fn turn_to_catch_up(&self, caller: &Caller) -> [OwnedSemaphorePermit; 2] {
-        let new_line = || Semaphore::new(CATCHING_UP_OF_CALLER_MAX).into();
-        let line = self.lines.lock().entry(caller.clone()).or_insert_with(new_line).clone();
-        [line.acquire_owned().await, self.catching_up.clone().acquire_owned().await]
-            .map(|permit| permit.expect("it is never closed"))
     }
 
     /// `now` is a cut that has been dated lately. The hub starts there, unless it is running.
@@ -127,10 +109,12 @@ async fn run(api: Arc<Api>, mut place: HistoryId) {
         match round::fetch(&api, members, (place, None), ROUND_BYTES).await {
             Ok(round) => {
                 place = round.through;
-                deal_out(round, &subscribed);
+                deal_out(&round, &subscribed);
             }
             Err(problem) => {
                 subscribed.values().flatten().for_each(|it| it.end(Err(problem.clone())));
+                // Those who are behind need every controller too, and may be far from their turns.
+                api.watchers.catch_up.end_all(&problem);
                 // What follows may be unreadable, and must not hold up those who start later.
                 place = place.max(HistoryId::cut_at(api.node.said_time()));
             }
@@ -156,34 +140,18 @@ fn admit(api: &Api, subscribed: &mut ByMember, place: HistoryId) -> bool {
     door.is_running
 }
 
-fn deal_out(Round { changes, through, catalog, audiences }: Round, subscribed: &ByMember) {
-    let mut by_member = foldhash::HashMap::<&str, Vec<Arc<Changed>>>::default();
-    for changed in changes.into_iter().map(Arc::new) {
-        let mut file_under = |member| {
-            let own = by_member.entry(CompactString::as_str(member)).or_default();
-            // A member can be the owner, a reader, and one of everybody.
-            if !own.last().is_some_and(|last| Arc::ptr_eq(last, &changed)) {
-                own.push(changed.clone());
-            }
-        };
-        for name in audiences.names_in(changed.object.kind(), &changed.state.plain) {
-            if name == EVERY_READER {
-                subscribed.keys().for_each(&mut file_under);
-            } else if let Some((member, _)) = subscribed.get_key_value(name) {
-                file_under(member);
-            }
-        }
-    }
+fn deal_out(round @ Round { through, catalog, audiences, .. }: &Round, subscribed: &ByMember) {
+    let mut by_member = round.by_member(subscribed);
     for (member, own) in subscribed {
         let changes = by_member.remove(member.as_str()).unwrap_or_default();
         for subscription in own {
             let Interest { kinds, .. } = &*subscription.interest;
             if !kinds.iter().all(|kind| audiences.has(kind)) {
-                subscription.end(subscription.interest.check(&catalog));
+                subscription.end(subscription.interest.check(catalog));
                 continue;
             }
-            let covered = changes.iter().filter(|it| subscription.interest.covers(it, &catalog));
-            subscription.give(covered.cloned().collect(), through);
+            let covered = changes.iter().filter(|it| subscription.interest.covers(it, catalog));
+            subscription.give(covered.cloned().collect(), *through);
         }
     }
 }

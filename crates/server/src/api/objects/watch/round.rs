@@ -1,8 +1,10 @@
 //! Fetches what follows a place for some members, from every controller.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use compact_str::CompactString;
 use hopwire_directory::Catalog;
 use hopwire_indexer::{Audiences, Changed, MemberTag, Part, Wanted, merge_changes};
 use hopwire_model::schema::EVERY_READER;
@@ -16,16 +18,43 @@ use crate::api::operator::catalog;
 use crate::api::problem::Problem;
 use crate::indexing::audiences;
 
-/// After this a stream ends, so that its client tries another node.
+/// A stream ends after this long without any controller's part, so that its client tries another node.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct Round {
     /// In order. Some may be for other members.
-    pub changes: Vec<Changed>,
+    changes: Vec<Arc<Changed>>,
     pub through: HistoryId,
     /// It names every field of the changes, and watches exactly these kinds.
     pub catalog: Arc<Catalog>,
     pub audiences: Audiences,
+}
+
+impl Round {
+    /// The changes that name each of `members`, or everybody, in order.
+    pub fn by_member<'a, T>(
+        &self,
+        members: &'a HashMap<CompactString, T>,
+    ) -> foldhash::HashMap<&'a str, Vec<Arc<Changed>>> {
+        let mut by_member = foldhash::HashMap::<&str, Vec<Arc<Changed>>>::default();
+        for changed in &self.changes {
+            let mut file_under = |member| {
+                let own = by_member.entry(CompactString::as_str(member)).or_default();
+                // A member can be the owner, a reader, and one of everybody.
+                if !own.last().is_some_and(|last| Arc::ptr_eq(last, changed)) {
+                    own.push(changed.clone());
+                }
+            };
+            for name in self.audiences.names_in(changed.object.kind(), &changed.state.plain) {
+                if name == EVERY_READER {
+                    members.keys().for_each(&mut file_under);
+                } else if let Some((member, _)) = members.get_key_value(name) {
+                    file_under(member);
+                }
+            }
+        }
+        by_member
+    }
 }
 
 /// What the indexers file these members' changes under.
@@ -68,7 +97,7 @@ pub async fn fetch(
     // After a deployment meanwhile, the indexers may have passed over a kind or a new owner.
     let (changes, through) =
         if audiences == asked_for { (changes, through) } else { (vec![], after) };
-    Ok(Round { changes, through, catalog, audiences })
+    Ok(Round { changes: changes.into_iter().map(Arc::new).collect(), through, catalog, audiences })
 }
 
 async fn catalog_for(api: &Api, changes: &[Changed]) -> Result<Arc<Catalog>, Problem> {

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use hopwire_model::{Caller, Digest, HistoryId};
+use hopwire_model::{Digest, HistoryId};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
+use super::Interest;
+use super::catch_up::{self, Fetched};
 use super::events::{self, Unsent};
 use super::hub::{Hub, OpenStream, Subscription};
-use super::{Interest, round};
 use crate::api::limits::memory::Reservation;
 use crate::api::limits::reading::Reading;
 use crate::api::problem::Problem;
@@ -18,11 +20,9 @@ use crate::api::{Api, access};
 
 /// In a quiet spell an empty event shows that the stream is alive, and gives a newer place to keep.
 const EVENT_AT_LEAST_EVERY: Duration = Duration::from_secs(5);
-const CATCH_UP_BYTES: usize = 1 << 20;
 
 pub struct Watcher {
     api: Arc<Api>,
-    caller: Caller,
     token: Digest,
     interest: Arc<Interest>,
     /// Every change up to here has been sent, or is in `unsent`.
@@ -30,7 +30,9 @@ pub struct Watcher {
     unsent: Unsent,
     empty_event_due: Instant,
     subscription: Arc<Subscription>,
-    /// For what it has fetched by itself.
+    /// It outlasts the empty events that are sent meanwhile, so the watcher keeps its turn.
+    catching_up: Option<oneshot::Receiver<Fetched>>,
+    /// For the changes with which it catches up.
     memory: Reservation,
     _open: OpenStream,
 }
@@ -57,10 +59,10 @@ impl Watcher {
         for_inbox.make_room_for(0)?;
         Ok(Self {
             _open,
+            catching_up: None,
             memory,
             subscription: Hub::subscribe(api, interest.clone(), for_inbox, now),
             api: api.clone(),
-            caller: caller.clone(),
             token,
             interest,
             place,
@@ -85,7 +87,9 @@ impl Watcher {
         // A long backlog must not keep the thread from its other clients.
         tokio::task::coop::consume_budget().await;
         while self.unsent.is_empty() {
-            self.memory.shrink_to(0);
+            if self.catching_up.is_none() {
+                self.memory.shrink_to(0);
+            }
             let is_due = Instant::now() >= self.empty_event_due;
             match self.look()? {
                 Next::Send => {}
@@ -134,17 +138,20 @@ impl Watcher {
         }
     }
 
+    /// Returns when the watcher has advanced, or an empty event is due.
     async fn catch_up(&mut self, until: HistoryId) -> Result<(), Problem> {
-        let _turn = self.api.watchers.turn_to_catch_up(&self.caller).await;
-        let members = round::tags_of([self.interest.member.as_str()]);
-        let span = (self.place, Some(until));
-        let bytes = CATCH_UP_BYTES.min(self.memory.loading_bytes());
-        let mut round = round::fetch(&self.api, members, span, bytes).await?;
-        self.interest.check(&round.catalog)?;
-        round.changes.retain(|changed| self.interest.covers(changed, &round.catalog));
-        self.memory.make_room_for_answer(round.changes.iter().map(|it| it.bytes()).sum())?;
-        self.unsent.extend(round.changes.into_iter().map(Arc::new));
-        self.place = round.through;
+        let fetched = self.catching_up.get_or_insert_with(|| {
+            let (interest, memory) = (self.interest.clone(), self.memory.clone());
+            catch_up::request(&self.api, interest, (self.place, until), memory)
+        });
+        let Ok(fetched) = timeout_at(self.empty_event_due, fetched).await else { return Ok(()) };
+        self.catching_up = None;
+        // A request is dropped without a reply only when the node stops.
+        if let Ok(fetched) = fetched {
+            let (changes, through) = fetched?;
+            self.unsent.extend(changes);
+            self.place = through;
+        }
         Ok(())
     }
 }
