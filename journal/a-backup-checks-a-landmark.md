@@ -27,7 +27,7 @@ The proof was also thrown away. The follower exited and said that the cluster ha
    So a page still repeats its range's last transaction, until the range is complete to 5 s beyond it. The age is counted in the backup's own history, so the check survives a pause of the follower.
 4. A follower that finds its cluster gone back shows its landmark to every node before it exits. Each node remembers that until it restarts.
 
-`Check`, `past_to_check`, `Page::join` and the copier's waiting are deleted. The first rows of a split's half no longer wait for the other half.
+At first this deleted `Check`, `past_to_check`, `Page::join` and the copier's waiting. That [let three kinds of rewind pass](bugs/rewinds-that-no-landmark-shows.md), so they are back for the transactions that no landmark covers.
 
 The node's memory is not in the directory's state on purpose. An operator who has decided to live with the loss needs a way out, and a restart of one node is one that no script takes by accident.
 
@@ -35,21 +35,16 @@ The comparison is a new question and a new log entry, so it needs protocol 27. I
 
 ## During an upgrade, and for an earlier backup
 
-Until the upgrade is finished an offer has no landmark, and every page repeats its range's last transaction as before, unless that is a page away or in an archive that is down.
+Until the upgrade is finished an offer has no landmark, and each range's last transaction is compared as before.
 The manifest notes how far the backup had come before its first landmark. Each range of such a backup is compared once more by its last transaction, however old that is.
 The manifest gains one optional field, so its version is still 1.
 
 ## What it costs
 
 - Each offer puts a second small entry into the directory's log, beside its refresh. The two travel at the same time, so the offer takes no longer.
-- Without a landmark, nothing checks a split's half that has no transaction yet, or a range whose last transaction is far back. The deleted check did. That lasts from the follower's upgrade to its first offer after `hopwire upgrade finish`.
-- The directory keeps where each of its last 64 terms ended, and the marks of its last 1,024. If a cluster goes back within one term, and 64 elections pass before the backup next runs, the landmark passes.
-- If a controller's three disks lose their last moment and it is split before the backup's next page, the halves do not repeat the lost transaction.
-
-In the last three cases the backup can join two pasts. A restore then fails at any object that both have written, since it checks every chain of hashes.
 
 ## Tests
 
 - `archive/slow_archive_freezes_a_follower` was an expected failure, and passes. So do the three cases of the deleted check.
-- `a_split_does_not_hide_from_a_backup_that_its_cluster_went_back_in_time` puts real disks back. Only the landmark can now refuse that backup.
+- `a_split_does_not_hide_from_a_backup_that_its_cluster_went_back_in_time` puts real disks back. Either the landmark or the check of the last transaction refuses that backup.
 - `backup_landmarks` has the directory's verdicts across a restart, and `status` and `open` on every node. `backup/tests/folder/landmarks.rs` has what is repeated.

@@ -22,6 +22,7 @@ A cut stands until the next commit has ended. With uploads of 4 s, only a second
 
 **The chain.** A manifest has `pending`, the number of commits just before it whose history it does not hold. A reader takes the latest manifest whose pending commits are all in their slots, or are known to have ended.
 While under 128 KiB is on its way a manifest repeats it as before, so one stuck upload does not hold back a quiet cluster's backup. Only a manifest with `pending` has version 2 of the format. `backup/src/slots.rs` has the rule.
+Such a manifest also has the ranges of the last commit that had ended, and none is written before protocol 27. [A later trial](trying-to-break-backups.md) showed the need for both.
 
 **The fence keeps what it finds.** Our first sketch had a claim overwrite every slot, as before. That loses a reported cut. Say that commit 5 has arrived and commit 4 has not, so the claim takes 3 and overwrites 5.
 Commit 4 then arrives just before its own fence, and the old writer, which has had both answers, reports 5. So a claim now stores each slot's own manifest again, with a mark that changes its ETag.
@@ -68,7 +69,7 @@ The beat's own gain shows in the first row, and in the light load of `copies/slo
 - The first cut after a restart comes one upload later, after 12.5 s in place of 8.5 s at 4 s an upload. That upload is [the test of the server](bugs/bucket-ignores-conditions.md).
 - An idle controller logs three times a second in place of two, and a busy one adds three objects a second in place of two.
 - The follower's peak memory rose from 86 to 145 MB with a quick server, and from 152 to about 200 MB with one of 4 s.
-- Every followed backup has the sixteen slots. A reader fetches them all, and a claim uploads them all again. A reader that finds that the writer has gone on meanwhile reads them up to four times.
+- Every followed backup has the sixteen slots. A reader fetches them all, and a claim uploads them all again.
 
 ## Tests
 

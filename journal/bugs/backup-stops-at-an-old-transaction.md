@@ -1,6 +1,6 @@
 # A backup stopped at the re-reading of an old transaction
 
-**Fixed by [a landmark](../a-backup-checks-a-landmark.md), which replaced the check that this entry describes.** The first fix read a range whose last transaction was far back from where it was complete, and fetched that transaction apart.
+**Fixed by [a landmark](../a-backup-checks-a-landmark.md), which spares a backup the check that this entry describes, except [where no landmark covers the transaction](rewinds-that-no-landmark-shows.md).** The first fix read a range whose last transaction was far back from where it was complete, and fetched that transaction apart.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A split hid from a backup that its cluster had gone back in time
 
-**Until half of a split had a transaction of its own in the backup, its parent's last one was compared with the cluster's. [A landmark](../a-backup-checks-a-landmark.md) has since replaced that check.**
+**Until half of a split had a transaction of its own in the backup, its parent's last one was compared with the cluster's. [A landmark](../a-backup-checks-a-landmark.md) has since replaced that check, except [where it covers nothing](rewinds-that-no-landmark-shows.md).**
 
 A tester of the operator's tools took a backup, put every node back to an earlier snapshot, split the controller and paid again. The next backup exited with 0, and had joined two pasts, so it no longer restored.
 

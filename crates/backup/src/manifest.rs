@@ -17,7 +17,7 @@ use crate::{
     document, files,
 };
 
-/// How often a reader reads the slots if their writer goes on meanwhile.
+/// How often a reader reads the slots if one seems to be damaged.
 const READS_MAX: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +40,9 @@ pub(crate) struct Manifest {
     /// How many of the commits just before this one have history that is neither in its place nor inline here.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub pending: u64,
+    /// If any are pending, the ranges of the last commit before those. Its slot may have been used again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub carried: Vec<Range>,
     /// A later claim has stored this manifest again, so that its writer can no longer swap the slot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fenced_by: Option<Claim>,
@@ -58,7 +61,8 @@ pub(crate) struct Manifest {
 pub(crate) struct Witnessed {
     /// It was given after every committed page was fetched.
     pub landmark: Landmark,
-    /// How far the backup had come before its first landmark, which proves nothing about that part.
+    /// How far the backup had come before its first landmark, or before one that the cluster could not
+    /// judge. The landmark proves nothing about that part.
     pub after: Id,
 }
 
@@ -145,6 +149,7 @@ impl Manifest {
             claim,
             sequence: 0,
             pending: 0,
+            carried: Vec::new(),
             fenced_by: None,
             is_suspect,
             scrubbed,
@@ -170,14 +175,10 @@ impl Manifest {
     /// The one that counts. `None` if the place has none.
     pub fn read(place: &Place) -> Result<Option<Self>> {
         for _ in 1..READS_MAX {
-            let slots = match Self::read_slots(place) {
+            match Self::read_slots(place) {
                 // A slot may have been read just before it was made.
-                Err(Error::Damaged { .. }) => continue,
-                slots => slots?,
-            };
-            let Some(slots) = slots else { return Ok(None) };
-            if let Some(counting) = Some(slots.counting()).filter(|it| !slots.have_outrun(it)) {
-                return Ok(Some(counting));
+                Err(Error::Damaged { .. }) => {}
+                slots => return Ok(slots?.map(|slots| slots.counting())),
             }
         }
         Ok(Self::read_slots(place)?.map(|slots| slots.counting()))
@@ -204,6 +205,25 @@ impl Manifest {
     /// The history of every commit up to this sequence is in its place, or inline here.
     pub fn carries_through(&self) -> u64 {
         self.sequence.saturating_sub(self.pending + 1)
+    }
+
+    /// What this manifest shows without any other, which is the commit of [`Self::carries_through`].
+    pub fn alone(&self) -> Self {
+        let mut alone = Self {
+            ranges: self.carried.clone(),
+            sequence: self.carries_through(),
+            pending: 0,
+            carried: Vec::new(),
+            fenced_by: None,
+            inline: Inline::default(),
+            ..self.clone()
+        };
+        let mut inline = Inline::default();
+        let is_wanted =
+            |name: &str| files::split_history(name).is_none() || alone.names_history(name);
+        inline.borrow_from(&self.inline, is_wanted);
+        alone.inline = inline;
+        alone
     }
 
     /// Whether the object with this name holds some of the history that this manifest has committed.

@@ -40,6 +40,15 @@ impl Page {
         Self { keys, after, through, rows: bytes.into() }
     }
 
+    /// Of `parts` that begin at `after` and cover `keys` between them, as far as all reach.
+    pub fn join(keys: KeyRange, after: Id, parts: &[Self]) -> Self {
+        let through = parts.iter().map(|it| it.through).min().unwrap_or(after);
+        let mut rows =
+            Vec::from_iter(parts.iter().flat_map(Self::rows).filter(|it| it.id <= through));
+        rows.sort_by_key(|row| row.id);
+        Self::new(keys, (after, through), rows.iter().map(|row| (row.id, &row.item[..])))
+    }
+
     /// In identifier order.
     pub fn rows(&self) -> impl Iterator<Item = Row> + use<> {
         let mut rest = self.rows.clone();

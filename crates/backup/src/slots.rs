@@ -53,22 +53,20 @@ impl Slots {
         self.manifests().map(|it| it.sequence).max().unwrap_or(0)
     }
 
-    /// Whether some slot shows that a later commit than `counting` had ended. The writer has then
-    /// gone on while the slots were being read.
-    pub fn have_outrun(&self, counting: &Manifest) -> bool {
-        self.manifests().any(|it| it.carries_through() > counting.sequence)
-    }
-
     /// The latest manifest that counts, with all the inline copies that it relies on.
     pub fn counting(&self) -> Manifest {
         let mut latest_first = Vec::from_iter(self.manifests());
         latest_first.sort_by_key(|it| Reverse(it.sequence));
         let found = latest_first.into_iter().find_map(|it| self.completed(it));
-        found.expect("the first slot relies on no other")
+        let found = found.expect("the first slot relies on no other");
+        // If the writer went on while the slots were read or copied, they may all miss a commit that had ended.
+        let carriers = self.manifests().filter(|it| it.carries_through() > found.sequence);
+        carriers.max_by_key(|it| it.carries_through()).map_or(found, Manifest::alone)
     }
 
     fn completed(&self, manifest: &Manifest) -> Option<Manifest> {
-        let mut whole = Manifest { pending: 0, fenced_by: None, ..manifest.clone() };
+        let mut whole =
+            Manifest { pending: 0, carried: Vec::new(), fenced_by: None, ..manifest.clone() };
         if manifest.pending == 0 {
             return Some(whole);
         }

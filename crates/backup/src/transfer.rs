@@ -24,6 +24,9 @@ pub struct Offer {
     /// Whether the cluster lacks the landmark that the request showed.
     #[serde(default)]
     pub went_back: bool,
+    /// Whether that landmark is too old for the cluster to judge.
+    #[serde(default)]
+    pub cannot_tell: bool,
 }
 
 /// What a follower tells each node, so that the nodes can show its lag even once it has died.

@@ -32,6 +32,8 @@ use crate::{Bucket, Condition, ETag, Error, Identity, Place, Put, Result, condit
 /// A commit repeats up to this much of the history that is on its way, so that it counts even if an
 /// earlier commit is held up.
 const REPEATED_BYTES_MAX: usize = 128 << 10;
+/// Commits that may not form a chain repeat all that is on its way, and so overlap only up to this much.
+const UNCHAINED_BYTES_MAX: usize = 8 << 20;
 /// An overlapping commit that takes longer cannot keep a follower within its promise.
 const OVERLAPPING_WITHIN: Duration = Duration::from_secs(5);
 /// The first slot is left to claims, and the last commit that has ended must stay in its slot.
@@ -83,6 +85,8 @@ pub(crate) struct Uploader {
     committed: Objects,
     /// Oldest first, which is how they are settled.
     overlapping: VecDeque<Overlapping>,
+    /// Whether a commit may rely on earlier ones, which takes version 2 of the format.
+    pub may_chain: bool,
     link: Link,
     last_commit_took: Duration,
     /// When the last commit took the objects that had been gathered.
@@ -121,6 +125,7 @@ impl Uploader {
             uncommitted: BTreeMap::new(),
             committed: BTreeMap::new(),
             overlapping: VecDeque::new(),
+            may_chain: true,
             link: Link::default(),
             last_commit_took: Duration::ZERO,
             sealed_at: Instant::now(),
@@ -235,7 +240,7 @@ impl Uploader {
             let (left, took) = self.upload(new, Vec::new())?;
             (new, first) = (left, Some(took));
         }
-        let contents = self.encode(manifest, &new);
+        let contents = self.encode(manifest, manifest, &new);
         let (left, last) =
             self.upload(new, (0..slots).map(|it| (it, contents.clone())).collect())?;
         match first {
@@ -260,8 +265,8 @@ impl Uploader {
         self.overlapping.back().map(|it| (&it.manifest, it.began))
     }
 
-    /// Begins a commit, once there are slots and [`Self::settle`] has made room.
-    pub fn begin(&mut self, manifest: &Manifest) {
+    /// Begins a commit, once there are slots and [`Self::settle`] has made room. `ended` is the last to have ended.
+    pub fn begin(&mut self, manifest: &Manifest, ended: &Manifest) {
         self.sequence += 1;
         // On a slow server the slots are taken in turn, so a writer soon meets any that a rival has fenced.
         let previous = self.overlapping.back().map_or(0, |it| it.round.slots[0]);
@@ -272,7 +277,7 @@ impl Uploader {
         let mut in_turn = (previous..previous + SLOTS).map(|slot| slot % SLOTS);
         let slot = in_turn.find(is_free).expect("settling leaves one free");
         let new = self.seal();
-        let contents = self.encode(manifest, &new);
+        let contents = self.encode(manifest, ended, &new);
         let round = self.plan(new, vec![(slot, contents)]);
         let (bucket, puts, began) = (self.bucket.clone(), round.puts.clone(), Instant::now());
         let thread = thread::spawn(move || send(&*bucket, &puts));
@@ -308,6 +313,13 @@ impl Uploader {
         let puts = self.overlapping.iter().flat_map(|it| &it.round.puts);
         self.overlapping.len() < OVERLAPPING_MAX
             && puts.map(|it| it.contents.len()).sum::<usize>() < OVERLAPPING_BYTES_MAX
+            && (self.may_chain || self.history_on_its_way() <= UNCHAINED_BYTES_MAX)
+    }
+
+    /// In bytes.
+    fn history_on_its_way(&self) -> usize {
+        let new = self.overlapping.iter().flat_map(|it| &it.round.new);
+        new.filter(|(name, _)| is_history(name)).map(|(_, contents)| contents.len()).sum()
     }
 
     fn seal(&mut self) -> Objects {
@@ -328,12 +340,9 @@ impl Uploader {
 
     /// The next commit's manifest, with a copy of each object that may not be in its place. It leaves the
     /// new history of the commits on their way to those commits, unless there is little of it.
-    fn encode(&self, manifest: &Manifest, new: &Objects) -> Bytes {
+    fn encode(&self, manifest: &Manifest, ended: &Manifest, new: &Objects) -> Bytes {
         let rounds = || self.overlapping.iter().map(|it| &it.round);
-        let is_history = |name: &str| files::split_history(name).is_some();
-        let history = rounds().flat_map(|it| &it.new).filter(|(name, _)| is_history(name));
-        let repeats =
-            history.map(|(_, contents)| contents.len()).sum::<usize>() <= REPEATED_BYTES_MAX;
+        let repeats = !self.may_chain || self.history_on_its_way() <= REPEATED_BYTES_MAX;
         // Of two catalogs, the later one replaces the earlier here.
         let mut inline = BTreeMap::from_iter(&self.committed);
         for round in rounds() {
@@ -342,8 +351,9 @@ impl Uploader {
         }
         inline.extend(new);
         let pending = if repeats { 0 } else { self.overlapping.len() as u64 };
+        let carried = if repeats { Vec::new() } else { ended.ranges.clone() };
         let (inline, sequence) = (inline.into_iter().collect(), self.sequence);
-        Manifest { inline, sequence, pending, ..manifest.clone() }.encode()
+        Manifest { inline, sequence, pending, carried, ..manifest.clone() }.encode()
     }
 
     fn upload(
@@ -422,6 +432,10 @@ impl Uploader {
 fn send(bucket: &dyn Bucket, puts: &[Put]) -> Answers {
     let began = Instant::now();
     (bucket.put_all(puts), began.elapsed())
+}
+
+fn is_history(name: &str) -> bool {
+    files::split_history(name).is_some()
 }
 
 fn bytes_of(objects: &Objects) -> usize {

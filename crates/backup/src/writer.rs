@@ -197,14 +197,19 @@ impl Writer {
     }
 
     /// Fails unless the offer is of this backup's cluster, and that still has [`Self::landmark`]. Commit
-    /// a page only once an offer that was asked for after it has passed this check.
+    /// a page only once an offer that was asked for after it has passed this check. An offer that
+    /// [cannot tell](Offer::cannot_tell) vouches for no page, so roll back any that is not committed.
     pub fn accept(&mut self, offer: &Offer) -> Result<()> {
         self.check_is_of(offer.identity)?;
         // An upgrade is never undone, so a cluster that has given one landmark always gives one.
         if offer.went_back || (self.landmark().is_some() && offer.landmark.is_none()) {
             return Err(self.went_back("the latest history".into()));
         }
-        let known = self.draft.witnessed.as_ref().map(|it| it.after);
+        // Until its upgrade is finished a cluster can go back to a release that reads no chain of commits.
+        if let Output::Bucket(uploader) = &mut self.output {
+            uploader.may_chain = offer.landmark.is_some();
+        }
+        let known = self.draft.witnessed.as_ref().filter(|_| !offer.cannot_tell).map(|it| it.after);
         let after = known.unwrap_or_else(|| self.draft.reach(KeyRange::ALL).1);
         self.draft.witnessed = offer.landmark.clone().map(|landmark| Witnessed { landmark, after });
         Ok(())
@@ -218,12 +223,26 @@ impl Writer {
     /// covers their last transaction yet. The page then repeats it, to show that the cluster still has it.
     pub fn resume_after(&self, keys: KeyRange) -> Id {
         let reach = self.reach(keys);
-        let is_witnessed = |last: Id| {
-            Duration::from_nanos(reach.time() - last.time()) >= UNWITNESSED_FOR
-                && self.draft.witnessed.as_ref().is_some_and(|it| it.after < reach)
-        };
-        let unwitnessed = self.last_transaction(keys, reach).filter(|&last| !is_witnessed(last));
-        unwitnessed.map_or(reach, Id::previous)
+        let last = self.last_transaction(keys, reach);
+        last.filter(|&last| !self.is_witnessed(last, reach)).map_or(reach, Id::previous)
+    }
+
+    /// Whether the landmark covers `last`, which is the last transaction of keys that are complete through `reach`.
+    fn is_witnessed(&self, last: Id, reach: Id) -> bool {
+        Duration::from_nanos(reach.time().saturating_sub(last.time())) >= UNWITNESSED_FOR
+            && self.draft.witnessed.as_ref().is_some_and(|it| it.after < reach)
+    }
+
+    /// Unless the landmark covers the last transaction that is kept here for the page's keys, or the page
+    /// repeats it: the range that has that transaction, which may since have been split, and the span of
+    /// the page that [`Self::check_past`] needs.
+    pub fn past_to_check(&self, page: &Page) -> Option<(KeyRange, (Id, Id))> {
+        let ranges = self.draft.ranges.iter().filter(|it| it.keys.overlaps(page.keys));
+        let (last, holder, through) =
+            ranges.filter_map(|it| Some((it.end?.last, it.keys, it.complete_through))).max()?;
+        let is_repeated = holder == page.keys && page.after < last;
+        (!is_repeated && !self.is_witnessed(last, self.reach(page.keys)))
+            .then_some((holder, (last.previous(), through)))
     }
 
     /// Of the range that has exactly `keys`, if it is complete through `reach`.
@@ -239,7 +258,7 @@ impl Writer {
 
     /// Fails unless the page has the last transaction that is kept here for its keys, and no other
     /// between that and where those are complete.
-    fn check_past(&self, page: &Page) -> Result<()> {
+    pub fn check_past(&self, page: &Page) -> Result<()> {
         let range = self.draft.ranges.iter().find(|it| it.keys == page.keys);
         let Some(&Range { keys, complete_through: reach, end, .. }) = range else { return Ok(()) };
         let kept = end.map(|end| (end.last, end.fingerprint));
@@ -360,7 +379,7 @@ impl Writer {
             None => self.draft != self.committed,
         };
         if is_due {
-            uploader.begin(&self.draft);
+            uploader.begin(&self.draft, &self.committed);
         }
         Ok(())
     }

@@ -6,6 +6,8 @@ mod bucket;
 mod landmarks;
 #[path = "folder/read_back.rs"]
 mod read_back;
+#[path = "folder/spelling.rs"]
+mod spelling;
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

@@ -7,6 +7,7 @@
 //! Any node serves any keys, so a split or a move ends no request. The next ones go by the new ranges.
 
 use std::cell::LazyCell;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
@@ -14,14 +15,15 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use hopwire_backup::Error::WentBack;
 use hopwire_backup::{
-    Backup, Catalog, Delivery, Holder, Identity, KeyRange, Landmark, Offer, Place, Report, Writer,
+    Backup, Catalog, Delivery, Holder, Identity, KeyRange, Landmark, Offer, Page, Place, Report,
+    Writer,
 };
 use hopwire_client::{Client, Error};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::beat::{BEAT, Beats};
-use crate::fetch::{Fetch, Fetched};
+use crate::fetch::{Check, Fetch, Fetched};
 use crate::inspector::{self, News};
 use crate::progress::{Progress, Subject};
 use crate::reporter::Reporter;
@@ -55,6 +57,8 @@ struct Requests {
     running: JoinSet<Fetched>,
     /// The beat of each fetch that is running.
     beats: BTreeMap<KeyRange, Instant>,
+    /// They begin together, so that the halves of a split share one.
+    checks: BTreeMap<KeyRange, Check>,
     /// The ranges that a single backup does without, and why it first did.
     given_up: usize,
     failure: Option<Error>,
@@ -64,6 +68,16 @@ impl Requests {
     fn spawn(&mut self, fetch: Fetch, beats: Beats) {
         self.beats.insert(fetch.keys, fetch.beat);
         self.running.spawn(fetch.run(beats));
+    }
+
+    /// Says whether there were any.
+    fn begin_checks(&mut self) -> bool {
+        let has_checks = !self.checks.is_empty();
+        for check in std::mem::take(&mut self.checks).into_values() {
+            self.beats.extend(check.waiting.iter().map(|(it, _)| (it.keys, it.beat)));
+            self.running.spawn(check.run());
+        }
+        has_checks
     }
 
     /// The earliest beat whose cut some range has yet to reach.
@@ -158,8 +172,16 @@ impl Copier {
             }
         }
         loop {
-            self.gather(&mut requests).await?;
+            // A page that waits for a check would else miss this commit.
+            if self.gather(&mut requests).await? {
+                self.gather(&mut requests).await?;
+            }
             self.renew_offer(nodes).await?;
+            if self.offer.cannot_tell {
+                // The pages since the last commit may be of another past, so they are fetched again.
+                drop(requests);
+                return Box::pin(self.copy(nodes, true)).await;
+            }
             self.copy_catalog(nodes, false).await?;
             self.commit()?;
             self.progress.recovered(Subject::All);
@@ -212,14 +234,15 @@ impl Copier {
     }
 
     /// Handles answers until every range has reached the cut of its next beat, or a commit is overdue.
-    async fn gather(&mut self, requests: &mut Requests) -> Result<()> {
+    /// Says whether it then began any checks.
+    async fn gather(&mut self, requests: &mut Requests) -> Result<bool> {
         let (awaited, deadline) = (requests.awaited_beat(), Instant::now() + COMMIT_WITHIN);
         while requests.awaited_beat() == awaited && Instant::now() < deadline {
             let next = timeout_at(deadline, requests.running.join_next());
             let Ok(Some(fetched)) = self.reporting(next).await? else { break };
             self.handle(fetched?, requests)?;
         }
-        Ok(())
+        Ok(requests.begin_checks())
     }
 
     /// Fails if the cluster has gone back in time since the last offer that the backup accepted.
@@ -257,6 +280,7 @@ impl Copier {
             cut: None,
             beat: self.beats.last(),
             is_far_from_last: false,
+            has_begun: false,
         })
     }
 
@@ -269,9 +293,9 @@ impl Copier {
             requests.spawn(fetch, self.beats);
             return Ok(());
         }
-        let Fetch { keys, cut, beat, .. } = fetch;
+        let Fetch { keys, cut, beat, has_begun, .. } = fetch;
         for part in requests.parts_of(keys) {
-            let mut next = Fetch { cut, beat, ..self.first_fetch(part)? };
+            let mut next = Fetch { cut, beat, has_begun, ..self.first_fetch(part)? };
             if next.keys == keys {
                 (next.after, next.is_far_from_last) = (fetch.after, fetch.is_far_from_last);
             }
@@ -301,26 +325,89 @@ impl Copier {
         Ok(())
     }
 
-    fn handle(&mut self, (fetch, answer): Fetched, requests: &mut Requests) -> Result<()> {
-        requests.beats.remove(&fetch.keys);
-        match answer {
-            Ok(delivery) => return self.take(fetch, delivery, requests),
-            Err(error) if !may_pass(&error) => return Err(error.into()),
-            Err(error) if self.follows => self.progress.failed(Subject::Keys(fetch.keys), &error),
-            Err(_) if requests.has_outdated(&fetch) => {}
-            Err(error) => {
-                requests.given_up += 1;
-                requests.failure.get_or_insert(error);
-                return Ok(());
+    fn handle(&mut self, fetched: Fetched, requests: &mut Requests) -> Result<()> {
+        match fetched {
+            Fetched::Page(fetch, answer) => {
+                requests.beats.remove(&fetch.keys);
+                match answer {
+                    Ok(delivery) => self.take_or_check(*fetch, delivery, requests),
+                    Err(error) => self.note_failure([*fetch], error, requests),
+                }
+            }
+            Fetched::Past(Check { keys, span: (after, _), waiting, .. }, answer) => {
+                waiting.iter().for_each(|(fetch, _)| _ = requests.beats.remove(&fetch.keys));
+                let mut waiting = waiting.into_iter();
+                match answer {
+                    Ok(Some(parts)) => {
+                        parts.iter().try_for_each(|it| self.writer.check_is_of(it.identity))?;
+                        let pages = Vec::from_iter(parts.into_iter().map(|it| it.page));
+                        self.writer.check_past(&Page::join(keys, after, &pages))?;
+                    }
+                    Ok(None) => {}
+                    Err(error) => {
+                        return self.note_failure(waiting.map(|it| it.0), error, requests);
+                    }
+                }
+                waiting.try_for_each(|(fetch, delivery)| self.take(fetch, delivery, requests))
             }
         }
-        self.go_on(fetch, requests)
+    }
+
+    fn take_or_check(
+        &mut self,
+        fetch: Fetch,
+        delivery: Delivery,
+        requests: &mut Requests,
+    ) -> Result<()> {
+        self.writer.check_is_of(delivery.identity)?;
+        // Without a landmark the checks never end. So a quiet range is then spared them until it has
+        // rows, and an outage of the archive must not stop a follower that has missed nothing.
+        let is_optional = self.writer.landmark().is_none();
+        let is_spared = is_optional && fetch.has_begun && delivery.page.bytes() == 0;
+        let past = self.writer.past_to_check(&delivery.page).filter(|_| !is_spared);
+        let Some((keys, span)) = past else { return self.take(fetch, delivery, requests) };
+        let parts = requests.parts_of(keys).into_iter();
+        let check = match requests.checks.entry(keys) {
+            Entry::Occupied(check) => check.into_mut(),
+            Entry::Vacant(place) => {
+                let parts = parts.map(|it| Ok((it.keys, self.given.preferring(&it.urls)?)));
+                let parts = parts.collect::<Result<_>>()?;
+                place.insert(Check { keys, span, parts, waiting: Vec::new(), is_optional })
+            }
+        };
+        check.waiting.push((fetch, delivery));
+        Ok(())
+    }
+
+    fn note_failure(
+        &mut self,
+        failed: impl IntoIterator<Item = Fetch>,
+        error: Error,
+        requests: &mut Requests,
+    ) -> Result<()> {
+        if !may_pass(&error) {
+            return Err(error.into());
+        }
+        let mut given_up = 0;
+        for fetch in failed {
+            if self.follows {
+                self.progress.failed(Subject::Keys(fetch.keys), &error);
+            } else if !requests.has_outdated(&fetch) {
+                given_up += 1;
+                continue;
+            }
+            self.go_on(Fetch { has_begun: false, ..fetch }, requests)?;
+        }
+        if given_up > 0 {
+            requests.given_up += given_up;
+            requests.failure.get_or_insert(error);
+        }
+        Ok(())
     }
 
     /// Makes the range's next request, unless it is done.
     fn take(&mut self, fetch: Fetch, delivery: Delivery, requests: &mut Requests) -> Result<()> {
-        let Delivery { identity, cut, expiry, retentions, page } = delivery;
-        self.writer.check_is_of(identity)?;
+        let Delivery { cut, expiry, retentions, page, .. } = delivery;
         let repeating_after = self.writer.append(&page, expiry)?;
         self.writer.note_retentions(retentions);
         self.progress.fetched(fetch.keys, cut, fetch.beat.into_std());
@@ -332,7 +419,7 @@ impl Copier {
         let after = if is_far_from_last { reach } else { repeating_after };
         let cut = Some(cut).filter(|&cut| reach < cut);
         if self.follows || cut.is_some() {
-            let next = Fetch { reach, after, cut, is_far_from_last, ..fetch };
+            let next = Fetch { reach, after, cut, is_far_from_last, has_begun: true, ..fetch };
             self.go_on(next, requests)?;
         }
         Ok(())

@@ -1,5 +1,10 @@
 //! The requests for history.
+//!
+//! Until a landmark covers a range's last transaction, its pages repeat that transaction, to show that the
+//! cluster has not gone back in time. Some cannot: half of a split has none of its own at first, and a quiet
+//! range's may be far back. Such a page waits for a [`Check`] of that transaction.
 
+use futures_util::future::try_join_all;
 use hopwire_backup::{Delivery, Id, KeyRange};
 use hopwire_client::{Client, Error};
 use tokio::time::{Instant, sleep_until};
@@ -23,9 +28,26 @@ pub struct Fetch {
     pub beat: Instant,
     /// Whether its last transaction is a whole page back, or in an archive that does not answer.
     pub is_far_from_last: bool,
+    /// Whether a page has been taken since the start, or the last failure.
+    pub has_begun: bool,
 }
 
-pub type Fetched = (Fetch, Result<Delivery, Error>);
+/// Fetches a range's last transaction again, for all the pages that wait for it.
+pub struct Check {
+    pub keys: KeyRange,
+    pub span: (Id, Id),
+    /// Today's ranges within `keys`. They are asked side by side, where a node would ask one after another.
+    pub parts: Vec<(KeyRange, Source)>,
+    pub waiting: Vec<(Fetch, Delivery)>,
+    /// Whether it is left out if that transaction is in an archive that does not answer.
+    pub is_optional: bool,
+}
+
+pub enum Fetched {
+    Page(Box<Fetch>, Result<Delivery, Error>),
+    /// `None` if it was left out.
+    Past(Check, Result<Option<Vec<Delivery>>, Error>),
+}
 
 impl Fetch {
     pub async fn run(mut self, beats: Beats) -> Fetched {
@@ -36,13 +58,29 @@ impl Fetch {
         let (keys, after, cut) = (self.keys, self.after, self.cut);
         if after < self.reach {
             if let Some(answer) = old_page(&mut self.source, keys, after, cut).await.transpose() {
-                return (self, answer);
+                return Fetched::Page(self.into(), answer);
             }
             (self.after, self.is_far_from_last) = (self.reach, true);
         }
         let after = self.after;
         let answer = self.source.ask(|client| page(client, keys, after, cut)).await;
-        (self, answer)
+        Fetched::Page(self.into(), answer)
+    }
+}
+
+impl Check {
+    pub async fn run(mut self) -> Fetched {
+        let (after, through) = self.span;
+        let (at, is_optional) = (Some(through), self.is_optional);
+        let pages =
+            try_join_all(self.parts.iter_mut().map(|&mut (keys, ref mut source)| async move {
+                match is_optional {
+                    true => old_page(source, keys, after, at).await,
+                    false => source.ask(|client| page(client, keys, after, at)).await.map(Some),
+                }
+            }));
+        let answer = pages.await.map(|pages| pages.into_iter().collect());
+        Fetched::Past(self, answer)
     }
 }
 

@@ -63,6 +63,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
         bucket, url = self.server, urllib.parse.urlsplit(self.path)
         name, query = urllib.parse.unquote(url.path), dict(urllib.parse.parse_qsl(url.query, True))
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        # S3 stores nothing of an upload whose sender was killed halfway.
+        if len(body) < int(self.headers.get("Content-Length", 0)):
+            self.close_connection = True
+            return
         bucket.requests += 1
         time.sleep(bucket.delay + (bucket.upload_delay if self.command == "PUT" else 0))
         if status := bucket.fault():

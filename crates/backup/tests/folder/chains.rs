@@ -114,6 +114,50 @@ fn a_commit_whose_forerunner_was_fenced_never_counts() {
     }
 }
 
+#[test]
+fn no_commit_needs_version_two_of_the_format_until_the_clusters_upgrade_is_finished() {
+    let mut held = Held::with_commits_of([]);
+    for (landmark, times, is_chained) in [(None, 3..=6, false), (Some("first"), 7..=10, true)] {
+        held.released.lock().unwrap().clear();
+        held.writer.accept(&crate::landmarks::offer(landmark)).unwrap();
+        for through in times.clone() {
+            add_large_rows(&mut held.writer, through).unwrap();
+            held.writer.overlap(Duration::ZERO).unwrap();
+        }
+        held.finish().unwrap();
+        assert_has_all_through(&held.place, *times.end());
+        let objects = held.bucket.0.lock().unwrap().objects.clone();
+        let has_version_two = objects.values().any(|it| it.0.starts_with(b"hopwire-backup 2 "));
+        assert_eq!(has_version_two, is_chained);
+    }
+}
+
+/// A tool copies one object after another. This one has copied every slot but that of the reported commit,
+/// when a later commit takes that slot.
+#[test]
+fn a_slow_copy_of_a_live_bucket_has_the_cut_that_was_reported_before_it_began() {
+    let mut held = Held::with_commits_of(3..=4);
+    held.finish().unwrap();
+    let (reported, early) = (held.writer.cut().unwrap().time(), copied(&held.bucket));
+    // The commit of 4 has the second slot. That of 5 frees it, and that of 7 takes it and relies on 6.
+    add_large_rows(&mut held.writer, 5).and_then(|()| held.writer.commit()).unwrap();
+    held.released.lock().unwrap().clear();
+    for through in 6..=7 {
+        add_large_rows(&mut held.writer, through).unwrap();
+        held.writer.overlap(Duration::ZERO).unwrap();
+    }
+    held.finish().unwrap();
+
+    let copy = copied(&held.bucket);
+    let others = (1..16).filter(|&slot| slot != 2).map(|slot| format!("manifest.{slot}"));
+    for name in others.chain(["manifest".to_owned()]) {
+        fs::copy(early.path().join(&name), copy.path().join(&name)).unwrap();
+    }
+    let place = Place::folder(copy.path());
+    assert!(cut_of(&place) >= reported, "{} is before {reported}", cut_of(&place));
+    assert_has_all_through(&place, 5);
+}
+
 /// The missing commit arrives between the claim's reading and its fences, and the old writer reports both.
 #[test]
 fn a_claim_destroys_no_commit_that_is_only_waiting_for_its_forerunner() {

@@ -300,7 +300,8 @@ async fn a_split_does_not_hide_from_a_backup_that_its_cluster_went_back_in_time(
     let order = cluster.client.split(0, None).await.unwrap();
     cluster.client.await_split(order).await.unwrap().expect("it gave up");
     let refused = run(backup(&cluster, &folder).arg("--patience=90s"));
-    refused.expect_code(1).expect_text("gone back in time");
+    // The landmark must refuse it, and not only the check of its last transaction.
+    refused.expect_code(1).expect_text("gone back in time").expect_text("the latest history");
     assert_eq!(Backup::open(&folder).unwrap().ranges(), before);
 }
 

@@ -1,18 +1,19 @@
-//! A following backup, whose cluster's ranges change under it.
+//! A backup whose cluster's ranges change under it.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::{StatusCode, Uri};
-use hopwire_backup::{Backup, Holder, KeyRange, Offer};
+use hopwire_backup::{Backup, Holder, Id, KeyRange, Landmark, Offer, Page, Writer};
 use hopwire_client::Method;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
 
 use crate::backups::{assert_is_a_copy, backup, until_backed_up};
-use crate::harness::{Background, TestCluster, eventually, packed, run};
+use crate::harness::{Background, Ran, TestCluster, eventually, packed, run};
 
 /// Between a backup and its cluster of one controller.
 struct Relay {
@@ -30,6 +31,14 @@ struct State {
     moves_faster_than_pages: bool,
     /// It offers what a node does that has heard of no split.
     offers_one_range: bool,
+    /// It offers what a cluster does whose upgrade is not finished.
+    hides_landmarks: bool,
+    /// A landmark that no offer can judge.
+    forgotten: Option<Landmark>,
+    /// The number of an offer that can judge none.
+    forgets_at: usize,
+    /// Pages that begin before this are only in an archive that does not answer.
+    archived_before: Id,
 }
 
 impl Relay {
@@ -42,13 +51,18 @@ impl Relay {
         let answer = async move |uri: Uri| {
             let (path, asked_after) =
                 (uri.path_and_query().unwrap().to_string(), shared.borrow().offers);
+            let after = path.split_once("after=").map(|(_, it)| it[..32].parse::<Id>().unwrap());
+            if after.is_some_and(|it| it < shared.borrow().archived_before) {
+                let body = r#"{"outcome": "aborted", "code": "archive_unavailable"}"#;
+                return (StatusCode::SERVICE_UNAVAILABLE, body.into());
+            }
             let Ok(reply) = client.request(Method::GET, &path, None, "").await else {
                 return (StatusCode::BAD_GATEWAY, Vec::new());
             };
             let mut body = reply.body.to_vec();
             if uri.path() == "/v1/backup" && reply.status == 200 {
                 let mut offer = reply.json().unwrap();
-                shared.send_modify(|state| state.alter(&mut offer, &own_url));
+                shared.send_modify(|state| state.alter(&mut offer, &path, &own_url));
                 body = serde_json::to_vec(&offer).unwrap();
             } else if path.starts_with("/v1/backup/history") {
                 let is_due =
@@ -79,13 +93,42 @@ impl Relay {
         }
     }
 
+    fn back_up(&self) -> Ran {
+        run(backup(&self.cluster, &self.folder).args(["--patience=90s", "--url", &self.url]))
+    }
+
+    /// Gives the backup a transaction that the cluster lacks, as if only its controller had gone back, and
+    /// then `quiet` history. It waits until the cluster's time has passed that.
+    async fn forge_a_lost_transaction(&self, quiet: Duration) {
+        let identity = Backup::open(&self.folder).unwrap().identity();
+        let mut writer = Writer::open(&self.folder, identity).unwrap();
+        let reach = writer.reach(KeyRange::ALL);
+        let lost = Id::new(reach.time() + 1, 1);
+        let through = Id::new(lost.time() + quiet.as_nanos() as u64, 1);
+        let page = Page::new(KeyRange::ALL, (reach, through), [(lost, &b"lost"[..])]);
+        writer.append(&page, Default::default()).and_then(|_| writer.commit()).unwrap();
+        let has_passed =
+            async || (self.cluster.client.now().await.ok()? > through.to_string()).then_some(());
+        eventually("the cluster's time to pass the backup's", has_passed).await;
+    }
+
+    async fn assert_a_split_does_not_hide_the_loss(&self) {
+        let before = Backup::open(&self.folder).unwrap().ranges().to_vec();
+        self.split(0).await;
+        // The second run shows that the first has not made the backup forget its doubt.
+        for _ in 0..2 {
+            self.back_up().expect_code(1).expect_text("gone back in time");
+            assert_eq!(Backup::open(&self.folder).unwrap().ranges(), before);
+        }
+    }
+
     async fn assert_catches_up(&self) {
         until_backed_up(&self.cluster, &self.folder).await;
     }
 }
 
 impl State {
-    fn alter(&mut self, offer: &mut Offer, url: &str) {
+    fn alter(&mut self, offer: &mut Offer, path: &str, url: &str) {
         self.offers += 1;
         if self.offers_one_range {
             offer.ranges = vec![Holder { keys: KeyRange::ALL, urls: Vec::new() }];
@@ -93,6 +136,9 @@ impl State {
         let count = if self.moves_faster_than_pages { 1 + self.offers % 2 } else { 1 };
         offer.ranges.iter_mut().for_each(|range| range.urls = vec![url.into(); count]);
         offer.nodes.clear();
+        offer.landmark.take_if(|_| self.hides_landmarks);
+        offer.cannot_tell |= self.offers == self.forgets_at;
+        offer.cannot_tell |= self.forgotten.as_ref().is_some_and(|it| path.ends_with(&it.0));
     }
 }
 
@@ -139,4 +185,79 @@ async fn a_backup_goes_on_and_resumes_through_a_node_that_has_not_heard_of_a_spl
     let mut resume = backup(&relay.cluster, &relay.folder);
     run(resume.args(["--patience=90s", "--url", &relay.url])).expect_code(0);
     assert_eq!(assert_is_a_copy(&relay.cluster, &relay.folder).await, 2 * 18);
+}
+
+/// Longer than a backup repeats a transaction that a landmark covers.
+const LONG_QUIET: Duration = Duration::from_secs(6);
+
+/// See journal/bugs/rewinds-that-no-landmark-shows.md, as for the next three.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_split_does_not_hide_that_a_controller_has_lost_its_last_moment() {
+    let relay = Relay::start().await;
+    relay.back_up().expect_code(0);
+    relay.forge_a_lost_transaction(Duration::ZERO).await;
+    relay.assert_a_split_does_not_hide_the_loss().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_split_hides_no_loss_before_an_upgrade_is_finished_or_from_the_first_backup_after_it() {
+    let relay = Relay::start().await;
+    relay.state.send_modify(|state| state.hides_landmarks = true);
+    relay.back_up().expect_code(0);
+    relay.forge_a_lost_transaction(LONG_QUIET).await;
+    relay.assert_a_split_does_not_hide_the_loss().await;
+    relay.state.send_modify(|state| state.hides_landmarks = false);
+    relay.assert_a_split_does_not_hide_the_loss().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_landmark_that_the_cluster_has_forgotten_hides_no_loss() {
+    let relay = Relay::start().await;
+    relay.back_up().expect_code(0);
+    relay.forge_a_lost_transaction(LONG_QUIET).await;
+    let kept = Backup::open(&relay.folder).unwrap().landmark().cloned();
+    relay.state.send_modify(|state| state.forgotten = kept);
+    relay.assert_a_split_does_not_hide_the_loss().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_of_a_sound_cluster_goes_on_whenever_that_forgets_its_landmark() {
+    let relay = Relay::start().await;
+    relay.back_up().expect_code(0);
+    // The second request comes before any page, and the third after the first pages.
+    for (request, controller) in [(2, 0), (3, 1)] {
+        relay.open_accounts(&format!("request{request}-")).await;
+        relay.split(controller).await;
+        relay.state.send_modify(|state| state.forgets_at = state.offers + request);
+        relay.back_up().expect_code(0);
+    }
+    assert_eq!(assert_is_a_copy(&relay.cluster, &relay.folder).await, 2 * 12);
+}
+
+/// The backup's last transaction is lost, and the cluster cannot show that while its archive is away.
+async fn a_backup_waits_for_the_archive(hides_landmarks: bool) {
+    let relay = Relay::start().await;
+    relay.state.send_modify(|state| state.hides_landmarks = hides_landmarks);
+    relay.back_up().expect_code(0);
+    relay.forge_a_lost_transaction(Duration::ZERO).await;
+    let cut = || Backup::open(&relay.folder).unwrap().cut().unwrap();
+    let before = cut();
+    relay.state.send_modify(|state| state.archived_before = before);
+    let ran =
+        run(backup(&relay.cluster, &relay.folder).args(["--patience=20s", "--url", &relay.url]));
+    assert_eq!(cut(), before, "it has joined two pasts: {}", ran.stderr);
+    relay.state.send_modify(|state| state.archived_before = Id::default());
+    relay.back_up().expect_code(1).expect_text("gone back in time");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_outage_of_the_archive_hides_no_loss() {
+    a_backup_waits_for_the_archive(false).await;
+}
+
+/// Open: see journal/bugs/rewinds-that-no-landmark-shows.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it has joined two pasts")]
+async fn nor_does_one_before_an_upgrade_is_finished() {
+    a_backup_waits_for_the_archive(true).await;
 }

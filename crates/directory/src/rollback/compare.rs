@@ -19,6 +19,8 @@ pub const COMPARISONS_FROM: u32 = 27;
 pub struct Comparison {
     /// Whether the log lacks the landmark that was shown, and has therefore gone back in time.
     pub is_lacking: bool,
+    /// Whether so many elections have passed that the log can no longer tell.
+    pub is_forgotten: bool,
     /// The landmark to show next time.
     pub latest: Landmark,
 }

@@ -59,6 +59,11 @@ pub(crate) struct Told {
 }
 
 impl Landmark {
+    /// Whether `group` no longer knows where its term ended, so that [`Lineage::has`] can only assume it.
+    pub(crate) fn is_forgotten_by(self, group: &Group) -> bool {
+        self != Self::default() && group.holds(self.position).is_none()
+    }
+
     /// Whether a start from either would wait for the same nodes.
     pub fn awaits_the_same_as(self, other: Self) -> bool {
         self.absence == other.absence

@@ -110,6 +110,7 @@ pub async fn offer(State(api): Shared, InQuery(kept): InQuery<Kept>) -> Reply {
         nodes: api.urls_for_a_token(&catalog, placement.nodes()),
         landmark: comparison.map(|it| hopwire_backup::Landmark(it.latest.to_string())),
         went_back: comparison.is_some_and(|it| it.is_lacking),
+        cannot_tell: comparison.is_some_and(|it| it.is_forgotten),
     })
 }
 

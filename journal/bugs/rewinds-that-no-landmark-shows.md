@@ -1,0 +1,46 @@
+# A backup joined two pasts where no landmark showed the rewind
+
+**Wherever no landmark covers a range's last transaction, a backup now compares that transaction with the cluster's before it takes another page. Where a landmark does, it still reads nothing old.**
+
+| Option | Verdict |
+|---|---|
+| Refuse to go on whenever the cluster cannot vouch for the landmark | No. Every backup would end at an upgrade, and a monthly one after a few rolling restarts |
+| Keep the end of every term in the directory | No. It mends one of the three cases, and changes a stored type |
+| Have each half of a split fetch its parent's last transaction by itself | No. With many splits that is a request for every pair of ranges |
+| **Bring back the shared check of `c4310433`, but only for what no landmark covers** | Built |
+
+## How it showed
+
+[The landmark](../a-backup-checks-a-landmark.md) replaced a check of old transactions, and its author listed three cases that only the old check had caught. All three were therefore regressions.
+
+1. **No landmark yet.** Until `hopwire upgrade finish`, nothing checked half of a split, or a range whose last transaction was a page away. Nor did the first backup after that.
+   We upgraded three nodes of `c4310433`, took a backup, put the nodes back to snapshots, and split both controllers. The next backup exited with 0, before the upgrade was finished and after.
+2. **A forgotten term.** The directory keeps the ends of 64 terms, and took any older landmark to be its own.
+3. **A controller's last moment.** A landmark does not cover the last 5 s of a controller, and after a split no page repeated that transaction.
+
+## The fix
+
+`Writer::past_to_check` names the transaction unless a landmark covers it or the page repeats it, and the copier holds the page until a `Check` has compared it.
+
+The directory now says when it can only assume a landmark, and the offer has `cannot_tell`. The backup then treats all that it has as copied without a landmark, so each range is compared once.
+That doubt is in the manifest, so a second run does not lose it. If such an offer comes in the middle of a run, the pages since the last commit are fetched again, since their own transactions would pass the comparison.
+
+Once there is a landmark, a check waits for an archive that is away. `c4310433` left the check out.
+
+## What it costs
+
+- About 130 lines that the landmark had deleted are back.
+- For 5 s of history after a split, a half without rows of its own waits for one more request at each beat, which both halves must answer.
+- A slow archive can hold up the first backup after an upgrade or after 64 elections, and any backup before the upgrade is finished. We did not measure these costs.
+- A rewind that only this check finds is told to no node, since the directory has nothing to contradict.
+
+## What is left
+
+Before an upgrade is finished, a last transaction that is only in an archive which is away is not compared, as in `c4310433`. A rewind can then pass.
+To wait would stop every follower with a quiet range for the whole outage, since without a landmark its checks never end. Finishing the upgrade ends the gap.
+The test `followed_ranges::nor_does_one_before_an_upgrade_is_finished` is expected to fail.
+
+## Tests
+
+`followed_ranges` gives a backup a transaction that the cluster lacks, and splits the controller, for each of the three cases. With the check disabled all three failed.
+Its relay stands in for the missing landmark and for the 64 elections. Another test shows that the backup of a sound cluster goes on. `backup/tests/folder/landmarks.rs` has the writer's rules.
