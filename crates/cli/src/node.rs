@@ -106,8 +106,8 @@ impl NodeArgs {
             ("data-dir", Some(path(data_dir))),
             ("keys", keys.as_ref().map(path)),
             ("notes", notes.as_ref().map(path)),
-            ("boot-notes", boot_notes.as_ref().map(path)),
             ("listen", listen.clone()),
+            ("boot-notes", boot_notes.as_ref().map(path)),
         ];
         let given = options.into_iter().filter_map(|(name, it)| Some(format!("--{name} {}", it?)));
         Vec::from_iter(given).join(" ")
