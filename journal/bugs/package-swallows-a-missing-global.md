@@ -32,6 +32,6 @@ Only `long` and `qs` get a warning.
 
 **The limit.** The build cannot see a use in text that is put together for `eval` or `Function`. It warns if the literal text that they are given names such a global. It also does not follow a value
 that was read from `globalThis` into another function or a property, and warns there. To end these as well, an engine would have to tell a test from a use.
-A tester later found [more ways, of which the build gives no warning](../scopes-and-collections-tried-from-outside.md#missing-globals).
+A tester later found [more ways](../scopes-and-collections-tried-from-outside.md#missing-globals). Most are closed, and [the build gives no warning of the rest](../scopes-and-collections-tried-from-outside.md#what-is-left).
 
 **Cost.** A handler that relied on `try` to do without a global now traps. [The cost of the parser](bundler-changes-what-code-means.md) is with the bundler's entry.

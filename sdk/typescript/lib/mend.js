@@ -1,7 +1,7 @@
 // Makes a bundle mean what its files mean under Node.js.
 
 import { shortenDates } from "./mend/dates.js";
-import { guardWhatIsLacking } from "./mend/lacking.js";
+import { findEmptiedModules, guardWhatIsLacking } from "./mend/lacking.js";
 import {
   findDirectEvals,
   findLateModules,
@@ -25,5 +25,10 @@ export function mend(bundle, folder) {
   encloseNestedNew(bundle);
   const warnings = guardWhatIsLacking(bundle);
   keepSloppyMode(bundle, folder);
-  return [...warnings, ...findDirectEvals(bundle), ...findLateModules(bundle)];
+  return [
+    ...warnings,
+    ...findEmptiedModules(bundle),
+    ...findDirectEvals(bundle),
+    ...findLateModules(bundle),
+  ];
 }

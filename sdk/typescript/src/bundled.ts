@@ -17,6 +17,27 @@ function checkedKey(object: unknown, key: string, user: string, lacking: string[
   return key;
 }
 
+/** The missing globals that were read from an object which the build did not know to be the global one. */
+const sought = new Set<string>();
+
+/** Gives back an object whose member `key` is about to be read. `user` is given if it is used at once. */
+function watched(object: unknown, key: string, user?: string): unknown {
+  if (object !== globalThis || key in globalThis) return object;
+  if (user !== undefined) missing(key, user);
+  sought.add(key);
+  return object;
+}
+
+/** A value that was read from a member `name` is undefined, and its use is about to throw. */
+function missingIfSought(name: string, user: string): void {
+  if (sought.has(name)) missing(name, user);
+}
+
+/** The build cannot see what is asked of `require` under another name, so none of that is bundled. */
+function renamedRequire(user: string): (name: string) => never {
+  return (name) => missing(`the module "${name}"`, user);
+}
+
 /**
  * Imports a CommonJS file with esbuild's `toNamespace`. That follows later changes to `exports`,
  * but Node.js keeps the values that the file's top level left.
@@ -38,5 +59,14 @@ function imported(
 }
 
 Object.defineProperty(globalThis, "__hopwireBundle", {
-  value: { missing, checkedKey, imported, CheckedDate, EngineDate },
+  value: {
+    missing,
+    checkedKey,
+    watched,
+    missingIfSought,
+    renamedRequire,
+    imported,
+    CheckedDate,
+    EngineDate,
+  },
 });

@@ -44,6 +44,21 @@ Reflect.set(globalThis, "global", globalThis);
 globalThis.TextEncoder = Utf8Encoder;
 globalThis.TextDecoder = Utf8Decoder;
 
+// The engine frees an object as soon as nothing else holds it, but the standard keeps it until the
+// running job ends. It allows keeping it for longer, and a transaction's memory is dropped anyway.
+globalThis.WeakRef = class WeakRef<T extends WeakKey> extends globalThis.WeakRef<T> {
+  readonly #target: T;
+
+  constructor(target: T) {
+    super(target);
+    this.#target = target;
+  }
+
+  override deref(): T {
+    return this.#target;
+  }
+};
+
 // The engine has no locales, and would in silence give other answers than Node.js does.
 for (const [prototype, names] of [
   [String.prototype, ["localeCompare", "toLocaleLowerCase", "toLocaleUpperCase"]],

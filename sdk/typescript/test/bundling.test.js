@@ -182,3 +182,28 @@ test("the build says where a file cannot mean what it does in Node.js", () => {
     assert.ok(ran.printed.includes(told), ran.printed);
   }
 });
+
+for (const [what, code] of [
+  ["a huge bigint", "try { return 2n ** 2000000n > 0n; } catch { return false; }"],
+  [
+    "a call with 70,000 arguments",
+    "try { return Math.max.apply(null, Array(70000).fill(1)); } catch { return 0; }",
+  ],
+  ["the first line of a stack", 'return new Error("a").stack.split("\\n")[0];'],
+  [
+    "the names of parameters in a function's text",
+    "return /\\(schema\\)/.test(function (schema) { return schema; });",
+  ],
+  [
+    "a template after concat is replaced",
+    'const { concat } = String.prototype; String.prototype.concat = () => ""; try { return `a${Math.abs(1)}`; } finally { String.prototype.concat = concat; }',
+  ],
+  ["whether a namespace can be extended", "return Object.isExtensible(other);"],
+]) {
+  test(`${what} is as in Node.js`, { todo: true }, () => {
+    agreesWithNode({
+      "src/other.js": "export const one = 1;",
+      "src/cases.js": `import * as other from "./other.js"; export const cases = { it() { ${code} } };`,
+    });
+  });
+}

@@ -83,6 +83,68 @@ test("a missing global ends the transaction, however it is reached and caught", 
   );
 });
 
+test("so does one that is reached through a function, a property or reflection", () => {
+  eachTraps(
+    [
+      ...[
+        'new (getGlobal().URL)("a:b")',
+        'new env.root.URL("a:b")',
+        'getGlobal()?.URL.canParse("a:b")',
+        'const Link = getGlobal().URL || env.root.webkitURL; new Link("a:b")',
+        'const { URL: Link } = env.root; new Link("a:b")',
+        '((root, factory) => factory(root))(globalThis, (root) => { var U = root.URL; new U("a:b"); })',
+        'const Link = (0, eval)("this").URL; new Link("a:b")',
+        '(function () { var U = this.URL; new U("a:b"); }).call(env.root)',
+        'new (Reflect.get(globalThis, "URL"))("a:b")',
+        'const Link = Reflect.get(globalThis, "URL"); new Link("a:b")',
+      ].map((use) => [use, "URL is not defined"]),
+      ['new Kept("a")', "Blob is not defined"],
+      ['var load = require; load("crypto")', 'the module "crypto"'],
+      ['["url"].map(require)', 'the module "url"'],
+    ],
+    "const env = { root: globalThis }, getGlobal = () => env.root, Kept = getGlobal().Blob",
+  );
+});
+
+test("another object's member may have the name of a missing global", () => {
+  agreesWithNode({
+    "src/cases.js": `const env = { own: { n: 1, fetch() { return this.n; }, URL: class { n = 2; } } };
+      const get = () => env.own, none = () => undefined;
+      class Child extends class { process() { return 3; } } {
+        #crypto = { n: 4 };
+        all = () => [super.process(), [this][0].#crypto.n];
+      }
+      export const cases = {
+        calls: () => [get().fetch(), env.own?.fetch(), (get()?.fetch)(), get().fetch?.(), new env.own.URL(), new (get().URL)()],
+        chains: () => [none()?.a.fetch(), none()?.fetch(), none()?.a.URL.b, get().Blob?.a],
+        classes: () => new Child().all(),
+        written: () => { const it = { a: {} }; it.a.process = 1; it.a.process++; [it.a.File] = [5]; delete it.a.URL; return it; },
+        patterns: () => { const { URL: Own, fetch, Blob = 6 } = get(); return [new Own(), fetch.call({ n: 7 }), Blob]; },
+        absent: ${swallowed("const run = get().process; run()")},
+        absentAtOnce: ${swallowed('Reflect.get(get(), "process")()')},
+      };`,
+  });
+});
+
+test("the build names a module that a package's browser field leaves empty", () => {
+  const code = 'exports.has = () => typeof require("crypto").createHash;';
+  const files = {
+    ...packageOf("hasher", code, { browser: { crypto: false } }),
+    "src/cases.js": 'import { has } from "hasher"; export const cases = { has };',
+  };
+  const step = 'test it can be tested for\nsend jar:a run name=has => "\\"undefined\\""';
+  assert.match(passes(programOfCases(files, [step])), /the package hasher loads "crypto", which/);
+});
+
+test("a WeakRef keeps its object while the handler runs", () => {
+  agreesWithNode({
+    "src/cases.js": `export const cases = {
+      kept: () => [new WeakRef({ a: 1 }).deref(), WeakRef.name, String(new WeakRef({}))],
+      number: ${swallowed("new WeakRef(1)")},
+    };`,
+  });
+});
+
 test("the message names the package, and the author's line that called it", () => {
   const files = {
     "src/cases.js": `import * as z from "zod";
@@ -100,8 +162,10 @@ test("the message names the package, and the author's line that called it", () =
 test("a test for a global still says that it is absent, and a program may supply one", () => {
   const tests = `[typeof URL, typeof globalThis.URL, "URL" in globalThis, globalThis.Buffer?.from("a") ?? 1,
     typeof process === "object" && process.versions.node, !globalThis.crypto, typeof (Intl),
-    ((web) => (web ? web.subtle : 2))(globalThis.crypto), ((URL) => URL.length)("abc"), globalThis.process?.env.HOME ?? 3]`;
+    ((web) => (web ? web.subtle : 2))(globalThis.crypto), ((URL) => URL.length)("abc"), globalThis.process?.env.HOME ?? 3,
+    typeof [globalThis][0].URL, typeof Reflect.get(globalThis, "URL"), [globalThis][0].crypto?.subtle ?? 4]`;
   const absent = ["undefined", "undefined", false, 1, false, true, "undefined", 2, 3, 3];
+  absent.push("undefined", "undefined", 4);
   const files = {
     ...packageOf("tester", `exports.tests = () => ${tests};`),
     ...packageOf("filler", "structuredClone = (value) => [value]; globalThis.Blob ??= class {};"),
@@ -167,3 +231,15 @@ test("the lesser methods of the globals that a program has work as in Node.js", 
 test("a missing global in text that is put together ends the transaction", { todo: true }, () => {
   eachTraps([['Function(["new U", "RL(0)"].join(""))()', "URL is not defined"]]);
 });
+
+for (const [what, use, told] of [
+  [
+    "global that is kept in a property",
+    'const kept = { Link: [globalThis][0].URL }; new kept.Link("a:b")',
+    "URL",
+  ],
+  ["global whose name is computed", 'new [globalThis][0][["U", "RL"].join("")]("a:b")', "URL"],
+  ["method of performance", "performance.getEntries()", "getEntries"],
+]) {
+  test(`a missing ${what} ends the transaction`, { todo: true }, () => eachTraps([[use, told]]));
+}

@@ -27,6 +27,8 @@ export const LACKING = new Set(
 const LACKING_IN_META = new Set(["url", "dirname", "filename", "resolve"]);
 /** Stands for the global object among the names of globals. */
 const GLOBAL = "globalThis";
+/** Goes before the name of a member whose object only a run can show to be the global one. */
+const PERHAPS = "?";
 /** @type {Record<string, string>} */
 const THIS = { ThisExpression: "this" };
 
@@ -36,7 +38,8 @@ const THIS = { ThisExpression: "this" };
  */
 export function guardWhatIsLacking(bundle) {
   const flow = new Flow(bundle);
-  const requires = new Set(bundle.helper("__require").calls);
+  const { calls, definition } = bundle.helper("__require");
+  const requires = new Set(calls);
   const warnings = new Set();
   for (const node of bundle.nodes) {
     const user = () => userOf(bundle.fileOf(node));
@@ -44,6 +47,7 @@ export function guardWhatIsLacking(bundle) {
     const missing = (name) =>
       `__hopwireBundle.missing(${JSON.stringify(name)},${JSON.stringify(user())})`;
     const reference = bundle.references.get(node);
+    watchRead(bundle, flow, node, user);
     if (reference?.resolved === null) {
       if (LACKING.has(node.name) && !reference.isWrite() && node.parent.operator !== "typeof")
         guardName(bundle, node, missing(node.name));
@@ -53,6 +57,9 @@ export function guardWhatIsLacking(bundle) {
       if (typeof value === "string" && !isBuiltin(value)) continue;
       const name = value ? `the module "${value}"` : "a module whose name is computed";
       bundle.wrap(node, `(${missing(name)},`, ")");
+    } else if (definition && node.name === "__require" && reference?.isRead() && isKept(node)) {
+      const renamed = `__hopwireBundle.renamedRequire(${JSON.stringify(user())})`;
+      bundle.wrap(node, "(", `,${renamed})`);
     } else if (node.object?.meta?.name === "import" && LACKING_IN_META.has(keyOf(node))) {
       if (node.parent.operator !== "typeof")
         bundle.wrap(node, `(${missing(`import.meta.${keyOf(node)}`)},`, ")");
@@ -70,7 +77,12 @@ export function guardWhatIsLacking(bundle) {
       } else if (!isInOptionalChain(node)) {
         // Such a call loses its `this`, which no function of the global object needs.
         const name = flow.lackingIn(node);
+        const perhaps = !node.object && !node.expression && flow.perhapsLackingIn(node);
         if (name) bundle.wrap(node, "((", `)??${missing(name)})`);
+        else if (perhaps) {
+          const given = [perhaps, user()].map((it) => JSON.stringify(it));
+          bundle.wrap(node, "((", `)??__hopwireBundle.missingIfSought(${given}))`);
+        }
       }
     } else if (isPassedOn(node) && flow.lackingIn(node)) {
       const harm =
@@ -81,6 +93,75 @@ export function guardWhatIsLacking(bundle) {
       warnings.add(`${user()} evaluates code that uses ${name}, which a program does not have`);
   }
   return [...warnings];
+}
+
+/**
+ * A package's `browser` field can put an empty object in the place of a module. Packages test that
+ * object as they do the global one, so reading from it cannot end the transaction.
+ *
+ * @param {Bundle} bundle
+ * @returns {string[]} Warnings.
+ */
+export function findEmptiedModules(bundle) {
+  const harm =
+    "which its browser field makes an empty object. A use of it throws an error that can be caught";
+  const warnings = bundle.helper("__commonJS").calls.flatMap((call) => {
+    const name = /^\(disabled\):(.*)/.exec(keyOf(call.arguments[0].properties[0]))?.[1];
+    if (!name) return [];
+    const uses = bundle.nodes.filter((it) => it.callee && it.callee.name === call.parent.id?.name);
+    return uses.map((use) => `${userOf(bundle.fileOf(use))} loads "${name}", ${harm}`);
+  });
+  return [...new Set(warnings)];
+}
+
+/**
+ * `Flow` cannot follow the global object through every function and property. So where a member
+ * with the name of a missing global is read, the run looks at which object it is read from.
+ *
+ * @param {Bundle} bundle
+ * @param {Flow} flow
+ * @param {Node} node
+ * @param {() => string} user
+ */
+function watchRead(bundle, flow, node, user) {
+  const { object, key } = readBy(bundle, node);
+  if (!object || !LACKING.has(key) || object.type === "Super" || isInOptionalChain(object)) return;
+  const isUse = failsIfUndefined(node);
+  if (!isUse && !node.callee && flow.globalsIn(object).has(GLOBAL)) return;
+  // A use through a name or through `this` has a guard that needs no call.
+  if (isUse && node.object && !node.optional && (object.name ?? THIS[object.type])) return;
+  const given = (isUse ? [key, user()] : [key]).map((it) => JSON.stringify(it));
+  bundle.wrap(object, "(__hopwireBundle.watched((", `),${given}))`);
+}
+
+/**
+ * @param {Bundle} bundle
+ * @param {Node} node
+ * @returns {{ object?: Node, key: string }} What it reads, if it is a member, a property in a
+ *   declaration's pattern, or a call of `Reflect.get`.
+ */
+function readBy(bundle, node) {
+  if (node.type === "MemberExpression") return { object: node.object, key: keyOf(node) };
+  if (node.parent?.type === "ObjectPattern" && node.parent.parent.id === node.parent)
+    return { object: node.parent.parent.init, key: keyOf(node) };
+  if (!bundle.isGlobal(node.callee?.object, "Reflect") || keyOf(node.callee) !== "get")
+    return { key: "" };
+  const [object, key] = node.arguments;
+  return object?.type === "SpreadElement" ? { key: "" } : { object, key: String(key?.value) };
+}
+
+/**
+ * @param {Node} node
+ * @returns {boolean} Whether its value goes elsewhere, and is not only called or looked into.
+ */
+function isKept(node) {
+  const { parent } = node;
+  return (
+    !failsIfUndefined(node) &&
+    parent.object !== node &&
+    !parent.shorthand &&
+    parent.operator !== "typeof"
+  );
 }
 
 /**
@@ -171,12 +252,23 @@ class Flow {
    * @returns {string | undefined} One of `LACKING` that its value may be.
    */
   lackingIn(node) {
-    return [...this.globalsIn(node)].find((name) => name !== GLOBAL);
+    return [...this.globalsIn(node)].find((name) => LACKING.has(name));
+  }
+
+  /**
+   * @param {Node} node
+   * @returns {string | undefined} One of `LACKING` that its value may be, if that was read from the
+   *   global object.
+   */
+  perhapsLackingIn(node) {
+    return [...this.globalsIn(node)]
+      .find((name) => name.startsWith(PERHAPS))
+      ?.slice(PERHAPS.length);
   }
 
   /**
    * @param {Node | null | undefined} node
-   * @returns {Set<string>} Which of `GLOBAL` and `LACKING` its value may be.
+   * @returns {Set<string>} Which of `GLOBAL` and `LACKING` its value may be, some after `PERHAPS`.
    */
   globalsIn(node) {
     switch (node?.type) {
@@ -195,9 +287,12 @@ class Flow {
         return this.globalsIn(node.expression);
       case "SequenceExpression":
         return this.globalsIn(node.expressions.at(-1));
-      case "CallExpression":
+      case "CallExpression": {
+        const { key } = readBy(this.bundle, node);
+        if (LACKING.has(key)) return new Set([PERHAPS + key]);
         // `Function("return this")()` is the old way to the global object.
         return new Set(this.bundle.isGlobal(node.callee.callee, "Function") ? [GLOBAL] : []);
+      }
       default:
         return new Set();
     }
@@ -211,7 +306,9 @@ class Flow {
   #member(node, ofObject) {
     const key = keyOf(node);
     const name = key === "global" ? GLOBAL : key;
-    return new Set((name === GLOBAL || LACKING.has(name)) && ofObject().has(GLOBAL) ? [name] : []);
+    if (name !== GLOBAL && !LACKING.has(name)) return new Set();
+    if (ofObject().has(GLOBAL)) return new Set([name]);
+    return new Set(name === GLOBAL ? [] : [PERHAPS + name]);
   }
 
   /**

@@ -81,6 +81,7 @@ export class Items implements TreeShape {
   readonly #others: MemberCodec[];
   /** For each member in the declared order, how it is read from a key and the parsed rest. */
   readonly #readers: { name: string; read(key: Key, packed: unknown[]): unknown }[];
+  readonly #names: ReadonlySet<string>;
   readonly #isWrapped: boolean;
 
   constructor(kind: string, field: string, position: number, collection: DeclaredCollection) {
@@ -91,6 +92,7 @@ export class Items implements TreeShape {
     this.isQueue = order.length === 0;
     this.#isWrapped = !item.members;
     const members = types.map(([name, { layout, fallback }]) => ({ name, layout, fallback }));
+    this.#names = new Set(members.map(({ name }) => name));
     const key = order.map(({ name }) => members.find((it) => it.name === name) as MemberLayout);
     this.#key = key.map((member) => ({
       ...memberCodecOf(member, `${this.name}: item`),
@@ -166,6 +168,10 @@ export class Items implements TreeShape {
   /** Members that only a later version of the program knows come last, and are kept. */
   changed(rest: string, changes: unknown): string {
     const record = this.#recordOf(changes, "item");
+    // Every member may be left out, so one that is misspelt would change nothing, in silence.
+    for (const name of Object.keys(record))
+      if (!this.#names.has(name))
+        engine.refuse("trapped", `${this.name}: an item has no member ${name}`);
     const packed: unknown[] = JSON.parse(rest);
     this.#others.forEach((member, at) => {
       if (at >= packed.length || member.given(record) !== undefined)
