@@ -88,6 +88,9 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
 - **Evidence that is too early is believed.** A tester gave the last payments of a quiet cluster, and a token that had been revoked after them worked again. The manual now says that a change counts as service.
 - **A running follower is not consulted.** Its requests are refused while the cluster is closed, so it shows that the cluster has gone back only after a wrong confirmation. `--last-backup` has no such gap.
 - **A flag that is left in the options of a node that was never started with it** counts at that node's next restart, if its machine has not rebooted and the cluster is closed just then.
+- **A false history can overwrite a paused node's landmark.** Landmarks are ordered by their positions alone. A node takes any higher one that it hears (`directory/src/subscriber.rs`), without waiting for a replica to have checked its own, and old disks that serve soon reach a higher position.
+  The closure [no longer asks nodes to save one](#wrong-guesses), but an operator's command does. This follows from the code and from that failure, and has not been shown on processes.
+- **Sound disks can be refused by up to 4 s** after a pause or a jump of the clocks. A witness counts its 1.25 s from when it asks for a renewal, and so can date requests further beyond its last logged reservation than the margin allows. [One fix was tried](#wrong-guesses).
 - **With homed placement,** the reboot of one region is the reboot of all of a controller's machines, and closes the cluster.
 - **A node that missed the closure can raise another.** If all three machines of a controller start only after the confirmation, the cluster closes again for them.
 - **Old disks that have been closed have begun another history.** A node that did not reboot remembers that, and then stops a directory whose real disks are put back. The way on is a restore.
