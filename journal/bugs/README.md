@@ -297,6 +297,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [One half-connected follower blocked its region](half-connected-follower.md) | Fixed |
 | [A rolling restart stalled everything](rolling-restart.md) | Fixed |
 | [One fast witness stopped the cluster](one-fast-witness.md) | Fixed |
+| [After a power cut, sound disks were refused because a witness had been giving way](sound-disks-refused-beside-a-dead-witness.md) | Fixed |
 | [Two survivors split the vote again and again](split-votes.md) | Fixed |
 | [A follower was sent one snapshot for ever](snapshot-sent-for-ever.md) | Fixed |
 | [With seals, hot objects failed on the longest links](seals-on-long-links.md) | Fixed |

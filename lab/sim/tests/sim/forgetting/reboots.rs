@@ -117,6 +117,25 @@ fn snapshots_that_end_before_the_cluster_last_served_are_refused() {
     assert!(world.catalog(GATEWAY).unwrap().unconfirmed().unwrap().mismatch().is_some());
 }
 
+/// With the third machine dead, the two seats that are behind give way and let their leases run out.
+#[test]
+fn sound_disks_are_confirmed_though_witnesses_were_giving_way_when_the_power_failed() {
+    let (mut world, cell) = stage_of(3);
+    let [slow, _, dead] = DIRECTORY;
+    stop(&mut world, [dead]);
+    world.run_for(ms(5_000));
+    world.set_drift(slow, -50_000);
+    world.run_for(ms(200));
+    world.set_drift(slow, 0);
+    world.run_for(ms(3_500));
+    assert!(is_committed(&world.ask(GATEWAY, append(&[&cell], "last"))));
+    stop_all(&mut world);
+    DIRECTORY.into_iter().for_each(|node| world.start_now(node));
+    assert_waits_for_its_operator(&mut world, GroupId::Directory);
+    world.confirm_history(GATEWAY);
+    assert_serves(&mut world, &cell, "after");
+}
+
 #[test]
 fn all_three_machines_of_a_controller_close_it_too_and_two_do_not() {
     let mut world = stage();
