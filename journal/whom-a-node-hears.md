@@ -40,7 +40,7 @@ The handshake keeps the bit, since the proofs cover it, and nothing reads it.
 
 Deleting them uncovered a hang. A node that stopped between logging a move and caching it took that move, once it was applied, for a later word than the edit in its file, and refused the mover.
 An edit now outlasts every move that was in the node's log at its start (`an_edit_outlasts_an_earlier_move_that_was_logged_and_not_yet_cached`).
-That test then hung on a saturated machine. The likely cause is that a checkpoint had taken the move out of the log. So an edited address is also heard for as long as the edit is unsettled, whatever the catalog says.
+That test then hung on a saturated machine. The likely cause is that a checkpoint had taken the move out of the log. So an edited address is also heard for as long as the edit is unsettled, whatever the catalog says. After that change it passed 24 runs of 24, eight at a time on four busy cores.
 
 The first guess was that this ends all that such a copy can do. `BOTH` loses no disk, and with one lost disk the model breaks in 11 steps: the copy's file has the founders' edits, so its move
 counts as vouched for, and it may *lend* its catalog to a node that has lost both its disk and its notes. That catalog is a true one, unless the copy holds a quorum of the directory and has changed it.
