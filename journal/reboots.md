@@ -8,7 +8,7 @@ A node tells a reboot from a restart by a note in its machine's memory (`machine
 | How to tell old disks from a power cut | Do not try. Both stop and ask | One more landmark, note or wait for each case. Five such patches each left a case that no disk can show |
 | What closes | Everything but diagnosis, for every token | The closure of a halt. On snapshots, a revoked operator's token read a stale balance, issued a token and ran `open` |
 | Who may confirm | Whoever can start a node, with a flag | A request with a token, which may have been revoked in the lost history |
-| What the operator gives | The last time of service from outside records, or the backup | The time at which the disks end, as `status` would print it. A script can paste that |
+| What the operator gives | The last time of service from outside records. A backup is only a further check | The time at which the disks end, as `status` would print it. A script can paste that. A backup alone, which [lost payments](#wrong-guesses) |
 | What holds service back until the decision | A rebooted witness tells no time, and a rebooted replica of a controller claims no term | A bit in every report of a starting replica, and a leader that logs the closure first. A node that has lost its catalog cannot know whether its peers can decode that bit. A question at every election would slow each failover |
 | Where the disks end | The middle one of the five seats' reservations | The highest. Two seats on a machine that did not reboot may speak again before the closure is logged, and would bring that up to the present |
 | A founding | Exempt while fewer than three seats have ever been taken | Exempting disks that have never run. Two such disks would vouch for an old third |
@@ -83,15 +83,15 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
 
 - **The last 2 s.** A witness dates requests for up to 1.7 s beyond its last logged reservation, so a time cannot show a loss that is shorter than that. A controller's disks have no end in time at all, since an idle controller logs none.
   So the node also looks up each transaction that the operator names, and a backup's landmark. A loss of the last 2 s that none of those touches is confirmed unnoticed. Only a fourth disk before every answer would show it, and [that was not finished](bugs/three-disks-forget-a-half.md#a-trial-of-a-fourth-disk).
-- **Snapshots from before protocol 27 was in force,** or from before a cluster's first start, are not closed. They look just like a stopped upgrade, or a founding.
+- **Snapshots from before protocol 27 was in force,** or from before a cluster's first start, are [not closed](bugs/first-start-is-not-confirmed.md). They look just like a stopped upgrade, or a founding.
   That includes the folder that `restore` wrote: a tester started it a second time, and `hopwire open` opened it without 320 payments. Asking there too would refuse every restore that is known to lack its last seconds.
 - **Evidence that is too early is believed.** A tester gave the last payments of a quiet cluster, and a token that had been revoked after them worked again. The manual now says that a change counts as service.
-- **A running follower is not consulted.** Its requests are refused while the cluster is closed, so it shows that the cluster has gone back only after a wrong confirmation. `--last-backup` has no such gap.
+- **A running follower is not consulted.** Its requests are refused while the cluster is closed, so it shows that the cluster has gone back only after a wrong confirmation. Adding `--last-backup` closes that gap.
 - **A flag that is left in the options of a node that was never started with it** counts at that node's next restart, if its machine has not rebooted and the cluster is closed just then.
 - **A false history can overwrite a paused node's landmark.** Landmarks are ordered by their positions alone. A node takes any higher one that it hears (`directory/src/subscriber.rs`), without waiting for a replica to have checked its own, and old disks that serve soon reach a higher position.
   The closure [no longer asks nodes to save one](#wrong-guesses), but an operator's command does. This follows from the code and from that failure, and has not been shown on processes.
 - **Sound disks can be refused by up to 4 s** after a pause or a jump of the clocks. A witness counts its 1.25 s from when it asks for a renewal, and so can date requests further beyond its last logged reservation than the margin allows. [One fix was tried](#wrong-guesses).
-- **With homed placement,** the reboot of one region is the reboot of all of a controller's machines, and closes the cluster.
+- **With homed placement,** the reboot of one region is the reboot of all of a controller's machines, and [closes the cluster](bugs/homed-region-closes-the-cluster.md).
 - **A node that missed the closure can raise another.** If all three machines of a controller start only after the confirmation, the cluster closes again for them.
 - **Old disks that have been closed have begun another history.** A node that did not reboot remembers that, and then stops a directory whose real disks are put back. The way on is a restore.
 
@@ -103,6 +103,9 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
   A witness that dates nothing over 2 s beyond its last reservation was tried too, and failed six tests: before a leap the witnesses renew nothing on purpose. That showed another wrong refusal, so the margin is now the whole lease while a leap is due.
 - The flag was first ignored only if the node's disk said that its last start had it. A tester left it in the options of every node, and went back to snapshots: the nodes that had never been restarted took it as new, and 352 payments were lost unasked.
   With snapshots from before the first confirmation, 636 were. So a node now also ignores the flag at a start without a boot note, which is every start after a reboot.
+- A backup was first evidence by itself, if it ended within a minute before the disks. A tester made a single backup just before the snapshots, as is usual before maintenance, and later gave that. It passed, and 1,573 payments were lost.
+  Accepting only a follower's backup would not do, since a follower can stop early, or go back with the machines. A backup can prove that disks are too old, but never that they are whole.
+  So `--last-backup` needs `--last-served`, and both must pass (`a_backup_from_just_before_the_snapshots_does_not_confirm_them`). The cost is that an operator with a sound follower must find the time too.
 - The first plan exempted a founding by each node's own disk, and judged controllers by the placement map. Late starters would then have closed a cluster at its founding. A controller is now judged only when a replica claims a term of a group that has had a leader.
 
 ## A pause cannot be mended

@@ -1,13 +1,13 @@
 # Trying to break the closure after reboots
 
 **Decision.** [The rule](reboots.md) held in every trial: no rebooted quorum served before it was confirmed. Every loss came through the confirmation, or through a start that the rule exempts.
-One way was mended, and the others are stated in the manual. The tester wrote none of the code.
+Two ways were mended, and the others are stated in the manual. The tester wrote none of the code.
 
 | Find | Harm | Outcome |
 |---|---|---|
 | `--last-served` was left in the options of every node, and only one had been restarted with it. The machines then went back to snapshots | The other nodes confirmed them with no operator. 352 acknowledged payments were gone | Mended. A node ignores the flag at its first start after a reboot. The same trial then stayed closed, and served nothing |
 | The flag was left on one node, and the snapshots were from before the first confirmation | 636 were gone | The same |
-| A single backup was made just before the snapshots, and was later given as `--last-backup` | It passed, since it ends within a minute before the disks. 1,573 were gone | **Not mended.** The node does not know whether a backup followed the cluster to its end. The manual warns of it |
+| A single backup was made just before the snapshots, and was later given as `--last-backup` | It passed, since it ends within a minute before the disks. 1,573 were gone | Mended. No node can know whether a backup followed the cluster to its end, so `--last-backup` now needs `--last-served`, and both must pass. The trials below were made before that |
 | A restored cluster had served, and was started again from the folder that `restore` wrote | `hopwire open` exited with 0, and 320 were gone | **Not mended.** The promises now state this limit |
 | A token was revoked after the last payment and after the snapshots. The operator gave the last payments' identifiers, as the manual said | The revoked operator's token read an account | The manual and `hopwire status` now say that a change counts as service |
 | One region of three rebooted, with homed placement and nine nodes | The whole cluster closed, though the manual promised that it would not | That follows from the rule. The promise now names spread placement |

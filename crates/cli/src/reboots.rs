@@ -5,12 +5,12 @@ use hopwire_backup::Backup;
 use hopwire_client::Unconfirmed;
 use hopwire_copier::Location;
 use hopwire_machine::config::ClusterConfig;
-use hopwire_machine::{Downloads, Evidence, clock};
+use hopwire_machine::{Downloads, clock};
 use hopwire_model::{HistoryId, PublicId, Time, parse_system_time};
-use hopwire_server::Confirmation;
+use hopwire_server::{BackupEnd, Confirmation};
 
 #[derive(clap::Args)]
-#[group(id = "evidence", multiple = false)]
+#[group(id = "evidence")]
 pub struct Args {
     /// After reboots have closed the cluster: when it last served, by records from outside its machines. Give a time such as
     /// 2031-05-17T12:00:00Z, or the identifier of the last transaction that it answered, or several of those.
@@ -18,28 +18,32 @@ pub struct Args {
     /// Restart one node with it. Ignored at the first start after a reboot, or if the last start had it too
     #[arg(long, value_name = "TIME")]
     last_served: Vec<String>,
-    /// The same, but taken from the folder or s3://BUCKET/PREFIX of a backup that followed the cluster until it stopped
-    #[arg(long, value_name = "PLACE")]
+    /// With --last-served: the folder or s3://BUCKET/PREFIX of a backup that followed the cluster. Disks that lack what it has
+    /// are refused too. A backup alone confirms nothing, since the cluster may have served after it ends
+    #[arg(long, value_name = "PLACE", requires = "last_served")]
     last_backup: Option<String>,
 }
 
 impl Args {
     pub fn confirmation(&self, config: &ClusterConfig) -> Result<Option<Confirmation>> {
-        if let Some(place) = &self.last_backup {
-            let read = read_backup(place, config);
-            return read.map(Some).with_context(|| format!("cannot use --last-backup {place}"));
-        }
         let points = self.last_served.iter().map(|text| read_point(text));
         let points = points.collect::<Result<Vec<_>>>()?;
         let Some(last) = points.iter().max() else { return Ok(None) };
+        let mut flags = format!("--last-served {}", self.last_served.join(" --last-served "));
+        let mut backup = None;
+        if let Some(place) = &self.last_backup {
+            let flag = format!("--last-backup {place}");
+            let end = read_backup(place, config).with_context(|| format!("cannot use {flag}"))?;
+            (flags, backup) = (format!("{flags} {flag}"), Some(end));
+        }
         Ok(Some(Confirmation {
-            flags: format!("--last-served {}", self.last_served.join(" --last-served ")),
-            evidence: Evidence::LastServed(last.time),
+            flags,
+            last_served: last.time,
             transactions: points
                 .into_iter()
                 .filter(|&it| it != HistoryId::cut_at(it.time))
                 .collect(),
-            landmark: None,
+            backup,
         }))
     }
 }
@@ -55,7 +59,7 @@ fn read_point(text: &str) -> Result<HistoryId> {
     })
 }
 
-fn read_backup(place: &str, config: &ClusterConfig) -> Result<Confirmation> {
+fn read_backup(place: &str, config: &ClusterConfig) -> Result<BackupEnd> {
     let location = Location::parse(place).map_err(anyhow::Error::msg)?;
     let backup = Backup::open_at(&location.open(Downloads::repeated("S3"))?)?;
     ensure!(
@@ -63,10 +67,8 @@ fn read_backup(place: &str, config: &ClusterConfig) -> Result<Confirmation> {
         "it is a backup of another cluster"
     );
     let reach = backup.ranges().iter().map(|range| Time(range.complete_through.time())).max();
-    Ok(Confirmation {
-        flags: format!("--last-backup {place}"),
-        evidence: Evidence::Backup(reach.unwrap_or_default()),
-        transactions: Vec::new(),
+    Ok(BackupEnd {
+        time: reach.unwrap_or_default(),
         landmark: backup
             .landmark()
             .map(|it| it.0.parse())
@@ -85,7 +87,7 @@ pub fn explain(Unconfirmed { controller, refusal }: &Unconfirmed) -> String {
         "The cluster is CLOSED, since {machines} have rebooted, and their disks may have gone back in time.
 It serves nothing, and no token can open it. Find out when it last served, from records outside its machines. An operator's
 change, such as a revocation, counts as service too. Then restart one node with `--last-served TIME`.
-Or give that node `--last-backup PLACE`, if a backup followed the cluster until it stopped.{}",
+If a backup followed the cluster, add `--last-backup PLACE`, so that the disks are checked against that too.{}",
         refusal.unwrap_or_default()
     )
 }

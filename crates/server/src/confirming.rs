@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hopwire_directory::{Catalog, Evidence, Landmark, Unconfirmed};
 use hopwire_machine::clock;
-use hopwire_model::{HistoryId, KeyRange};
+use hopwire_model::{HistoryId, KeyRange, Time};
 use hopwire_node::{Priority, Request};
 use hopwire_protocol::{Answer, Found, Query, Reader, SCAN_PAGE_BYTES, Scan};
 use tracing::{error, info, warn};
@@ -24,10 +24,17 @@ const READ_WITHIN: Duration = Duration::from_secs(5);
 pub struct Confirmation {
     /// As they were typed, by which those that are left over from the last start are known.
     pub flags: String,
-    pub evidence: Evidence,
+    pub last_served: Time,
     /// The cluster has answered these, so the disks must have them.
     pub transactions: Vec<HistoryId>,
-    /// A backup's.
+    pub backup: Option<BackupEnd>,
+}
+
+/// How far a backup has come. That can show that disks are too old, but never that they are whole,
+/// since the cluster may have served after the backup stopped.
+#[derive(Clone, Copy, Debug)]
+pub struct BackupEnd {
+    pub time: Time,
     pub landmark: Option<Landmark>,
 }
 
@@ -68,11 +75,13 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
 impl Confirmation {
     /// Returns what the directory is to judge, or else the answer that ended the search.
     async fn examine(&self, closure: &Unconfirmed, node: &NodeHandle) -> Result<Evidence, Answer> {
+        let word = Evidence::LastServed(self.last_served);
+        let times = [Some(word), self.backup.map(|it| Evidence::Backup(it.time))];
         // No controller could be asked about a time that the cluster has yet to reach.
-        if closure.check(self.evidence).is_err() {
-            return Ok(self.evidence);
+        if let Some(refused) = times.into_iter().flatten().find(|&it| closure.check(it).is_err()) {
+            return Ok(refused);
         }
-        if let Some(landmark) = self.landmark {
+        if let Some(landmark) = self.backup.and_then(|it| it.landmark) {
             match ask(node, Request::Compare(landmark)).await {
                 Answer::Compared(it) if it.is_lacking => return Ok(Evidence::LostLandmark),
                 Answer::Compared(_) => {}
@@ -84,7 +93,7 @@ impl Confirmation {
                 return Ok(Evidence::LostTransaction(id));
             }
         }
-        Ok(self.evidence)
+        Ok(word)
     }
 }
 
@@ -120,7 +129,7 @@ impl ClosureReport {
             Some((group, None)) => warn!(
                 %group,
                 "the cluster is closed, since that group's machines have rebooted and may have gone back \
-                 in time; restart one node with --last-served TIME or --last-backup PLACE"
+                 in time; restart one node with --last-served TIME"
             ),
             None => info!("an operator has confirmed where the cluster's history ends"),
         }

@@ -44,7 +44,7 @@ mod wire;
 
 pub use api::{error_codes, forbid_caching};
 pub use booting::BootNotes;
-pub use confirming::Confirmation;
+pub use confirming::{BackupEnd, Confirmation};
 pub use descriptors::raise_limit as allow_many_open_files;
 pub use observe::{OtlpEndpoint, TraceOptions};
 pub use process::{NodeOptions, run};

@@ -202,6 +202,7 @@ async fn snapshots_obey_no_revoked_token_and_are_refused_by_the_time_and_by_the_
     let machines = Machines::start(packed(3)).await;
     let (cluster, backup) = (&machines.cluster, tempfile::tempdir().unwrap());
     let issued = cluster.client.issue_tokens("operator", &["fired"], None).await.unwrap().remove(0);
+    let too_early = now();
     let snapshots = machines.take_snapshots().await;
     cluster.client.revoke_token(&issued.about.id).await.unwrap();
     tokio::time::sleep(BEYOND_THE_MARGIN).await;
@@ -217,8 +218,9 @@ async fn snapshots_obey_no_revoked_token_and_are_refused_by_the_time_and_by_the_
         .expect_text("until its operator confirms");
 
     let folder = backup.path().to_str().unwrap();
-    for flags in [["--last-served", &last_served], ["--last-backup", folder]] {
-        let refusal = machines.await_refusal_of(&flags).await;
+    let by_the_backup = ["--last-served", &too_early, "--last-backup", folder];
+    for flags in [&["--last-served", &last_served][..], &by_the_backup] {
+        let refusal = machines.await_refusal_of(flags).await;
         assert!(refusal.contains("the disks end at least"), "{refusal}");
     }
     machines.await_closure(|it| it.refusal.is_some()).await;
@@ -238,15 +240,40 @@ async fn folders_that_lack_only_the_last_moment_are_refused_by_its_transaction_a
     machines.boot_from(copies.path());
     machines.await_closure(|_| true).await;
 
+    let folder = backup.path().to_str().unwrap();
     for (flags, cause) in [
         (&["--last-served", &kept, "--last-served", &lost][..], &*lost),
-        (&["--last-backup", backup.path().to_str().unwrap()], "history that the backup has"),
+        (&["--last-served", &kept, "--last-backup", folder], "history that the backup has"),
     ] {
         let refusal = machines.await_refusal_of(flags).await;
         // On a slow machine the time tells too, and is then named instead.
         assert!(refusal.contains(cause) || refusal.contains("the disks end at least"), "{refusal}");
         println!("{refusal}");
     }
+    machines.assert_serves_nothing(&cluster.client).await;
+}
+
+/// A backup can show that disks are too old, but never that they are whole.
+#[tokio::test]
+async fn a_backup_from_just_before_the_snapshots_does_not_confirm_them() {
+    let machines = Machines::start(packed(3)).await;
+    let (cluster, backup) = (&machines.cluster, tempfile::tempdir().unwrap());
+    machines.pay().await;
+    run(cluster.hopwire(["backup", "--to"]).arg(backup.path())).expect_code(0);
+    let snapshots = machines.take_snapshots().await;
+    let lost = machines.pay().await;
+    machines.boot_from(snapshots.path());
+    machines.await_closure(|_| true).await;
+
+    let folder = backup.path().to_str().unwrap();
+    let mut alone = hopwire(["node", "--name=east-1", "--data-dir=nodes/east-1"]);
+    run(alone.args(["--last-backup", folder]).current_dir(cluster.folder().path()))
+        .expect_text("required arguments were not provided")
+        .expect_text("--last-served");
+    let refusal =
+        machines.await_refusal_of(&["--last-backup", folder, "--last-served", &lost]).await;
+    // On a slow machine the time tells too, and is then named instead.
+    assert!(refusal.contains(&lost) || refusal.contains("the disks end at least"), "{refusal}");
     machines.assert_serves_nothing(&cluster.client).await;
 }
 
@@ -277,12 +304,12 @@ async fn two_snapshots_beside_a_third_machine_that_has_been_dead_since_make_no_s
 }
 
 #[tokio::test]
-async fn a_backup_that_followed_to_the_end_confirms_the_disks_and_a_halt_stays_in_force() {
+async fn sound_disks_pass_a_backup_that_followed_to_the_end_and_a_halt_stays_in_force() {
     let machines = Machines::start(packed(3)).await;
     let (cluster, backup) = (&machines.cluster, tempfile::tempdir().unwrap());
     let follower =
         Background::start(cluster.hopwire(["backup", "--follow", "--to"]).arg(backup.path()));
-    machines.pay().await;
+    let last = machines.pay().await;
     run(&mut cluster.hopwire(["halt"])).expect_code(0);
     until_backed_up(cluster, backup.path()).await;
     drop(follower);
@@ -290,7 +317,8 @@ async fn a_backup_that_followed_to_the_end_confirms_the_disks_and_a_halt_stays_i
 
     machines.start_all();
     machines.await_closure(|_| true).await;
-    machines.start_node("east-1", &["--last-backup", backup.path().to_str().unwrap()]);
+    let folder = backup.path().to_str().unwrap();
+    machines.start_node("east-1", &["--last-served", &last, "--last-backup", folder]);
     for name in cluster.names() {
         cluster.client_of(&name).now().await.unwrap();
     }
@@ -321,6 +349,6 @@ fn evidence_that_cannot_be_read_stops_the_node_before_it_starts() {
         ("--last-backup=nowhere", "cannot use --last-backup nowhere"),
     ] {
         let mut node = hopwire(["node", "--name=east-1", "--data-dir=nodes/east-1", flag]);
-        run(node.current_dir(&dir)).expect_text(cause);
+        run(node.arg("--last-served=2031-05-17T12:00:00Z").current_dir(&dir)).expect_text(cause);
     }
 }

@@ -60,7 +60,7 @@ pub enum Mismatch {
     DisksEndEarlier(Duration),
     #[error(
         "the backup ends over a minute before the disks do, so it does not show when the cluster \
-         last served; give --last-served instead"
+         last served; give --last-served without it"
     )]
     BackupEndsEarlier,
     #[error("the disks lack the transaction {0}; {WAYS_OUT}")]
