@@ -34,3 +34,11 @@ A witness that has most seats behind it still logs nothing. The time that a majo
 **Test.** `forgetting::reboots::sound_disks_are_confirmed_though_witnesses_were_giving_way_when_the_power_failed`, in the simulator, which fails without the fix. The six seeds are in `seeds_that_once_failed_pass`.
 
 **Cost.** A seat that gives way logs about two entries a second, as every other seat does. The entry is the usual one, so the protocol is unchanged.
+
+## A second reading
+
+This was by reading, and nothing was run. It found no way in which time goes back or is told wrongly, in a mixed cluster too. It left three things:
+
+- **A brief stall.** `seating.rs` takes an unused grant for a sign of health. If a new member claims a seat about 2 s after a keeper has begun to give way, it takes a seat of a healthy keeper, where it used to take that keeper's. When that keeper's leases run out, nothing is dated for about 200 ms and a commit.
+- A witness whose dial is below `least_time` still dates requests without logging.
+- The simulator's operator overrules a refusal by up to 4 s after any pause, however old. So the six seeds pass without this fix, and only the scripted test guards it. That allowance should be narrowed to a pause just before the power cut.
