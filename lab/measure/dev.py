@@ -32,10 +32,15 @@ class Cluster:
         return self.begin("bench", "--url", self.url, *arguments)
 
     def get(self, path, node=None):
+        return json.loads(self.read(path, node))
+
+    def read(self, path, node=None, timeout=None):
         url = self.nodes[node]["url"] if node else self.url
         headers = {"Authorization": f"Bearer {self.manifest['token']}"}
         trust = ssl.create_default_context(cafile=ca) if (ca := self.manifest.get("ca")) else None
-        return json.load(urllib.request.urlopen(urllib.request.Request(url + path, headers=headers), context=trust))
+        request = urllib.request.Request(url + path, headers=headers)
+        with urllib.request.urlopen(request, context=trust, timeout=timeout) as answer:
+            return answer.read()
 
     def post(self, path, arguments):
         headers = {"Authorization": f"Bearer {self.manifest['token']}", "Idempotency-Key": os.urandom(8).hex()}
@@ -65,7 +70,7 @@ def cluster_in(folder, binary, *flags):
 
 
 @contextlib.contextmanager
-def cluster(binary, *flags):
-    with tempfile.TemporaryDirectory(prefix="hopwire-measure-") as scratch:
+def cluster(binary, *flags, under=None):
+    with tempfile.TemporaryDirectory(prefix="hopwire-measure-", dir=under) as scratch:
         with cluster_in(Path(scratch) / "cluster", binary, *flags) as started:
             yield started
