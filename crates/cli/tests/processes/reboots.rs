@@ -133,6 +133,18 @@ impl Machines {
         }
     }
 
+    /// Returns the closure that the reboot has caused.
+    async fn close_by_rebooting_and_confirm(&self, names: &[String]) -> Unconfirmed {
+        let last = self.pay().await;
+        self.cut_power(names);
+        names.iter().for_each(|name| self.start_node(name, &[]));
+        let closure = self.await_closure(|_| true).await;
+        self.assert_serves_nothing(&self.cluster.client).await;
+        self.start_node(&names[0], &["--last-served", &last]);
+        self.assert_serves_with_every_payment().await;
+        closure
+    }
+
     async fn assert_serves_with_every_payment(&self) {
         self.pay().await;
         self.ledger.audit(&self.cluster.client).await;
@@ -169,7 +181,7 @@ async fn after_a_power_cut_it_serves_once_confirmed_and_a_flag_that_is_left_conf
     let (cluster, last) = (&machines.cluster, machines.pay().await);
     machines.cut_power(&cluster.names());
     machines.start_all();
-    assert_eq!(machines.await_closure(|_| true).await.controller, None);
+    machines.await_closure(|_| true).await;
     machines.assert_serves_nothing(&cluster.client).await;
     run(&mut cluster.hopwire(["status"])).expect_code(0).expect_text("--last-served TIME");
 
@@ -330,14 +342,19 @@ async fn sound_disks_pass_a_backup_that_followed_to_the_end_and_a_halt_stays_in_
 #[tokio::test]
 async fn the_reboot_of_all_three_machines_of_a_controller_closes_the_cluster() {
     let machines = Machines::start(Shape { small_directory: true, ..Shape::default() }).await;
-    let (cluster, last) = (&machines.cluster, machines.pay().await);
-    let replicas = cluster.replicas(0);
-    machines.cut_power(&replicas);
-    replicas.iter().for_each(|name| machines.start_node(name, &[]));
-    assert_eq!(machines.await_closure(|_| true).await.controller, Some(0));
-    machines.assert_serves_nothing(&cluster.client).await;
-    machines.start_node(&replicas[0], &["--last-served", &last]);
-    machines.assert_serves_with_every_payment().await;
+    let replicas = machines.cluster.replicas(0);
+    let closure = machines.close_by_rebooting_and_confirm(&replicas).await;
+    // Controller 2 has the same three machines, and a closure names the first group that was noticed.
+    let named = closure.controller.expect("none of the directory's machines has rebooted");
+    assert_eq!(machines.cluster.replicas(named), replicas);
+}
+
+/// No controller has lost all three machines, so only the directory can be named.
+#[tokio::test]
+async fn the_reboot_of_two_of_the_directorys_three_machines_closes_the_cluster() {
+    let machines = Machines::start(packed(3)).await;
+    let voters = machines.cluster.replicas(None);
+    assert_eq!(machines.close_by_rebooting_and_confirm(&voters[..2]).await.controller, None);
 }
 
 #[test]
