@@ -25,7 +25,7 @@
 The directory now says when it can only assume a landmark, and the offer has `cannot_tell`. The backup then treats all that it has as copied without a landmark, so each range is compared once.
 That doubt is in the manifest, so a second run does not lose it. If such an offer comes in the middle of a run, the pages since the last commit are fetched again, since their own transactions would pass the comparison.
 
-Once there is a landmark, a check waits for an archive that is away. `c4310433` left the check out.
+A check waits for an archive that is away. `c4310433` left the check out.
 
 ## What it costs
 
@@ -34,11 +34,19 @@ Once there is a landmark, a check waits for an archive that is away. `c4310433` 
 - A slow archive can hold up the first backup after an upgrade or after 64 elections, and any backup before the upgrade is finished. We did not measure these costs.
 - A rewind that only this check finds is told to no node, since the directory has nothing to contradict.
 
-## What is left
+## Before an upgrade is finished
 
-Before an upgrade is finished, a last transaction that is only in an archive which is away is not compared, as in `c4310433`. A rewind can then pass.
-To wait would stop every follower with a quiet range for the whole outage, since without a landmark its checks never end. Finishing the upgrade ends the gap.
-The test `followed_ranges::nor_does_one_before_an_upgrade_is_finished` is expected to fail.
+The first fix kept two exceptions of `c4310433` for a backup without a landmark, since its checks never end. Each could join two histories, and both are now deleted.
+
+| Exception | How a rewind passed | Test |
+|---|---|---|
+| A check was left out if its transaction was in an archive that is away | The backup took the next page unchecked | `nor_does_one_before_an_upgrade_is_finished` |
+| A running follower checked no page without rows | A follower can outlive a rewind, since it repeats its requests within its patience. A quiet range then advanced unchecked beside the new rows of other ranges | `until_then_a_follower_reports_no_cut_that_it_could_not_compare` |
+
+We knew only of the first. The second showed when we asked why a follower did not wait once the first was gone.
+
+The price is paid only until the upgrade is finished. A follower with a quiet range whose last transaction is archived stands still for a whole outage of the archive, and warns that it is behind.
+A quiet half of a split costs one more request at each beat. We did not measure that.
 
 ## Tests
 

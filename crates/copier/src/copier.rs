@@ -280,7 +280,6 @@ impl Copier {
             cut: None,
             beat: self.beats.last(),
             is_far_from_last: false,
-            has_begun: false,
         })
     }
 
@@ -293,9 +292,9 @@ impl Copier {
             requests.spawn(fetch, self.beats);
             return Ok(());
         }
-        let Fetch { keys, cut, beat, has_begun, .. } = fetch;
+        let Fetch { keys, cut, beat, .. } = fetch;
         for part in requests.parts_of(keys) {
-            let mut next = Fetch { cut, beat, has_begun, ..self.first_fetch(part)? };
+            let mut next = Fetch { cut, beat, ..self.first_fetch(part)? };
             if next.keys == keys {
                 (next.after, next.is_far_from_last) = (fetch.after, fetch.is_far_from_last);
             }
@@ -338,12 +337,11 @@ impl Copier {
                 waiting.iter().for_each(|(fetch, _)| _ = requests.beats.remove(&fetch.keys));
                 let mut waiting = waiting.into_iter();
                 match answer {
-                    Ok(Some(parts)) => {
+                    Ok(parts) => {
                         parts.iter().try_for_each(|it| self.writer.check_is_of(it.identity))?;
                         let pages = Vec::from_iter(parts.into_iter().map(|it| it.page));
                         self.writer.check_past(&Page::join(keys, after, &pages))?;
                     }
-                    Ok(None) => {}
                     Err(error) => {
                         return self.note_failure(waiting.map(|it| it.0), error, requests);
                     }
@@ -360,11 +358,7 @@ impl Copier {
         requests: &mut Requests,
     ) -> Result<()> {
         self.writer.check_is_of(delivery.identity)?;
-        // Without a landmark the checks never end. So a quiet range is then spared them until it has
-        // rows, and an outage of the archive must not stop a follower that has missed nothing.
-        let is_optional = self.writer.landmark().is_none();
-        let is_spared = is_optional && fetch.has_begun && delivery.page.bytes() == 0;
-        let past = self.writer.past_to_check(&delivery.page).filter(|_| !is_spared);
+        let past = self.writer.past_to_check(&delivery.page);
         let Some((keys, span)) = past else { return self.take(fetch, delivery, requests) };
         let parts = requests.parts_of(keys).into_iter();
         let check = match requests.checks.entry(keys) {
@@ -372,7 +366,7 @@ impl Copier {
             Entry::Vacant(place) => {
                 let parts = parts.map(|it| Ok((it.keys, self.given.preferring(&it.urls)?)));
                 let parts = parts.collect::<Result<_>>()?;
-                place.insert(Check { keys, span, parts, waiting: Vec::new(), is_optional })
+                place.insert(Check { keys, span, parts, waiting: Vec::new() })
             }
         };
         check.waiting.push((fetch, delivery));
@@ -396,7 +390,7 @@ impl Copier {
                 given_up += 1;
                 continue;
             }
-            self.go_on(Fetch { has_begun: false, ..fetch }, requests)?;
+            self.go_on(fetch, requests)?;
         }
         if given_up > 0 {
             requests.given_up += given_up;
@@ -419,7 +413,7 @@ impl Copier {
         let after = if is_far_from_last { reach } else { repeating_after };
         let cut = Some(cut).filter(|&cut| reach < cut);
         if self.follows || cut.is_some() {
-            let next = Fetch { reach, after, cut, is_far_from_last, has_begun: true, ..fetch };
+            let next = Fetch { reach, after, cut, is_far_from_last, ..fetch };
             self.go_on(next, requests)?;
         }
         Ok(())

@@ -2,7 +2,7 @@
 //!
 //! Until a landmark covers a range's last transaction, its pages repeat that transaction, to show that the
 //! cluster has not gone back in time. Some cannot: half of a split has none of its own at first, and a quiet
-//! range's may be far back. Such a page waits for a [`Check`] of that transaction.
+//! range's may be far back. Such a page waits for a [`Check`] of that transaction, however long that takes.
 
 use futures_util::future::try_join_all;
 use hopwire_backup::{Delivery, Id, KeyRange};
@@ -28,8 +28,6 @@ pub struct Fetch {
     pub beat: Instant,
     /// Whether its last transaction is a whole page back, or in an archive that does not answer.
     pub is_far_from_last: bool,
-    /// Whether a page has been taken since the start, or the last failure.
-    pub has_begun: bool,
 }
 
 /// Fetches a range's last transaction again, for all the pages that wait for it.
@@ -39,14 +37,11 @@ pub struct Check {
     /// Today's ranges within `keys`. They are asked side by side, where a node would ask one after another.
     pub parts: Vec<(KeyRange, Source)>,
     pub waiting: Vec<(Fetch, Delivery)>,
-    /// Whether it is left out if that transaction is in an archive that does not answer.
-    pub is_optional: bool,
 }
 
 pub enum Fetched {
     Page(Box<Fetch>, Result<Delivery, Error>),
-    /// `None` if it was left out.
-    Past(Check, Result<Option<Vec<Delivery>>, Error>),
+    Past(Check, Result<Vec<Delivery>, Error>),
 }
 
 impl Fetch {
@@ -71,20 +66,15 @@ impl Fetch {
 impl Check {
     pub async fn run(mut self) -> Fetched {
         let (after, through) = self.span;
-        let (at, is_optional) = (Some(through), self.is_optional);
-        let pages =
-            try_join_all(self.parts.iter_mut().map(|&mut (keys, ref mut source)| async move {
-                match is_optional {
-                    true => old_page(source, keys, after, at).await,
-                    false => source.ask(|client| page(client, keys, after, at)).await.map(Some),
-                }
-            }));
-        let answer = pages.await.map(|pages| pages.into_iter().collect());
+        let pages = self.parts.iter_mut().map(|&mut (keys, ref mut source)| async move {
+            source.ask(|client| page(client, keys, after, Some(through))).await
+        });
+        let answer = try_join_all(pages).await;
         Fetched::Past(self, answer)
     }
 }
 
-/// A page that begins with what the backup has. No new row may wait for the archive to give that.
+/// A page that begins with what the backup has. `None` if that is in an archive which does not answer.
 async fn old_page(
     source: &mut Source,
     keys: KeyRange,

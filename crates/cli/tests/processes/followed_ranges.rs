@@ -39,6 +39,8 @@ struct State {
     forgets_at: usize,
     /// Pages that begin before this are only in an archive that does not answer.
     archived_before: Id,
+    /// How many such pages have been asked for.
+    refusals: usize,
 }
 
 impl Relay {
@@ -53,6 +55,7 @@ impl Relay {
                 (uri.path_and_query().unwrap().to_string(), shared.borrow().offers);
             let after = path.split_once("after=").map(|(_, it)| it[..32].parse::<Id>().unwrap());
             if after.is_some_and(|it| it < shared.borrow().archived_before) {
+                shared.send_modify(|state| state.refusals += 1);
                 let body = r#"{"outcome": "aborted", "code": "archive_unavailable"}"#;
                 return (StatusCode::SERVICE_UNAVAILABLE, body.into());
             }
@@ -255,9 +258,31 @@ async fn an_outage_of_the_archive_hides_no_loss() {
     a_backup_waits_for_the_archive(false).await;
 }
 
-/// Open: see journal/bugs/rewinds-that-no-landmark-shows.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it has joined two pasts")]
 async fn nor_does_one_before_an_upgrade_is_finished() {
     a_backup_waits_for_the_archive(true).await;
+}
+
+/// A follower can outlive a rewind, so a range with no new rows must be compared too.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn until_then_a_follower_reports_no_cut_that_it_could_not_compare() {
+    let relay = Relay::start().await;
+    relay.state.send_modify(|state| state.hides_landmarks = true);
+    let _follower = relay.follow();
+    relay.open_accounts("quiet").await;
+    relay.assert_catches_up().await;
+    let cut = || Backup::open(&relay.folder).unwrap().cut().unwrap();
+    let await_state = async |what, holds: &dyn Fn(&State) -> bool| {
+        eventually(what, async || holds(&relay.state.borrow()).then_some(())).await
+    };
+
+    relay.state.send_modify(|state| state.archived_before = cut());
+    await_state("a refusal", &|it| it.refusals > 0).await;
+    let refused_by = relay.cluster.client.now().await.unwrap();
+    let offers = relay.state.borrow().offers;
+    await_state("some more commits", &|it| it.offers > offers + 8).await;
+    assert!(cut().to_string() <= refused_by, "it has gone on unchecked");
+
+    relay.state.send_modify(|state| state.archived_before = Id::default());
+    relay.assert_catches_up().await;
 }
