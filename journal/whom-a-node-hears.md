@@ -44,7 +44,7 @@ That test then hung on a saturated machine. The likely cause is that a checkpoin
 
 The first guess was that this ends all that such a copy can do. `BOTH` loses no disk, and with one lost disk the model breaks in 11 steps: the copy's file has the founders' edits, so its move
 counts as vouched for, and it may *lend* its catalog to a node that has lost both its disk and its notes. That catalog is a true one, unless the copy holds a quorum of the directory and has changed it.
-The model pins this limit. Forgetting edits is no longer shown to be needed within `BOTH`, and the code keeps it, since an edit that never ended would vouch for every later copy.
+[That has since been closed too](bugs/copy-from-during-a-move-lends.md).
 
 ## The models
 `lab/spec/src/admission.rs` has two founders and two newcomers, which join, are barred, lose their disks, all move, and are copied in any subset. It demands that no real node takes anything from a copy,

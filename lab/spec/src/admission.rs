@@ -31,10 +31,10 @@ pub enum Rule {
     AListedMachineElsewhereMayLend,
     ItsOwnCatalogPlacesNoMachine,
     NoCallerMayBeElsewhere,
-    EditsLastUntilTheOwnAddressIsLogged,
     NoUnlistedMachineHasMovedUnvouched,
     AnUnloggedMoveIsUnvouched,
-    AFounderVouchesForAMove,
+    AFounderVouchesForNoMove,
+    TheHearersFileVouchesForAMove,
     OneMoveInAnOutageIsALoneOne,
     ALoneMoverStillHearsAPeer,
     ASponsorHasLoggedItsAddress,
@@ -45,12 +45,16 @@ pub enum Rule {
 #[derive(Clone, Copy, Debug)]
 pub struct Admission {
     pub moves: bool,
+    /// Whether an emptied node's file still has the tables of that move. If not, it may stay apart, but must hear no copy.
+    pub keeps_tables: bool,
     /// How often one machine is moved by itself, through the directory of either side.
     pub lone_moves: u8,
     pub copies: bool,
     /// Without it nobody proves a descent, and a thief is not kept out.
     pub tls: bool,
     pub emptyings: u8,
+    /// How many machines there are once all have joined.
+    pub nodes: Node,
     /// Who may be barred. It narrows the search, as symmetry allows.
     pub leavers: Set,
     pub without: Option<Rule>,
@@ -161,6 +165,10 @@ impl Machine {
         has(self.catalog.barred, node)
     }
 
+    fn welcomes(&self) -> Set {
+        (bit(self.catalog.nodes) - 1) & !self.catalog.barred
+    }
+
     fn take(&mut self, catalog: Catalog) {
         if catalog.version > self.catalog.version {
             for place in (0..NODES).filter(|&it| catalog.logged[it] != self.catalog.logged[it]) {
@@ -170,11 +178,11 @@ impl Machine {
         }
     }
 
-    /// The operator moves it with these nodes, and gives its file an entry for each that it lists.
-    fn move_with(&mut self, nodes: Set, site: Site) {
+    /// The operator moves it with these nodes, and gives its file an entry for each of `tables`.
+    fn move_with(&mut self, nodes: Set, tables: Set, site: Site) {
         (self.site, self.overrides) = (site, Sites::default());
         for node in each(nodes) {
-            if node < self.catalog.nodes && !self.bars(node) {
+            if has(tables, node) {
                 self.file[usize::from(node)].get_or_insert(site);
             }
             if let Some(entry) = &mut self.file[usize::from(node)] {
@@ -232,10 +240,10 @@ impl Admission {
     fn may_lend(&self, lender: &Machine, hearer: &Machine) -> bool {
         let is_excused =
             |node| hearer.bars(node) && !self.keeps(Rule::ALenderAgreesOnThoseOfBarredMachinesToo);
-        let was_there = |node| {
+        let was_at = |node, site: Option<Site>| {
             let former = lender.catalog.former[usize::from(node)];
             self.keeps(Rule::ALenderMayAgreeOnAFormerAddress)
-                && hearer.lists(node).is_some_and(|site| has(former, site as u8))
+                && site.is_some_and(|site| has(former, site as u8))
                 && (lender.is_listed_as_logged(node)
                     || !self.keeps(Rule::AnUnloggedMoveHidesFormerAddresses))
         };
@@ -244,18 +252,24 @@ impl Admission {
             let is_excused = has_a_founder || !self.keeps(Rule::AnUnloggedMoveIsUnvouched);
             !has(lender.catalog.unvouched, node) && (lender.is_listed_as_logged(node) || is_excused)
         };
-        let agrees =
-            |node| is_excused(node) || hearer.lists(node) == lender.lists(node) || was_there(node);
+        let agrees_on = |node, site| site == lender.lists(node) || was_at(node, site);
+        let agrees = |node| is_excused(node) || agrees_on(node, hearer.lists(node));
+        let is_no_copy = |node| match hearer.file[usize::from(node)] {
+            Some(site) if self.keeps(Rule::TheHearersFileVouchesForAMove) => {
+                agrees_on(node, Some(site))
+            }
+            _ => is_vouched(node),
+        };
         self.keeps(Rule::AnUnlistedMachineMayLend)
             && (self.is_sponsored(lender.lineage, hearer) || !self.tls)
             && ((0..hearer.catalog.nodes).all(agrees)
                 || !self.keeps(Rule::ALenderAgreesOnAddresses))
-            && ((hearer.catalog.nodes..lender.catalog.nodes).all(is_vouched)
+            && ((hearer.catalog.nodes..lender.catalog.nodes).all(is_no_copy)
                 || !self.keeps(Rule::NoUnlistedMachineHasMovedUnvouched))
     }
 
     fn has_a_founder(&self, mover: &Machine) -> bool {
-        mover.moves_with_a_founder() && self.keeps(Rule::AFounderVouchesForAMove)
+        mover.moves_with_a_founder() && !self.keeps(Rule::AFounderVouchesForNoMove)
     }
 
     fn log_own_address(&self, node: Node, mover: &mut Machine, (peer, site): (Node, Site)) {
@@ -310,8 +324,8 @@ impl Admission {
         Some(())
     }
 
-    fn join(state: &mut State, by: Id) -> Option<()> {
-        let sponsor = state.if_current(by).filter(|it| usize::from(it.catalog.nodes) < NODES)?;
+    fn join(&self, state: &mut State, by: Id) -> Option<()> {
+        let sponsor = state.if_current(by).filter(|it| it.catalog.nodes < self.nodes)?;
         let Machine { site, catalog: Catalog { version, nodes: node, .. }, .. } = sponsor;
         let mut catalog = Catalog { version: version + 1, nodes: node + 1, ..sponsor.catalog };
         let mut file = sponsor.file;
@@ -333,7 +347,7 @@ impl Admission {
 
     fn take(&self, state: &mut State, step: Step) -> Option<()> {
         match step {
-            Step::Join { sponsor } => Self::join(state, sponsor)?,
+            Step::Join { sponsor } => self.join(state, sponsor)?,
             Step::Bar { by, node } => {
                 let old = state.if_current(by).filter(|_| by.node != node)?.catalog;
                 state.stolen[usize::from(node)] = state.slot(Id { node, ..by }).take()?.lineage;
@@ -346,15 +360,20 @@ impl Admission {
                 state.emptyings += 1;
                 let it = state.slot(id).as_mut()?;
                 (it.catalog, it.edited, it.overrides) = (it.first_catalog, 0, Sites::default());
+                for node in
+                    (FOUNDERS..self.nodes).filter(|&node| !self.keeps_tables && node != id.node)
+                {
+                    it.file[usize::from(node)] = None;
+                }
             }
             Step::MoveAll => {
                 need(state.has_logged_all())?;
                 state.has_moved = true;
                 let all = bit(NODES as Node) - 1;
-                state.machines[0]
-                    .iter_mut()
-                    .flatten()
-                    .for_each(|it| it.move_with(all, Site::Second));
+                let running = state.side(false).fold(0, |set, (id, _)| set | bit(id.node));
+                for it in state.machines[0].iter_mut().flatten() {
+                    it.move_with(all, running, Site::Second);
+                }
             }
             Step::MoveAlone { id, is_in_outage } => {
                 let (mut it, place) = (state.if_current(id)?, usize::from(id.node));
@@ -384,7 +403,7 @@ impl Admission {
             Step::Copy(nodes) => {
                 for node in each(nodes) {
                     let mut copy = state.get(Id { is_copy: false, node })?;
-                    copy.move_with(nodes, Site::OfTheCopy);
+                    copy.move_with(nodes, copy.welcomes(), Site::OfTheCopy);
                     // With no founder, they hear each other only if the operator tells them all.
                     if each(nodes).all(|it| it >= FOUNDERS) {
                         each(nodes)
@@ -396,10 +415,7 @@ impl Admission {
             Step::Call { from, to } => self.call(state, from, to)?,
             Step::Settle(id) => {
                 let machine = state.if_current(id)?;
-                need(
-                    is_logged(id, &machine)
-                        || !self.keeps(Rule::EditsLastUntilTheOwnAddressIsLogged),
-                )?;
+                need(is_logged(id, &machine))?;
                 *state.slot(id) = Some(Machine { edited: 0, ..machine });
             }
             Step::Pose { thief, to } => {
@@ -503,9 +519,11 @@ impl Model for Admission {
         vec![
             Property::always(APART, |_, state: &State| !state.has_mixed),
             Property::always(SHUT_OUT, |_, state: &State| !state.has_believed_a_thief),
-            Property::always(HEALS, Self::heals),
+            Property::always(HEALS, |model: &Self, state| {
+                !model.keeps_tables || model.heals(state)
+            }),
             Property::sometimes("all has happened", |model: &Self, state: &State| {
-                state.get(Id { is_copy: false, node: NODES as Node - 1 }).is_some()
+                state.get(Id { is_copy: false, node: model.nodes - 1 }).is_some()
                     && (state.has_moved, state.emptyings) == (model.moves, model.emptyings)
                     && state.side(true).next().is_some() == model.copies
             }),
@@ -520,10 +538,12 @@ mod tests {
 
     const LOSSES: Admission = Admission {
         moves: false,
+        keeps_tables: true,
         lone_moves: 0,
         copies: false,
         tls: true,
         emptyings: 3,
+        nodes: NODES as Node,
         leavers: 0b1111,
         without: None,
     };
@@ -531,6 +551,8 @@ mod tests {
     const COPY: Admission = Admission { copies: true, emptyings: 1, leavers: 0b0010, ..LOSSES };
     const PLAIN_COPY: Admission = Admission { tls: false, ..COPY };
     const BOTH: Admission = Admission { moves: true, emptyings: 0, leavers: 0, ..COPY };
+    const BOTH_AND_A_LOSS: Admission = Admission { emptyings: 1, nodes: 3, ..BOTH };
+    const NO_TABLES: Admission = Admission { keeps_tables: false, ..BOTH_AND_A_LOSS };
     const LONE: Admission = Admission { lone_moves: 2, emptyings: 1, ..LOSSES };
     const LONE_AND_COPY: Admission = Admission { lone_moves: 1, leavers: 0, ..COPY };
 
@@ -541,10 +563,10 @@ mod tests {
             .for_each(assert_sound);
     }
 
-    /// The copy's files have the founders' edits, which vouch for it. See journal/whom-a-node-hears.md.
     #[test]
-    fn a_copy_from_during_a_move_can_still_lend_to_a_node_that_has_lost_its_disk_and_notes() {
-        assert_breaks(Admission { emptyings: 1, ..BOTH }, APART);
+    fn a_copy_from_during_a_move_lends_nothing_to_a_node_that_has_lost_its_disk_and_notes() {
+        assert_sound(BOTH_AND_A_LOSS);
+        assert_sound(NO_TABLES);
     }
 
     #[test]
@@ -560,10 +582,10 @@ mod tests {
             (Rule::AListedMachineElsewhereMayLend, LONE, HEALS),
             (Rule::ItsOwnCatalogPlacesNoMachine, COPY, APART),
             (Rule::NoCallerMayBeElsewhere, COPY, APART),
-            (Rule::EditsLastUntilTheOwnAddressIsLogged, MOVE, HEALS),
             (Rule::NoUnlistedMachineHasMovedUnvouched, COPY, APART),
             (Rule::AnUnloggedMoveIsUnvouched, COPY, APART),
-            (Rule::AFounderVouchesForAMove, MOVE, HEALS),
+            (Rule::AFounderVouchesForNoMove, NO_TABLES, APART),
+            (Rule::TheHearersFileVouchesForAMove, MOVE, HEALS),
             (Rule::OneMoveInAnOutageIsALoneOne, LONE, HEALS),
             (Rule::ALoneMoverStillHearsAPeer, LONE_AND_COPY, APART),
             (Rule::ASponsorHasLoggedItsAddress, COPY, APART),

@@ -685,6 +685,33 @@ async fn a_copy_with_no_founder_lends_nothing_to_a_node_that_has_forgotten_its_m
     await_in_log(&folder.log_path("east-1"), "moved just as a copy does", "was lent").await;
 }
 
+/// The copy's file has the founder's new address, just as the real machine's has.
+#[tokio::test]
+async fn nor_does_a_copy_from_during_a_move_but_the_machine_that_really_moved_does() {
+    let (cluster, _) = start().await;
+    let (machines, processes) = outlive_two_founders(&cluster).await;
+    let (folder, machine) = (cluster.folder(), &machines[0]);
+    drop(processes);
+    stop_and_move_all(&cluster, &machines, "127.0.0.9");
+    let (path, log) = (folder.path().join("cluster.toml"), folder.log_path("east-1"));
+    let moved = ClusterConfig::load(&path).unwrap();
+    for (host, tables, said, never) in [
+        ("127.0.0.8", &[][..], "moved just as a copy does", "was lent"),
+        ("127.0.0.8", &moved.joined, "lists a node at 127.0.0.9", "was lent"),
+        ("127.0.0.9", &moved.joined, "was lent", "refused the catalog"),
+    ] {
+        cluster.kill_all();
+        drop(fs::remove_dir_all(folder.data_dir("east-1")));
+        lose_notes(folder.path(), "east-1");
+        ClusterConfig { joined: tables.into(), ..moved.clone() }.save(&path).unwrap();
+        fs::write(&log, "").unwrap();
+        cluster.restart("east-1").unwrap();
+        edit_own_host(machine, host);
+        let _lender = Background::start(&mut machine.command("node"));
+        await_in_log(&log, said, never).await;
+    }
+}
+
 #[tokio::test]
 async fn a_late_change_of_address_is_refused_during_an_outage_too() {
     let (cluster, _) = start().await;

@@ -57,7 +57,7 @@ pub struct Survey {
 pub enum Move {
     /// From this peer address, within a cluster that stays where it is.
     Alone(String),
-    /// Every node lists the founders, so it can tell by that one's address whether it has moved with them.
+    /// Only `c4310433` logs this. It counted a founder's new address as proof, but a copy can have that too.
     WithAFounder,
     /// Nothing tells it from a copy.
     Unvouched,

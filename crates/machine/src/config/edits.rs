@@ -129,7 +129,7 @@ impl Edits {
     }
 
     /// Forgets the edits that a `current` catalog has no more need of. They are all kept until it has the
-    /// address of this node, `me`, since they vouch for its move when it logs that.
+    /// address of this node, `me`, since they show whether it has moved alone when it logs that.
     pub fn settle(&mut self, me: NodeId, config: &ClusterConfig, current: &Catalog) {
         if config.address_in(current, me).peer != config.address(me).peer {
             return;

@@ -6,7 +6,8 @@
 //!
 //! A machine that joined or moved later than the catalog may *lend* a newer one, and say nothing else.
 //! It must descend from a listed machine, and agree on where every listed machine is, or was before
-//! it moved by itself. No unlisted machine may have moved as a copy with no founder does.
+//! it moved by itself. It must agree in the same way on each unlisted machine that this node's `cluster.toml`
+//! names, and no other may have moved as a copy does.
 //!
 //! `lab/spec/src/admission.rs` checks these rules. During a move, `config/edits.rs` lists a second address.
 
@@ -98,10 +99,12 @@ impl Machine {
 
 impl Lender {
     /// Whether a node that lists these machines, by id, may take a catalog from the holder of `key`.
-    pub fn check(
+    /// `in_file` gives the address that its `cluster.toml` has for a node.
+    pub fn check<'a>(
         &self,
         key: Option<&PublicKey>,
         listed: &[Machine],
+        in_file: impl Fn(NodeId) -> Option<&'a str>,
         cluster: ClusterId,
     ) -> Verdict {
         key.map_or(Ok(()), |key| self.check_descent(key, listed, cluster))?;
@@ -109,8 +112,12 @@ impl Lender {
         let mut nodes = (0..).map(NodeId).zip(listed);
         let disputed = nodes.find(|(node, it)| !self.agrees(*node, &it.address));
         disputed.map_or(Ok(()), |(_, it)| Err(Refusal::Disputed(it.address.to_string())))?;
-        let may_be_a_copy = self.machines.iter().skip(listed.len()).any(|it| it.is_unvouched);
-        if may_be_a_copy { Err(Refusal::Unvouched) } else { Ok(()) }
+        let mut unlisted = (0..=u16::MAX).map(NodeId).zip(&self.machines).skip(listed.len());
+        unlisted.try_for_each(|(node, machine)| match in_file(node) {
+            Some(address) if !self.agrees(node, address) => Err(Refusal::Disputed(address.into())),
+            None if machine.is_unvouched => Err(Refusal::Unvouched),
+            _ => Ok(()),
+        })
     }
 
     pub fn agrees(&self, node: NodeId, address: &str) -> bool {
@@ -164,8 +171,9 @@ mod tests {
     fn a_lender_must_descend_from_a_machine_that_is_welcome() {
         let [founder, stolen, child, last] = keys();
         let listed = [machine(&founder, None), machine(&stolen, Some(Refusal::Revoked))];
-        let check =
-            |lender: Lender, key: &PrivateKey| lender.check(Some(&key.public()), &listed, CLUSTER);
+        let check = |lender: Lender, key: &PrivateKey| {
+            lender.check(Some(&key.public()), &listed, |_| None, CLUSTER)
+        };
         assert_eq!(check(lender(&[&founder, &child, &last], CLUSTER), &last), Ok(()));
         for (lender, key, what) in [
             (lender(&[], CLUSTER), &last, "no sponsor"),
@@ -185,18 +193,38 @@ mod tests {
         let [founder, joined] = keys();
         let mut copy = lender(&[&founder, &joined], CLUSTER);
         copy.machines[1] = Whereabouts { addresses: vec!["copy:1".into()], is_unvouched: true };
-        let verdict = copy.check(Some(&joined.public()), &[machine(&founder, None)], CLUSTER);
+        let verdict =
+            copy.check(Some(&joined.public()), &[machine(&founder, None)], |_| None, CLUSTER);
         assert!(verdict.is_err(), "it takes the copy's catalog");
+    }
+
+    #[test]
+    fn the_hearers_file_has_the_last_word_on_a_machine_that_it_does_not_list() {
+        let [founder] = keys();
+        for is_unvouched in [false, true] {
+            let mut moved = lender(&[], CLUSTER);
+            moved.machines[1] = Whereabouts { addresses: vec!["there:1".into()], is_unvouched };
+            let check = |address| {
+                let in_file = |node| (node == NodeId(1)).then_some(address);
+                moved.check(None, &[machine(&founder, None)], in_file, CLUSTER)
+            };
+            assert_eq!(check("there:1"), Ok(()));
+            assert_eq!(check("elsewhere:1"), Err(Refusal::Disputed("elsewhere:1".into())));
+        }
     }
 
     #[test]
     fn a_lender_must_agree_on_where_every_listed_machine_is() {
         let [key] = keys();
         let moved = |bar| Machine { address: "there:1".into(), ..machine(&key, bar) };
-        let check =
-            |bar| lender(&[], CLUSTER).check(None, &[machine(&key, None), moved(bar)], CLUSTER);
+        let check = |bar| {
+            lender(&[], CLUSTER).check(None, &[machine(&key, None), moved(bar)], |_| None, CLUSTER)
+        };
         assert_eq!(check(None), Err(Refusal::Disputed("there:1".into())));
         assert_eq!(check(Some(Refusal::Retired)), check(None));
-        assert_eq!(lender(&[], CLUSTER).check(None, &[machine(&key, None)], CLUSTER), Ok(()));
+        assert_eq!(
+            lender(&[], CLUSTER).check(None, &[machine(&key, None)], |_| None, CLUSTER),
+            Ok(())
+        );
     }
 }

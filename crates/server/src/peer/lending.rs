@@ -92,7 +92,8 @@ pub async fn judge(
             machine.address = address.peer.as_str().into();
         }
     }
-    lender.check(key, &listed, cluster)?;
+    let in_file = |node| Some(&*peers.config.listed().find(|it| it.id == node)?.address.peer);
+    lender.check(key, &listed, in_file, cluster)?;
     let said = inquiry::ask_all(peers, within).await;
     let is_barred = said.iter().any(|(_, roll)| lender.is_barred_by(roll, (from, key), cluster))
         || peers.knows_of_a_bar(lender, (from, key));

@@ -155,9 +155,8 @@ impl Peers {
         // The copy of a founder is heard by the copies whose files were edited, with no other word.
         let must_stay = |&it: &NodeId| it != node || self.config.is_founder(it);
         let mut stayers = self.others().chain([self.me]).filter(must_stay);
-        if self.moves_with_a_founder(followed) {
-            Move::WithAFounder
-        } else if hears_another
+        if hears_another
+            && !self.moves_with_a_founder(followed)
             && catalog.placement().has_node(node)
             && stayers.all(|it| self.is_where_logged(it, followed))
         {
@@ -190,13 +189,13 @@ impl Peers {
     /// By node. One that is not where the directory says has not come there by itself.
     pub(super) fn whereabouts(&self) -> Vec<Whereabouts> {
         let followed = &*self.table.followed.lock();
-        let (catalog, has_a_founder) = (&followed.catalog, self.moves_with_a_founder(followed));
+        let catalog = &followed.catalog;
         let of = |node| {
             let is_logged = self.is_where_logged(node, followed);
             let former = if is_logged { catalog.former_peers(node) } else { &[] };
             Whereabouts {
                 addresses: [&[self.present_address(node, followed)], former].concat(),
-                is_unvouched: catalog.has_moved_unvouched(node) || !(is_logged || has_a_founder),
+                is_unvouched: catalog.has_moved_unvouched(node) || !is_logged,
             }
         };
         catalog.placement().node_ids().map(of).collect()
