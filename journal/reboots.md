@@ -88,8 +88,6 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
 - **Evidence that is too early is believed.** A tester gave the last payments of a quiet cluster, and a token that had been revoked after them worked again. The manual now says that a change counts as service.
 - **A running follower is not consulted.** Its requests are refused while the cluster is closed, so it shows that the cluster has gone back only after a wrong confirmation. Adding `--last-backup` closes that gap.
 - **A flag that is left in the options of a node that was never started with it** counts at that node's next restart, if its machine has not rebooted and the cluster is closed just then.
-- **A false history can overwrite a paused node's landmark.** Landmarks are ordered by their positions alone. A node takes any higher one that it hears (`directory/src/subscriber.rs`), without waiting for a replica to have checked its own, and old disks that serve soon reach a higher position.
-  The closure [no longer asks nodes to save one](#wrong-guesses), but an operator's command does. This follows from the code and from that failure, and has not been shown on processes.
 - **Sound disks can be refused by up to 4 s** after a pause or a jump of the clocks. A witness counts its 1.25 s from when it asks for a renewal, and so can date requests further beyond its last logged reservation than the margin allows. [One fix was tried](#wrong-guesses).
 - **With homed placement,** the reboot of one region is the reboot of all of a controller's machines, and [closes the cluster](bugs/homed-region-closes-the-cluster.md).
 - **A node that missed the closure can raise another.** If all three machines of a controller start only after the confirmation, the cluster closes again for them.
@@ -97,7 +95,7 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
 
 ## Wrong guesses
 
-- The closure first had every node save its landmark, as an operator's command does. A paused node then took that landmark in place of its own, which was the only proof that the directory had gone back. An existing test of a late landmark failed, and the closure now asks nobody to save anything.
+- The closure first had every node save its landmark, as an operator's command does. A paused node then took that landmark in place of its own, which was the only proof that the directory had gone back. An existing test of a late landmark failed, and the closure now asks nobody to save anything. An operator's command still did, until [a node took only descendants of its own landmark](bugs/false-history-overwrites-a-landmark.md).
 - Sound disks were thought never to be refused. In seed 7300014 three witnesses' clocks jumped just before a power cut, and the disks seemed to end 2.1 s too early: a witness counts its 1.25 s from when it asks for a renewal, which is late after a pause or a jump.
   The first answer was to let the simulator's operator overrule every refusal by 4 s. A second reader objected that this loosened the judge. It now does so only in a run that has paused a machine or upset a clock.
   A witness that dates nothing over 2 s beyond its last reservation was tried too, and failed six tests: before a leap the witnesses renew nothing on purpose. That showed another wrong refusal, so the margin is now the whole lease while a leap is due.

@@ -66,7 +66,9 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A server that ignored conditions let two backups destroy one](bucket-ignores-conditions.md) | Fixed |
 | [A slow bucket left a backup far behind, with no warning](slow-bucket-leaves-a-backup-behind.md) | Partly fixed |
 | [A split hid from a backup that its cluster had gone back in time](split-hides-a-rewind-from-a-backup.md) | Fixed |
-| [A backup joined two pasts where no landmark showed the rewind](rewinds-that-no-landmark-shows.md) | Partly fixed |
+| [A false history overwrote a paused node's landmark](false-history-overwrites-a-landmark.md) | Fixed |
+| [A copy from during a move lent its catalog to an emptied node](copy-from-during-a-move-lends.md) | Fixed |
+| [A backup joined two pasts where no landmark showed the rewind](rewinds-that-no-landmark-shows.md) | Fixed |
 | [A backup stopped at the re-reading of an old transaction](backup-stops-at-an-old-transaction.md) | Fixed |
 | [Splits in a row froze a following backup's cut](splits-in-a-row-freeze-a-follower.md) | Fixed |
 | [Late news of a split ended a backup](late-news-of-a-split-ends-a-backup.md) | Fixed |

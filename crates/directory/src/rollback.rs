@@ -4,4 +4,5 @@ pub(crate) mod boot;
 pub(crate) mod compare;
 pub(crate) mod detect;
 pub(crate) mod quorum;
+pub(crate) mod remember;
 pub(crate) mod save;

@@ -64,6 +64,12 @@ impl Landmark {
         self != Self::default() && group.holds(self.position).is_none()
     }
 
+    /// Whether it descends from `earlier` if it is higher. One leader's log has no branches.
+    pub(crate) fn continues(self, earlier: Self) -> bool {
+        earlier == Self::default()
+            || (self.position.term, self.mark) == (earlier.position.term, earlier.mark)
+    }
+
     /// Whether a start from either would wait for the same nodes.
     pub fn awaits_the_same_as(self, other: Self) -> bool {
         self.absence == other.absence

@@ -50,7 +50,8 @@ pub(crate) struct Reminders {
 pub(crate) struct Saving {
     saved: Landmark,
     askers: BTreeMap<NodeId, Landmark>,
-    is_due: bool,
+    /// The askers whose landmark the node has yet to be given for saving.
+    due: BTreeSet<NodeId>,
 }
 
 impl Reminders {
@@ -118,7 +119,7 @@ impl Reminders {
 
 impl Saving {
     pub fn new(saved: Landmark) -> Self {
-        Self { saved, askers: BTreeMap::new(), is_due: false }
+        Self { saved, askers: BTreeMap::new(), due: BTreeSet::new() }
     }
 
     /// Returns what to tell the asker, if the disk has that much already.
@@ -128,12 +129,14 @@ impl Saving {
         }
         let known = self.askers.entry(from).or_default();
         *known = wanted.max(*known);
-        self.is_due = true;
+        self.due.insert(from);
         None
     }
 
-    pub fn take_due(&mut self) -> bool {
-        std::mem::take(&mut self.is_due)
+    /// Whether to save `own` now. An asker that wants a higher one waits until the node has that.
+    pub fn take_due(&mut self, own: Landmark) -> bool {
+        let is_reached = |node: &NodeId| self.askers.get(node).is_none_or(|&it| it <= own);
+        self.due.extract_if(.., is_reached).count() > 0
     }
 
     /// Returns whom to tell. One that has since asked for more may have an older answer waiting too.

@@ -257,8 +257,7 @@ fn nor_do_they_if_the_controllers_are_silent_for_longer() {
 }
 
 /// Only one node has seen what the directory forgets, and that stands still.
-#[test]
-fn a_late_landmark_stops_a_directory_that_has_since_got_further_in_another_history() {
+fn assert_a_late_landmark_stops_another_history(meanwhile: impl Fn(&mut World)) {
     let mut world = stage();
     let witness = world.replicas(GROUP)[2];
     let silent = world.others(&[&DIRECTORY[..], &[witness]].concat());
@@ -277,8 +276,23 @@ fn a_late_landmark_stops_a_directory_that_has_since_got_further_in_another_histo
         world.run_for(ms(12_000));
     }
     assert!(replica_on(&world, GATEWAY).leader.is_some());
+    meanwhile(&mut world);
     world.run_for(ms(14_000));
     assert_stops_and_says_so(&mut world, GroupId::Directory);
+}
+
+#[test]
+fn a_late_landmark_stops_a_directory_that_has_since_got_further_in_another_history() {
+    assert_a_late_landmark_stops_another_history(|_| {});
+}
+
+/// The node wakes to find a request to save a higher landmark, which is of the other history.
+#[test]
+fn so_it_does_if_that_history_has_acknowledged_a_command() {
+    assert_a_late_landmark_stops_another_history(|world| {
+        world.record_token(GATEWAY, 0, false);
+        assert!(is_acknowledged_within(world, 2_000));
+    });
 }
 
 #[test]
