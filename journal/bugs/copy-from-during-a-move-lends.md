@@ -36,6 +36,7 @@ The catalog does not record the moves that `c4310433` logged as made with a foun
 | One machine joins | 15,291 |
 | The same, and the emptied node's file lacks the tables | 15,391 |
 | One joins, and one also moves by itself (run once) | 614,268 |
+| Two join (run once, since it took 12 minutes on a busy machine) | 18,139,699 |
 
 With the old rule the second row breaks, in the same 11 steps. Without the borrower's tables, a real move no longer heals.
 
