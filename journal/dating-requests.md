@@ -13,7 +13,7 @@ version of a program before a majority has said it. The rebuild's second clock a
 | Telling two sends apart | The record names its send, outside the hash | [A time of its own for each](bugs/two-sends-both-ran.md): that needs a fixed number of gateways |
 | A send with no date | Its receipt never expires | Refusing it: callers by plain HTTP would break |
 | A leased read | The lease names its deployment, and ends no later than the time that is said allows | The reader's clock alone |
-| A directory whose log hangs | A witness whose renewal has waited 1.25 s dates nothing | A rule of its own for landmarks, as in [the released tree](bugs/work-ahead-of-the-directorys-log.md) |
+| A directory whose log hangs | A witness dates nothing [over 2 s beyond its last logged reservation](dates-within-the-log.md) | A rule of its own for landmarks, as in [the released tree](bugs/work-ahead-of-the-directorys-log.md) |
 | Wall clocks | A minute a day, as in the released tree. A cold start after longer [is closed](frozen-rules-and-cold-starts.md#the-closed-cold-start) | 30 days, as in the rebuild |
 
 ## What it costs

@@ -77,18 +77,17 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
 - A rebooted node's first claim of a controller takes one more round trip, or 0.4 s beside a silent member.
 - A node writes a file of about 100 bytes to memory whenever it saves a landmark, at most four times a second unless a command waits. A request takes one more look at the node's catalog. No speed was measured.
 - Containers must keep the folder across restarts, or restart one at a time.
-- The simulator has an operator, who confirms every closure with the true time. So each storm with a mass power cut also shows that sound disks are not refused, or by at most 4 s if a machine was paused or its clock jumped.
+- The simulator has an operator, who confirms every closure with the true time. So each storm with a mass power cut also shows that sound disks are not refused.
 
 ## What is left
 
-- **The last 2 s.** A witness dates requests for up to 1.7 s beyond its last logged reservation, so a time cannot show a loss that is shorter than that. A controller's disks have no end in time at all, since an idle controller logs none.
+- **The last 2 s.** A witness dates requests for [up to 2 s beyond its last logged reservation](dates-within-the-log.md), so a time cannot show a loss that is shorter than that. A controller's disks have no end in time at all, since an idle controller logs none.
   So the node also looks up each transaction that the operator names, and a backup's landmark. A loss of the last 2 s that none of those touches is confirmed unnoticed. Only a fourth disk before every answer would show it, and [that was not finished](bugs/three-disks-forget-a-half.md#a-trial-of-a-fourth-disk).
 - **Snapshots from before protocol 27 was in force,** or from before a cluster's first start, are [not closed](bugs/first-start-is-not-confirmed.md). They look just like a stopped upgrade, or a founding.
   That includes the folder that `restore` wrote: a tester started it a second time, and `hopwire open` opened it without 320 payments. Asking there too would refuse every restore that is known to lack its last seconds.
 - **Evidence that is too early is believed.** A tester gave the last payments of a quiet cluster, and a token that had been revoked after them worked again. The manual now says that a change counts as service.
 - **A running follower is not consulted.** Its requests are refused while the cluster is closed, so it shows that the cluster has gone back only after a wrong confirmation. Adding `--last-backup` closes that gap.
 - **A flag that is left in the options of a node that was never started with it** counts at that node's next restart, if its machine has not rebooted and the cluster is closed just then.
-- **Sound disks can be refused by up to 4 s** after a pause or a jump of the clocks. A witness counts its 1.25 s from when it asks for a renewal, and so can date requests further beyond its last logged reservation than the margin allows. [One fix was tried](#wrong-guesses).
 - **With homed placement,** the reboot of one region is the reboot of all of a controller's machines, and [closes the cluster](bugs/homed-region-closes-the-cluster.md).
 - **A node that missed the closure can raise another.** If all three machines of a controller start only after the confirmation, the cluster closes again for them.
 - **Old disks that have been closed have begun another history.** A node that did not reboot remembers that, and then stops a directory whose real disks are put back. The way on is a restore.
@@ -97,8 +96,9 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
 
 - The closure first had every node save its landmark, as an operator's command does. A paused node then took that landmark in place of its own, which was the only proof that the directory had gone back. An existing test of a late landmark failed, and the closure now asks nobody to save anything. An operator's command still did, until [a node took only descendants of its own landmark](bugs/false-history-overwrites-a-landmark.md).
 - Sound disks were thought never to be refused. In seed 7300014 three witnesses' clocks jumped just before a power cut, and the disks seemed to end 2.1 s too early: a witness counts its 1.25 s from when it asks for a renewal, which is late after a pause or a jump.
-  The first answer was to let the simulator's operator overrule every refusal by 4 s. A second reader objected that this loosened the judge. It now does so only in a run that has paused a machine or upset a clock.
-  A witness that dates nothing over 2 s beyond its last reservation was tried too, and failed six tests: before a leap the witnesses renew nothing on purpose. That showed another wrong refusal, so the margin is now the whole lease while a leap is due.
+  The first answer was to let the simulator's operator overrule every refusal by 4 s. A second reader objected that this loosened the judge. It then did so only in a run that has paused a machine or upset a clock.
+  A witness that dates nothing over 2 s beyond its last reservation was tried too, and failed six tests: before a leap the witnesses renew nothing on purpose. That showed another wrong refusal, so the margin became the whole lease while a leap was due.
+  Both exceptions are gone, now that [the bound is enforced](dates-within-the-log.md).
 - The flag was first ignored only if the node's disk said that its last start had it. A tester left it in the options of every node, and went back to snapshots: the nodes that had never been restarted took it as new, and 352 payments were lost unasked.
   With snapshots from before the first confirmation, 636 were. So a node now also ignores the flag at a start without a boot note, which is every start after a reboot.
 - A backup was first evidence by itself, if it ended within a minute before the disks. A tester made a single backup just before the snapshots, as is usual before maintenance, and later gave that. It passed, and 1,573 payments were lost.

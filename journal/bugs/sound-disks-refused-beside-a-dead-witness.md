@@ -1,6 +1,6 @@
 # After a power cut, sound disks were refused because a witness had been giving way
 
-**Status.** Fixed before it was released. After a pause or a jump of a clock, such a refusal is still [a stated limit](../reboots.md#wrong-guesses).
+**Status.** Fixed before it was released. This was one cause of several, and [a later rule](../dates-within-the-log.md) removed them all.
 
 **Found by.** Fresh seeds of the simulator, of which 6 in 600 failed at `c1a2110d` with a cluster that stayed closed.
 
@@ -37,7 +37,7 @@ A witness that has most seats behind it still logs nothing. The time that a majo
 
 ## A second reading
 
-This was by reading, and nothing was run. It found no way in which time goes back or is told wrongly, in a mixed cluster too. It left three things:
+This was by reading, and nothing was run. It found no way in which time goes back or is told wrongly, in a mixed cluster too. It left three things, which [have since been mended](../dates-within-the-log.md):
 
 - **A brief stall.** `seating.rs` takes an unused grant for a sign of health. If a new member claims a seat about 2 s after a keeper has begun to give way, it takes a seat of a healthy keeper, where it used to take that keeper's. When that keeper's leases run out, nothing is dated for about 200 ms and a commit.
 - A witness whose dial is below `least_time` still dates requests without logging.

@@ -83,11 +83,10 @@ impl Keeper {
     }
 
     /// A lease lets a witness tell the time for seconds without its log. It dates nothing for most
-    /// of those, so that work does not run far ahead of the landmarks that the directory has logged.
+    /// of those, so that no work runs beyond [`Roster::dated_through`].
     pub fn testify(&mut self, now: Moment) -> Testimony {
         let mut shown = [None; SEATS];
-        let current = self.witnesses.values().filter(|witness| !witness.is_overdue(now));
-        for reading in current.filter_map(|witness| witness.reading(now)) {
+        for reading in self.witnesses.values().filter_map(|witness| witness.dating_reading(now)) {
             let highest = &mut self.shown[usize::from(reading.seat)];
             *highest = reading.shown.max(*highest);
             shown[usize::from(reading.seat)] = Some(*highest);

@@ -66,12 +66,8 @@ impl Peers {
     /// earlier, which can jump; the later would have to wait.
     pub fn outvote(&self, own: Time) -> bool {
         let is_outnumbered = 1 + self.count(own, Ordering::is_le) < MAJORITY;
-        self.are_mostly_behind(own) || (is_outnumbered && self.count(own, Ordering::is_gt) > 0)
-    }
-
-    /// Whether a majority of the seats shows far less than `own`.
-    pub fn are_mostly_behind(&self, own: Time) -> bool {
         self.count(own, Ordering::is_lt) >= MAJORITY
+            || (is_outnumbered && self.count(own, Ordering::is_gt) > 0)
     }
 
     /// Whether `own` will be outvoted, and must then wait long for the others to reach it.

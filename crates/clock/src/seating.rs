@@ -57,20 +57,21 @@ impl Roster {
             !census.members.contains(&seat.keeper) || self.silence(seat) > ABANDONED_AFTER_GRANTS
         };
         let is_surplus = |seat: &Seat| self.seats_of(seat.keeper).count() > own + 1;
-        let speaking = self.seats.iter().filter(|seat| self.is_speaking(seat)).count();
         (0..)
             .zip(&self.seats)
             .filter(|(_, seat)| seat.keeper != me && (is_vacant(seat) || is_surplus(seat)))
-            .filter(|(_, seat)| speaking > MAJORITY || !self.is_speaking(seat))
+            .filter(|&(number, _)| self.has_done_without(number, 0))
             .min_by_key(|(_, seat)| (!is_vacant(seat), self.is_speaking(seat)))
             .map(|(number, _)| number)
     }
 
-    /// Whether `seat` is silent, or a majority of others have been heard after so many `grants`. One
-    /// whose keeper has only just died still counts as speaking.
+    /// Whether `seat` is silent, or a majority of others have renewed their leases after so many `grants`.
+    /// One whose keeper has only just died still counts as speaking.
     pub(crate) fn has_done_without(&self, seat: u8, grants: u64) -> bool {
         let others = (0..).zip(&self.seats).filter(|(number, _)| *number != seat);
-        let heard = others.filter(|(_, it)| self.is_speaking(it) && it.grants_when_heard > grants);
+        let heard = others.filter(|(_, it)| {
+            self.is_speaking(it) && it.is_renewing() && it.grants_when_heard > grants
+        });
         !self.is_speaking(&self.seats[usize::from(seat)]) || heard.count() >= MAJORITY
     }
 

@@ -4,6 +4,7 @@
 //! case for real-time order: the next call can begin elsewhere the moment this one ends.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use hopwire_check::{Call, Edition, Record, Reply, Workload};
 use hopwire_model::{KeyRange, NodeId, Stretch};
@@ -31,6 +32,7 @@ struct OpenCall {
     ticket: hopwire_check::Ticket,
     call: Call,
     node: NodeId,
+    made_at: Duration,
     /// For a page of the feed, from the controllers that have answered.
     stretches: Vec<Stretch>,
 }
@@ -70,7 +72,8 @@ impl Clients {
     pub fn call_at(&mut self, node: NodeId, world: &mut World) -> bool {
         let next = self.workload.next_call(world.placement().name(node), microseconds(world));
         next.map(|(ticket, call)| {
-            self.put(OpenCall { ticket, call, node, stretches: Vec::new() }, world)
+            let made_at = world.now();
+            self.put(OpenCall { ticket, call, node, made_at, stretches: Vec::new() }, world)
         })
         .is_some()
     }
@@ -113,7 +116,9 @@ impl Clients {
                 }
                 feed::page(&open.stretches, at)
             }
-            Some(Answer::Failed(Failure::Closed)) if world.was_closed_by_reboots(open.node) => {
+            Some(Answer::Failed(Failure::Closed))
+                if world.was_closed_by_reboots(open.node, open.made_at) =>
+            {
                 interface::reply(&open.call, &Answer::Failed(Failure::NoClock))
             }
             Some(answer) => {

@@ -49,7 +49,6 @@ impl World {
 
     pub fn pause(&mut self, node: NodeId, span: Duration) {
         self.trace(format_args!("FAULT {node:?} is paused for {span:?}"));
-        self.operator.has_seen_time_skip = true;
         let until = self.now + span;
         let paused_until = &mut self.machine_mut(node).paused_until;
         *paused_until = until.max(*paused_until);
@@ -76,7 +75,6 @@ impl World {
     /// A machine's monotonic clock gains so much at once.
     pub fn advance_clock(&mut self, node: NodeId, by: Duration) {
         self.trace(format_args!("FAULT {node:?}'s clock gains {by:?}"));
-        self.operator.has_seen_time_skip = true;
         self.machine_mut(node).clocks.jump(by);
     }
 

@@ -1,18 +1,13 @@
 //! The operator who confirms where the history ends, whenever reboots have closed the cluster.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopwire_directory::{Catalog, Evidence};
+use hopwire_directory::Evidence;
 use hopwire_model::{NodeId, Time};
 
 use super::World;
 use super::process::Input;
-use crate::faults::Fault;
-
-/// A witness that was paused, or whose clock jumped, may date requests up to the end of its lease
-/// before it has renewed that. So the manual has the operator overrule a refusal by no more than this.
-const REFUSED_WRONGLY_BY_MAX: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Operator {
@@ -20,9 +15,10 @@ pub(super) struct Operator {
     is_away: bool,
     /// When the cluster last served before a power cut, as its members' records would show.
     last_served: Time,
-    has_seen_a_closure: bool,
-    /// A machine has been paused, or its clock has jumped. Otherwise no refusal is overruled.
-    pub has_seen_time_skip: bool,
+    /// The last moment at which each node had a closure in force. `MAX` while it has.
+    closed_until: BTreeMap<NodeId, Duration>,
+    /// The furthest that any replica of the directory would have taken the disks to reach.
+    dated_through: Time,
 }
 
 impl World {
@@ -38,24 +34,33 @@ impl World {
 
     /// Tells `node` when the cluster last served.
     pub fn confirm_history(&mut self, node: NodeId) {
-        self.give_evidence(node, self.operator.last_served);
-    }
-
-    fn give_evidence(&mut self, node: NodeId, last_served: Time) {
-        let evidence = Evidence::LastServed(last_served);
+        let evidence = Evidence::LastServed(self.operator.last_served);
         self.trace(format_args!("{node:?} is given {evidence:?}"));
         self.deliver(node, Input::Evidence(evidence));
     }
 
     /// Whether reboots have ever closed the cluster.
     pub fn has_needed_an_operator(&self) -> bool {
-        self.operator.has_seen_a_closure
+        !self.operator.closed_until.is_empty()
     }
 
-    /// Whether that is the only reason that `node` can have had to say `closed`.
-    pub(crate) fn was_closed_by_reboots(&self, node: NodeId) -> bool {
-        let is_halted = |it: Arc<Catalog>| it.is_closed() && it.unconfirmed().is_none();
-        self.has_needed_an_operator() && !self.catalog(node).is_some_and(is_halted)
+    /// Whether `node` has had such a closure in force at any moment since then.
+    pub(crate) fn was_closed_by_reboots(&self, node: NodeId, since: Duration) -> bool {
+        self.operator.closed_until.get(&node).is_some_and(|&until| until >= since)
+    }
+
+    /// A power cut at this moment must leave disks that the true time of service confirms.
+    pub(super) fn demand_dates_within_the_log(&mut self, node: NodeId) {
+        let Some(process) = self.process(node) else { return };
+        let said = process.node.said_time(|| self.moment(node));
+        let end = self.operator.dated_through.max(process.node.dated_through().unwrap_or_default());
+        self.operator.dated_through = end;
+        assert!(
+            said <= end || self.assumptions.is_forged(),
+            "at {:?} {node:?} has been told a time {:?} beyond what the directory's log shows",
+            self.now,
+            said.since(end)
+        );
     }
 
     /// Call it before a machine loses power.
@@ -75,20 +80,14 @@ impl World {
     /// Any node may crash before it has passed the evidence on, so each that sees a closure gets it.
     pub(super) fn attend_to(&mut self, node: NodeId) {
         let Some(closure) = self.catalog(node).and_then(|it| it.unconfirmed().copied()) else {
+            let now = self.now;
+            self.operator.closed_until.entry(node).and_modify(|until| *until = now.min(*until));
             return;
         };
-        self.operator.has_seen_a_closure = true;
+        self.operator.closed_until.insert(node, Duration::MAX);
         self.coverage.note(crate::coverage::CLOSED_AFTER_REBOOTS);
-        let (is_away, last_served) = (self.operator.is_away, self.operator.last_served);
-        let may_overrule =
-            self.operator.has_seen_time_skip || self.plan.faults.contains(&Fault::WildClocks);
-        match closure.refused {
-            _ if is_away => {}
-            None => self.confirm_history(node),
-            Some(it) if may_overrule && it == Evidence::LastServed(last_served) => {
-                self.give_evidence(node, last_served - REFUSED_WRONGLY_BY_MAX)
-            }
-            Some(_) => {}
+        if closure.refused.is_none() && !self.operator.is_away {
+            self.confirm_history(node);
         }
     }
 }

@@ -91,6 +91,7 @@ impl World {
             self.note_settlements(node);
             self.demand_commits_of_a_leader(node);
             self.demand_revocations(node);
+            self.demand_dates_within_the_log(node);
             self.obey(node);
         }
         self.begin_disk_work(node);

@@ -1,5 +1,6 @@
 //! Two of the directory's three replicas are away.
 
+use hopwire_consensus::{Role, Tuning};
 use hopwire_model::NodeId;
 use hopwire_node::{Priority, Request};
 use hopwire_protocol::{Answer, Failure, Found, Query};
@@ -48,8 +49,18 @@ fn a_send_is_clearly_aborted_and_service_is_back_with_the_majority() {
 
         assert!(world.now() < back);
         world.run_for(back - world.now());
-        settled(world.ask(gateway(), append(&[&cell], "afterwards")));
-        assert!(world.now() - back < ms(400), "it took {:?}", world.now() - back);
+        let ticket = world.request(gateway(), append(&[&cell], "afterwards"));
+        // Nothing is dated until the log shows the present. Replicas that were paused must elect first.
+        let Tuning { election_timeout, election_stagger, .. } = Tuning::default();
+        while !DIRECTORY.iter().any(|&it| replica_on(&world, it).consensus.role == Role::Leader) {
+            assert!(world.run_for(ms(1)).is_empty(), "it was answered with no leader");
+            assert!(world.now() - back < election_timeout + election_stagger, "nobody leads");
+        }
+        let answer = world.run_until(world.now() + ms(399));
+        assert!(
+            matches!(&answer, Some(Notice::Answered(to, it)) if Some(*to) == ticket && is_committed(it)),
+            "{answer:?}"
+        );
         assert_eq!(history(&mut world, &cell), ["open", "afterwards"]);
     }
 }

@@ -6,6 +6,7 @@ use hopwire_clock::LEASE;
 use hopwire_directory::Command;
 use hopwire_model::{Reason, Step};
 use hopwire_node::Request;
+use hopwire_protocol::Answer;
 use hopwire_sim::world::{Backup, FOUNDER};
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -118,6 +119,26 @@ fn a_replica_moves_just_after_two_of_five_have_died() {
     order(&mut cluster, nodes);
     let wait = cluster.run_for(seconds(40));
     assert!(wait < ms(62), "{wait:?}");
+}
+
+/// The machine that falls behind keeps two seats, which fall silent for a moment when their leases end.
+#[test]
+fn no_seat_moves_while_time_would_need_witnesses_that_are_giving_way() {
+    let mut cluster = settled_cluster(3, 0);
+    let [_, behind, leaving] = WITNESSES;
+    cluster.freeze(behind, ms(20));
+    cluster.run_for(seconds(1));
+    let nodes = swapped(&cluster, leaving, NodeId(8));
+    order(&mut cluster, nodes);
+    let (end, mut longest) = (cluster.now() + MOVED_WITHIN, Duration::ZERO);
+    while cluster.now() < end {
+        let asked_at = cluster.now();
+        let answer = cluster.ask(NodeId(3), Request::Now { timeout: seconds(2) });
+        assert!(matches!(answer, Answer::Now(_)), "{answer:?}");
+        longest = longest.max(cluster.now() - asked_at);
+    }
+    assert!(longest < ms(200), "a date took {longest:?}");
+    assert!(!cluster.witnesses().contains(&leaving));
 }
 
 #[test]

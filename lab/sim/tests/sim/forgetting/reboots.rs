@@ -1,5 +1,6 @@
 //! Machines reboot with disks that have lost nothing. Only too many at once need the operator.
 
+use hopwire_consensus::Tuning;
 use hopwire_model::{GroupId, Layout, NodeId};
 use hopwire_sim::world::{Death, World};
 use hopwire_sim::{Cluster, Plan};
@@ -8,8 +9,12 @@ use super::{GROUP, assert_waits_for_its_operator, stop_all};
 use crate::stage::*;
 
 fn stage_of(nodes: u16) -> (World, String) {
+    stage_tuned_of(nodes, Tuning::default())
+}
+
+fn stage_tuned_of(nodes: u16, tuning: Tuning) -> (World, String) {
     let cluster = Cluster { nodes, regions: 3, controllers: 3, layout: Layout::Spread };
-    let plan = Plan { cluster, has_small_directory: false, ..Plan::ordinary(1, 3) };
+    let plan = Plan { cluster, tuning, has_small_directory: false, ..Plan::ordinary(1, 3) };
     let mut world = stage_planned(plan);
     let [cell, ..] = open_cells(&mut world);
     world.send_operator_away();
@@ -101,7 +106,15 @@ fn no_restart_of_the_processes_at_any_moment_erases_the_doubt() {
 
 #[test]
 fn snapshots_that_end_before_the_cluster_last_served_are_refused() {
-    let (mut world, cell) = stage_of(3);
+    assert_snapshots_are_refused(stage_of(3));
+}
+
+#[test]
+fn so_are_snapshots_from_while_a_leap_was_due() {
+    assert_snapshots_are_refused(stage_before_a_leap());
+}
+
+fn assert_snapshots_are_refused((mut world, cell): (World, String)) {
     let snapshots = DIRECTORY.map(|node| (node, world.backup(node)));
     world.run_for(ms(2_500));
     assert!(is_committed(&world.ask(GATEWAY, append(&[&cell], "lost"))));
@@ -129,11 +142,60 @@ fn sound_disks_are_confirmed_though_witnesses_were_giving_way_when_the_power_fai
     world.set_drift(slow, 0);
     world.run_for(ms(3_500));
     assert!(is_committed(&world.ask(GATEWAY, append(&[&cell], "last"))));
-    stop_all(&mut world);
+    assert_is_confirmed_after_a_power_cut(&mut world, &cell);
+}
+
+/// Each witness is 3 s past its last reservation at once, and the next one reaches no disk.
+#[test]
+fn so_they_are_though_every_clock_had_just_jumped() {
+    let (mut world, cell) = stage_of(3);
+    for node in DIRECTORY {
+        world.stall_disk(node, ms(700));
+        world.advance_clock(node, ms(3_000));
+    }
+    world.request(GATEWAY, get(&cell));
+    world.run_for(ms(600));
+    assert_is_confirmed_after_a_power_cut(&mut world, &cell);
+}
+
+/// Dates go on in spells or not at all, and the power fails at every phase of those.
+#[test]
+fn so_they_are_though_the_directorys_log_was_slow() {
+    for after_ms in (3_000..6_000).step_by(300) {
+        let (mut world, cell) = stage_of(3);
+        DIRECTORY.into_iter().for_each(|node| world.slow_disk(node, ms(600), ms(after_ms)));
+        world.run_for(ms(after_ms));
+        assert_is_confirmed_after_a_power_cut(&mut world, &cell);
+    }
+}
+
+/// The leap is decided after 15 s, and made when the witnesses' leases have run out.
+fn stage_before_a_leap() -> (World, String) {
+    // Once a history may diverge, the world cannot check a checkpoint from before.
+    let tuning = Tuning { checkpoint_every: FOR_GOOD, ..Tuning::default() };
+    let (mut world, cell) = stage_tuned_of(3, tuning);
+    DIRECTORY.into_iter().for_each(|node| world.set_wall_error(node, 20_000_000_000));
+    world.run_for(ms(16_500));
+    (world, cell)
+}
+
+#[test]
+fn so_they_are_at_any_moment_of_a_leap() {
+    for after_ms in (0..7_000).step_by(500) {
+        let (mut world, cell) = stage_before_a_leap();
+        world.run_for(ms(after_ms));
+        assert!(is_committed(&world.ask(GATEWAY, append(&[&cell], "last"))));
+        assert_is_confirmed_after_a_power_cut(&mut world, &cell);
+    }
+}
+
+#[track_caller]
+fn assert_is_confirmed_after_a_power_cut(world: &mut World, cell: &String) {
+    stop_all(world);
     DIRECTORY.into_iter().for_each(|node| world.start_now(node));
-    assert_waits_for_its_operator(&mut world, GroupId::Directory);
+    assert_waits_for_its_operator(world, GroupId::Directory);
     world.confirm_history(GATEWAY);
-    assert_serves(&mut world, &cell, "after");
+    assert_serves(world, cell, "after");
 }
 
 #[test]
