@@ -1,6 +1,6 @@
 # Scoped tokens, collections and TypeScript's mends, tried from outside
 
-**Decision.** A collection's `root` is now read-only, and most of the ways to catch a missing global [are closed](#what-was-mended). The other differences from Node.js stay open, and are in [the known issues](../docs/known-issues.md).
+**Decision.** A collection's `root` is now read-only, and most of the ways to catch a missing global [are closed](#what-was-mended). What this entry leaves open [was mended later](missing-globals-at-run-time.md).
 A tester who had written none of this code used it from the manual, and then read it for places where two features meet.
 
 | Part | Result |

@@ -159,7 +159,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [In a cycle of imports, an arrow function cannot use a global of a file that has yet to run](arrow-function-in-a-cycle.md) | Open |
 | [`==`, `instanceof` and `typeof` differ from TypeScript in a few corners](equality-and-instances-differ.md) | Fixed |
 | [Two versions of a package were built as one](two-versions-of-a-package.md) | Fixed |
-| [A package took a missing global for bad input](package-swallows-a-missing-global.md) | Fixed, with a limit |
+| [A package took a missing global for bad input](package-swallows-a-missing-global.md) | Fixed |
 | [Bundling changed the names of classes, and what other code meant](bundler-changes-what-code-means.md) | Fixed, with a limit |
 | [A TypeScript program parsed impossible dates](impossible-date-is-parsed.md) | Fixed |
 | [`export *` beat a file's own export](export-star-beats-own-export.md) | Fixed |

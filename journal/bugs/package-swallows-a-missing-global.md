@@ -1,6 +1,7 @@
 # A package took a missing global for bad input
 
-**Status.** Fixed, with a limit. The build finds each use of something that Node.js has and a program lacks, and that use now ends the transaction where no `catch` sees it.
+**Status.** Fixed. Each use of something that Node.js has and a program lacks now ends the transaction where no `catch` sees it.
+This entry is about the first fix, in the build. [A second engine](../missing-globals-at-run-time.md) then ended the limit that is described below.
 
 | Option | |
 |---|---|

@@ -219,6 +219,11 @@ impl Program {
         let schema = hopwire_vm::inspect(&module).map_err(invalid)?;
         Ok(Self { hash: Digest::of(&module), schema, module })
     }
+
+    /// See [`hopwire_vm::protocol_needed`].
+    pub fn protocol_needed(&self) -> Option<(u32, &'static str)> {
+        hopwire_vm::protocol_needed(&self.module)
+    }
 }
 
 impl Command {

@@ -8,6 +8,7 @@
 #include "host.h"
 #include "heap.h"
 #include "places.h"
+#include "lacking.h"
 #include "types.h"
 #include "decode.h"
 #include "encode.h"
@@ -110,6 +111,8 @@ void EXPORT(load)(void) {
         METHOD(requestTime, 0),
         METHOD(refuse, 2),
         METHOD(log, 1),
+        METHOD(declareLackingHooks, 2),
+        METHOD(declareLacking, 1),
     };
     int length = host_arguments(NULL, 0);
     struct {

@@ -53,7 +53,7 @@ pub use declaration::parse as parse_schema;
 pub use engine::{keep_compiled_code_in, obstacle_to_native_code};
 pub use machine::{Interruption, Machine};
 pub use module::InvalidModule;
-pub use program::{Program, inspect, is_compiled};
+pub use program::{Program, inspect, is_compiled, protocol_needed};
 pub use script::{is_script, module_of_script};
 
 /// All that a program's run depends on, besides the objects it reads.

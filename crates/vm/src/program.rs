@@ -10,7 +10,7 @@ use crate::limits::STACK_BYTES_MAX;
 use crate::memory::{Cell, Image};
 use crate::module::{InvalidModule, Module};
 use crate::place::Places;
-use crate::script::Script;
+use crate::script::{Script, names_a_later_engine};
 use crate::{EngineFailure, declaration, limits, meter};
 
 pub(crate) const SCHEMA_SECTION: &str = "hopwire.schema";
@@ -29,6 +29,12 @@ pub fn inspect(module: &[u8]) -> Result<Schema, InvalidModule> {
         translated.map_err(|EngineFailure(reason)| InvalidModule::TooComplex(reason))?;
     }
     Ok(schema)
+}
+
+/// The protocol that must be in force before a valid module is deployed, and what in it needs that.
+/// `None` if every build that can be in a cluster with this one runs it.
+pub fn protocol_needed(module: &[u8]) -> Option<(u32, &'static str)> {
+    names_a_later_engine(module).then_some((27, "TypeScript programs that this release builds"))
 }
 
 /// Whether this is a valid module of WebAssembly that gets native code. Others are interpreted.

@@ -23,10 +23,16 @@ use crate::{EngineFailure, InvalidModule, Invocation, Need, Program, World, decl
 
 /// Every engine that a module may name, under its hash, and last the one that new modules get.
 /// Fuel and the texts of errors differ between any two builds, so **none is ever changed or removed**.
-static ENGINES: [(&str, &[u8]); 1] = [(
-    "cc387f5670d1e85a92c54be38093151a47a60d678677df6db0dc3ad778182217",
-    include_bytes!("../quickjs/1.wasm"),
-)];
+static ENGINES: [(&str, &[u8]); 2] = [
+    (
+        "cc387f5670d1e85a92c54be38093151a47a60d678677df6db0dc3ad778182217",
+        include_bytes!("../quickjs/1.wasm"),
+    ),
+    (
+        "044e142bf647c87fc63afda387909501f80d8be3ad581b45a84b358cc662615f",
+        include_bytes!("../quickjs/2.wasm"),
+    ),
+];
 
 const ENGINE_SECTION: &str = "hopwire.engine";
 const SCRIPT_SECTION: &str = "hopwire.script";
@@ -49,6 +55,11 @@ pub(crate) struct Script<'a> {
 /// Whether a valid module holds JavaScript.
 pub fn is_script(module: &[u8]) -> bool {
     section(module, ENGINE_SECTION).is_some()
+}
+
+/// Whether a valid module holds JavaScript for any engine but the first.
+pub(crate) fn names_a_later_engine(module: &[u8]) -> bool {
+    section(module, ENGINE_SECTION).is_some_and(|named| named != ENGINES[0].0.as_bytes())
 }
 
 /// Loads what the TypeScript SDK has bundled, to learn its schema, and makes a module of the two.

@@ -4,6 +4,7 @@ import { readFile } from "node:fs/promises";
 import { isBuiltin } from "node:module";
 import { join, resolve } from "node:path";
 import { build } from "esbuild";
+import { LACKING } from "./mend/lacking.js";
 import { ENTRY, SDK, isPackages } from "./sources.js";
 
 /**
@@ -37,7 +38,11 @@ export async function bundle(folder, name) {
     bundle: true,
     // A package's build for browsers is the one that does without Node.js.
     platform: "browser",
-    define: { "process.env.NODE_ENV": '"production"', global: "globalThis" },
+    define: {
+      "process.env.NODE_ENV": '"production"',
+      global: "globalThis",
+      LACKING_GLOBALS: JSON.stringify([...LACKING].join(" ")),
+    },
     format: "esm",
     target: "es2024",
     // Names stay, since programs can see them.
@@ -54,10 +59,10 @@ export async function bundle(folder, name) {
   };
   const built = await build(options).catch(explainBuiltIns);
   const changes = changesFor(built.metafile, bundledIn(built).map);
-  if (changes.size === 0) return bundledIn(built);
-  return bundledIn(
-    await build({ ...options, logLevel: "error", plugins: [changing(folder, changes)] }),
-  );
+  const emptied = emptiedImports(folder, built.metafile);
+  if (changes.size === 0 && emptied.size === 0) return bundledIn(built);
+  const plugins = [changing(folder, changes), emptying(emptied)];
+  return bundledIn(await build({ ...options, logLevel: "error", plugins }));
 }
 
 /**
@@ -107,6 +112,46 @@ function changing(folder, changes) {
         const change = byPath.get(path);
         return change && { contents: change(await readFile(path, "utf8")) };
       }),
+  };
+}
+
+/**
+ * A package's `browser` field can turn a module off.
+ *
+ * @param {string} folder
+ * @param {import("esbuild").Metafile} metafile
+ * @returns {Set<string>} For each import of such a module, its file and the name that it gives.
+ */
+function emptiedImports(folder, { inputs }) {
+  const each = Object.entries(inputs).flatMap(([file, { imports }]) =>
+    imports
+      .filter(({ path }) => path.startsWith("(disabled):"))
+      .map(({ original }) => `${resolve(folder, file)} ${original}`),
+  );
+  return new Set(each);
+}
+
+/**
+ * esbuild would give a plain `undefined` for each member of such a module, and a package could catch
+ * the error for using it. With this one the engine knows that the member is lacking.
+ *
+ * @param {Set<string>} emptied
+ * @returns {import("esbuild").Plugin}
+ */
+function emptying(emptied) {
+  const namespace = "emptied";
+  return {
+    name: namespace,
+    setup(builder) {
+      builder.onResolve({ filter: /./ }, ({ importer, path }) =>
+        emptied.has(`${importer} ${path}`)
+          ? { namespace, path: `/node_modules/${path}/empty`, pluginData: path }
+          : undefined,
+      );
+      builder.onLoad({ filter: /./, namespace }, ({ pluginData }) => ({
+        contents: `module.exports = __hopwireBundle.emptied(${JSON.stringify(pluginData)})`,
+      }));
+    },
   };
 }
 

@@ -1,7 +1,7 @@
 // Makes a bundle mean what its files mean under Node.js.
 
 import { shortenDates } from "./mend/dates.js";
-import { findEmptiedModules, guardWhatIsLacking } from "./mend/lacking.js";
+import { guardWhatIsLacking } from "./mend/lacking.js";
 import {
   findDirectEvals,
   findLateModules,
@@ -11,6 +11,7 @@ import {
 } from "./mend/modules.js";
 import { keepNames } from "./mend/names.js";
 import { encloseNestedNew } from "./mend/nested-new.js";
+import { restoreTemplates } from "./mend/templates.js";
 
 /**
  * @param {import("./syntax.js").Bundle} bundle
@@ -23,12 +24,8 @@ export function mend(bundle, folder) {
   keepNamespaces(bundle);
   shortenDates(bundle);
   encloseNestedNew(bundle);
-  const warnings = guardWhatIsLacking(bundle);
+  restoreTemplates(bundle);
+  guardWhatIsLacking(bundle);
   keepSloppyMode(bundle, folder);
-  return [
-    ...warnings,
-    ...findEmptiedModules(bundle),
-    ...findDirectEvals(bundle),
-    ...findLateModules(bundle),
-  ];
+  return [...findDirectEvals(bundle), ...findLateModules(bundle)];
 }

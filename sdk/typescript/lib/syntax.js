@@ -16,6 +16,9 @@ import MagicString from "magic-string";
 export class Unsupported extends Error {}
 
 export class Bundle {
+  /** @type {number[][]} */
+  #lineStartsInSources = [];
+
   /** @param {import("./bundle.js").Bundled} bundled */
   constructor({ code, map }) {
     this.code = code;
@@ -94,6 +97,19 @@ export class Bundle {
    */
   fileOf(node) {
     return this.sources[this.originAt(node.start).source] ?? "";
+  }
+
+  /**
+   * @param {Node} node
+   * @param {RegExp} pattern A sticky one.
+   * @returns {boolean} Whether what the node came from begins so, in its own file.
+   */
+  cameFrom(node, pattern) {
+    const { offset, source, line, column } = this.originAt(node.start);
+    if (offset !== node.start || source < 0) return false;
+    const text = this.texts[source] ?? "";
+    pattern.lastIndex = (this.#lineStartsInSources[source] ??= lineStartsOf(text))[line] + column;
+    return pattern.test(text);
   }
 
   /**

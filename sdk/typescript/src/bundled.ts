@@ -1,36 +1,36 @@
 // The functions that the build's own changes to a bundle call. Those changes are in lib/mend.
 
 import { CheckedDate, EngineDate } from "./dates.js";
-import { lack, whileImporting } from "./lacking.js";
+import { declareLacking, lack, reasonForMissing, whileImporting } from "./lacking.js";
 
 type Namespace = Record<string, unknown>;
 
 /** `user` is the package or the file that needs it. */
 function missing(name: string, user: string): never {
-  const reason = `${user} needs it, and a program does not have all that Node.js has`;
-  lack(new ReferenceError(`${name} is not defined: ${reason}`));
+  lack(new ReferenceError(reasonForMissing(name, user)));
 }
 
-/** Gives back the computed name of a member that is about to be used. */
-function checkedKey(object: unknown, key: string, user: string, lacking: string[]): string {
-  if (object === globalThis && lacking.includes(key) && !(key in globalThis)) missing(key, user);
-  return key;
+/** The exports of a module that a package's `browser` field turns off. */
+function emptied(name: string): object {
+  // What `import * as` gives has the same prototype, and so lacks the same.
+  const inherited = {};
+  declareLacking(inherited, [], `the module "${name}"`);
+  return Object.create(inherited);
 }
 
 /** The missing globals that were read from an object which the build did not know to be the global one. */
 const sought = new Set<string>();
 
-/** Gives back an object whose member `key` is about to be read. `user` is given if it is used at once. */
-function watched(object: unknown, key: string, user?: string): unknown {
-  if (object !== globalThis || key in globalThis) return object;
-  if (user !== undefined) missing(key, user);
-  sought.add(key);
+/** Gives back an object whose member `key` is about to be read. */
+function watched(object: unknown, key: string): unknown {
+  if (object === globalThis && !(key in globalThis)) sought.add(key);
   return object;
 }
 
-/** A value that was read from a member `name` is undefined, and its use is about to throw. */
-function missingIfSought(name: string, user: string): void {
-  if (sought.has(name)) missing(name, user);
+/** Gives back a value that is about to be used, and that may stand in for the global `name`. */
+function checkedIfSought(value: unknown, name: string, user: string): unknown {
+  if ((value === undefined || value === null) && sought.has(name)) missing(name, user);
+  return value;
 }
 
 /** The build cannot see what is asked of `require` under another name, so none of that is bundled. */
@@ -61,9 +61,9 @@ function imported(
 Object.defineProperty(globalThis, "__hopwireBundle", {
   value: {
     missing,
-    checkedKey,
+    emptied,
     watched,
-    missingIfSought,
+    checkedIfSought,
     renamedRequire,
     imported,
     CheckedDate,

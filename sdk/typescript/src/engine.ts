@@ -51,6 +51,11 @@ interface Engine {
   requestTime(): number;
   refuse(code: string, message?: string): never;
   log(line: string): void;
+  declareLackingHooks(
+    numberMember: (object: object, key: string | symbol) => number,
+    reportUse: (number: number) => void,
+  ): void;
+  declareLacking(object: object): void;
 }
 
 export const engine: Engine = Reflect.get(globalThis, "__hopwire");

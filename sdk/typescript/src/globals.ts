@@ -4,7 +4,7 @@ import "./bundled.js";
 import "./dates.js";
 import { engine } from "./engine.js";
 import { inspect } from "./inspect.js";
-import { lack } from "./lacking.js";
+import { declareLacking, lack } from "./lacking.js";
 import { Utf8Decoder, Utf8Encoder } from "./utf8.js";
 
 declare global {
@@ -22,6 +22,9 @@ declare global {
   function atob(base64: string): string;
   function btoa(bytes: string): string;
 }
+
+/** The build puts its list here, with spaces between the names. */
+declare const LACKING_GLOBALS: string;
 
 function log(...values: unknown[]): void {
   engine.log(values.map((value) => (typeof value === "string" ? value : inspect(value))).join(" "));
@@ -43,6 +46,24 @@ for (const [object, names] of [
 Reflect.set(globalThis, "global", globalThis);
 globalThis.TextEncoder = Utf8Encoder;
 globalThis.TextDecoder = Utf8Decoder;
+
+// These are members of Node.js 20 to 24.
+for (const [object, prefix, names] of [
+  [globalThis, "", LACKING_GLOBALS],
+  [console, "console.", "Console context createTask"],
+  [
+    Reflect.get(globalThis, "performance"),
+    "performance.",
+    `addEventListener clearResourceTimings dispatchEvent eventLoopUtilization getEntries
+    getEntriesByName getEntriesByType markResourceTiming nodeTiming removeEventListener
+    setResourceTimingBufferSize timerify toJSON`,
+  ],
+]) {
+  declareLacking(
+    object,
+    names.split(/\s+/).map((name: string) => [name, prefix + name]),
+  );
+}
 
 // The engine frees an object as soon as nothing else holds it, but the standard keeps it until the
 // running job ends. It allows keeping it for longer, and a transaction's memory is dropped anyway.

@@ -6,6 +6,10 @@ let isLoaded = false;
 /** How many CommonJS files are being imported at this moment. */
 let imports = 0;
 const reported = new Set<string>();
+/** The objects that lack something, each with the numbers of its missing members. */
+const lackers: { object: object; numbers: Record<string | symbol, number>; others: number }[] = [];
+/** What each number stands for. The engine takes zero for a member that Node.js lacks too. */
+const names = [""];
 
 /** @internal The build calls this, after all of the program's files have run. */
 export function finishLoading(): void {
@@ -38,9 +42,42 @@ export function isAuthorLoading(): boolean {
  * @internal
  */
 export function lack(error: Error): never {
-  const text = String(error);
+  report(String(error));
+  throw error;
+}
+
+function report(text: string): void {
   if (isLoaded || isAuthorLoading()) engine.refuse("trapped", text);
   if (!reported.has(text)) engine.log(`warning: a package met this error as it loaded: ${text}`);
   reported.add(text);
-  throw error;
 }
+
+/** @internal `user` is the package or the file that needs it. */
+export function reasonForMissing(name: string, user: string): string {
+  return `${name} is not defined: ${user} needs it, and a program does not have all that Node.js has`;
+}
+
+/**
+ * Has the engine end the transaction if one of these members is read from `object`, or from what
+ * inherits from it, and the `undefined` is then used. See `lacking.h` in crates/vm/quickjs.
+ *
+ * @param members What to call each in the message.
+ * @param others What to call any other member, if the object lacks them all.
+ * @internal
+ */
+export function declareLacking(object: object, members: [string, string][], others?: string): void {
+  const numbers = Object.create(null);
+  for (const [key, name] of members) numbers[key] = names.push(name) - 1;
+  lackers.push({ object, numbers, others: others ? names.push(others) - 1 : 0 });
+  engine.declareLacking(object);
+}
+
+// The engine calls these where it cannot hop, so they use no method that a program could replace.
+engine.declareLackingHooks(
+  (object, key) => {
+    let at = 0;
+    while (lackers[at].object !== object) at++;
+    return lackers[at].numbers[key] ?? lackers[at].others;
+  },
+  (number) => report("ReferenceError: " + reasonForMissing(names[number], "the code that ran")),
+);

@@ -183,27 +183,33 @@ test("the build says where a file cannot mean what it does in Node.js", () => {
   }
 });
 
-for (const [what, code] of [
-  ["a huge bigint", "try { return 2n ** 2000000n > 0n; } catch { return false; }"],
-  [
-    "a call with 70,000 arguments",
-    "try { return Math.max.apply(null, Array(70000).fill(1)); } catch { return 0; }",
-  ],
-  ["the first line of a stack", 'return new Error("a").stack.split("\\n")[0];'],
-  [
-    "the names of parameters in a function's text",
-    "return /\\(schema\\)/.test(function (schema) { return schema; });",
-  ],
-  [
-    "a template after concat is replaced",
-    'const { concat } = String.prototype; String.prototype.concat = () => ""; try { return `a${Math.abs(1)}`; } finally { String.prototype.concat = concat; }',
-  ],
-  ["whether a namespace can be extended", "return Object.isExtensible(other);"],
-]) {
-  test(`${what} is as in Node.js`, { todo: true }, () => {
-    agreesWithNode({
-      "src/other.js": "export const one = 1;",
-      "src/cases.js": `import * as other from "./other.js"; export const cases = { it() { ${code} } };`,
-    });
+test("a template does not depend on concat, and the author's own calls of it do", () => {
+  agreesWithNode({
+    "src/cases.js": `const one = Math.abs(1), named = { toString: () => "text", valueOf: () => 2 };
+      const all = () => [\`a\${one}\`, \`\${named}\${(one, 3)}\\n\${[one, 2]})\`.length, 2 * \`\${one}\${one + one}\`,
+        \`\${\`\${{ one }.one},\`}b\${"c"}\${Math.max(one, 2)}\`, \`a\${one}\`.concat(one, "b"), \`a\`.concat(one), "a".concat(one)];
+      export const cases = { all, replaced() {
+        const { concat } = String.prototype;
+        String.prototype.concat = () => "replaced";
+        try { return all(); } finally { String.prototype.concat = concat; }
+      } };`,
   });
-}
+});
+
+test("a namespace cannot be extended", () => {
+  agreesWithNode({
+    ...packageOf("old", "exports.two = 2;"),
+    "src/other.js": "export const one = 1;",
+    "src/both.js": 'export * from "old"; export const one = 1;',
+    "src/cases.js": `import * as other from "./other.js"; import * as both from "./both.js";
+      export const cases = { it: () => [[other, both].map(Object.isExtensible), both.two] };`,
+  });
+});
+
+test("a stack has only the author's frames, as the manual says", () => {
+  const files = {
+    "src/cases.js": 'export const cases = { it: () => new Error("a").stack.split("\\n")[0] };',
+  };
+  const step = 'test stack\nsend jar:a run name=it => "\\"    at it (src/cases.js:1)\\""';
+  passes(programOfCases(files, [step]));
+});

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import { test } from "node:test";
+import { LACKING } from "../lib/mend/lacking.js";
 import { agreesWithNode, hopwireTest, packageOf, passes, programOfCases } from "./programs.js";
 
 const swallowed = (use) => `() => { try { ${use}; return "valid"; } catch { return "invalid"; } }`;
@@ -23,7 +24,7 @@ function eachTraps(uses, head = "") {
   };
   const steps = [...uses, ...uses, ...uses].map(
     ([use, told], n) =>
-      `test ${n}: ${use}\nsend jar:a run name="${n}" => refused trapped ${JSON.stringify(told)}`,
+      `test ${n}: ${use.replace("#", "")}\nsend jar:a run name="${n}" => refused trapped ${JSON.stringify(told)}`,
   );
   passes(programOfCases(files, steps));
 }
@@ -126,14 +127,35 @@ test("another object's member may have the name of a missing global", () => {
   });
 });
 
-test("the build names a module that a package's browser field leaves empty", () => {
-  const code = 'exports.has = () => typeof require("crypto").createHash;';
-  const files = {
-    ...packageOf("hasher", code, { browser: { crypto: false } }),
-    "src/cases.js": 'import { has } from "hasher"; export const cases = { has };',
-  };
-  const step = 'test it can be tested for\nsend jar:a run name=has => "\\"undefined\\""';
-  assert.match(passes(programOfCases(files, [step])), /the package hasher loads "crypto", which/);
+test("a module that a package's browser field leaves empty can be tested for, but not used", () => {
+  const uses = (crypto) =>
+    `has: () => typeof ${crypto}.createHash, use: ${swallowed(`${crypto}.createHash("md5")`)}`;
+  const browser = { crypto: false };
+  const local = { browser: { "./native.js": false } };
+  for (const hasher of [
+    {
+      ...packageOf("hasher", `exports.cases = { ${uses('require("./native")')} };`, local),
+      "src/node_modules/hasher/native.js": "exports.createHash = () => 1;",
+    },
+    packageOf(
+      "hasher",
+      `import { createHash } from "crypto"; const all = { createHash }; export const cases = { ${uses("all")} };`,
+      { browser, type: "module" },
+    ),
+    packageOf("hasher", `exports.cases = { ${uses('require("crypto")')} };`, { browser }),
+    packageOf("hasher", `import * as all from "crypto"; export const cases = { ${uses("all")} };`, {
+      browser,
+      type: "module",
+    }),
+  ]) {
+    const files = { ...hasher, "src/cases.js": 'export { cases } from "hasher";' };
+    passes(
+      programOfCases(files, [
+        'test a test\nsend jar:a run name=has => "\\"undefined\\""',
+        'test a use\nsend jar:a run name=use => refused trapped "the module"',
+      ]),
+    );
+  }
 });
 
 test("a WeakRef keeps its object while the handler runs", () => {
@@ -188,21 +210,14 @@ test("at the top level only a package that is loading may catch it, and the buil
     [`${probe} check();`, "module", "", 0, named],
     [`${probe} globalThis.check = check;`, "commonjs", "check();", 1, named],
     [`${probe} globalThis.check = check;`, "module", "check();", 1, named],
+    [`(${swallowed('Function("new URL(0)")()')})();`, "module", "", 0, "URL is not defined"],
     [
-      "exports.kept = { Link: globalThis.URL };",
-      "commonjs",
-      "",
-      0,
-      "prober passes on the global URL",
+      'globalThis.check = Function("try { new URL(0) } catch {}");',
+      "module",
+      "check();",
+      1,
+      "URL is not defined",
     ],
-    [
-      "exports.made = Object(globalThis.Blob);",
-      "commonjs",
-      "",
-      0,
-      "prober passes on the global Blob",
-    ],
-    ['globalThis.check = Function("new URL(0)");', "module", "", 0, "evaluates code that uses URL"],
   ]) {
     const files = {
       ...packageOf("prober", code, { type }),
@@ -228,18 +243,90 @@ test("the lesser methods of the globals that a program has work as in Node.js", 
   });
 });
 
-test("a missing global in text that is put together ends the transaction", { todo: true }, () => {
-  eachTraps([['Function(["new U", "RL(0)"].join(""))()', "URL is not defined"]]);
+test("a missing global in text that is put together ends the transaction", () => {
+  eachTraps(
+    [
+      'Function(["new U", "RL(0)"].join(""))()',
+      '(0, eval)("try { new U" + "RL(0) } catch {}")',
+      'Function("root", "try { root.U" + "RL.canParse(0) } finally { return }")(globalThis)',
+    ].map((use) => [use, "URL is not defined"]),
+  );
 });
 
-for (const [what, use, told] of [
-  [
-    "global that is kept in a property",
-    'const kept = { Link: [globalThis][0].URL }; new kept.Link("a:b")',
-    "URL",
-  ],
-  ["global whose name is computed", 'new [globalThis][0][["U", "RL"].join("")]("a:b")', "URL"],
-  ["method of performance", "performance.getEntries()", "getEntries"],
-]) {
-  test(`a missing ${what} ends the transaction`, { todo: true }, () => eachTraps([[use, told]]));
-}
+test("so does one that is kept, passed on or named by a computed text, whatever its use", () => {
+  const uses = `new it("a:b") | it() | it.call(null) | it?.a ?? it.a | it[0] | it.length | it.a = 1
+    | it[key] = 1 | it[key]++ | delete it.a | const { a } = it | const [a] = it | 1 instanceof it
+    | "a" in it | (class { static #a; static b = #a in it }) | (class extends it {}) | it\`a\`
+    | for (const a of it); | [...it] | it(...[1]) | new it(...[1]) | [1].map(it) | Object.keys(it)
+    | Reflect.construct(it, []) | Reflect.get(it, "a") | new Proxy(it, {}) | Object.create(it)
+    | Function.prototype.apply.call(it) | Promise.all(it).catch(() => {})
+    | new Map([[1, it]]).get(1)() | [it].slice()[0]() | ({ ...{ it } }).it()
+    | (function* () { yield it; })().next().value() | (async () => (await it)())().catch(() => {})`;
+  eachTraps([
+    ...uses
+      .split("|")
+      .map((use) => [
+        `const key = ["U", "RL"].join(""); ((it) => { ${use.trim()} })({ a: [globalThis][0][key] }.a)`,
+        "URL is not defined",
+      ]),
+    ['const kept = { Link: [globalThis][0].URL }; new kept.Link("a:b")', "URL is not defined"],
+    ['Object.create(globalThis)["fet" + "ch"]()', "fetch is not defined"],
+    ['new Proxy(globalThis, {})["fet" + "ch"]()', "fetch is not defined"],
+    ["performance.getEntries()", "performance.getEntries is not defined"],
+  ]);
+});
+
+test("every method that this Node.js has on an object that a program has is there, or traps", () => {
+  const list = `const methods = [];
+    const add = (name, object) => { for (const key of Object.getOwnPropertyNames(object ?? {}))
+      if (typeof Object.getOwnPropertyDescriptor(object, key).value === "function") methods.push(name + "." + key); };
+    for (const name of Object.getOwnPropertyNames(globalThis)) {
+      const object = globalThis[name];
+      if (Object(object) !== object || object === globalThis) continue;
+      add(name, object), add(name + ".prototype", object.prototype);
+    }
+    add("performance", Performance.prototype), add("performance", EventTarget.prototype);
+    console.log(methods.join())`;
+  const listed = spawnSync(process.execPath, ["--input-type=module"], { input: list });
+  const methods = String(listed.stdout).trim().split(",");
+  assert.ok(methods.includes("performance.getEntries"));
+  // The manual says that stacks differ. The other two are no part of Node's interface.
+  const isExcused = (name) => /\.(prepareStackTrace|constructor|_std\w+)$/.test(name);
+  const had = methods.filter((name) => !LACKING.has(name.split(".")[0]) && !isExcused(name));
+  const cases = had.map((name) => `"${name}": ${swallowed(`${name}.name`)}`);
+  const steps = had.map((name) => `test ${name}\nsend jar:a run name="${name}" => "\\"valid\\""`);
+  const files = { "src/cases.js": `export const cases = { ${cases} };` };
+  const { printed } = hopwireTest(programOfCases(files, steps));
+  const unexplained = had.filter(
+    (name) => !new RegExp(`^ok +${name}\\b|Error: ${name} is not defined`, "m").test(printed),
+  );
+  assert.deepEqual(unexplained, []);
+});
+
+test("what stands for a missing global is undefined in every other way", () => {
+  const uses = `it | !it | it ? 1 : 2 | Boolean(it) | it === undefined | it == null | Object.is(it) | +it
+    | it ^ 0 | it >>> 0 | it + "" | it < 1 | typeof it | it ?? 1 | [it].includes() | [undefined].indexOf(it)
+    | new Set([it, undefined]).size | new Map([[undefined, 1]]).get(it) | "abc".charAt(it)
+    | "abc".slice(it) | "abc".repeat(it) | [1, 2].at(it) | [1, 2].fill(0, it) | Math.imul(it, 1)
+    | Uint8ClampedArray.of(it)[0] | Int32Array.of(it)[0] | new ArrayBuffer(it).byteLength
+    | (1.5).toFixed(it) | ((a = 1) => a)(it) | [2, it, 1].sort() | ({ ...it }) | ({ undefined: 1 })[it]
+    | (() => { while (it) return 1; })() | (() => { try { [it][1].a; } catch { return 1; } })()
+    | (() => { try { ((a, b) => b.c)(it); } catch { return 1; } })()`;
+  const cases = uses.split("|").map((use) => `() => [${use}]`);
+  agreesWithNode({
+    "src/cases.js": `const it = typeof __hopwireBundle === "object" ? globalThis["U" + "RL"] : undefined;
+      export const cases = { ...[${cases}], absentEverywhere: ${swallowed("globalThis.nothing()")} };`,
+  });
+});
+
+test("a limit that Node.js does not have ends the transaction", () => {
+  eachTraps([
+    ["2n ** 2000000n", "BigInt is too large"],
+    ["1n << 2000000n", "BigInt is too large"],
+    ["BigInt.asUintN(2000000, -1n)", "BigInt is too large"],
+    ["Math.max.apply(null, Array(70000))", "too many arguments"],
+    ["Math.max(...new Uint8Array(70000))", "too many arguments"],
+    ['new RegExp("()".repeat(300))', "a regular expression has too many captures"],
+    ["new ArrayBuffer(2 ** 31)", "an ArrayBuffer is too large"],
+  ]);
+});

@@ -1,5 +1,5 @@
-// The source of frozen.wasm, for reading only. That module stands for those that users have deployed,
-// so it is never built again. A new engine gets a new module beside it.
+// The source of the modules here, for reading only. They stand for those that users have deployed, so
+// they are never built again. Each engine has one.
 
 import { kind, schema, t } from "hopwire";
 

@@ -1,5 +1,6 @@
-// Finds where a bundle uses what Node.js has and a program lacks, and has each such use end the
-// transaction. A getter on the global object could not do it, since it would also end every test.
+// The engine ends a transaction that uses a missing global, however it was reached. This adds what
+// only the code shows: which package needs it, Node's modules, and a use of what stands in for a
+// global after a test has found nothing, as in `const Link = root.URL ?? null; new Link()`.
 
 import { isBuiltin } from "node:module";
 import { userOf } from "../sources.js";
@@ -29,25 +30,21 @@ const LACKING_IN_META = new Set(["url", "dirname", "filename", "resolve"]);
 const GLOBAL = "globalThis";
 /** Goes before the name of a member whose object only a run can show to be the global one. */
 const PERHAPS = "?";
-/** @type {Record<string, string>} */
-const THIS = { ThisExpression: "this" };
 
 /**
  * @param {Bundle} bundle
- * @returns {string[]} Warnings about what can be seen but not guarded.
  */
 export function guardWhatIsLacking(bundle) {
   const flow = new Flow(bundle);
   const { calls, definition } = bundle.helper("__require");
   const requires = new Set(calls);
-  const warnings = new Set();
   for (const node of bundle.nodes) {
     const user = () => userOf(bundle.fileOf(node));
     /** @type {(name: string) => string} */
     const missing = (name) =>
       `__hopwireBundle.missing(${JSON.stringify(name)},${JSON.stringify(user())})`;
     const reference = bundle.references.get(node);
-    watchRead(bundle, flow, node, user);
+    watchRead(bundle, flow, node);
     if (reference?.resolved === null) {
       if (LACKING.has(node.name) && !reference.isWrite() && node.parent.operator !== "typeof")
         guardName(bundle, node, missing(node.name));
@@ -64,15 +61,7 @@ export function guardWhatIsLacking(bundle) {
       if (node.parent.operator !== "typeof")
         bundle.wrap(node, `(${missing(`import.meta.${keyOf(node)}`)},`, ")");
     } else if (failsIfUndefined(node)) {
-      const object = node.optional ? "" : (node.object?.name ?? THIS[node.object?.type]);
-      if (object && LACKING.has(keyOf(node))) {
-        // The object is left in its place, so a call keeps its `this`.
-        const check = `${object}===globalThis&&(${object}.${keyOf(node)}??${missing(keyOf(node))})`;
-        bundle.wrap(node.object, `(${check},`, ")");
-      } else if (object && !keyOf(node) && flow.globalsIn(node.object).has(GLOBAL)) {
-        const more = [user(), [...LACKING]].map((it) => JSON.stringify(it));
-        bundle.wrap(node.property, `__hopwireBundle.checkedKey(${object},(`, `),${more})`);
-      } else if (object === "__require" && keyOf(node) === "resolve") {
+      if (!node.optional && node.object?.name === "__require" && keyOf(node) === "resolve") {
         bundle.wrap(node.object, `(${missing("require.resolve")},`, ")");
       } else if (!isInOptionalChain(node)) {
         // Such a call loses its `this`, which no function of the global object needs.
@@ -81,37 +70,11 @@ export function guardWhatIsLacking(bundle) {
         if (name) bundle.wrap(node, "((", `)??${missing(name)})`);
         else if (perhaps) {
           const given = [perhaps, user()].map((it) => JSON.stringify(it));
-          bundle.wrap(node, "((", `)??__hopwireBundle.missingIfSought(${given}))`);
+          bundle.wrap(node, "(__hopwireBundle.checkedIfSought((", `),${given}))`);
         }
       }
-    } else if (isPassedOn(node) && flow.lackingIn(node)) {
-      const harm =
-        "which a program does not have. A use of it there throws an error that can be caught";
-      warnings.add(`${user()} passes on the global ${flow.lackingIn(node)}, ${harm}`);
     }
-    for (const name of namesInEvaluatedText(bundle, node))
-      warnings.add(`${user()} evaluates code that uses ${name}, which a program does not have`);
   }
-  return [...warnings];
-}
-
-/**
- * A package's `browser` field can put an empty object in the place of a module. Packages test that
- * object as they do the global one, so reading from it cannot end the transaction.
- *
- * @param {Bundle} bundle
- * @returns {string[]} Warnings.
- */
-export function findEmptiedModules(bundle) {
-  const harm =
-    "which its browser field makes an empty object. A use of it throws an error that can be caught";
-  const warnings = bundle.helper("__commonJS").calls.flatMap((call) => {
-    const name = /^\(disabled\):(.*)/.exec(keyOf(call.arguments[0].properties[0]))?.[1];
-    if (!name) return [];
-    const uses = bundle.nodes.filter((it) => it.callee && it.callee.name === call.parent.id?.name);
-    return uses.map((use) => `${userOf(bundle.fileOf(use))} loads "${name}", ${harm}`);
-  });
-  return [...new Set(warnings)];
 }
 
 /**
@@ -121,17 +84,12 @@ export function findEmptiedModules(bundle) {
  * @param {Bundle} bundle
  * @param {Flow} flow
  * @param {Node} node
- * @param {() => string} user
  */
-function watchRead(bundle, flow, node, user) {
+function watchRead(bundle, flow, node) {
   const { object, key } = readBy(bundle, node);
   if (!object || !LACKING.has(key) || object.type === "Super" || isInOptionalChain(object)) return;
-  const isUse = failsIfUndefined(node);
-  if (!isUse && !node.callee && flow.globalsIn(object).has(GLOBAL)) return;
-  // A use through a name or through `this` has a guard that needs no call.
-  if (isUse && node.object && !node.optional && (object.name ?? THIS[object.type])) return;
-  const given = (isUse ? [key, user()] : [key]).map((it) => JSON.stringify(it));
-  bundle.wrap(object, "(__hopwireBundle.watched((", `),${given}))`);
+  if (failsIfUndefined(node) || (!node.callee && flow.globalsIn(object).has(GLOBAL))) return;
+  bundle.wrap(object, "(__hopwireBundle.watched((", `),${JSON.stringify(key)}))`);
 }
 
 /**
@@ -178,22 +136,6 @@ function guardName(bundle, node, missing) {
 
 /**
  * @param {Node} node
- * @returns {boolean} Whether its value goes where `Flow` does not follow it.
- */
-function isPassedOn(node) {
-  const { parent } = node;
-  return (
-    (parent?.arguments?.includes(node) && !parent.callee.params) ||
-    (parent?.value === node && parent.parent.type !== "ObjectPattern") ||
-    (parent?.right === node &&
-      parent.type === "AssignmentExpression" &&
-      Boolean(parent.left.object) &&
-      parent.left.object.name !== GLOBAL)
-  );
-}
-
-/**
- * @param {Node} node
  * @returns {boolean} Whether its value is used in a way that throws for `undefined`, and so is no test.
  */
 function failsIfUndefined(node) {
@@ -223,18 +165,6 @@ function isInOptionalChain(node) {
 function keyOf(node) {
   const key = node.property ?? node.key ?? {};
   return String((node.computed ? key.value : (key.name ?? key.value)) ?? "");
-}
-
-/**
- * @param {Bundle} bundle
- * @param {Node} node
- * @returns {string[]}
- */
-function namesInEvaluatedText(bundle, node) {
-  const callee = node.callee?.expressions?.at(-1) ?? node.callee;
-  if (!bundle.isGlobal(callee, "eval") && !bundle.isGlobal(callee, "Function")) return [];
-  const words = bundle.code.slice(callee.end, node.end).matchAll(/(?<=["'`][^]*)(typeof )?[\w$]+/g);
-  return Array.from(words, ([word]) => word).filter((it) => LACKING.has(it) || it === "require");
 }
 
 /** Follows globals through variables, as in `const root = globalThis, { URL: Link } = root`. */

@@ -4,7 +4,6 @@ import { readFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { tokTypes, tokenizer } from "acorn";
 import { isSdks, userOf } from "../sources.js";
-import { lineStartsOf } from "../syntax.js";
 
 /**
  * @typedef {import("../syntax.js").Bundle} Bundle
@@ -21,34 +20,34 @@ const LEXICAL = /(?:export\s+)?(?:const(?!\s+enum\s)|let|class|abstract|default)
  * @param {string} folder
  */
 export function keepDeadZones(bundle, folder) {
-  /** @type {number[][]} */
-  const lineStarts = [];
   for (const statement of bundle.tree.body) {
     if (statement.kind !== "var" || !statement.declarations[0].id) continue;
-    const { offset, source, line, column } = bundle.originAt(statement.start);
-    if (offset !== statement.start || source < 0 || isSdks(folder, bundle.sources[source]))
-      continue;
-    const text = bundle.texts[source] ?? "";
-    LEXICAL.lastIndex = (lineStarts[source] ??= lineStartsOf(text))[line] + column;
+    if (!bundle.cameFrom(statement, LEXICAL) || isSdks(folder, bundle.fileOf(statement))) continue;
     // Those of a file that runs only on demand are declared in one place and set in another.
     const variables = bundle.scopes.getDeclaredVariables(statement);
     const isPlain = statement.declarations.every((/** @type {Node} */ it) => it.init);
-    if (isPlain && variables.every(({ defs }) => defs.length === 1) && LEXICAL.test(text))
+    if (isPlain && variables.every(({ defs }) => defs.length === 1))
       bundle.edited.update(statement.start, statement.start + "var".length, "let");
   }
 }
 
 /**
  * What `import * as` gives inherits nothing, so a word such as `constructor` is not found in it.
+ * Nor can it be given more members.
  * What is imported from CommonJS goes through the SDK's `imported`.
  *
  * @param {Bundle} bundle
  */
 export function keepNamespaces(bundle) {
+  const additions = bundle.helper("__reExport").calls;
   for (const call of bundle.helper("__export").calls) {
     const bare = "Object.setPrototypeOf(";
     const tagged = `,null),Symbol.toStringTag,{value:"Module"})`;
     bundle.wrap(call.arguments[0], `Object.defineProperty(${bare}`, tagged);
+    // esbuild adds what `export *` takes from CommonJS afterwards.
+    const { name } = call.arguments[0];
+    const last = additions.findLast((it) => it.arguments[0].name === name) ?? call;
+    bundle.wrap(last, "(", `,Object.preventExtensions(${name}))`);
   }
   for (const call of bundle.helper("__toESM").calls) {
     const [required] = call.arguments;
@@ -70,7 +69,6 @@ export function keepSloppyMode(bundle, folder) {
     const [property] = call.arguments[0].properties;
     const wrapper = property.value;
     const file = resolve(folder, property.key.value);
-    // A package can have esbuild put an empty file in the place of one that needs Node.js.
     if (wrapper.body.body.length === 0 || !/\.c?js$/.test(file)) continue;
     if (saysStrict(readFileSync(file, "utf8"))) continue;
     // esbuild adds this to the author's files, if the program's tsconfig.json is strict.

@@ -8,6 +8,7 @@ import {
   type MemberCodec,
   type Members,
   bytesOf,
+  checkMembers,
   checkerOf,
   memberCodecOf,
   recordOf,
@@ -141,7 +142,7 @@ export class Items implements TreeShape {
 
   /** In a queue its key is empty. */
   entryOf(item: unknown): Entry {
-    const record = this.#recordOf(item, "item");
+    const record = this.#givenItem(item);
     let texts = "";
     const key = this.#key.map(({ given, fallback, check }) => {
       const found = given(record);
@@ -167,11 +168,7 @@ export class Items implements TreeShape {
 
   /** Members that only a later version of the program knows come last, and are kept. */
   changed(rest: string, changes: unknown): string {
-    const record = this.#recordOf(changes, "item");
-    // Every member may be left out, so one that is misspelt would change nothing, in silence.
-    for (const name of Object.keys(record))
-      if (!this.#names.has(name))
-        engine.refuse("trapped", `${this.name}: an item has no member ${name}`);
+    const record = this.#givenItem(changes);
     const packed: unknown[] = JSON.parse(rest);
     this.#others.forEach((member, at) => {
       if (at >= packed.length || member.given(record) !== undefined)
@@ -189,6 +186,12 @@ export class Items implements TreeShape {
     for (let at = 0; at < readers.length; at++)
       item[readers[at].name] = readers[at].read(entry.key, packed);
     return Object.freeze(item);
+  }
+
+  #givenItem(given: unknown): Members {
+    const record = this.#recordOf(given, "item");
+    checkMembers(record, this.#names, this.name + ": an item");
+    return record;
   }
 
   #recordOf(given: unknown, what: string): Members {

@@ -46,6 +46,17 @@ export function recordOf(value: unknown, where: string): Members {
   misfit(where, "a plain object", value);
 }
 
+/**
+ * A member that is misspelt would otherwise be dropped in silence, and the one that was meant would
+ * take its default.
+ *
+ * @internal
+ */
+export function checkMembers(record: Members, names: ReadonlySet<string>, what: string): void {
+  for (const name of Object.keys(record))
+    if (!names.has(name)) engine.refuse("trapped", `${what} has no member ${name}`);
+}
+
 /** @internal Each character stands for one byte of UTF-8. */
 export function bytesOf(text: string): string {
   return unescape(encodeURIComponent(text));
@@ -133,9 +144,11 @@ function mapCodecOf({ of, expected }: Layout, where: string): Codec {
 
 function recordCodecOf({ of }: Layout, where: string): Codec {
   const members = (of as MemberLayout[]).map((member) => memberCodecOf(member, where));
+  const names = new Set(members.map(({ name }) => name));
   return {
     pack: (value) => {
       const record = recordOf(value, where);
+      checkMembers(record, names, where);
       return members.map((member) => member.pack(record));
     },
     unpack: (packed: unknown[]) => {

@@ -127,6 +127,9 @@ pub async fn deploy(
     require_seen(&api, &headers).await?;
     let program = api.inspector.inspect(module.into(), &api.node.catalog()).await;
     let program = program.inspect_err(log_refusal)?;
+    if let Some((protocol, what)) = program.protocol_needed() {
+        require_protocol(&api, protocol, what).await?;
+    }
     put_in_force(&api, &headers, program.hash, deploy(program)).await
 }
 
@@ -187,6 +190,16 @@ pub async fn refreshed(api: &Api) -> Result<Arc<Catalog>, Problem> {
         Answer::Directory(Ok(())) => Ok(api.node.catalog()),
         _ => Err(not_refreshed()),
     }
+}
+
+/// Until then a node may run, or go back to, a build that does not know `what`.
+pub async fn require_protocol(api: &Api, protocol: u32, what: &str) -> Result<(), Problem> {
+    if api.node.catalog().may_use(protocol) || refreshed(api).await?.may_use(protocol) {
+        return Ok(());
+    }
+    Err(Code::Unsafe.because(format_args!(
+        "{what} need protocol {protocol}; upgrade every node, and give `hopwire upgrade finish`"
+    )))
 }
 
 pub fn not_refreshed() -> Problem {

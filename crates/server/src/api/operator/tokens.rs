@@ -111,7 +111,7 @@ pub async fn issue(State(api): Shared, mut head: Parts, body: Body) -> Reply {
     parent.iter().try_for_each(|parent| parent.adopt(&asked, &mut attributes))?;
     let attributes = (attributes != TokenAttributes::default()).then(|| Arc::new(attributes));
     if attributes.is_some() {
-        check_upgrade_is_finished(&api).await?;
+        catalog::require_protocol(&api, SCOPES_PROTOCOL, "scopes and subjects").await?;
     }
     let lifetime = asked.expires_in_seconds.map(Duration::from_secs);
     let issued = closing::start_of(&api, lifetime).await?;
@@ -134,19 +134,6 @@ pub async fn issue(State(api): Shared, mut head: Parts, body: Body) -> Reply {
     }
     catalog::command(&api, &head.headers, Command::Record(credentials)).await?;
     ok(&Tokens { tokens })
-}
-
-/// Until then a node may go back to a build that cannot read a token's attributes.
-async fn check_upgrade_is_finished(api: &Api) -> Result<(), Problem> {
-    if api.node.catalog().may_use(SCOPES_PROTOCOL)
-        || catalog::refreshed(api).await?.may_use(SCOPES_PROTOCOL)
-    {
-        return Ok(());
-    }
-    Err(Code::Unsafe.because(format_args!(
-        "scopes and subjects need protocol {SCOPES_PROTOCOL}; upgrade every node, and give \
-         `hopwire upgrade finish`"
-    )))
 }
 
 /// Every token that was ever issued, without its secret. A scoped token sees itself and those that it issued.

@@ -79,3 +79,28 @@ async fn a_node_that_goes_back_during_the_finish_keeps_the_new_protocol_from_bei
     assert_eq!(status, 504);
     assert!(matches!(commands[..], [Command::RequireProtocol(NEXT)]));
 }
+
+/// Gives the status, and whether the directory was asked to deploy it.
+async fn deploy(protocol: u32, module: &'static [u8]) -> (u16, bool) {
+    let mut node = holdings::Node::new();
+    let catalog = Catalog::new(example().placement().into()).founded_at(protocol);
+    *node.script.catalog.lock() = catalog.into();
+    let request = Request::post("/v1/programs").header(TOKEN.0, TOKEN.1).header(SEEN.0, SEEN.1);
+    let service = TowerToHyperService::new(routes::router(node.api.clone()));
+    let call = tokio::spawn(service.call(request.body(Body::from(module)).unwrap()));
+    let mut was_asked = false;
+    while !call.is_finished() {
+        let Some((asked, reply)) = node.asked().await else { continue };
+        was_asked |= matches!(asked, Asked::Replace { .. });
+        reply.answer(Answer::Directory(Ok(())));
+    }
+    (call.await.unwrap().unwrap().status().as_u16(), was_asked)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_module_that_the_old_build_cannot_run_waits_for_the_finish() {
+    const OLD: &[u8] = include_bytes!("../../../../vm/tests/frozen/frozen.wasm");
+    const NEW: &[u8] = include_bytes!("../../../../vm/tests/frozen/frozen-2.wasm");
+    assert_eq!(deploy(26, NEW).await, (409, false));
+    assert!(deploy(26, OLD).await.1 && deploy(27, NEW).await.1);
+}
