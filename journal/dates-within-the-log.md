@@ -33,6 +33,9 @@ The rule only withholds testimony, and no message or entry has changed. So the m
 The simulator checks after every turn of every node, in every run, that no time has been said beyond what a replica's log would confirm. Its operator overrules nothing.
 It excuses the answer `closed` only if that node had a closure in force while the request was open. It used to excuse that answer for the rest of a run that had once been closed.
 
+With those judges, 3,500 fresh seeds passed, and 300 more with wild clocks. Before the change 2,000 fresh seeds passed too, under the looser judges, so storms seldom found the fault.
+The evidence is rather the scripted tests in `forgetting/reboots.rs`. Without the rule, a time was said 1.19 s beyond the bound after a jump of the clocks, and 0.09 s beyond it with syncs of 600 ms, and snapshots that lacked 2.5 s passed while a leap was due.
+
 ## Seats that move
 
 Unused reservations had made a witness that was giving way look sound, so another seat could move meanwhile. Only two seats were then left at the moment when that witness was set afresh.
