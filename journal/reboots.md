@@ -11,7 +11,7 @@ A node tells a reboot from a restart by a note in its machine's memory (`machine
 | What the operator gives | The last time of service from outside records. A backup is only a further check | The time at which the disks end, as `status` would print it. A script can paste that. A backup alone, which [lost payments](#wrong-guesses) |
 | What holds service back until the decision | A rebooted witness tells no time, and a rebooted replica of a controller claims no term | A bit in every report of a starting replica, and a leader that logs the closure first. A node that has lost its catalog cannot know whether its peers can decode that bit. A question at every election would slow each failover |
 | Where the disks end | The middle one of the five seats' reservations | The highest. Two seats on a machine that did not reboot may speak again before the closure is logged, and would bring that up to the present |
-| A founding | Exempt while fewer than three seats have ever been taken | Exempting disks that have never run. Two such disks would vouch for an old third |
+| A founding | Exempt while fewer than three seats have ever been taken. A restored cluster [is not](naming-closures.md) | Exempting disks that have never run. Two such disks would vouch for an old third |
 | Development | `--no-boot-notes`, which `hopwire dev` gives | A setting in `cluster.toml`, which would travel with a restored folder from a drill into production. `trust_wall_clocks` is about another risk |
 
 ## The problem
@@ -44,7 +44,7 @@ No request is served without a date from three seats, and a witness's first rese
 A controller that commits on all three disks does so without the directory. After a restart of all three it needs a new term, so an unproven node holds back its claims until some member says that it is proven.
 If all say no, it closes the cluster. If a member is silent and the group is short, the claim goes after 0.4 s, since the directory's landmark then covers every commit.
 
-A node is proven when each of its replicas is, or when it sees the closure. It writes the note only then, or a restart would erase the doubt. It is ready only after that, or a rolling reboot would close the cluster.
+A node is proven when each of its replicas is, or when it sees the closure, which for a replica of the directory must be [a new one](naming-closures.md#names). It writes the note only then, or a restart would erase the doubt. It is ready only after that, or a rolling reboot would close the cluster.
 The note also has the node's highest landmark. So old disks that are put back without a reboot stop the directory, even if the notes off the disk go back with them.
 
 The catalog could not gain a field. Its `Option` for a restored cluster became an enum whose first two variants are encoded as the `Option` was.
@@ -55,9 +55,9 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
 
 | Bounds | States |
 |---|---|
-| Three voters, four faults | 904,467 |
+| Three voters, four faults | 1,046,006 |
 | A rolling reboot of those | 14,744 |
-| A controller, whose quorum is all three | 27,132 |
+| A controller, whose quorum is all three | 29,589 |
 
 | Without the rule that | Shortest counterexample |
 |---|---|
@@ -83,11 +83,8 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
 
 - **The last 2 s.** A witness dates requests for [up to 2 s beyond its last logged reservation](dates-within-the-log.md), so a time cannot show a loss that is shorter than that. A controller's disks have no end in time at all, since an idle controller logs none.
   So the node also looks up each transaction that the operator names, and a backup's landmark. A loss of the last 2 s that none of those touches is confirmed unnoticed. Only a fourth disk before every answer would show it, and [that was not finished](bugs/three-disks-forget-a-half.md#a-trial-of-a-fourth-disk).
-- **Snapshots from before protocol 27 was in force,** or from before a cluster's first start, are [not closed](bugs/first-start-is-not-confirmed.md). They look just like a stopped upgrade, or a founding.
-  That includes the folder that `restore` wrote: a tester started it a second time, and `hopwire open` opened it without 320 payments. Asking there too would refuse every restore that is known to lack its last seconds.
-- **Evidence that is too early is believed.** A tester gave the last payments of a quiet cluster, and a token that had been revoked after them worked again. The manual now says that a change counts as service.
-- **A running follower is not consulted.** Its requests are refused while the cluster is closed, so it shows that the cluster has gone back only after a wrong confirmation. Adding `--last-backup` closes that gap.
-- **A flag that is left in the options of a node that was never started with it** counts at that node's next restart, if its machine has not rebooted and the cluster is closed just then.
+- **Snapshots from before protocol 27 was in force,** or from before a new cluster's first start, are [not closed](bugs/first-start-is-not-confirmed.md#what-cannot-be-mended). They look just like a stopped upgrade, or a founding.
+- **Evidence that is too early is believed,** unless [a backup refutes it](naming-closures.md#a-follower-as-a-witness). A tester gave the last payments of a quiet cluster, and a token that had been revoked after them worked again. The manual now says that a change counts as service.
 - **With homed placement,** the reboot of one region is the reboot of all of a controller's machines, and [closes the cluster](bugs/homed-region-closes-the-cluster.md).
 - **A node that missed the closure can raise another.** If all three machines of a controller start only after the confirmation, the cluster closes again for them.
 - **Old disks that have been closed have begun another history.** A node that did not reboot remembers that, and then stops a directory whose real disks are put back. The way on is a restore.
@@ -100,7 +97,7 @@ The catalog could not gain a field. Its `Option` for a restored cluster became a
   A witness that dates nothing over 2 s beyond its last reservation was tried too, and failed six tests: before a leap the witnesses renew nothing on purpose. That showed another wrong refusal, so the margin became the whole lease while a leap was due.
   Both exceptions are gone, now that [the bound is enforced](dates-within-the-log.md).
 - The flag was first ignored only if the node's disk said that its last start had it. A tester left it in the options of every node, and went back to snapshots: the nodes that had never been restarted took it as new, and 352 payments were lost unasked.
-  With snapshots from before the first confirmation, 636 were. So a node now also ignores the flag at a start without a boot note, which is every start after a reboot.
+  With snapshots from before the first confirmation, 636 were. A node then also ignored the flag at a start without a boot note. That left a third case, and [names](naming-closures.md) replaced both rules.
 - A backup was first evidence by itself, if it ended within a minute before the disks. A tester made a single backup just before the snapshots, as is usual before maintenance, and later gave that. It passed, and 1,573 payments were lost.
   Accepting only a follower's backup would not do, since a follower can stop early, or go back with the machines. A backup can prove that disks are too old, but never that they are whole.
   So `--last-backup` needs `--last-served`, and both must pass (`a_backup_from_just_before_the_snapshots_does_not_confirm_them`). The cost is that an operator with a sound follower must find the time too.

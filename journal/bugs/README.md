@@ -14,7 +14,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Every disk of the directory forgot its last seconds unnoticed, and revoked tokens worked again](old-directory-goes-unnoticed.md) | Fixed: [reboots close the cluster](../reboots.md) |
 | [Two forgetful disks of a directory of three lost commands and decisions unnoticed](two-of-three-directory-disks.md) | Fixed: [reboots close the cluster](../reboots.md) |
 | [All three disks of a controller forgot its last commits, and other controllers kept their halves](three-disks-forget-a-half.md) | [Reboots close the cluster](../reboots.md). The last 2 s are a stated limit |
-| [A cluster that is started again from the folders of its first start opens without a confirmation](first-start-is-not-confirmed.md) | Open |
+| [A cluster that is started again from the folders of its first start opens without a confirmation](first-start-is-not-confirmed.md) | Fixed for a restore. A founding and an unfinished upgrade are stated limits |
 | [Only one node had to remember the directory's answer](one-node-remembered-the-answer.md) | Fixed |
 | [Once the directory has lost its disks, a controller's old disks go unnoticed](old-controller-beside-a-lost-directory.md) | Closed by [the restore](../backups.md) |
 | [A restore from disks of different ages lacks transactions below its cut](restore-from-disks-of-different-ages.md) | Fixed, with a limit |
@@ -292,7 +292,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Stalls | Status |
 |---|---|
-| [With homed placement, the reboot of one region closes the whole cluster](homed-region-closes-the-cluster.md) | Open |
+| [With homed placement, the reboot of one region closes the whole cluster](homed-region-closes-the-cluster.md) | Open. That an operator is needed is a stated limit |
 | [A lost controller locked objects on healthy ones](lost-controller-locks-objects.md) | Fixed |
 | [Behind one doubt, memory and disks filled and accounts stopped](adds-behind-a-doubt.md) | Fixed |
 | [A broken link was not gone round](broken-link.md) | Fixed |

@@ -1,4 +1,6 @@
-//! How an operator confirms, after reboots, where the cluster's history should end.
+//! How an operator confirms, after reboots or a restore, where the cluster's history should end.
+
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hopwire_backup::Backup;
@@ -7,17 +9,25 @@ use hopwire_copier::Location;
 use hopwire_machine::config::ClusterConfig;
 use hopwire_machine::{Downloads, clock};
 use hopwire_model::{HistoryId, PublicId, Time, parse_system_time};
-use hopwire_server::{BackupEnd, Confirmation};
+use hopwire_server::{BackupEnd, ClosureName, Confirmation};
 
 #[derive(clap::Args)]
 #[group(id = "evidence")]
 pub struct Args {
-    /// After reboots have closed the cluster: when it last served, by records from outside its machines. Give a time such as
+    /// After reboots or a restore have closed the cluster: the name of the closure, which `hopwire status` prints.
+    /// Restart one node with it and --last-served. They are ignored at any other closure
+    #[arg(long, value_name = "NAME", requires = "last_served")]
+    closure: Option<ClosureName>,
+    /// With --closure: when the cluster last served, by records from outside its machines. Give a time such as
     /// 2031-05-17T12:00:00Z, or the identifier of the last transaction that it answered, or several of those.
-    /// Disks that end earlier, or lack one, are refused. A change of tokens or programs counts as service too.
-    /// Restart one node with it. Ignored at the first start after a reboot, or if the last start had it too
-    #[arg(long, value_name = "TIME")]
+    /// Disks that end earlier, or lack one, are refused. A change of tokens or programs counts as service too
+    #[arg(long, value_name = "TIME", requires = "closure")]
     last_served: Vec<String>,
+    // Gains service from a restore whose sources end early; there is no figure to measure. Off because what
+    // was acknowledged in that span is lost. Turn it on when no source has more. See journal/reboots.md.
+    /// With --last-served, at the first start of a restored cluster: its cut may be up to this long before that time
+    #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span, requires = "last_served")]
+    accept_loss: Option<Duration>,
     /// With --last-served: the folder or s3://BUCKET/PREFIX of a backup that followed the cluster. Disks that lack what it has
     /// are refused too. A backup alone confirms nothing, since the cluster may have served after it ends
     #[arg(long, value_name = "PLACE", requires = "last_served")]
@@ -28,22 +38,19 @@ impl Args {
     pub fn confirmation(&self, config: &ClusterConfig) -> Result<Option<Confirmation>> {
         let points = self.last_served.iter().map(|text| read_point(text));
         let points = points.collect::<Result<Vec<_>>>()?;
-        let Some(last) = points.iter().max() else { return Ok(None) };
-        let mut flags = format!("--last-served {}", self.last_served.join(" --last-served "));
-        let mut backup = None;
-        if let Some(place) = &self.last_backup {
-            let flag = format!("--last-backup {place}");
-            let end = read_backup(place, config).with_context(|| format!("cannot use {flag}"))?;
-            (flags, backup) = (format!("{flags} {flag}"), Some(end));
-        }
+        let Some((closure, last)) = self.closure.zip(points.iter().max()) else { return Ok(None) };
+        let backup = self.last_backup.as_ref().map(|place| {
+            read_backup(place, config).with_context(|| format!("cannot use --last-backup {place}"))
+        });
         Ok(Some(Confirmation {
-            flags,
+            closure,
             last_served: last.time,
+            accepted_loss: self.accept_loss,
             transactions: points
                 .into_iter()
                 .filter(|&it| it != HistoryId::cut_at(it.time))
                 .collect(),
-            backup,
+            backup: backup.transpose()?,
         }))
     }
 }
@@ -78,16 +85,26 @@ fn read_backup(place: &str, config: &ClusterConfig) -> Result<BackupEnd> {
 }
 
 /// What the operator is to do.
-pub fn explain(Unconfirmed { controller, refusal }: &Unconfirmed) -> String {
+pub fn explain(Unconfirmed { closure, restored, controller, refusal }: &Unconfirmed) -> String {
     let machines = controller.map_or("most of the directory's machines".into(), |it| {
         format!("all the machines of controller {it}")
     });
-    let refusal = refusal.as_ref().map(|it| format!("\nThe last confirmation was REFUSED: {it}."));
+    let (cause, advice) = match restored {
+        true => (
+            "it was started from the folders of a restore, which cannot show whether they have served before".into(),
+            "If the restore is known to lack its last moments, add `--accept-loss DURATION`.",
+        ),
+        false => (
+            format!("{machines} have rebooted, and their disks may have gone back in time"),
+            "If a backup followed the cluster, add `--last-backup PLACE`, so that the disks are checked against that too.",
+        ),
+    };
+    let refusal = refusal.as_ref().map(|it| format!("\nIts history was REFUSED: {it}."));
     format!(
-        "The cluster is CLOSED, since {machines} have rebooted, and their disks may have gone back in time.
+        "The cluster is CLOSED, since {cause}.
 It serves nothing, and no token can open it. Find out when it last served, from records outside its machines. An operator's
-change, such as a revocation, counts as service too. Then restart one node with `--last-served TIME`.
-If a backup followed the cluster, add `--last-backup PLACE`, so that the disks are checked against that too.{}",
+change, such as a revocation, counts as service too. Then restart one node with `--closure {closure} --last-served TIME`.
+{advice}{}",
         refusal.unwrap_or_default()
     )
 }

@@ -21,7 +21,7 @@ pub struct Cluster {
     pub catalog_version: u64,
     /// By that copy: it was halted or restored and has not been opened since, or it is `unconfirmed`.
     pub closed: bool,
-    /// Machines have rebooted, and no operator has yet confirmed where the history ends.
+    /// Machines have rebooted or the cluster was restored, and no operator has yet confirmed where the history ends.
     #[serde(default)]
     pub unconfirmed: Option<Unconfirmed>,
     /// The version of the protocol between nodes that is in force.
@@ -43,12 +43,16 @@ pub struct Cluster {
     pub rest: Map<String, Value>,
 }
 
-/// Why a cluster serves nothing after reboots.
+/// Why a cluster serves nothing after reboots or a restore.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Unconfirmed {
+    /// The name to give to `hopwire node --closure`.
+    pub closure: String,
+    /// The cluster has been started from the folders that a restore wrote.
+    pub restored: bool,
     /// Whose machines rebooted. `None` for the directory.
     pub controller: Option<u16>,
-    /// Why the last evidence that an operator gave was refused.
+    /// Why the last evidence was refused, an operator's or a following backup's.
     pub refusal: Option<String>,
 }
 

@@ -6,7 +6,7 @@
 //!
 //! Any node serves any keys, so a split or a move ends no request. The next ones go by the new ranges.
 
-use std::cell::LazyCell;
+use std::cell::{Cell, LazyCell};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::Receiver;
@@ -15,8 +15,8 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use hopwire_backup::Error::WentBack;
 use hopwire_backup::{
-    Backup, Catalog, Delivery, Holder, Identity, KeyRange, Landmark, Offer, Page, Place, Report,
-    Writer,
+    Backup, Catalog, ClusterId, Delivery, Holder, Identity, KeyRange, Landmark, Offer, Page, Place,
+    Report, Writer,
 };
 use hopwire_client::{Client, Error};
 use tokio::task::JoinSet;
@@ -113,10 +113,19 @@ impl Copier {
             progress.warn_when_behind();
         }
         // A follower that resumes waits for its cluster. A new one may have been given a wrong URL.
-        let resumes = LazyCell::new(|| follows && Backup::open_at(place).is_ok());
+        let kept = LazyCell::new(|| follows.then(|| Backup::open_at(place).ok()).flatten());
+        // While it waits it shows its landmark, which can refute the disks of a cluster that reboots have closed.
+        let is_waiting = Cell::new(false);
+        let ask = |client: Client| {
+            let kept = is_waiting.replace(true).then(|| (*kept).as_ref()).flatten();
+            let path = kept.map(|it| path_of_offer(it.identity().cluster, it.landmark()));
+            async move { client.backup_part(&path.unwrap_or_default()).await?.json::<Offer>() }
+        };
         let offer = loop {
-            match offer_at(&mut given, "").await {
-                Err(error) if may_pass(&error) && *resumes => progress.failed(Subject::All, &error),
+            match given.ask(ask).await {
+                Err(error) if may_pass(&error) && kept.is_some() => {
+                    progress.failed(Subject::All, &error)
+                }
                 offer => break offer?,
             }
         };
@@ -253,9 +262,7 @@ impl Copier {
     }
 
     fn path_of_offer(&self) -> String {
-        let cluster = self.writer.identity().cluster;
-        let query = |Landmark(it): &Landmark| format!("?cluster={cluster}&landmark={it}");
-        self.writer.landmark().map(query).unwrap_or_default()
+        path_of_offer(self.writer.identity().cluster, self.writer.landmark())
     }
 
     fn holders(&self) -> Result<Source, Error> {
@@ -454,6 +461,10 @@ impl Copier {
             "the catalog and all but {count} of the ranges of keys are copied, so the backup's cut is not up to date"
         )))
     }
+}
+
+fn path_of_offer(cluster: ClusterId, landmark: Option<&Landmark>) -> String {
+    landmark.map(|Landmark(it)| format!("?cluster={cluster}&landmark={it}")).unwrap_or_default()
 }
 
 async fn offer_at(nodes: &mut Source, path: &str) -> Result<Offer, Error> {

@@ -8,8 +8,8 @@ use crate::catalog::INVITATIONS_MAX;
 use crate::credentials::{ATTRIBUTE_BYTES_MAX, CHILDREN_MAX, CREDENTIALS_MAX};
 use crate::rollback::save::Need;
 use crate::{
-    Address, Catalog, Credential, Evidence, MachineChange, Move, Program, QuotaSettings, SPOKEN,
-    Switch,
+    Address, Catalog, ClosureName, Credential, Evidence, MachineChange, Move, Program,
+    QuotaSettings, SPOKEN, Switch,
 };
 
 const ADDRESS_BYTES_MAX: usize = 512;
@@ -51,8 +51,8 @@ pub enum Command {
     UseProtocol(u32),
     /// From a node: too many of that group's machines have rebooted. Needs protocol 27.
     CloseAfterReboot(GroupId),
-    /// From a node that its operator has started with this evidence. Needs protocol 27.
-    ConfirmHistory(Evidence),
+    /// From a node that its operator, or a backup, has given this evidence. Needs protocol 27.
+    ConfirmHistory(ClosureName, Evidence),
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -92,7 +92,7 @@ pub(crate) enum Change {
     RequireProtocol(u32),
     UseProtocol(u32),
     CloseAfterReboot(GroupId),
-    ConfirmHistory(Evidence),
+    ConfirmHistory(ClosureName, Evidence),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -161,7 +161,7 @@ pub enum Rejection {
     )]
     TooManyScopes,
     #[error(
-        "machines have rebooted, so the cluster serves nothing until its operator confirms where its history ends; `hopwire status` says how"
+        "after reboots or a restore, the cluster serves nothing until its operator confirms where its history ends; `hopwire status` says how"
     )]
     Unconfirmed,
 }
@@ -176,7 +176,7 @@ impl Change {
             // Repairs are made of these, and must not wait for the nodes that they do without.
             Self::Place(_) => None,
             // The history may be a false one, whose landmark would replace a paused node's proof of that.
-            Self::CloseAfterReboot(_) | Self::ConfirmHistory(_) => None,
+            Self::CloseAfterReboot(_) | Self::ConfirmHistory(..) => None,
             _ => Some(Need::WellNodes),
         }
     }
@@ -191,7 +191,7 @@ impl Change {
                 | Self::Curtail(_)
                 | Self::SetClosed(_)
                 | Self::CloseAfterReboot(_)
-                | Self::ConfirmHistory(_)
+                | Self::ConfirmHistory(..)
         )
     }
 
@@ -201,7 +201,7 @@ impl Change {
         matches!(
             self,
             Self::CloseAfterReboot(_)
-                | Self::ConfirmHistory(_)
+                | Self::ConfirmHistory(..)
                 | Self::Relocate { .. }
                 | Self::Machine(MachineChange::Revoke { .. })
                 | Self::Place(
@@ -285,7 +285,7 @@ impl From<Command> for Change {
             }
             Command::SetClosed(closed) => Self::SetClosed(closed),
             Command::CloseAfterReboot(group) => Self::CloseAfterReboot(group),
-            Command::ConfirmHistory(evidence) => Self::ConfirmHistory(evidence),
+            Command::ConfirmHistory(name, evidence) => Self::ConfirmHistory(name, evidence),
             Command::SetSwitch { switch, is_on } => Self::SetSwitch { switch, is_on },
             Command::RequireProtocol(to) => Self::RequireProtocol(to),
             Command::UseProtocol(to) => Self::UseProtocol(to),

@@ -11,7 +11,6 @@
 //! place              the path at which it last ran
 //! settings           what a restore needs of the configuration that it last ran with
 //! gone               what `--gone` said at its last start
-//! evidence           what `--last-served` or `--last-backup` said at its last start
 //! retired            an empty file: it must never run again
 //! outlived-RUN       the log was deleted during that run, so a copy of it is out of date
 //! data/
@@ -69,7 +68,6 @@ const CATALOG: &str = "catalog";
 const ADDRESSES: &str = "addresses";
 const CERTIFICATE: &str = "certificate";
 const GONE: &str = "gone";
-const EVIDENCE: &str = "evidence";
 const RETIRED: &str = "retired";
 const DATA: &str = "data";
 const LOG: &str = "log";
@@ -283,29 +281,6 @@ impl DataDir {
         }
         self.cache(GONE, &names);
         Ok(())
-    }
-
-    /// Notes the flag that says when the cluster last served, and returns whether the last start lacked
-    /// it. One that is left in a supervisor's command would otherwise confirm the next reboot too.
-    pub fn note_evidence(&self, flag: Option<&str>, has_logs: bool) -> Result<bool, NodeError> {
-        let Some(flag) = flag else {
-            // If this fails, the same flag is only ignored once more.
-            drop(self.anchored(|| fs::remove_file(self.path.join(EVIDENCE))));
-            return Ok(false);
-        };
-        let is_new = match fs::read(self.path.join(EVIDENCE)) {
-            Ok(bytes) => frame::decode::<String>(&bytes).is_ok_and(|last| last != flag),
-            // Neither an empty disk nor a bad sector can tell how its node was last started.
-            Err(error) => has_logs && error.kind() == ErrorKind::NotFound,
-        };
-        self.save(EVIDENCE, &flag).map_err(|cause| self.unusable(cause))?;
-        if !is_new {
-            warn!(
-                "ignoring {flag}, which may be left over from an earlier start; \
-                 if you mean it, start this node once without it, and then with it"
-            );
-        }
-        Ok(is_new)
     }
 
     /// For a running node: keeps up the files that its start wrote.

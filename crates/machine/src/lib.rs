@@ -19,7 +19,7 @@ pub mod retries;
 pub mod s3;
 pub mod tls;
 
-pub use hopwire_directory::{Evidence, Protocols, SPOKEN, WallOffset};
+pub use hopwire_directory::{Protocols, SPOKEN, WallOffset};
 
 pub use archive::ObjectArchive;
 pub use data_dir::{Copies, DataDir, StoppedDir, found, holds_data};

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use hopwire_directory::{
-    Catalog, CatalogVersion, Command, Evidence, Landmark, MachineChange, SettledMark, Subscriber,
-    SubscriberEvent,
+    Catalog, CatalogVersion, ClosureName, Command, Evidence, Landmark, MachineChange, SettledMark,
+    Subscriber, SubscriberEvent,
 };
 use hopwire_model::{Digest, GroupId, Moment, NodeId, Placement, Store, Time};
 use hopwire_protocol::{Answer, Counter, Message, Overdraft, Ticket, ToGateway, ToNode, ToReplica};
@@ -78,7 +78,7 @@ enum Petitioner {
     /// Has the cluster closed after reboots.
     Closer,
     /// Gives the operator's evidence, which may end that.
-    Confirmer(Evidence),
+    Confirmer(ClosureName, Evidence),
 }
 
 impl Housekeeping {
@@ -195,7 +195,7 @@ impl Housekeeping {
         claims.into_iter().for_each(|(of, claim)| self.subscriber.submit_for_group(of, claim));
         let Some(command) = command else { return };
         let petitioner = match command {
-            Command::ConfirmHistory(evidence) => Petitioner::Confirmer(evidence),
+            Command::ConfirmHistory(name, evidence) => Petitioner::Confirmer(name, evidence),
             _ => Petitioner::Closer,
         };
         if !self.is_petitioning(petitioner) {
@@ -258,7 +258,7 @@ impl Housekeeping {
                 self.liveness.handle_link_down(peer, &node.traffic, view)
             }
             Input::Remembered(landmark) => self.subscriber.handle_saved(landmark),
-            Input::Evidence(evidence) => self.reboots.hear_evidence(evidence),
+            Input::Evidence(name, evidence) => self.reboots.hear_evidence(name, evidence),
             Input::ReplicaStarted => self.liveness.repeat_doubts(view.now),
             Input::DiskNearlyFull => {
                 // Any node may be asked to change the directory.
@@ -484,12 +484,14 @@ impl Housekeeping {
                             node.is_directory_silent.store(result.is_err(), SeqCst);
                             node.slots.iter().for_each(|it| node.review_slot(it.group, view.now));
                         }
-                        Petitioner::Confirmer(it) if result.is_ok() => self.reboots.note_judged(it),
+                        Petitioner::Confirmer(name, it) if result.is_ok() => {
+                            self.reboots.note_judged(name, it)
+                        }
                         Petitioner::Leader(_)
                         | Petitioner::Balancer
                         | Petitioner::Revoker(_)
                         | Petitioner::Closer
-                        | Petitioner::Confirmer(_) => {}
+                        | Petitioner::Confirmer(..) => {}
                         Petitioner::Gateway { gateway, serial } => {
                             out.tell(Local::Refreshed { gateway, serial, is_fresh: result.is_ok() })
                         }

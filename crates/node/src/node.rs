@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
 use hopwire_consensus::{LogBudget, Tenure};
-use hopwire_directory::{Catalog, Evidence};
+use hopwire_directory::{Catalog, ClosureName, Evidence};
 use hopwire_executor::{Gatherer, LeaseKeeper, Queue};
 use hopwire_gateway::Gateway;
 use hopwire_model::{Caller, GroupId, Health, Moment, NodeId, Store, StoreResult, WriteNumber};
@@ -287,10 +287,9 @@ impl<S: Store> Node<S> {
         self.scheduler.post(HOUSEKEEPING, Some(Input::Remembered(landmark)), now);
     }
 
-    /// The operator has shown when the cluster last served. That is judged once, if reboots have closed
-    /// the cluster by when this node can tell the time, and is otherwise dropped.
-    pub fn handle_evidence(&self, evidence: Evidence, now: Moment) {
-        self.scheduler.post(HOUSEKEEPING, Some(Input::Evidence(evidence)), now);
+    /// The operator has shown when the cluster last served. That is judged once, and only for that closure.
+    pub fn handle_evidence(&self, closure: ClosureName, evidence: Evidence, now: Moment) {
+        self.scheduler.post(HOUSEKEEPING, Some(Input::Evidence(closure, evidence)), now);
     }
 
     /// The store of `group` has finished something in the background.

@@ -11,6 +11,9 @@
 //!
 //! A node is proven once each of its replicas has caught up in that way, or once the cluster is closed.
 //! Only then does it get a boot note, and only then is it ready. `lab/spec/src/reboots.rs` checks the rule.
+//!
+//! A closure that a replica of the directory finds at its start does not prove that replica, since the disks
+//! may have gone back to before its confirmation. It asks as usual, and so the closure may get a new name.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
@@ -18,7 +21,9 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use hopwire_consensus::{GroupReply, GroupRequest};
-use hopwire_directory::{BOOT_NOTES_PROTOCOL, Command, Directory, Electorate, Evidence};
+use hopwire_directory::{
+    BOOT_NOTES_PROTOCOL, CatalogVersion, ClosureName, Command, Directory, Electorate, Evidence,
+};
 use hopwire_model::{ControllerId, GroupId, Moment, NodeId, ReplicaSet, Store};
 use hopwire_protocol::{Message, ToNode};
 use hopwire_task::{Outputs, View};
@@ -28,6 +33,7 @@ use crate::Node;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// How long a claim waits for a silent member, if the directory's landmark covers every commit anyway.
+/// A closure gets a new name after the same silence, which costs its operator little.
 const SILENCE_BORNE_FOR: Duration = Duration::from_millis(400);
 
 /// What housekeeping shares with the directory's replica, and with the node's status.
@@ -48,8 +54,10 @@ pub struct Reboots {
     members: BTreeMap<ControllerId, Members>,
     inquiries: BTreeMap<GroupId, Inquiry>,
     claims: BTreeMap<ControllerId, GroupRequest>,
-    /// The operator's, until it has been judged or is seen to be needless.
-    evidence: Option<Evidence>,
+    /// Of the first catalog that the directory vouched for. Any later one is from after the reboot.
+    first_version: Option<CatalogVersion>,
+    /// The operator's, until it has been judged.
+    evidence: Option<(ClosureName, Evidence)>,
 }
 
 /// By the directory's latest record of a controller.
@@ -129,13 +137,13 @@ impl<S: Store> Node<S> {
 }
 
 impl Reboots {
-    pub fn hear_evidence(&mut self, evidence: Evidence) {
-        self.evidence = Some(evidence);
+    pub fn hear_evidence(&mut self, closure: ClosureName, evidence: Evidence) {
+        self.evidence = Some((closure, evidence));
     }
 
     /// Other evidence may have come meanwhile.
-    pub fn note_judged(&mut self, evidence: Evidence) {
-        self.evidence.take_if(|it| *it == evidence);
+    pub fn note_judged(&mut self, closure: ClosureName, evidence: Evidence) {
+        self.evidence.take_if(|it| *it == (closure, evidence));
     }
 
     /// Returns the request, unless it is a claim that must wait.
@@ -185,13 +193,12 @@ impl Reboots {
         if !node.is_proven() {
             self.look_into_reboot(node, view, out, &mut steps);
         }
-        // Once there is a time, the other rebooted nodes have seen the closure, and will not repeat it.
-        if let Some(evidence) = self.evidence.filter(|_| view.time_if_current().is_some()) {
-            if view.catalog().unconfirmed().is_some() {
-                steps.command = Some(Command::ConfirmHistory(evidence));
-            } else if node.is_proven() && node.is_map_vouched.load(SeqCst) {
-                self.evidence = None;
-            }
+        // Once there is a time, the rebooted nodes have closed the cluster, or given its closure a new name.
+        if let Some((name, evidence)) = self.evidence
+            && view.time_if_current().is_some()
+            && view.catalog().unconfirmed().is_some_and(|it| it.name == name)
+        {
+            steps.command = Some(Command::ConfirmHistory(name, evidence));
         }
         steps
     }
@@ -210,9 +217,11 @@ impl Reboots {
         let catalog = node.catalog();
         let has_caught_up = |it| node.slots.get(it).is_some_and(|it| it.is_ready.load(SeqCst));
         let groups = || catalog.placement().groups_on(view.me);
-        self.proven
-            .extend(groups().filter(|&it| has_caught_up(it)).filter_map(GroupId::controller));
-        if catalog.unconfirmed().is_some()
+        let closure = catalog.unconfirmed();
+        let proven = groups().filter(|&it| closure.is_some() || has_caught_up(it));
+        self.proven.extend(proven.filter_map(GroupId::controller));
+        let first_version = *self.first_version.get_or_insert(catalog.version());
+        if closure.is_some_and(|it| it.is_later_than(first_version))
             || !catalog.may_use(BOOT_NOTES_PROTOCOL)
             || groups().all(|it| self.is_proven(it, &node.boot))
         {
@@ -239,9 +248,12 @@ impl Reboots {
         let Some(electorate) = electorate else { return };
         let inquiry = self.ask(group, electorate.voters(), view, out);
         let mut awaited = BTreeSet::new();
+        let is_overdue = view.now >= inquiry.began_at + SILENCE_BORNE_FOR;
         if !electorate.is_quorum(|it| inquiry.answer_of(it) != Some(true)) {
             node.prove_directory(view.now);
-        } else if electorate.is_quorum(|it| inquiry.answer_of(it) == Some(false)) {
+        } else if electorate.is_quorum(|it| inquiry.answer_of(it) == Some(false))
+            || (is_overdue && view.catalog().unconfirmed().is_some())
+        {
             steps.command = Some(Command::CloseAfterReboot(group));
         } else {
             awaited.extend(electorate.voters().filter(|&it| inquiry.answer_of(it).is_none()));

@@ -1,4 +1,4 @@
-//! Holds an operator's evidence against the disks, after reboots have closed the cluster.
+//! Holds an operator's evidence against the disks, after reboots or a restore have closed the cluster.
 //!
 //! The directory judges a time by itself, but only to within 2 s. So whatever names an exact point of
 //! the history is first looked up here.
@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hopwire_directory::{Catalog, Evidence, Landmark, Unconfirmed};
+use hopwire_directory::{Catalog, ClosureName, Evidence, Landmark, Mismatch, Unconfirmed};
 use hopwire_machine::clock;
 use hopwire_model::{HistoryId, KeyRange, Time};
 use hopwire_node::{Priority, Request};
@@ -22,9 +22,10 @@ const READ_WITHIN: Duration = Duration::from_secs(5);
 /// The operator's evidence of when the cluster last served.
 #[derive(Clone, Debug)]
 pub struct Confirmation {
-    /// As they were typed, by which those that are left over from the last start are known.
-    pub flags: String,
+    pub closure: ClosureName,
     pub last_served: Time,
+    /// How much of what was served before that a restore may lack.
+    pub accepted_loss: Option<Duration>,
     /// The cluster has answered these, so the disks must have them.
     pub transactions: Vec<HistoryId>,
     pub backup: Option<BackupEnd>,
@@ -44,7 +45,7 @@ pub struct ClosureReport(Option<Unconfirmed>);
 
 /// It concerns only a closure that is in force by when this node can tell the time.
 pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
-    let node = NodeHandle::new(host.clone());
+    let (node, name) = (NodeHandle::new(host.clone()), confirmation.closure);
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         if !host.node.is_proven()
@@ -54,18 +55,24 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
             continue;
         }
         let Some(&closure) = node.catalog().unconfirmed() else {
-            return info!(
-                "ignoring {}, since the cluster needs no confirmation",
-                confirmation.flags
-            );
+            return info!("ignoring --closure {name}, since the cluster needs no confirmation");
         };
+        if closure.name != name {
+            return warn!(
+                "ignoring --closure {name} and its evidence, since this is another closure; find out anew \
+                 when the cluster last served, and see `hopwire status`"
+            );
+        }
+        if closure.is_refuted() {
+            return error!("--last-served cannot confirm these disks: {}", Mismatch::LostLandmark);
+        }
         match confirmation.examine(&closure, &node).await {
             Ok(evidence) => {
-                host.node.handle_evidence(evidence, clock::now());
+                host.node.handle_evidence(name, evidence, clock::now());
                 return host.pool.announce(clock::now());
             }
             Err(answer) => {
-                warn!(?answer, "cannot check {} yet; see `hopwire status`", confirmation.flags);
+                warn!(?answer, "cannot check --last-served yet; see `hopwire status`");
                 tokio::time::sleep(READ_WITHIN).await;
             }
         }
@@ -75,7 +82,11 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
 impl Confirmation {
     /// Returns what the directory is to judge, or else the answer that ended the search.
     async fn examine(&self, closure: &Unconfirmed, node: &NodeHandle) -> Result<Evidence, Answer> {
-        let word = Evidence::LastServed(self.last_served);
+        let last_served = self.last_served;
+        let word = match self.accepted_loss {
+            Some(accepted) => Evidence::Loss { last_served, accepted },
+            None => Evidence::LastServed(last_served),
+        };
         let times = [Some(word), self.backup.map(|it| Evidence::Backup(it.time))];
         // No controller could be asked about a time that the cluster has yet to reach.
         if let Some(refused) = times.into_iter().flatten().find(|&it| closure.check(it).is_err()) {
@@ -88,7 +99,8 @@ impl Confirmation {
                 other => return Err(other),
             }
         }
-        for &id in &self.transactions {
+        // Any later one lies within the loss that is accepted.
+        for &id in self.transactions.iter().filter(|it| closure.reaches(it.time)) {
             if !has_transaction(id, node).await? {
                 return Ok(Evidence::LostTransaction(id));
             }
@@ -124,12 +136,15 @@ impl ClosureReport {
         if std::mem::replace(&mut self.0, closure) == closure {
             return;
         }
-        match closure.map(|it| (it.rebooted, it.mismatch())) {
+        match closure.map(|it| (it, it.mismatch())) {
             Some((_, Some(mismatch))) => error!("the cluster stays closed: {mismatch}"),
-            Some((group, None)) => warn!(
+            Some((Unconfirmed { is_restored: true, .. }, None)) => warn!(
+                "the cluster is closed, since it was restored; `hopwire status` says how to confirm its history"
+            ),
+            Some((Unconfirmed { rebooted: group, .. }, None)) => warn!(
                 %group,
                 "the cluster is closed, since that group's machines have rebooted and may have gone back \
-                 in time; restart one node with --last-served TIME"
+                 in time; `hopwire status` says how to confirm its history"
             ),
             None => info!("an operator has confirmed where the cluster's history ends"),
         }

@@ -232,17 +232,6 @@ impl Running {
             later_host.clone(),
         )?;
         directory.note_gone(&options.gone, !settings.gone.is_empty())?;
-        let confirmation = options.confirmation.as_ref();
-        let is_new =
-            directory.note_evidence(confirmation.map(|it| &*it.flags), !logs.is_empty())?;
-        // A flag that the machine boots with may be from any earlier time, and its disk cannot tell.
-        if let Some(Confirmation { flags, .. }) = confirmation.filter(|_| is_new && !has_boot_note)
-        {
-            warn!(
-                "ignoring {flags}, since this machine has only just booted; start the node without it, \
-                 and give it once `hopwire status` says that the cluster is closed"
-            );
-        }
 
         let (metrics, poller) = (Arc::new(Metrics::default()), Arc::new(Poller::new()?));
         let cadence = Arc::new(Cadence::new(metrics.peer_writes.clone()));
@@ -319,7 +308,7 @@ impl Running {
         indexing::start(host.clone(), index_questions, options.index_memory, memory_bytes)?;
 
         let http = HttpThreads::start(http_threads, &host)?;
-        if let Some(confirmation) = confirmation.filter(|_| is_new && has_boot_note) {
+        if let Some(confirmation) = &options.confirmation {
             http.first().spawn(confirming::confirm(host.clone(), confirmation.clone()));
         }
         let capacity = api::Capacity { threads: cores, memory_bytes };

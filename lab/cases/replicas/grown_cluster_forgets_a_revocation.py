@@ -74,9 +74,10 @@ for part in parts:
     (real / part).rename(c.dir / part)
 for node in c.nodes:
     start(c, node)
-if c.ready(five[0]):
+if all(c.ready(node) for node in five):
+    name = until(lambda: c.fetch(five[0], "GET", "/v1/cluster")[1].get("unconfirmed"), 30)["closure"]
     c.kill(five[0])
-    start(c, five[0], "--last-served", last_served)
+    start(c, five[0], "--closure", name, "--last-served", last_served)
 took = serves(c, five[0], 45)
 print("with the real disks back, it serves after", took, c.command("status").stdout[-1200:] if took is None else "")
 verdict(bool(paid) or took is None, f"revoked token paid: {bool(paid)}; the real disks serve: {took is not None}")

@@ -8,8 +8,9 @@ import subprocess
 import tempfile
 import time
 import tomllib
+from typing import Any
 
-from cluster import HOPWIRE, Cluster
+from cluster import HOPWIRE, Cluster, until
 
 started = []
 atexit.register(lambda: [(child.kill(), child.wait()) for child in started])
@@ -77,6 +78,14 @@ class Machines(Cluster):
     def down(self):
         for node in self.nodes:
             self.kill(node)
+
+    def confirm(self, node: dict[str, Any], *evidence: str) -> None:
+        """Restarts `node` with this evidence, for the closure that it shows."""
+        closure = until(lambda: self.fetch(node, "GET", "/v1/cluster")[1].get("unconfirmed"), 30)
+        assert closure, "the cluster is not closed"
+        self.kill(node)
+        self.start(node, "--closure", closure["closure"], *evidence)
+        assert self.ready(node), self.log(node)[-2000:]
 
     def edit(self, old, new):
         file = self.dir / "cluster.toml"

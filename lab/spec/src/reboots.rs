@@ -4,6 +4,9 @@
 //! and so is the start of a replica, which `rejoin` checks. With a quorum of all three members it stands
 //! for a controller that commits without the directory.
 //!
+//! The operator leaves every flag in place, so evidence that has confirmed a closure is given again at any
+//! later one. The model assumes the worst: that any disks reach its time.
+//!
 //! Only a reboot takes a disk back here. An old disk beside a boot note is the business of `outsiders`.
 
 use stateright::{Model, Property};
@@ -24,6 +27,8 @@ pub enum Rule {
     OnlyAProvenNodeWritesANote,
     ANodeIsReadyOnlyOnceItHasANote,
     DisksThatEndEarlierAreRefused,
+    EvidenceCountsOnlyWithItsName,
+    AClosureThatANodeFindsDoesNotProveIt,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +37,8 @@ pub struct Reboots {
     pub quorum: u32,
     /// Reboots, restarts and losses for good, together.
     pub faults: u8,
+    /// How many names may be given to closures.
+    pub closures: u8,
     /// A machine reboots only while all the others are ready, and none is lost.
     pub is_rolling: bool,
     pub without: Option<Rule>,
@@ -42,7 +49,8 @@ struct Log {
     /// Of its last commit. A later commit has a higher one.
     serial: u8,
     payments: u8,
-    is_closed: bool,
+    /// The name of the closure that is in force.
+    closure: Option<u8>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -55,10 +63,14 @@ pub struct State {
     gone: Set,
     /// By node: those that have told this process that they are proven.
     vouchers: [Set; NODES_MAX],
+    /// The unproven nodes whose logs have taken a new closure since they rejoined.
+    has_seen_closing: Set,
+    /// The names that the operator's flags have.
+    flags: Set,
     commits: u8,
     acknowledged: u8,
     faults: u8,
-    has_closed: bool,
+    closures: u8,
     has_lost: bool,
 }
 
@@ -93,6 +105,7 @@ impl State {
         self.rejoined &= !bit(node);
         self.proven &= !bit(node) | self.noted;
         self.vouchers[usize::from(node)] = 0;
+        self.has_seen_closing &= !bit(node);
     }
 }
 
@@ -150,7 +163,11 @@ impl Reboots {
             Step::Prove(node) => {
                 let place = usize::from(node);
                 let is_safe = !self.is_quorum_without(state.vouchers[place], state);
-                need(has(state.rejoined, node) && (is_safe || state.disks[place].is_closed))?;
+                let is_closed = state.disks[place].closure.is_some()
+                    && (has(state.has_seen_closing, node)
+                        || !self.keeps(Rule::AClosureThatANodeFindsDoesNotProveIt));
+                need(has(state.rejoined, node) && (is_safe || is_closed))?;
+                state.has_seen_closing &= !bit(node);
                 state.proven |= bit(node);
                 state.vouchers[place] = 0;
             }
@@ -162,23 +179,32 @@ impl Reboots {
                 let log = state.longest(quorum);
                 let may_serve =
                     quorum & !state.proven == 0 || !self.keeps(Rule::AnUnprovenNodeServesNothing);
-                need(may_serve && !log.is_closed && state.acknowledged < PAYMENTS_MAX)?;
+                need(may_serve && log.closure.is_none() && state.acknowledged < PAYMENTS_MAX)?;
                 state.has_lost |= log.payments < state.acknowledged;
                 state.acknowledged += 1;
                 state.commit(quorum, Log { payments: log.payments + 1, ..log });
             }
             Step::Close(quorum) => {
                 let log = state.longest(quorum);
-                need(!state.has_closed && self.is_quorum_without(state.proven, state))?;
-                state.has_closed = true;
-                state.commit(quorum, Log { is_closed: true, ..log });
+                need(
+                    state.closures < self.closures && self.is_quorum_without(state.proven, state),
+                )?;
+                state.commit(quorum, Log { closure: Some(state.closures), ..log });
+                state.closures += 1;
+                state.has_seen_closing |= quorum & !state.proven;
             }
             Step::Confirm(quorum) => {
                 let log = state.longest(quorum);
+                let name = log.closure?;
+                let is_left_over = match self.keeps(Rule::EvidenceCountsOnlyWithItsName) {
+                    true => has(state.flags, name),
+                    false => state.flags != 0,
+                };
                 let reaches = log.payments == state.acknowledged
                     || !self.keeps(Rule::DisksThatEndEarlierAreRefused);
-                need(log.is_closed && reaches && quorum & !state.proven == 0)?;
-                state.commit(quorum, Log { is_closed: false, ..log });
+                need((reaches || is_left_over) && quorum & !state.proven == 0)?;
+                state.flags |= bit(name);
+                state.commit(quorum, Log { closure: None, ..log });
             }
         }
         Some(())
@@ -219,12 +245,13 @@ impl Model for Reboots {
         vec![
             Property::always(NO_LOSS, |_, state: &State| !state.has_lost),
             Property::always(UNAIDED, |model: &Self, state: &State| {
-                !(model.is_rolling && state.has_closed)
+                !(model.is_rolling && state.closures > 0)
             }),
             Property::sometimes("it serves after every fault", |model: &Self, state: &State| {
                 let latest = state.longest(model.living(state));
                 (state.faults, latest.payments) == (model.faults, PAYMENTS_MAX)
-                    && (model.is_rolling || (state.has_closed && !latest.is_closed))
+                    && (model.is_rolling
+                        || (state.closures == model.closures && latest.closure.is_none()))
             }),
         ]
     }
@@ -236,13 +263,25 @@ mod tests {
     use crate::explore::{assert_breaks, assert_sound};
 
     const THREE: Reboots =
-        Reboots { nodes: 3, quorum: 2, faults: 4, is_rolling: false, without: None };
+        Reboots { nodes: 3, quorum: 2, faults: 4, closures: 1, is_rolling: false, without: None };
+    const TWICE: Reboots = Reboots { closures: 2, ..THREE };
     const ROLLING: Reboots = Reboots { is_rolling: true, ..THREE };
     const CONTROLLER: Reboots = Reboots { quorum: 3, ..THREE };
 
     #[test]
     fn old_snapshots_take_no_payment_and_a_rolling_reboot_needs_no_operator() {
         [THREE, ROLLING, CONTROLLER].into_iter().for_each(assert_sound);
+    }
+
+    #[test]
+    #[ignore = "larger bounds"]
+    fn a_flag_that_is_left_over_confirms_no_later_closure() {
+        assert_sound(TWICE);
+        for rule in
+            [Rule::EvidenceCountsOnlyWithItsName, Rule::AClosureThatANodeFindsDoesNotProveIt]
+        {
+            assert_breaks(Reboots { without: Some(rule), ..TWICE }, NO_LOSS);
+        }
     }
 
     #[test]

@@ -61,6 +61,7 @@ impl Report<'_> {
         say!(
             "
 It starts closed to members and to letters, with its time at {} or later.
+Nodes that `hopwire dev` does not run serve nothing until you confirm its history, and `hopwire status` says how.
 Stop the old cluster for good, check the clocks, and then run `hopwire open`. Never open a drill.
 Old tokens {}. A new operator's is in {}.",
             humantime::format_rfc3339_seconds(self.restored.resumes_at),

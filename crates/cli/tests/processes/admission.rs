@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
-use hopwire_client::Client;
+use hopwire_client::{Client, Method, Unconfirmed};
 use hopwire_local::{ClusterFolder, PortPair, Shape};
 use hopwire_machine::config::{ClusterConfig, NodeAddress, NodeConfig};
 
@@ -233,9 +233,10 @@ async fn nodes_that_joined_move_with_the_rest_when_every_file_is_edited() {
     let (machines, processes) = outlive_two_founders(&cluster).await;
     drop(processes);
     stop_and_move_all(&cluster, &machines, "127.0.0.9");
-    restart_confirming(&cluster, "east-1");
+    cluster.restart("east-1").unwrap();
     let _processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.9:").await;
+    confirm_if_closed(&cluster, &machines).await;
     for machine in &machines {
         pay_and_audit(&ledger, &machine.ready(&cluster).await).await;
     }
@@ -246,10 +247,24 @@ fn start_all(machines: &[NewMachine]) -> Vec<Background> {
 }
 
 /// A node at a new address has no boot note, so a move of most of the directory closes the cluster.
-fn restart_confirming(cluster: &TestCluster, name: &str) {
-    let long_before_the_stop = SystemTime::now() - 2 * PATIENCE;
-    let flag = format!("--last-served={}", humantime::format_rfc3339(long_before_the_stop));
-    cluster.restart_with(name, |command| command.push(flag)).unwrap();
+async fn confirm_if_closed(cluster: &TestCluster, machines: &[NewMachine]) {
+    for machine in machines {
+        machine.ready(cluster).await;
+    }
+    let client = cluster.client_of("east-1");
+    // A node's copy of the catalog may be behind, but it answers this only from the latest.
+    let closure =
+        eventually("the cluster to serve, or to name its closure", async || {
+            match client.request(Method::GET, "/v1/catalog", None, String::new()).await.ok()?.status
+            {
+                200 => Some(None),
+                _ => client.cluster().await.ok()?.unconfirmed.map(Some),
+            }
+        });
+    let Some(Unconfirmed { closure, .. }) = closure.await else { return };
+    let long_before_the_stop = humantime::format_rfc3339(SystemTime::now() - 3 * PATIENCE);
+    let flags = [format!("--closure={closure}"), format!("--last-served={long_before_the_stop}")];
+    cluster.restart_with("east-1", |command| command.extend(flags)).unwrap();
 }
 
 fn set_host(node: &mut NodeConfig, host: &str) {
@@ -366,15 +381,17 @@ async fn an_old_catalog_lets_in_a_machine_that_has_gone_back_to_its_configured_a
         let noted = async || fs::read(&path).ok().filter(|it| *it != before);
         notes.push((eventually("a start to note the edit", noted).await, path));
     }
-    restart_confirming(&cluster, "east-1");
+    cluster.restart("east-1").unwrap();
     let processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.9:").await;
+    confirm_if_closed(&cluster, &machines).await;
     drop(processes);
     stop_and_move_all(&cluster, &machines, "127.0.0.1");
     notes.iter().for_each(|(early, path)| fs::write(path, early).unwrap());
-    restart_confirming(&cluster, "east-1");
+    cluster.restart("east-1").unwrap();
     let _processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.1:").await;
+    confirm_if_closed(&cluster, &machines).await;
     pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
 }
 
@@ -393,9 +410,10 @@ async fn an_edit_outlasts_an_earlier_move_that_was_logged_and_not_yet_cached() {
     caches.iter().for_each(|(old, path)| fs::write(path, old).unwrap());
     lose_notes(cluster.folder().path(), "east-1");
     lose_notes(&machines[0].folder, machines[0].name);
-    restart_confirming(&cluster, "east-1");
+    cluster.restart("east-1").unwrap();
     let _processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.9:").await;
+    confirm_if_closed(&cluster, &machines).await;
     pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
 }
 

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use hopwire_backup::{Backup, Landmark};
 use hopwire_client::{Client, Method, Unconfirmed};
 use hopwire_local::Shape;
 use serde_json::{Value, json};
@@ -14,6 +15,8 @@ use crate::harness::{
     Background, TestCluster, committed, copy_dir, eventually, hopwire, packed, run,
 };
 use crate::ledger::Ledger;
+use crate::letters::time_of;
+use crate::restoring::restore;
 
 /// More than the disks may end before the time that an operator gives.
 const BEYOND_THE_MARGIN: Duration = Duration::from_secs(3);
@@ -92,13 +95,21 @@ impl Machines {
     /// Every node is then ready, and shows it.
     async fn await_closure(&self, is_awaited: impl Fn(&Unconfirmed) -> bool) -> Unconfirmed {
         self.cluster.wait_ready().await.unwrap();
-        let mut closure = None;
-        for name in self.cluster.names() {
-            let client = self.cluster.client_of(&name);
-            let shown = async || client.cluster().await.ok()?.unconfirmed.filter(&is_awaited);
-            closure = Some(eventually("the closure to show", shown).await);
-        }
-        closure.unwrap()
+        eventually("every node to show the same closure", async || {
+            let mut shown = Vec::new();
+            for name in self.cluster.names() {
+                shown.push(self.cluster.client_of(&name).cluster().await.ok()?.unconfirmed?);
+            }
+            shown.dedup();
+            shown.pop().filter(|it| shown.is_empty() && is_awaited(it))
+        })
+        .await
+    }
+
+    /// Restarts `node` with these flags, and the name of the closure that is in force.
+    async fn give_evidence(&self, node: &str, flags: &[&str]) {
+        let name = self.await_closure(|_| true).await.closure;
+        self.start_node(node, &[&["--closure", &name], flags].concat());
     }
 
     /// Gives one node these flags, and returns what another node's log then says.
@@ -108,7 +119,7 @@ impl Machines {
             Vec::from_iter(log.lines().filter(|it| it.contains("stays closed")).map(String::from))
         };
         let earlier = refusals().len();
-        self.start_node("east-1", flags);
+        self.give_evidence("east-1", flags).await;
         eventually("a refusal", async || refusals().get(earlier).cloned()).await
     }
 
@@ -140,7 +151,7 @@ impl Machines {
         names.iter().for_each(|name| self.start_node(name, &[]));
         let closure = self.await_closure(|_| true).await;
         self.assert_serves_nothing(&self.cluster.client).await;
-        self.start_node(&names[0], &["--last-served", &last]);
+        self.give_evidence(&names[0], &["--last-served", &last]).await;
         self.assert_serves_with_every_payment().await;
         closure
     }
@@ -188,24 +199,112 @@ async fn after_a_power_cut_it_serves_once_confirmed_and_a_flag_that_is_left_conf
     // Restarts of the processes do not erase the doubt.
     cluster.kill_all();
     machines.start_all();
-    machines.await_closure(|_| true).await;
-    machines.start_node("west-1", &["--last-served", &last]);
+    let name = machines.await_closure(|_| true).await.closure;
+    let snapshots = machines.take_snapshots().await;
+    let flags = ["--closure", &name, "--last-served", &last];
+    machines.start_node("west-1", &flags);
     machines.assert_serves_with_every_payment().await;
 
+    // They are left in options that all the nodes share, though only one was started with them.
+    let ignored = |node: &str| cluster.log_of(node).matches("this is another closure").count();
+    for (earlier, goes_back) in [false, true].into_iter().enumerate() {
+        cluster.wait_ready().await.unwrap();
+        machines.cut_power(&cluster.names());
+        if goes_back {
+            machines.put_back(snapshots.path());
+        }
+        machines.start_all();
+        assert_ne!(machines.await_closure(|_| true).await.closure, name);
+        for node in cluster.names() {
+            machines.start_node(&node, &flags);
+            let is_ignored = async || (ignored(&node) > earlier).then_some(());
+            eventually("the flags to be ignored", is_ignored).await;
+        }
+        machines.assert_serves_nothing(&cluster.client).await;
+    }
+}
+
+#[tokio::test]
+async fn a_waiting_follower_refutes_snapshots_whatever_the_operator_says_and_a_stranger_cannot() {
+    let machines = Machines::start(packed(3)).await;
+    let (cluster, backup) = (&machines.cluster, tempfile::tempdir().unwrap());
+    let follow =
+        || Background::start(cluster.hopwire(["backup", "--follow", "--to"]).arg(backup.path()));
+    let member = cluster.client.issue_tokens("member", &["acme"], None).await.unwrap().remove(0);
+    let too_early = machines.pay().await;
+    let snapshots = machines.take_snapshots().await;
+    let follower = follow();
+    machines.pay().await;
+    until_backed_up(cluster, backup.path()).await;
+    let is_refuted = |it: &Unconfirmed| {
+        it.refusal.as_ref().is_some_and(|it| it.contains("history that the backup has"))
+    };
+    machines.boot_from(snapshots.path());
+    machines.await_closure(is_refuted).await;
+
+    drop(follower);
+    machines.boot_from(snapshots.path());
+    machines.await_closure(|_| true).await;
+    let kept = Backup::open(backup.path()).unwrap();
+    let (id, Landmark(landmark)) = (kept.identity().cluster, kept.landmark().unwrap());
+    let path = format!("/v1/backup?cluster={id}&landmark={landmark}");
+    for (token, status) in [("hw_of_a_stranger", 401), (&member.token, 403)] {
+        let client = Client::new([cluster.address_of("east-1").url], token).unwrap();
+        eventually("a node to refuse the token", async || {
+            let response = client.request(Method::GET, &path, None, String::new()).await.ok()?;
+            (response.status == status).then_some(())
+        })
+        .await;
+    }
+    assert_eq!(machines.await_closure(|_| true).await.refusal, None);
+
+    // This one starts only now, as it would if its machine had rebooted too.
+    let follower = follow();
+    machines.await_closure(is_refuted).await;
+    drop(follower);
+    machines.give_evidence("east-1", &["--last-served", &too_early]).await;
+    let is_judged = async || cluster.log_of("east-1").contains("cannot confirm").then_some(());
+    eventually("the word to be judged", is_judged).await;
+    run(&mut cluster.hopwire(["status"])).expect_text("REFUSED").expect_text("`hopwire restore`");
+    machines.assert_serves_nothing(&cluster.client).await;
+}
+
+#[tokio::test]
+async fn a_restore_serves_once_its_loss_is_accepted_and_its_folders_do_not_serve_again() {
+    let old = Machines::start(packed(3)).await;
+    let backup = tempfile::tempdir().unwrap();
+    old.pay().await;
+    run(old.cluster.hopwire(["backup", "--to"]).arg(backup.path())).expect_code(0);
+    let lost = old.pay().await;
+    old.cluster.kill_all();
+    let restored = restore(&[], &["--nodes=3", "--from", backup.path().to_str().unwrap()]);
+    let (ledger, _) = old.ledger.as_restored(&restored.report);
+    let written = tempfile::tempdir().unwrap();
+    copy_dir(&restored.dir.path().join("nodes"), &written.path().join("nodes"));
+    fs::create_dir(written.path().join("cluster.notes")).unwrap();
+    // The harness first runs it as `hopwire dev` does, so it is then put back as it was written.
+    let machines = Machines { cluster: old.cluster.start_another(restored.dir).await, ledger };
+    let cluster = &machines.cluster;
+    cluster.kill_all();
+    machines.put_back(written.path());
+    machines.start_all();
+    assert!(machines.await_closure(|_| true).await.restored);
+    machines.assert_serves_nothing(&cluster.client).await;
+    let refusal = machines.await_refusal_of(&["--last-served", &lost]).await;
+    assert!(refusal.contains("give --accept-loss"), "{refusal}");
+    let span = time_of(&lost) - time_of(restored.report["cut"].as_str().unwrap()) + 1;
+    let loss = format!("--accept-loss={span}ms");
+    machines.give_evidence("east-1", &["--last-served", &lost, &loss]).await;
+    run(&mut cluster.hopwire(["open", "--keep-tokens", "--patience=90s"])).expect_code(0);
+    machines.assert_serves_with_every_payment().await;
+    let last = machines.pay().await;
+
     cluster.wait_ready().await.unwrap();
-    machines.cut_power(&cluster.names());
-    // It is left in options that all the nodes share, though only one was started with it.
-    for _ in ["after the reboot", "after a crash"] {
-        cluster.kill_all();
-        cluster
-            .names()
-            .iter()
-            .for_each(|name| machines.start_node(name, &["--last-served", &last]));
-        machines.await_closure(|_| true).await;
-    }
-    for name in cluster.names() {
-        assert_eq!(cluster.log_of(&name).matches("ignoring --last-served").count(), 2);
-    }
+    machines.boot_from(written.path());
+    let refusal = machines.await_refusal_of(&["--last-served", &last, &loss]).await;
+    assert!(refusal.contains("served from these folders before"), "{refusal}");
+    run(&mut cluster.hopwire(["open", "--keep-tokens", "--patience=2s"]))
+        .expect_text("until its operator confirms");
     machines.assert_serves_nothing(&cluster.client).await;
 }
 
@@ -330,7 +429,7 @@ async fn sound_disks_pass_a_backup_that_followed_to_the_end_and_a_halt_stays_in_
     machines.start_all();
     machines.await_closure(|_| true).await;
     let folder = backup.path().to_str().unwrap();
-    machines.start_node("east-1", &["--last-served", &last, "--last-backup", folder]);
+    machines.give_evidence("east-1", &["--last-served", &last, "--last-backup", folder]).await;
     for name in cluster.names() {
         cluster.client_of(&name).now().await.unwrap();
     }
@@ -366,6 +465,7 @@ fn evidence_that_cannot_be_read_stops_the_node_before_it_starts() {
         ("--last-backup=nowhere", "cannot use --last-backup nowhere"),
     ] {
         let mut node = hopwire(["node", "--name=east-1", "--data-dir=nodes/east-1", flag]);
+        node.arg("--closure=0123abcd");
         run(node.arg("--last-served=2031-05-17T12:00:00Z").current_dir(&dir)).expect_text(cause);
     }
 }

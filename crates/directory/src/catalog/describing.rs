@@ -165,10 +165,13 @@ impl Catalog {
             }
             Change::SetClosed(true) => ("close", "closed the cluster".into()),
             Change::SetClosed(false) => ("open", "opened the cluster".into()),
+            Change::CloseAfterReboot(_) if self.awaits_opening() => {
+                ("close", "closed the restored cluster, since its machines had just booted".into())
+            }
             Change::CloseAfterReboot(group) => {
                 ("close", format!("closed the cluster, since the machines of {group} had rebooted"))
             }
-            Change::ConfirmHistory(evidence) => match self.unconfirmed()?.check(*evidence) {
+            Change::ConfirmHistory(_, evidence) => match self.unconfirmed()?.check(*evidence) {
                 Ok(()) => ("confirm", format!("confirmed the history by {evidence}")),
                 Err(_) => ("confirm", format!("refused to confirm the history by {evidence}")),
             },

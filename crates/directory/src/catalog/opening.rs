@@ -1,9 +1,10 @@
 //! What a cluster needs from its operator before it may serve, after a restore or after reboots.
 
 use std::fmt;
+use std::str::FromStr;
 use std::time::Duration;
 
-use hopwire_model::{GroupId, HistoryId, Rfc3339, Time};
+use hopwire_model::{Digest, GroupId, HistoryId, Rfc3339, Time};
 use serde::{Deserialize, Serialize};
 
 use super::{Catalog, CatalogVersion};
@@ -27,17 +28,35 @@ pub(super) struct Unopened {
     suspends_tokens_before: Time,
 }
 
-/// So many machines have rebooted that the cluster may have gone back in time unnoticed. It serves
-/// nothing, and believes no token, until an operator shows where its history should end.
+/// So many machines have rebooted that the cluster may have gone back in time, or it has just been started
+/// from the folders of a restore. It serves nothing, and believes no token, until an operator shows where
+/// its history should end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unconfirmed {
+    pub name: ClosureName,
     /// The group whose machines rebooted. If several groups' did, the first that was noticed.
     pub rebooted: GroupId,
-    /// The last evidence that was given, unless none was.
+    /// The history ends at the cut of a restore.
+    pub is_restored: bool,
+    /// The last evidence that was given, unless none was. A lost landmark is never replaced.
     pub refused: Option<Evidence>,
     /// The disks hold nothing that was served later.
     ends_by: Time,
+    /// The version in which the closure got its name.
     since: CatalogVersion,
+}
+
+/// Evidence counts only with this, so none that was given earlier can confirm a later closure.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClosureName(u32);
+
+/// How far the directory's log has come, when it applies an order to close.
+#[derive(Clone, Copy)]
+pub(crate) struct Reach {
+    /// The random mark of the leader's term. Disks that go back cannot draw it again.
+    pub mark: u64,
+    /// `None` if the cluster has never told the time.
+    pub dated_through: Option<Time>,
 }
 
 /// What shows, from outside the cluster's machines, when it last served.
@@ -45,6 +64,8 @@ pub struct Unconfirmed {
 pub enum Evidence {
     /// The operator's word.
     LastServed(Time),
+    /// The same, with the word that a restore may lack this much of what came before.
+    Loss { last_served: Time, accepted: Duration },
     /// The latest time that a following backup has reached.
     Backup(Time),
     /// The operator has named this transaction, and no controller has it.
@@ -59,6 +80,16 @@ pub enum Mismatch {
     #[error("the disks end at least {:.1} s before the cluster last served; {WAYS_OUT}", .0.as_secs_f64())]
     DisksEndEarlier(Duration),
     #[error(
+        "the restore's cut is {:.3} s before the cluster last served; if a cluster has served from these \
+         folders before, restore from its disks or its backup; if no source has more, give --accept-loss",
+        .0.as_secs_f64()
+    )]
+    RestoreEndsEarlier(Duration),
+    #[error(
+        "--accept-loss is only for the first start of a restored cluster; give --last-served without it"
+    )]
+    LossWithoutRestore,
+    #[error(
         "the backup ends over a minute before the disks do, so it does not show when the cluster \
          last served; give --last-served without it"
     )]
@@ -69,12 +100,41 @@ pub enum Mismatch {
     LostLandmark,
 }
 
+impl ClosureName {
+    fn of(mark: u64, since: CatalogVersion) -> Self {
+        let Digest([a, b, c, d, ..]) =
+            Digest::of([mark, since.0].map(u64::to_le_bytes).as_flattened());
+        Self(u32::from_le_bytes([a, b, c, d]))
+    }
+}
+
+impl fmt::Display for ClosureName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:08x}", self.0)
+    }
+}
+
+impl FromStr for ClosureName {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let number = u32::from_str_radix(text, 16).ok().filter(|_| text.len() == 8);
+        number.map(Self).ok_or("give the eight hexadecimal digits that `hopwire status` prints")
+    }
+}
+
 impl fmt::Display for Evidence {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match *self {
             Self::LastServed(time) => {
                 write!(f, "the word that it last served at {}", Rfc3339(time))
             }
+            Self::Loss { last_served, accepted } => write!(
+                f,
+                "{}, accepting the loss of the {:.3} s before that",
+                Self::LastServed(last_served),
+                accepted.as_secs_f64()
+            ),
             Self::Backup(time) => write!(f, "a backup that ends at {}", Rfc3339(time)),
             Self::LostTransaction(id) => write!(f, "the transaction {id}, which it lacks"),
             Self::LostLandmark => write!(f, "a backup with history that it lacks"),
@@ -105,15 +165,36 @@ impl Unconfirmed {
         self.check(self.refused?).err()
     }
 
+    /// A backup has shown history that these disks lack. No word can undo that.
+    pub fn is_refuted(&self) -> bool {
+        self.refused == Some(Evidence::LostLandmark)
+    }
+
+    pub fn is_later_than(&self, version: CatalogVersion) -> bool {
+        self.since > version
+    }
+
+    pub fn reaches(&self, time: Time) -> bool {
+        time <= self.ends_by
+    }
+
     pub fn check(&self, evidence: Evidence) -> Result<(), Mismatch> {
+        let check_reach = |time: Time, accepted| match time.since(self.ends_by) {
+            lacking if lacking <= accepted => Ok(()),
+            lacking if self.is_restored => Err(Mismatch::RestoreEndsEarlier(lacking)),
+            lacking => Err(Mismatch::DisksEndEarlier(lacking)),
+        };
         match evidence {
-            Evidence::LastServed(time) | Evidence::Backup(time) if time > self.ends_by => {
-                Err(Mismatch::DisksEndEarlier(time.since(self.ends_by)))
-            }
+            _ if self.is_refuted() => Err(Mismatch::LostLandmark),
             Evidence::Backup(time) if self.ends_by.since(time) > BACKUP_LAG_MAX => {
                 Err(Mismatch::BackupEndsEarlier)
             }
-            Evidence::LastServed(_) | Evidence::Backup(_) => Ok(()),
+            Evidence::LastServed(time) | Evidence::Backup(time) => {
+                check_reach(time, Duration::ZERO)
+            }
+            // Only a restore begins an era, without which the identifiers of what is lost would be used again.
+            Evidence::Loss { .. } if !self.is_restored => Err(Mismatch::LossWithoutRestore),
+            Evidence::Loss { last_served, accepted } => check_reach(last_served, accepted),
             Evidence::LostTransaction(id) => Err(Mismatch::LostTransaction(id)),
             Evidence::LostLandmark => Err(Mismatch::LostLandmark),
         }
@@ -144,37 +225,50 @@ impl Catalog {
         Some(unconfirmed)
     }
 
-    /// A closure that is in force stays as it is, since time has gone on while it served nothing.
+    /// A closure that is in force gets a new name, since the disks may have gone back to before its
+    /// confirmation. It keeps its end, since time has gone on while it served nothing.
     pub(crate) fn close_after_reboot(
         &mut self,
         rebooted: GroupId,
-        ends_by: Time,
+        reach: Reach,
         seen: CatalogVersion,
     ) -> Result<(), Rejection> {
-        if self.unconfirmed().is_some() {
+        let since = CatalogVersion(self.version().0 + 1);
+        let name = ClosureName::of(reach.mark, since);
+        if let Some(&old) = self.unconfirmed() {
+            // One that its node had not seen was logged after that node's reboot.
+            if rebooted == GroupId::Directory && !old.is_later_than(seen) {
+                let refused = old.refused.filter(|_| old.is_refuted());
+                self.set_unconfirmed(Some(Unconfirmed { name, since, refused, ..old }));
+            }
             return Ok(());
         }
         // A late copy would close a cluster whose history has been confirmed since.
         if self.listing.closed.as_ref().is_some_and(|it| it.since > seen) {
             return Err(Rejection::Overtaken("whether the cluster is open".into()));
         }
-        let since = CatalogVersion(self.version().0 + 1);
-        self.set_unconfirmed(Some(Unconfirmed { rebooted, refused: None, ends_by, since }));
+        let cut = self.eras().iter().next_back().map(|era| era.after.time);
+        let ends_by = reach.dated_through.or(cut).unwrap_or_default();
+        let is_restored = reach.dated_through.is_none() && cut.is_some();
+        let closure = Unconfirmed { name, rebooted, is_restored, refused: None, ends_by, since };
+        self.set_unconfirmed(Some(closure));
         Ok(())
     }
 
     /// Evidence that is refused is kept, so that every node can tell the operator why.
     pub(crate) fn confirm_history(
         &mut self,
+        name: ClosureName,
         evidence: Evidence,
-        seen: CatalogVersion,
     ) -> Result<(), Rejection> {
-        let Some(&unconfirmed) = self.unconfirmed() else { return Ok(()) };
-        if unconfirmed.since > seen {
+        let Some(&closure) = self.unconfirmed() else { return Ok(()) };
+        if closure.name != name {
             return Err(Rejection::Overtaken("whether the cluster is open".into()));
         }
-        let refused = Unconfirmed { refused: Some(evidence), ..unconfirmed };
-        self.set_unconfirmed(unconfirmed.check(evidence).is_err().then_some(refused));
+        if !closure.is_refuted() {
+            let refused = Unconfirmed { refused: Some(evidence), ..closure };
+            self.set_unconfirmed(closure.check(evidence).is_err().then_some(refused));
+        }
         Ok(())
     }
 
@@ -188,19 +282,35 @@ impl Catalog {
 #[cfg(test)]
 mod tests {
     use hopwire_model::encoding::encode;
+    use hopwire_model::{Era, Eras};
 
     use super::*;
 
     const END: Time = Time(100_000_000_000);
 
-    fn rebooted(mut catalog: Catalog) -> Catalog {
-        catalog.close_after_reboot(GroupId::Directory, END, catalog.version()).unwrap();
+    const REACH: Reach = Reach { mark: 1, dated_through: Some(END) };
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn closed(mut catalog: Catalog, reach: Reach) -> Catalog {
+        catalog.close_after_reboot(GroupId::Directory, reach, catalog.version()).unwrap();
         catalog
     }
 
+    fn rebooted(catalog: Catalog) -> Catalog {
+        closed(catalog, REACH)
+    }
+
+    fn name_of(catalog: &Catalog) -> ClosureName {
+        catalog.unconfirmed().unwrap().name
+    }
+
     fn confirm(catalog: &mut Catalog, evidence: Evidence) -> Option<Mismatch> {
-        catalog.confirm_history(evidence, catalog.version()).unwrap();
+        catalog.confirm_history(name_of(catalog), evidence).unwrap();
         catalog.unconfirmed().and_then(Unconfirmed::mismatch)
+    }
+
+    fn loss(last_served: Time, seconds: u32) -> Evidence {
+        Evidence::Loss { last_served, accepted: seconds * SECOND }
     }
 
     #[test]
@@ -218,6 +328,7 @@ mod tests {
             (Evidence::LastServed(END + second), Mismatch::DisksEndEarlier(second)),
             (Evidence::Backup(END + second), Mismatch::DisksEndEarlier(second)),
             (Evidence::Backup(END - 61 * second), Mismatch::BackupEndsEarlier),
+            (loss(END + second, 5), Mismatch::LossWithoutRestore),
         ] {
             assert_eq!(confirm(&mut catalog, evidence), Some(mismatch));
             assert!(catalog.is_closed());
@@ -231,20 +342,62 @@ mod tests {
 
     #[test]
     fn a_second_reboot_does_not_move_the_end_of_the_history() {
-        let mut catalog = rebooted(Catalog::example());
-        catalog.close_after_reboot(GroupId::Directory, Time::MAX, catalog.version()).unwrap();
+        let later = Reach { dated_through: Some(Time::MAX), ..REACH };
+        let mut catalog = closed(rebooted(Catalog::example()), later);
         assert!(confirm(&mut catalog, Evidence::LastServed(END.next())).is_some());
     }
 
     #[test]
     fn late_copies_neither_close_the_cluster_again_nor_confirm_a_later_closure() {
         let mut catalog = rebooted(Catalog::example());
-        let first_closure = catalog.version();
+        let first_closure = name_of(&catalog);
         confirm(&mut catalog, Evidence::LastServed(END));
-        assert!(catalog.close_after_reboot(GroupId::Directory, END, CatalogVersion(0)).is_err());
+        assert!(catalog.close_after_reboot(GroupId::Directory, REACH, CatalogVersion(0)).is_err());
         let mut catalog = rebooted(catalog);
-        assert!(catalog.confirm_history(Evidence::LastServed(END), first_closure).is_err());
+        assert!(catalog.confirm_history(first_closure, Evidence::LastServed(END)).is_err());
         assert!(catalog.is_closed());
+    }
+
+    #[test]
+    fn disks_that_go_back_to_before_a_closure_or_into_it_do_not_repeat_its_name() {
+        let (first, again) = (rebooted(Catalog::example()), Reach { mark: 2, ..REACH });
+        for snapshot in [Catalog::example(), first.clone()] {
+            assert_ne!(name_of(&closed(snapshot, again)), name_of(&first));
+        }
+        assert_eq!(name_of(&first).to_string().parse(), Ok(name_of(&first)));
+    }
+
+    #[test]
+    fn nodes_that_close_it_together_give_it_one_name() {
+        let mut catalog = rebooted(Catalog::example());
+        let (name, seen) = (name_of(&catalog), Catalog::example().version());
+        catalog.close_after_reboot(GroupId::Directory, REACH, seen).unwrap();
+        assert_eq!(name_of(&catalog), name);
+    }
+
+    #[test]
+    fn a_lost_landmark_outlasts_any_word_and_another_reboot() {
+        let mut catalog = rebooted(Catalog::example());
+        confirm(&mut catalog, Evidence::LostLandmark);
+        for mut catalog in [catalog.clone(), rebooted(catalog)] {
+            let refusal = confirm(&mut catalog, Evidence::LastServed(END));
+            assert_eq!(refusal, Some(Mismatch::LostLandmark));
+        }
+    }
+
+    #[test]
+    fn a_restore_ends_at_its_cut_and_may_lack_only_what_the_operator_accepts() {
+        let (mut restored, cut) = (Catalog::example(), HistoryId::cut_at(END));
+        restored.begin_era(Eras::from(vec![Era { after: cut, tag: 1, kept_through: cut }]));
+        let mut catalog = closed(restored, Reach { dated_through: None, ..REACH });
+        let last_served = END + 3 * SECOND;
+        for evidence in [Evidence::LastServed(last_served), loss(last_served, 2)] {
+            let refusal = confirm(&mut catalog, evidence);
+            assert_eq!(refusal, Some(Mismatch::RestoreEndsEarlier(3 * SECOND)));
+        }
+        for evidence in [Evidence::LastServed(END), loss(last_served, 3)] {
+            assert_eq!(confirm(&mut catalog.clone(), evidence), None);
+        }
     }
 
     #[test]

@@ -106,6 +106,10 @@ impl Lineage {
         }
     }
 
+    pub fn latest_mark(&self) -> u64 {
+        self.0.back().map_or(0, |&(_, mark)| mark)
+    }
+
     /// Of the last entry that was applied. There is none until its term has a mark.
     fn landmark(&self, position: LogPosition, absence: Option<Absence>) -> Option<Landmark> {
         let &(_, mark) = self.0.back().filter(|(term, _)| *term == position.term)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopwire_directory::Evidence;
+use hopwire_directory::{ClosureName, Evidence};
 use hopwire_model::{NodeId, Time};
 
 use super::World;
@@ -32,11 +32,17 @@ impl World {
         self.operator.last_served = Time(0);
     }
 
-    /// Tells `node` when the cluster last served.
+    /// Tells `node`, which must know of a closure, when the cluster last served.
     pub fn confirm_history(&mut self, node: NodeId) {
-        let evidence = Evidence::LastServed(self.operator.last_served);
-        self.trace(format_args!("{node:?} is given {evidence:?}"));
-        self.deliver(node, Input::Evidence(evidence));
+        let closure = self.catalog(node).and_then(|it| it.unconfirmed().copied());
+        self.give_flags(node, closure.expect("it is closed").name, self.operator.last_served);
+    }
+
+    /// As `--closure` and `--last-served` do.
+    pub fn give_flags(&mut self, node: NodeId, name: ClosureName, last_served: Time) {
+        let evidence = Evidence::LastServed(last_served);
+        self.trace(format_args!("{node:?} is given {evidence:?} for {name}"));
+        self.deliver(node, Input::Evidence(name, evidence));
     }
 
     /// Whether reboots have ever closed the cluster.

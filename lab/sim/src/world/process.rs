@@ -70,7 +70,7 @@ pub enum Input {
     Request { ticket: Ticket, request: Box<Request>, latest: Duration },
     Synced(GroupId, WriteNumber, Duration),
     Remembered(Landmark),
-    Evidence(hopwire_directory::Evidence),
+    Evidence(hopwire_directory::ClosureName, hopwire_directory::Evidence),
     StoreNews(GroupId),
     LogDamaged(GroupId),
     DiskNearlyFull,
@@ -136,7 +136,7 @@ impl Process {
                     self.node.handle_synced(group, write, took, now);
                 }
                 Input::Remembered(landmark) => self.node.handle_remembered(landmark, now),
-                Input::Evidence(evidence) => self.node.handle_evidence(evidence, now),
+                Input::Evidence(name, evidence) => self.node.handle_evidence(name, evidence, now),
                 Input::StoreNews(group) => self.node.handle_store_news(group, now),
                 Input::LogDamaged(group) => self.node.handle_log_damaged(group, now),
                 Input::DiskNearlyFull => self.node.handle_disk_nearly_full(now),

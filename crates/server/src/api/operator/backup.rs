@@ -94,6 +94,9 @@ pub async fn offer(State(api): Shared, InQuery(kept): InQuery<Kept>) -> Reply {
     let (catalog, comparison) = tokio::try_join!(catalog::refreshed(&api), compare())?;
     // The refresh may have brought the news that an upgrade is finished.
     let comparison = if comparison.is_some() { comparison } else { compare().await? };
+    if let Some(closure) = catalog.unconfirmed() {
+        return Err(backup_landmark::heed_while_closed(&api, closure, comparison).await);
+    }
     let placement = catalog.placement();
     let holder = |controller: ControllerId| {
         let (keys, replicas) = (placement.range(controller), placement.replicas(controller));

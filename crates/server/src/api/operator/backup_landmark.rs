@@ -3,7 +3,10 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hopwire_directory::{COMPARISONS_FROM, Comparison, Landmark};
+use hopwire_directory::{
+    COMPARISONS_FROM, Command, Comparison, Evidence, Landmark, Rejection, Unconfirmed,
+};
+use hopwire_model::Digest;
 use hopwire_node::Request;
 use hopwire_protocol::Answer;
 use tracing::error;
@@ -44,4 +47,22 @@ pub async fn compare(api: &Api, shown: Landmark) -> Result<Option<Comparison>, P
         error!(landmark = %shown, "{WENT_BACK}");
     }
     Ok(Some(comparison))
+}
+
+/// Returns the answer for a backup of a cluster whose history is unconfirmed. The backup is given no
+/// landmark of that history, and keeps asking, so that it is a witness against the next disks too.
+pub async fn heed_while_closed(
+    api: &Api,
+    closure: &Unconfirmed,
+    comparison: Option<Comparison>,
+) -> Problem {
+    if !comparison.is_some_and(|it| it.is_lacking) {
+        return Rejection::Unconfirmed.into();
+    }
+    if !closure.is_refuted() {
+        // The order is the node's own, since the directory obeys no token now.
+        let refutation = Command::ConfirmHistory(closure.name, Evidence::LostLandmark);
+        api.node.ask(Request::Command(refutation, Digest::default())).await;
+    }
+    Code::Closed.because(WENT_BACK)
 }

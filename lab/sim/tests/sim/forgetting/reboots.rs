@@ -1,7 +1,7 @@
 //! Machines reboot with disks that have lost nothing. Only too many at once need the operator.
 
 use hopwire_consensus::Tuning;
-use hopwire_model::{GroupId, Layout, NodeId};
+use hopwire_model::{GroupId, Layout, NodeId, Time};
 use hopwire_sim::world::{Death, World};
 use hopwire_sim::{Cluster, Plan};
 
@@ -128,6 +128,49 @@ fn assert_snapshots_are_refused((mut world, cell): (World, String)) {
     world.confirm_history(GATEWAY);
     assert_waits_for_its_operator(&mut world, GroupId::Directory);
     assert!(world.catalog(GATEWAY).unwrap().unconfirmed().unwrap().mismatch().is_some());
+}
+
+#[test]
+fn evidence_that_is_left_over_confirms_no_snapshots_from_before_its_closure_or_from_within_it() {
+    for (nodes, is_taken_within) in [(3, false), (3, true), (5, true)] {
+        let (mut world, cell) = stage_of(nodes);
+        let all = Vec::from_iter(world.placement().nodes());
+        let take = |world: &mut World| Vec::from_iter(all.iter().map(|&it| (it, world.backup(it))));
+        let before = take(&mut world);
+        reboot(&mut world, &all);
+        assert_waits_for_its_operator(&mut world, GroupId::Directory);
+        let name = world.catalog(GATEWAY).unwrap().unconfirmed().unwrap().name;
+        let snapshots = if is_taken_within { take(&mut world) } else { before };
+        world.give_flags(GATEWAY, name, Time(0));
+        assert_serves(&mut world, &cell, "lost");
+
+        stop_all(&mut world);
+        // A message that is still under way would show a later landmark, and stop the directory.
+        world.run_for(ms(1_000));
+        // The stores' checker knows one history, and these snapshots have checkpoints of another.
+        world.allow_lies();
+        for (node, snapshot) in snapshots {
+            world.restore(node, snapshot);
+            world.start_now(node);
+            world.give_flags(node, name, Time(0));
+        }
+        assert_waits_for_its_operator(&mut world, GroupId::Directory);
+    }
+}
+
+/// A container that is made again, to give it the flags, is such a reboot.
+#[test]
+fn a_closure_keeps_its_name_through_a_rolling_reboot() {
+    let (mut world, _) = stage_of(3);
+    reboot(&mut world, &DIRECTORY);
+    assert_waits_for_its_operator(&mut world, GroupId::Directory);
+    let name = |world: &World| world.catalog(GATEWAY).unwrap().unconfirmed().unwrap().name;
+    let first = name(&world);
+    for node in DIRECTORY {
+        reboot(&mut world, &[node]);
+        await_ready(&mut world, node);
+    }
+    assert_eq!(name(&world), first);
 }
 
 /// With the third machine dead, the two seats that are behind give way and let their leases run out.

@@ -30,7 +30,7 @@ pub struct ClusterView<'a> {
     catalog_version: u64,
     /// By that copy: it was halted or restored and has not been opened since, or it is `unconfirmed`.
     closed: bool,
-    /// Null unless machines have rebooted, and no operator has yet confirmed where the history ends.
+    /// Null unless machines have rebooted or the cluster was restored, and no operator has yet confirmed where the history ends.
     unconfirmed: Option<UnconfirmedView>,
     /// The version of the protocol between nodes that is in force.
     protocol: u32,
@@ -56,9 +56,13 @@ pub struct ClusterView<'a> {
 
 #[derive(Serialize, ToSchema)]
 struct UnconfirmedView {
+    /// The name to give to `hopwire node --closure`.
+    closure: String,
+    /// The cluster has been started from the folders that a restore wrote.
+    restored: bool,
     /// Whose machines rebooted. Null for the directory.
     controller: Option<u16>,
-    /// Why the last evidence that an operator gave was refused. Null if none was given.
+    /// Why the last evidence was refused, an operator's or a following backup's. Null if none was.
     refusal: Option<String>,
 }
 
@@ -224,6 +228,8 @@ impl<'a> ClusterView<'a> {
             catalog_version: catalog.version().0,
             closed: catalog.is_closed(),
             unconfirmed: catalog.unconfirmed().map(|it| UnconfirmedView {
+                closure: it.name.to_string(),
+                restored: it.is_restored,
                 controller: it.rebooted.controller().map(|controller| controller.0),
                 refusal: it.mismatch().map(|mismatch| mismatch.to_string()),
             }),
