@@ -9,6 +9,26 @@ Each fix's tester also read the tests that it had changed. These are the ones th
 | `79770b9e` | The simulator's demand for new work | It excuses `unreachable` beside any job that outlasts the patience, [even an unrelated one](join-seeds.md) |
 | `853de6d2` | The test of a fast clock in a halt, which replaced an expected failure | A refusal that passes. It tries again |
 | `dee0b257` | The control of the case of heavy transactions in a lane, an expected failure | That over 99% settle without them. It demands only three points more than with them |
+| `01d29156` | `no_directory::a_send_is_clearly_aborted_and_service_is_back_with_the_majority` | Service within 400 ms after a pause, or after a partition. [The reading is below](#the-mends-to-closures-dates-and-lending) |
+| `6a260f24` | `admission::every_rule_is_needed`, in the model | That edits must last until a node's own address is logged |
+
+## The mends to closures, dates and lending
+
+A reader who had written none of these changes read each existing test that they touched, and then [tried them on processes](closures-tried-from-outside.md).
+
+| Test | Reading |
+|---|---|
+| `no_directory::a_send_is_clearly_aborted…` | **Looser, for a true reason.** It met 400 ms after a pause only by dating beyond the log, which is the bug, and no promise names that figure. But it now allows 1,049 ms, and nobody has shown that woken replicas must wait a whole timeout before they elect. The partition gets the same allowance though it needs none, so a delay there would pass. It should again be held to 400 ms. The test is stricter in demanding a commit, and no answer without a leader |
+| `EditsLastUntilTheOwnAddressIsLogged` left `every_rule_is_needed` | **Rightly removed,** since the model has no counterexample without it, and two rules that have one took the place of `AFounderVouchesForAMove`. But the early return in `Edits::settle` is now shown to be needed by nothing, and its unit test does not aim at it |
+| The model's copy from during a move | Rightly changed from a break to a proof. The proof has one machine that joins, where the break allowed two |
+| `reboots::the_reboot_of_all_three…` | **Rightly changed, and as strict.** Controllers 0 and 2 have the same machines, so the old test demanded the winner of a race. The new one still refuses the directory, and any controller on other machines |
+| `reboots::after_a_power_cut…`, in `0a0dcd72` | **Rightly changed.** Any group may be noticed first. A new test demands the directory where nothing else can be named |
+| The same test, when closures got names | Stricter, since it goes back to snapshots from within the closure. But its machines no longer boot with the flags in place. The case `replicas/leftover_backup_flag_stops_a_node` now does that |
+| The other tests in `reboots.rs`, three moves in `admission.rs`, and two cases | As strict. They add the closure's name. The moves bore a cluster that was not closed before, too |
+| `followed_ranges::nor_does_one_before_an_upgrade_is_finished`, and `restored_folders_open_a_second_time` | Stricter. They were expected to fail, and must now pass |
+| The late landmark in `forgetting/directory.rs`, and the old snapshots and sound disks in `forgetting/reboots.rs` | As strict. Their bodies are only shared with new tests |
+| The simulator's operator and its excuse for `closed` | Stricter. It overrules no refusal, and excuses only an answer that met a closure |
+| The unit tests of `opening.rs`, `state.rs` and `admission.rs`, and the model of reboots | As strict. The model's two new rules are shown to be needed only by a test that is ignored by default |
 
 ## Arguments that no fix is possible
 

@@ -5,6 +5,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Lost data | Status |
 |---|---|
+| [The true time confirms old disks if the cluster's time was ahead](true-time-confirms-old-disks.md) | Open |
 | [A replica that had forgotten entries vouched for its log](vouching-for-a-forgotten-log.md) | Fixed |
 | [Two machines can hold one seat](two-machines-in-one-seat.md) | Fixed |
 | [A node with an old catalog turned the true directory away for good](old-catalog-turns-the-directory-away.md) | Fixed |
@@ -293,6 +294,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | Stalls | Status |
 |---|---|
 | [With homed placement, the reboot of one region closes the whole cluster](homed-region-closes-the-cluster.md) | Open. That an operator is needed is a stated limit |
+| [A rolling restart takes an index away](rolling-restart-takes-an-index-away.md) | Open |
 | [A lost controller locked objects on healthy ones](lost-controller-locks-objects.md) | Fixed |
 | [Behind one doubt, memory and disks filled and accounts stopped](adds-behind-a-doubt.md) | Fixed |
 | [A broken link was not gone round](broken-link.md) | Fixed |
@@ -387,6 +389,8 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Disks, restarts and the rest | Status |
 |---|---|
+| [Splits multiply the cost of old history](splits-multiply-the-cost-of-old-history.md) | Open |
+| [A leftover `--last-backup` kept a node from starting](leftover-backup-flag-stops-a-node.md) | Fixed |
 | [An unreadable sector stopped a start](unreadable-sector-at-a-start.md) | Fixed |
 | [The directory kept its decisions while a link was broken](directory-keeps-decisions.md) | Fixed |
 | [Sends blamed a healthy directory](directory-blamed-for-a-deployment.md) | Fixed |

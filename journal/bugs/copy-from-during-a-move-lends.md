@@ -43,7 +43,7 @@ With the old rule the second row breaks, in the same 11 steps. Without the borro
 We asked whether the check `EditsEndWithTheMove` should return. It has no counterexample in the first row, nor in a move followed by a lone move, because an edit now vouches for nothing.
 `EditsLastUntilTheOwnAddressIsLogged` lost its counterexample for the same reason, and has left the list of needed rules. The code and the model keep both behaviours, since they decide whether a move is called a lone one.
 
-That search also tried a move of all after a founder had moved alone and a founder had been retired. The model does not heal there, and we did not trace whether the product does. No copy is involved.
+That search also tried a move of all after a founder had moved alone and a founder had been retired. The model does not heal there. The product [did, in two trials](../closures-tried-from-outside.md), and the model's counterexample has not been traced. No copy is involved.
 
 ## Tests
 

@@ -42,6 +42,9 @@ impl Args {
         let backup = self.last_backup.as_ref().map(|place| {
             read_backup(place, config).with_context(|| format!("cannot use --last-backup {place}"))
         });
+        // The flag may be left over from long ago, and must not keep the node from starting.
+        let warn = |error: &_| eprintln!("warning: ignoring --closure {closure}: {error:#}");
+        let Ok(backup) = backup.transpose().inspect_err(warn) else { return Ok(None) };
         Ok(Some(Confirmation {
             closure,
             last_served: last.time,
@@ -50,7 +53,7 @@ impl Args {
                 .into_iter()
                 .filter(|&it| it != HistoryId::cut_at(it.time))
                 .collect(),
-            backup: backup.transpose()?,
+            backup,
         }))
     }
 }

@@ -457,15 +457,11 @@ async fn the_reboot_of_two_of_the_directorys_three_machines_closes_the_cluster()
 }
 
 #[test]
-fn evidence_that_cannot_be_read_stops_the_node_before_it_starts() {
+fn a_time_that_cannot_be_read_stops_the_node_before_it_starts() {
     let dir = tempfile::tempdir().unwrap();
     run(hopwire(["init", "--nodes=3", "--dir"]).arg(dir.path())).expect_code(0);
-    for (flag, cause) in [
-        ("--last-served=2031-05-17T12:00:00", "give a time with its zone"),
-        ("--last-backup=nowhere", "cannot use --last-backup nowhere"),
-    ] {
-        let mut node = hopwire(["node", "--name=east-1", "--data-dir=nodes/east-1", flag]);
-        node.arg("--closure=0123abcd");
-        run(node.arg("--last-served=2031-05-17T12:00:00Z").current_dir(&dir)).expect_text(cause);
-    }
+    let mut node = hopwire(["node", "--name=east-1", "--data-dir=nodes/east-1"]);
+    node.args(["--closure=0123abcd", "--last-served=2031-05-17T12:00:00"]);
+    run(node.arg("--last-served=2031-05-17T12:00:00Z").current_dir(&dir))
+        .expect_text("give a time with its zone");
 }
