@@ -50,3 +50,17 @@ Whoever has such a token can forge a landmark, and the way on is then a restore 
   A follower is no witness if its token is newer than the disks, if it reaches no node before the confirmation, or if only a controller's disks have gone back, since a landmark is the directory's.
 - **A script can give a false word too,** by reading the name from `status` and taking the time from the cluster or from the restore's report.
 - **A confirmation that is in flight is sent again until it is answered.** If its node were paused from the commit until the directory had gone back to snapshots from within that closure, the copy could arrive before the new name. This follows from the code, and has not been shown.
+
+## Tests
+
+Three lines were taken out together, and each test below then failed.
+
+| Without | Test that failed |
+|---|---|
+| The new name for a closure that a rebooted quorum finds | `evidence_that_is_left_over_confirms_no_snapshots_from_before_its_closure_or_from_within_it` in the simulator, which then served, and `after_a_power_cut_it_serves_once_confirmed_and_a_flag_that_is_left_confirms_nothing` |
+| The closure of a restored cluster | `a_restore_serves_once_its_loss_is_accepted_and_its_folders_do_not_serve_again` |
+| Hearing a follower while closed | `a_waiting_follower_refutes_snapshots_whatever_the_operator_says_and_a_stranger_cannot` |
+
+The simulator's test at first passed without its fix, since it gave the flags to nodes that had not yet started. It now demands that they run.
+
+The scene of a late landmark needs old disks to serve, and relied on the true time passing disks that were 2 s old. That lies just at the margin, and the cluster stayed closed. The scene now misleads the operator on purpose.

@@ -266,6 +266,7 @@ fn assert_a_late_landmark_stops_another_history(meanwhile: impl Fn(&mut World)) 
     world.run_for(ms(2_000));
     world.pause(witness, ms(60_000));
     stop(&mut world, DIRECTORY);
+    world.mislead_operator();
     world.run_for(ms(300));
     world.let_diverge(GroupId::Directory);
     old.into_iter().for_each(|(node, disk)| world.restore(node, disk));

@@ -152,6 +152,10 @@ fn evidence_that_is_left_over_confirms_no_snapshots_from_before_its_closure_or_f
         for (node, snapshot) in snapshots {
             world.restore(node, snapshot);
             world.start_now(node);
+        }
+        world.run_for(ms(1));
+        for &node in &all {
+            assert!(world.status(node).is_some(), "{node:?} would miss its flags");
             world.give_flags(node, name, Time(0));
         }
         assert_waits_for_its_operator(&mut world, GroupId::Directory);
