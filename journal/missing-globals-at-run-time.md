@@ -48,5 +48,6 @@ A package that keeps its own `null` in the place of a missing global, passes tha
 ## What it costs
 
 The frozen program's endless loop of `console.log` gets through 31,011 lines, where it got through 31,358 on the first engine. That is 1% more fuel, for the engine and the SDK's other changes together.
+In the TypeScript Tallyhall, an `offer` went from 167,933 fuel to 172,001, and a `buy` from 156,815 to 160,990, which is 2.5% more. The likely cause is that a branch on `undefined` now takes a call.
 
 The trap can be wrong in one way. If a built-in function is given a missing global as one argument, and throws a TypeError because of another, the transaction ends where Node.js would let the error be caught. That is a refusal, and never a wrong answer.

@@ -20,7 +20,7 @@ const opening = {
   position: t.i64.default(0n),
 };
 
-account.create("open", { args: opening }, (_id, fields) => {
+account.create("open", { args: opening, issues: ["money"] }, (_id, fields) => {
   requireNotNegative(fields.balance, "balance");
   requireNotNegative(fields.creditLimit, "creditLimit");
   requireNotNegative(fields.position, "position");

@@ -8,7 +8,7 @@ export const db = schema({
     frozen: t.bool.default(false),
     creditLimit: t.i64.default(0n),
     lastTicket: t.i64.default(0n),
-    balance: t.tally,
+    balance: t.tally.conserved("money"),
     position: t.tally,
   }),
   /** An offer to sell, holding the securities on offer. */
@@ -23,7 +23,7 @@ export const db = schema({
   escrow: kind({
     firm: t.owner,
     cap: t.i64,
-    balance: t.sharedTally,
+    balance: t.sharedTally.conserved("money"),
     openToAll: t.bool.default(false),
     users: t.array(t.string).default([]),
   }),

@@ -77,7 +77,9 @@ const expire = escrow.message(
   (self, { refundTo }) => {
     const payee = db.get(refundTo ?? refuse("not_found", "name an account to refund"));
     requirePayable(payee);
-    payee.balance.add(self.balance.value);
+    const held = self.balance.value;
+    self.balance.add(-held);
+    payee.balance.add(held);
     callOffExpiry(self);
     if (db.find(termOf(self))) db.destroy(termOf(self));
     db.destroy(self.id);

@@ -64,6 +64,7 @@ firm.message("suspend", { args: suspension }, (self, { suspended }) => {
 firm.message(
   "openAccounts",
   {
+    issues: ["money"],
     args: {
       ...range,
       balance: t.i64,

@@ -2,7 +2,7 @@
 // other, and trade by delivery versus payment.
 //
 // Cash and securities enter only when the operator opens something that holds them. Every other
-// message moves them: what it takes from one tally it adds to another.
+// message moves them: what it takes from one tally it adds to another. For cash, the VM sees to that.
 //
 // A firm's objects are named `something@firm`, so they share a controller. Handlers read all they
 // need of one firm before they turn to the next, and so visit each controller once.
@@ -34,10 +34,10 @@ const BULK_MAX = 500;
   creditLimit: i64 = 0;
   /** The latest ticket that a book gave it. */
   lastTicket: i64 = 0;
-  balance: Tally = new Tally();
+  @conserved("money") balance: Tally = new Tally();
   position: Tally = new Tally();
 
-  @create open(
+  @create @issues("money") open(
     balance: i64,
     firm: string = "",
     creditLimit: i64 = 0,
@@ -245,7 +245,7 @@ const BULK_MAX = 500;
 @object class Escrow {
   @owner firm: string = "";
   cap: i64 = 0;
-  @shared balance: Tally = new Tally();
+  @shared @conserved("money") balance: Tally = new Tally();
   /** Whether every firm may use it. They may also if it belongs to no firm. */
   openToAll: bool = false;
   /** The firms that may use it, besides its own. */
@@ -300,7 +300,9 @@ const BULK_MAX = 500;
   @message expire(refundTo: Ref<Account>): void {
     const payee = refundTo.get();
     if (payee.frozen) refuse("payee_frozen", "the payee's account is frozen");
-    payee.balance.add(this.balance.value);
+    const held = this.balance.value;
+    this.balance.add(-held);
+    payee.balance.add(held);
     this.keep();
     if (this.term().exists()) this.term().destroy();
     Ref.to(this).destroy();
@@ -413,7 +415,7 @@ const BULK_MAX = 500;
     this.suspended = suspended;
   }
 
-  @message openAccounts(
+  @message @issues("money") openAccounts(
     first: i32,
     count: i32,
     balance: i64,

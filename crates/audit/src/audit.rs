@@ -1,5 +1,6 @@
 //! The audit itself: window by window, every transaction on whichever core is free.
 
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use crate::keys::Retention;
 use crate::past::{Before, Past, Reach};
 use crate::replay::Case;
 use crate::source::Pass;
-use crate::sums::message_of;
+use crate::sums::{count, message_of};
 use crate::workspace::{Progress, Workspace};
 use crate::{
     Check, ClusterDigest, Error, Finding, KeptDigest, Programs, Result, Reuses, Source, Sum, Total,
@@ -67,8 +68,8 @@ pub struct Report {
 struct Examined {
     fingerprint: Fingerprint,
     findings: Vec<Finding>,
-    /// Each sum that it changed, by its place, with the message and the amount.
-    changes: Vec<(usize, String, i128)>,
+    /// Each total that it changed, by its name, with the message and the amount.
+    changes: Vec<(String, String, i128)>,
 }
 
 impl Audit {
@@ -166,7 +167,9 @@ impl Audit {
         if saved.digest.at == source.start() {
             saved.opening = Some(saved.digest.clone());
         }
-        let names = |totals: &[Total]| totals.iter().map(|t| t.sum.clone()).collect::<Vec<_>>();
+        let names = |totals: &[Total]| {
+            Vec::from_iter(totals.iter().filter(|it| !it.is_part()).map(|it| it.sum.clone()))
+        };
         let reason = if saved.from != self.from || names(&saved.totals) != names(&self.zeros()) {
             "it was begun with another start or other sums"
         } else if saved.totals.iter().any(Total::lumps_letters) {
@@ -279,8 +282,8 @@ impl Audit {
                 .into_iter()
                 .chain(reused)
                 .for_each(|found| note(&mut progress.findings, found));
-            for (place, message, amount) in changes {
-                progress.totals[place].add(message, amount);
+            for (name, message, amount) in changes {
+                count(&mut progress.totals, name, message, amount);
             }
         }
         progress.digest.at = window.through;
@@ -313,9 +316,9 @@ impl Audit {
             case.check_leased_reads(&mut findings)?;
             case.replay(&mut findings)?;
         }
-        let changes = (self.sums.iter().map(|sum| sum.change(transaction, before)).enumerate())
-            .filter(|(_, amount)| *amount != 0)
-            .map(|(place, amount)| (place, message_of(transaction, before), amount))
+        let changes = self.sums.iter().flat_map(|sum| sum.changes(transaction, before));
+        let changes = (BTreeMap::from_iter(changes).into_iter())
+            .map(|(name, amount)| (name, message_of(transaction, before), amount))
             .collect();
         Ok(Examined {
             fingerprint: Fingerprint::of(transaction, programs.migration),

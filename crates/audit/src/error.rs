@@ -34,6 +34,10 @@ pub enum Error {
     ModuleLost { hash: Digest, transaction: PublicId },
     #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]
     NotATally(String),
+    #[error(
+        "--by names no field of {0} that holds a string, an enum or an id; list one for each kind"
+    )]
+    NoCurrency(String),
     #[error("{what} is beyond the cut {end}; give an earlier one, or read further")]
     BeyondTheCut { what: &'static str, end: PublicId },
     #[error(

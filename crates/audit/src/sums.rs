@@ -4,12 +4,15 @@
 use std::collections::BTreeMap;
 
 use hopwire_model::letter::Letter;
-use hopwire_model::schema::{Kind, Type};
-use hopwire_model::{Record, Transaction, Version};
+use hopwire_model::schema::{CurrencyField, Kind, Type};
+use hopwire_model::{Record, Transaction};
 use serde::{Deserialize, Serialize};
 
 use crate::past::Before;
 use crate::{Check, Error, Finding, Programs, Result};
+
+/// Stands between the name of a sum and a currency, in the name of that currency's part of it.
+const PART: &str = " in ";
 
 /// Tallies to be added up over all objects.
 #[derive(Clone, Debug)]
@@ -27,6 +30,8 @@ struct Term {
     /// That, and those that it had in earlier versions.
     names: Vec<String>,
     index: u8,
+    /// The field by which the sum is divided, and its name.
+    by: Option<(CurrencyField, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,32 +60,63 @@ impl Sum {
         Ok(Self { name: name.into(), terms: terms.collect::<Result<_>>()?, expected })
     }
 
-    pub(crate) fn zero(&self) -> Total {
-        Total { sum: self.name.clone(), total: 0, changed_by: BTreeMap::new() }
+    /// Has it also give a total for each value of a field. Each kind must have one of these `fields`.
+    pub fn divided_by(mut self, fields: &[String], programs: &Programs) -> Result<Self> {
+        if fields.is_empty() {
+            return Ok(self);
+        }
+        for term in &mut self.terms {
+            let kind = programs.kind(&term.kind);
+            let found = fields.iter().find_map(|it| Some((kind?.currency_field(it)?, it.clone())));
+            term.by = Some(found.ok_or_else(|| Error::NoCurrency(term.kind.clone()))?);
+        }
+        Ok(Self { name: format!("{} by {}", self.name, fields.join(",")), ..self })
     }
 
-    /// By how much `transaction` changes it. A destroyed object takes its tallies with it.
-    pub(crate) fn change(&self, transaction: &Transaction, before: &[Before]) -> i128 {
-        let changes = transaction.entries.iter().zip(before).map(|((object, entry), before)| {
-            let share = |version: &Version| -> i128 {
-                let terms = self.terms.iter().filter(|term| term.kind == object.kind());
-                terms.map(|term| i128::from(version.tally(term.index))).sum()
-            };
-            share(&entry.version) - before.get().map_or(0, |before| share(&before.version))
-        });
-        changes.sum()
+    pub(crate) fn zero(&self) -> Total {
+        Total::zero(self.name.clone())
+    }
+
+    /// Each [`Total`] that `transaction` changes, by its name, and by how much. A destroyed object takes
+    /// its tallies with it, and one whose currency changes takes them to the other.
+    pub(crate) fn changes(
+        &self,
+        transaction: &Transaction,
+        before: &[Before],
+    ) -> Vec<(String, i128)> {
+        let (mut whole, mut parts) = (0, BTreeMap::<&str, i128>::new());
+        for ((object, entry), before) in transaction.entries.iter().zip(before) {
+            let before = before.get().map(|before| (&before.version, -1));
+            for (version, sign) in before.into_iter().chain([(&entry.version, 1)]) {
+                for term in self.terms.iter().filter(|term| term.kind == object.kind()) {
+                    let amount = sign * i128::from(version.tally(term.index));
+                    whole += amount;
+                    if let (Some((field, _)), Some(state)) = (&term.by, &version.state) {
+                        *parts.entry(field.read(&state.plain)).or_default() += amount;
+                    }
+                }
+            }
+        }
+        let changed = parts.into_iter().filter(|(_, amount)| *amount != 0);
+        let parts = changed.map(|(it, amount)| (format!("{}{PART}{it:?}", self.name), amount));
+        parts.chain((whole != 0).then(|| (self.name.clone(), whole))).collect()
     }
 
     /// The tallies were found by name in whatever modules the source gave. Only those that ran are
     /// part of the record, so each of them must agree.
     pub(crate) fn check_names(&self, record: &Record, programs: &Programs) -> Option<Finding> {
         let Term { kind, name, .. } = self.terms.iter().find(|term| {
-            let declared = programs.kind_in(record.program, &term.kind).into_iter();
-            let mut names = declared.flat_map(tally_names).enumerate();
-            names.any(|(index, name)| match index == usize::from(term.index) {
-                true => !term.names.iter().any(|known| known == name),
-                false => name == term.name,
-            })
+            let declared = programs.kind_in(record.program, &term.kind);
+            let moves_currency =
+                declared.zip(term.by.as_ref()).is_some_and(|(kind, (by, name))| {
+                    kind.currency_field(name).is_some_and(|field| field.place != by.place)
+                });
+            let mut names = declared.into_iter().flat_map(tally_names).enumerate();
+            moves_currency
+                || names.any(|(index, name)| match index == usize::from(term.index) {
+                    true => !term.names.iter().any(|known| known == name),
+                    false => name == term.name,
+                })
         })?;
         let detail =
             format!("the version that it ran and another disagree on which is {kind}.{name}");
@@ -115,7 +151,7 @@ fn tally(term: &str, programs: &Programs) -> Option<Term> {
     let all_names = |tally| Vec::from_iter(declared.names_of(tally).map(String::from));
     let mut tallies = (0..).zip(tally_names(declared).map(all_names));
     let (index, names) = tallies.find(|(_, names)| names.iter().any(|found| found == name))?;
-    Some(Term { kind: kind.into(), name: name.into(), names, index })
+    Some(Term { kind: kind.into(), name: name.into(), names, index, by: None })
 }
 
 fn tally_names(kind: &Kind) -> impl Iterator<Item = &str> {
@@ -123,13 +159,38 @@ fn tally_names(kind: &Kind) -> impl Iterator<Item = &str> {
     tallies.map(|field| field.name.as_str())
 }
 
+/// Counts a change to the total called `name`. `totals` has those of the sums, and then their parts in
+/// the order of their names.
+pub(crate) fn count(totals: &mut Vec<Total>, name: String, message: String, amount: i128) {
+    let wholes = totals.partition_point(|total| !total.is_part());
+    if !name.contains(PART) {
+        // The same sum may be asked for twice.
+        let total = totals[..wholes].iter_mut().filter(|total| total.sum == name);
+        return total.for_each(|total| total.add(message.clone(), amount));
+    }
+    let place = wholes + totals[wholes..].partition_point(|total| total.sum < name);
+    if totals.get(place).is_none_or(|total| total.sum != name) {
+        totals.insert(place, Total::zero(name));
+    }
+    totals[place].add(message, amount);
+}
+
 impl Total {
+    fn zero(sum: String) -> Self {
+        Self { sum, total: 0, changed_by: BTreeMap::new() }
+    }
+
+    /// Whether it is that of one currency.
+    pub(crate) fn is_part(&self) -> bool {
+        self.sum.contains(PART)
+    }
+
     /// A work folder of `c4310433` has every delivery under this one name.
     pub(crate) fn lumps_letters(&self) -> bool {
         self.changed_by.contains_key("letter.deliver")
     }
 
-    pub(crate) fn add(&mut self, message: String, amount: i128) {
+    fn add(&mut self, message: String, amount: i128) {
         self.total += amount;
         let changes = self.changed_by.entry(message).or_default();
         changes.transactions += 1;

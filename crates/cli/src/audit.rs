@@ -25,6 +25,10 @@ pub struct Args {
     /// changed the sum. End it with =TOTAL to demand that total. May be repeated
     #[arg(long, value_name = "TALLIES")]
     sum: Vec<String>,
+    /// Also divide each sum by the value of this field, such as a currency. If kinds name it
+    /// differently, give each name, as in currency,unit
+    #[arg(long, value_name = "FIELD", value_delimiter = ',', requires = "sum")]
+    by: Vec<String>,
     /// Hold the record against a digest that you kept: its file, or its one line
     #[arg(long, value_name = "DIGEST")]
     against: Option<String>,
@@ -82,7 +86,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let started = Instant::now();
     let against = args.against.as_deref().map(KeptDigest::load).transpose()?;
     let mut source = args.reading.open()?;
-    let sums = args.sum.iter().map(|sum| Sum::parse(sum, source.programs()));
+    let programs = source.programs();
+    let sums = args.sum.iter().map(|sum| Sum::parse(sum, programs)?.divided_by(&args.by, programs));
     let temporary = tempfile::Builder::new().prefix("hopwire-audit-").tempdir()?;
     let eras = source.programs().eras.clone();
     let from = args.from.map(|from| from.resolve(&eras)).transpose().map_err(Error::from)?;

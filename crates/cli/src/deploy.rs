@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use hopwire_client::{Client, Cursor, Search};
+use hopwire_client::{Accepted, Client, Cursor, Search};
 
 use crate::build::build;
 use crate::connection::Connection;
@@ -23,6 +23,11 @@ pub struct Args {
     /// Even if it widens a field. No version with the narrower type can then be rolled back to
     #[arg(long)]
     one_way: bool,
+    // Gains a way to retire a rule, or to go back to a version from before it. Off because that version can
+    // make and destroy money. Turn it on only when that is meant. See journal/conserved-tallies.md.
+    /// Even if that version does not conserve a tally that the one in force does
+    #[arg(long)]
+    drop_rules: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -33,11 +38,9 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<ExitCode> {
     let client = args.connection.client()?;
     let module = module_at(&args.path)?;
-    let deployed = if args.one_way {
-        client.deploy_one_way(module.clone()).await?
-    } else {
-        client.deploy(module.clone()).await?
-    };
+    let Args { one_way, drop_rules, .. } = args;
+    let accepted = Accepted { one_way, drop_rules, ..Accepted::default() };
+    let deployed = client.deploy_accepting(module.clone(), accepted).await?;
     if args.json {
         say_json(&deployed)?;
     } else {

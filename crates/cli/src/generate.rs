@@ -82,11 +82,14 @@ impl Program {
         let merge = |Kind { name, fields, owner, renamed, shared, .. }: Kind| {
             let in_force = self.kinds.iter().find(|kind| kind.name == name);
             let mut in_force = in_force.cloned().unwrap_or_default();
-            for Index { on, only, .. } in &mut in_force.indexes {
-                for name in on.iter_mut().chain(only.iter_mut().map(|it| &mut it.field)) {
-                    let later = renamed.iter().find(|renamed| renamed.was == *name);
-                    later.inspect(|later| name.clone_from(&later.field));
-                }
+            let indexed = in_force.indexes.iter_mut().flat_map(|Index { on, only, .. }| {
+                on.iter_mut().chain(only.iter_mut().map(|it| &mut it.field))
+            });
+            let conserved = (in_force.conserved.iter_mut())
+                .flat_map(|rule| rule.by.iter_mut().chain([&mut rule.tally]));
+            for name in indexed.chain(conserved) {
+                let later = renamed.iter().find(|renamed| renamed.was == *name);
+                later.inspect(|later| name.clone_from(&later.field));
             }
             Kind { name, fields, owner, renamed, shared, ..in_force }
         };

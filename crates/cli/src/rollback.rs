@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::process::ExitCode;
 
 use anyhow::{Result, bail, ensure};
-use hopwire_client::Client;
+use hopwire_client::{Accepted, Client};
 use hopwire_model::Schema;
 
 use crate::connection::Connection;
@@ -22,6 +22,11 @@ pub struct Args {
     /// Even if that version lacks a later tally. Only if it destroys no such object, or the tally is unused
     #[arg(long)]
     past_tallies: bool,
+    // Gains a way to retire a rule, or to go back to a version from before it. Off because that version can
+    // make and destroy money. Turn it on only when that is meant. See journal/conserved-tallies.md.
+    /// Even if that version does not conserve a tally that the one in force does
+    #[arg(long)]
+    drop_rules: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -41,7 +46,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     else {
         bail!("give --to one of these versions:{}", listing(&client, &versions).await?);
     };
-    let deployed = client.roll_back(hash, args.past_tallies).await?;
+    let Args { past_tallies, drop_rules, .. } = args;
+    let accepted = Accepted { past_tallies, drop_rules, ..Accepted::default() };
+    let deployed = client.roll_back_accepting(hash, accepted).await?;
     for message in undeliverable(schema, &versions) {
         eprintln!(
             "warning: a later version's letters for {message} will be refused if they fall due"

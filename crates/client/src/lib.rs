@@ -51,7 +51,7 @@ pub use discovery::{ListedNode, NodeList};
 pub use error::Error;
 pub use http::Method;
 pub use index::Search;
-pub use operate::{Era, Invitation, Risks};
+pub use operate::{Accepted, Era, Invitation, Risks};
 pub use outcome::{Committed, Outcome, Problem, Refused};
 pub use query::{Queried, Verdict};
 pub use quotas::{QuotaList, Quotas, ShortOfStorage};

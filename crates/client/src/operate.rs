@@ -42,6 +42,30 @@ pub struct Risks {
     pub keep_time: bool,
 }
 
+/// What a deployment or a rollback may do, for which it would otherwise be refused.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Accepted {
+    /// A deployment may widen a field.
+    pub one_way: bool,
+    /// A rollback may go to a version that lacks a later tally.
+    pub past_tallies: bool,
+    /// Either may conserve less than the version in force does.
+    pub drop_rules: bool,
+}
+
+impl Accepted {
+    /// It names only what is set, since a node of an earlier release refuses a name that it does not know.
+    fn query(self) -> String {
+        let all = [
+            (self.one_way, "one_way=true"),
+            (self.past_tallies, "past_tallies=true"),
+            (self.drop_rules, "drop_rules=true"),
+        ];
+        let set = Vec::from_iter(all.into_iter().filter(|it| it.0).map(|it| it.1));
+        if set.is_empty() { String::new() } else { format!("?{}", set.join("&")) }
+    }
+}
+
 impl Client {
     /// A client whose deployments, relocations, quotas and leaps replace only what has not changed
     /// from now on, and are otherwise `overtaken`. For a change that rests on what is read first.
@@ -79,21 +103,37 @@ impl Client {
 
     /// Deploys a WebAssembly module. Deploying the same one again changes nothing.
     pub async fn deploy(&self, module: impl Into<Bytes>) -> Result<Deployed, Error> {
-        self.replace(Method::POST, "/v1/programs", module.into()).await?.success()?.json()
+        self.deploy_accepting(module, Accepted::default()).await
     }
 
     /// The same, even if it widens a field. No narrower version can then be rolled back to.
     pub async fn deploy_one_way(&self, module: impl Into<Bytes>) -> Result<Deployed, Error> {
-        self.replace(Method::POST, "/v1/programs?one_way=true", module.into())
-            .await?
-            .success()?
-            .json()
+        self.deploy_accepting(module, Accepted { one_way: true, ..Accepted::default() }).await
+    }
+
+    /// The same, even if it does what is `accepted`.
+    pub async fn deploy_accepting(
+        &self,
+        module: impl Into<Bytes>,
+        accepted: Accepted,
+    ) -> Result<Deployed, Error> {
+        let path = format!("/v1/programs{}", accepted.query());
+        self.replace(Method::POST, &path, module.into()).await?.success()?.json()
     }
 
     /// Puts the module with this hash, which was deployed before, in force again. Without
     /// `past_tallies` that is refused if it lacks a tally that a later version added.
     pub async fn roll_back(&self, hash: &str, past_tallies: bool) -> Result<Deployed, Error> {
-        let path = format!("/v1/modules/{}/rollback?past_tallies={past_tallies}", escaped(hash));
+        self.roll_back_accepting(hash, Accepted { past_tallies, ..Accepted::default() }).await
+    }
+
+    /// The same, even if it does what is `accepted`.
+    pub async fn roll_back_accepting(
+        &self,
+        hash: &str,
+        accepted: Accepted,
+    ) -> Result<Deployed, Error> {
+        let path = format!("/v1/modules/{}/rollback{}", escaped(hash), accepted.query());
         self.replace(Method::POST, &path, Bytes::new()).await?.success()?.json()
     }
 

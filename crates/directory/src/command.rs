@@ -164,6 +164,8 @@ pub enum Rejection {
         "after reboots or a restore, the cluster serves nothing until its operator confirms where its history ends; `hopwire status` says how"
     )]
     Unconfirmed,
+    #[error("{0}")]
+    DropsRules(String),
 }
 
 impl Change {

@@ -12,7 +12,9 @@ use rustix::process::Signal;
 
 use crate::ports::HOST;
 use crate::processes::Processes;
-use crate::{ClusterFolder, DevManifest, DevNode, LocalError, Machine, PortPair, Shape, TALLYHALL};
+use crate::{
+    ClusterFolder, DevManifest, DevNode, LocalError, Machine, PortPair, Shape, tallyhall_for,
+};
 
 /// Generous, because it ends only a start that has failed: a busy machine can be very slow.
 const READY_WITHIN: Duration = Duration::from_secs(180);
@@ -245,7 +247,7 @@ impl LocalCluster {
         let mut programs = listing["programs"].as_array().into_iter().flatten();
         let has_it = programs.any(|program| program["name"] == "tallyhall");
         if !has_it && self.client.eras().await?.is_empty() {
-            self.client.deploy(TALLYHALL).await?;
+            self.client.deploy(tallyhall_for(self.client.cluster().await?.protocol)).await?;
         }
         Ok(())
     }

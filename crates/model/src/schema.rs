@@ -1,6 +1,7 @@
 //! What a program declares: its kinds of object, their fields, and the messages they take.
 //! It is how JSON from a client becomes a program's arguments, and an object becomes JSON.
 
+mod conserved;
 mod index;
 mod scalars;
 mod shown;
@@ -12,6 +13,7 @@ use serde::ser::SerializeMap;
 use serde::{Deserialize, Serialize, Serializer};
 use serde_json::Value as Json;
 
+pub use self::conserved::{Conserved, ConservedTally, CurrencyField, RuleDropped};
 pub use self::index::{Condition, Index};
 pub use self::scalars::{parse_programs_cut, spell_time};
 pub use self::shown::Shown;
@@ -49,6 +51,8 @@ pub struct Kind {
     pub watched: bool,
     #[serde(default)]
     pub renamed: Vec<Renamed>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "conserved::only_in_json")]
+    pub conserved: Vec<Conserved>,
 }
 
 /// A name that a field had in an earlier version.
@@ -71,6 +75,9 @@ pub struct Message {
     #[serde(default)]
     pub posted: bool,
     pub retry: Option<Retry>,
+    /// The [totals](Conserved::total) that it may change.
+    #[serde(default, skip_serializing_if = "Vec::is_empty", with = "conserved::only_in_json")]
+    pub issues: Vec<CompactString>,
 }
 
 /// A letter that is refused is delivered again after `every_ms`, up to `times` more times.

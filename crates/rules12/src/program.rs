@@ -66,7 +66,7 @@ impl Program {
             }
         }
         let [schema] = schemas[..] else { return Err(InvalidModule::new("it needs one schema")) };
-        let schema = Arc::new(hopwire_vm::parse_schema(schema).map_err(InvalidModule::new)?);
+        let schema = Arc::new(hopwire_vm::parse_schema(schema, false).map_err(InvalidModule::new)?);
         let engine = engine();
         // Left to itself, the translator looks at each instruction before the validator does.
         Module::validate(&engine, bytes)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use hopwire_model::schema::{Field, Kind, Message, Renamed, Retry, Senders, Type};
+use hopwire_model::schema::{Conserved, Field, Kind, Message, Renamed, Retry, Senders, Type};
 use hopwire_model::value::DEPTH_MAX;
 use hopwire_model::{Call, ObjectId, Schema, letter};
 
@@ -22,10 +22,14 @@ const RESERVED_MESSAGES: [&str; 3] = ["history", "owner", "requests"];
 
 type Checked = Result<(), String>;
 
-/// From the custom section that holds it.
-pub fn parse(section: &[u8]) -> Result<Schema, InvalidModule> {
-    let schema =
+/// From the custom section that holds it. Unless the module's version of the rules `conserves`, all
+/// that the schema says of conserved tallies is ignored, as it was by the releases before them.
+pub fn parse(section: &[u8], conserves: bool) -> Result<Schema, InvalidModule> {
+    let mut schema: Schema =
         serde_json::from_slice(section).map_err(|e| InvalidModule::Schema(e.to_string()))?;
+    if !conserves {
+        schema.forget_conservation();
+    }
     check_schema(&schema).map_err(InvalidModule::Schema)?;
     Ok(schema)
 }
@@ -65,6 +69,7 @@ fn check_kind(kind: &Kind, schema: &Schema) -> Checked {
     check_names(kind.indexes.iter().map(|index| index.name.as_str()))?;
     kind.check_indexes()?;
     check_renamed(kind)?;
+    check_conserved(kind, schema)?;
     for name in kind.shared.iter().flatten() {
         let is_it = |field: &Field| field.name == *name && field.r#type == Type::Tally;
         require(kind.fields.iter().any(is_it), || {
@@ -82,6 +87,34 @@ fn check_renamed(kind: &Kind) -> Checked {
     kind.renamed.iter().try_for_each(|Renamed { field, was }| {
         require(has(field), || format!("{field:.80} is renamed, but is no field"))?;
         require(!has(was), || format!("{field} was called {was}, so no field can be called that"))
+    })
+}
+
+fn check_conserved(kind: &Kind, schema: &Schema) -> Checked {
+    let all = || schema.kinds.iter().flat_map(|kind| &kind.conserved);
+    check_names(kind.conserved.iter().map(|rule| rule.tally.as_str()))?;
+    for rule @ Conserved { tally, total, by } in &kind.conserved {
+        check_names([total.as_str()])?;
+        if let Some(by) = by.as_ref().filter(|by| kind.currency_field(by).is_none()) {
+            return Err(format!(
+                "{tally} is conserved by {by:.80}, which must be a field of the same kind that holds \
+                 a string, an enum or an id, and is not optional"
+            ));
+        }
+        require(kind.locate(rule).is_some(), || format!("{tally} is conserved, but is no tally"))?;
+        require(all().all(|it| it.total != total || it.by.is_some() == by.is_some()), || {
+            format!("either every tally of \"{total}\" is conserved by a field, or none is")
+        })?;
+    }
+    require(kind.queries.iter().all(|query| query.issues.is_empty()), || {
+        "a query changes nothing, so it cannot issue anything".into()
+    })?;
+    kind.messages.iter().try_for_each(|Message { name, issues, .. }| {
+        check_names(issues.iter().map(|total| total.as_str()))?;
+        let unknown = issues.iter().find(|total| !all().any(|rule| rule.total == **total));
+        unknown.map_or(Ok(()), |total| {
+            Err(format!("{name} issues \"{total}\", but no tally is conserved under that name"))
+        })
     })
 }
 

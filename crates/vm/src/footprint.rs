@@ -252,6 +252,18 @@ impl Footprint {
         claims.find(Claim::appends).map(|claim| claim.object)
     }
 
+    /// Those that the program has written, destroyed or added to.
+    pub fn changed(&self) -> impl Iterator<Item = &Touched> {
+        let is_added_to = |touched: &Touched| touched.tallies.iter().any(|it| it.delta != 0);
+        self.objects
+            .iter()
+            .filter(move |it| it.written.is_some() || it.destroyed || is_added_to(it))
+    }
+
+    pub fn destroyed(&mut self) -> impl Iterator<Item = &mut Touched> {
+        self.objects.iter_mut().filter(|touched| touched.destroyed)
+    }
+
     /// For a transaction that would otherwise commit: whether all that it [added unseen](Tally::add_unseen) fits.
     pub fn check_sums_fit(&mut self) -> Result<(), Refusal> {
         let is_due = |it: &&mut Touched| it.is_anothers == Some(true) && !it.destroyed;
@@ -335,6 +347,10 @@ impl Touched {
         self.version.state.as_ref().map(|state| &state.plain[..])
     }
 
+    pub fn plain_as_written(&self) -> Option<&[u8]> {
+        self.written.as_deref()
+    }
+
     fn entry_bytes(&self) -> u64 {
         let stored = self.version.state.as_ref().map_or(0, |state| state.tallies.len());
         let tally_bytes = size_of::<i64>() * stored.max(self.tallies.len());
@@ -366,12 +382,25 @@ impl Touched {
         if index as usize >= self.kind(schema)?.tally_count() {
             return Err(Refusal::misuse("no such tally"));
         }
-        let index = index as u8;
+        Ok(self.claimed_tally(index as u8))
+    }
+
+    /// What the program has added to a tally.
+    pub fn delta(&self, index: u8) -> i64 {
+        self.tallies.iter().find(|claim| claim.index == index).map_or(0, |claim| claim.delta)
+    }
+
+    /// Whether the program has left a tally at zero. The transaction then depends on that answer.
+    pub fn ends_at_zero(&mut self, index: u8) -> bool {
+        matches!(self.claimed_tally(index).try_add(0, 0..=0), Ok(true))
+    }
+
+    fn claimed_tally(&mut self, index: u8) -> Tally<'_> {
         let place = self.tallies.partition_point(|claim| claim.index < index);
         if self.tallies.get(place).is_none_or(|claim| claim.index != index) {
             self.tallies.insert(place, tally::unused(index));
         }
-        Ok(Tally { claim: &mut self.tallies[place], start: self.version.tally(index) })
+        Tally { claim: &mut self.tallies[place], start: self.version.tally(index) }
     }
 
     /// Whether `member` must learn nothing of this tally. Invariant: this does not look at the tally,

@@ -14,6 +14,8 @@ pub const ABI_VERSION: u32 = 1;
 /// The same for a module that holds a script. It has the rules of version 1, but for some of the
 /// meter's prices and the two limits below.
 pub const SCRIPT_ABI_VERSION: u32 = 2;
+/// The rules of version 1, and conserved tallies. A script has those if it names any engine but the first.
+pub const CONSERVING_ABI_VERSION: u32 = 3;
 pub const SCRIPT_FUEL_MAX: u64 = 500_000_000;
 pub const SCRIPT_MEMORY_BYTES_MAX: usize = 16 * MIB;
 

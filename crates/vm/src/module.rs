@@ -12,8 +12,9 @@ use wasmparser::{
 
 use crate::function::Function;
 use crate::limits::{
-    ABI_VERSION, COMPLEXITY_MAX, GLOBALS_MAX, IMPORTS_MAX, MEMORY_BYTES_MAX, MODULE_BYTES_MAX,
-    PAGE_BYTES, PARAMETERS_MAX, SCRIPT_MEMORY_BYTES_MAX, TABLE_ELEMENTS_MAX, TYPES_MAX,
+    ABI_VERSION, COMPLEXITY_MAX, CONSERVING_ABI_VERSION, GLOBALS_MAX, IMPORTS_MAX,
+    MEMORY_BYTES_MAX, MODULE_BYTES_MAX, PAGE_BYTES, PARAMETERS_MAX, SCRIPT_MEMORY_BYTES_MAX,
+    TABLE_ELEMENTS_MAX, TYPES_MAX,
 };
 use crate::memory::{Cell, Image};
 use crate::meter::Prices;
@@ -40,7 +41,9 @@ pub enum InvalidModule {
     TooComplex(String),
     #[error("not a valid WebAssembly module ({0}); make one with `hopwire build`")]
     Malformed(String),
-    #[error("the module is not for version {ABI_VERSION} of the guest interface; upgrade Hopwire")]
+    #[error(
+        "the module is for a version of the guest interface that this release lacks; upgrade Hopwire"
+    )]
     UnknownAbi,
     #[error("the module is for a JavaScript engine that this release lacks; upgrade Hopwire")]
     UnknownEngine,
@@ -129,7 +132,10 @@ impl<'a> Module<'a> {
                 function.is_slow_to_compile() || complexity > COMPLEXITY_MAX;
             module.functions.push(function);
         }
-        if module.custom_sections(ABI_SECTION).any(|named| named != ABI_VERSION.to_le_bytes()) {
+        let is_for = |version: u32| {
+            module.custom_sections(ABI_SECTION).all(|named| named == version.to_le_bytes())
+        };
+        if !is_for(ABI_VERSION) && !is_for(CONSERVING_ABI_VERSION) {
             return Err(InvalidModule::UnknownAbi);
         }
         if module.export("memory", ExternalKind::Memory).is_none() || module.pages == 0 {

@@ -5,12 +5,13 @@ use std::sync::{Arc, OnceLock};
 use hopwire_model::schema::{Kind, Message};
 use hopwire_model::{Call, Digest, Schema};
 
+use crate::conservation::Conservation;
 use crate::engine::{Code, Engine, Instance, Interpreter};
-use crate::limits::STACK_BYTES_MAX;
+use crate::limits::{CONSERVING_ABI_VERSION, STACK_BYTES_MAX};
 use crate::memory::{Cell, Image};
-use crate::module::{InvalidModule, Module};
+use crate::module::{ABI_SECTION, InvalidModule, Module};
 use crate::place::Places;
-use crate::script::{Script, names_a_later_engine};
+use crate::script::{Script, names_a_later_engine, section};
 use crate::{EngineFailure, declaration, limits, meter};
 
 pub(crate) const SCHEMA_SECTION: &str = "hopwire.schema";
@@ -22,8 +23,8 @@ pub fn inspect(module: &[u8]) -> Result<Schema, InvalidModule> {
     if let Some(script) = Script::parse(module)? {
         return Ok(script.schema);
     }
-    let module = Module::parse(module)?;
-    let Interface { schema, entries, .. } = Interface::of(&module)?;
+    let (conserves, module) = (has_conservation(module), Module::parse(module)?);
+    let Interface { schema, entries, .. } = Interface::of(&module, conserves)?;
     if module.is_slow_to_compile {
         let translated = Interpreter.compile(&meter::instrument(&module, &entries)?);
         translated.map_err(|EngineFailure(reason)| InvalidModule::TooComplex(reason))?;
@@ -34,7 +35,23 @@ pub fn inspect(module: &[u8]) -> Result<Schema, InvalidModule> {
 /// The protocol that must be in force before a valid module is deployed, and what in it needs that.
 /// `None` if every build that can be in a cluster with this one runs it.
 pub fn protocol_needed(module: &[u8]) -> Option<(u32, &'static str)> {
-    names_a_later_engine(module).then_some((27, "TypeScript programs that this release builds"))
+    match names_a_later_engine(module) {
+        true => Some((27, "TypeScript programs that this release builds")),
+        false => has_conservation(module).then_some((27, "conserved tallies")),
+    }
+}
+
+/// Whether the version of the rules that a module names has conserved tallies.
+pub(crate) fn has_conservation(module: &[u8]) -> bool {
+    section(module, ABI_SECTION) == Some(&CONSERVING_ABI_VERSION.to_le_bytes())
+        || names_a_later_engine(module)
+}
+
+/// The schema of a module that [`inspect`] has accepted, if it may have members that the binary
+/// encoding of a schema leaves out. Nothing is checked again, so every release gives the same.
+pub fn reread_schema(module: &[u8]) -> Option<Schema> {
+    let declared = has_conservation(module).then(|| section(module, SCHEMA_SECTION))??;
+    serde_json::from_slice(declared).ok()
 }
 
 /// Whether this is a valid module of WebAssembly that gets native code. Others are interpreted.
@@ -46,6 +63,7 @@ pub fn is_compiled(module: &[u8]) -> bool {
 pub struct Program {
     pub(crate) digest: Digest,
     pub(crate) schema: Arc<Schema>,
+    pub(crate) conservation: Conservation,
     /// It has no data of its own, so programs that differ only in their images can share it.
     pub(crate) code: Arc<dyn Code>,
     /// Replaces `code` once a run has shown that its native frames can outgrow their counted size.
@@ -63,6 +81,7 @@ pub struct Program {
 pub(crate) struct Entry<'a> {
     pub kind: &'a Kind,
     pub message: &'a Message,
+    pub conservation: &'a Conservation,
     /// Its place among all the handlers of the schema.
     pub number: usize,
     pub is_query: bool,
@@ -81,11 +100,12 @@ impl Program {
         if let Some(script) = Script::parse(module)? {
             return script.compile(engine, digest);
         }
-        let module = Module::parse(module)?;
-        let Interface { schema, entries, asyncify_state } = Interface::of(&module)?;
+        let (conserves, module) = (has_conservation(module), Module::parse(module)?);
+        let Interface { schema, entries, asyncify_state } = Interface::of(&module, conserves)?;
         let metered = meter::instrument(&module, &entries)?;
         Ok(Self {
             digest,
+            conservation: Conservation::of(&schema),
             schema: Arc::new(schema),
             code: match module.is_slow_to_compile {
                 true => Interpreter.compile(&metered)?,
@@ -124,7 +144,8 @@ impl Program {
         let (index, message) =
             kind.handlers().enumerate().find(|(_, it)| it.name == call.message)?;
         let number = before.iter().map(|kind| kind.handlers().count()).sum::<usize>() + index;
-        Some(Entry { kind, message, number, is_query: index >= kind.messages.len() })
+        let (conservation, is_query) = (&self.conservation, index >= kind.messages.len());
+        Some(Entry { kind, message, conservation, number, is_query })
     }
 
     pub(crate) fn fuel_max(&self) -> i32 {
@@ -149,11 +170,11 @@ struct Interface {
 }
 
 impl Interface {
-    fn of(module: &Module) -> Result<Self, InvalidModule> {
+    fn of(module: &Module, conserves: bool) -> Result<Self, InvalidModule> {
         let [section] = Vec::from_iter(module.custom_sections(SCHEMA_SECTION))[..] else {
             return Err(InvalidModule::NoSchema);
         };
-        let schema = declaration::parse(section)?;
+        let schema = declaration::parse(section, conserves)?;
         let Some(asyncify_state) = module.variable(ASYNCIFY_STATE) else {
             return Err(InvalidModule::MissingExport(ASYNCIFY_STATE.into()));
         };

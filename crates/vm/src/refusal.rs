@@ -71,6 +71,15 @@ pub(crate) enum Refusal {
     PrivateTally(ObjectId),
     #[error("a tally of {0} would not fit in 64 bits")]
     Overflow(ObjectId),
+    #[error(
+        "the total of \"{total}\" would change{by_how_much}, and this message does not issue it; \
+         add to other tallies all that is taken from one"
+    )]
+    Unbalanced { total: CompactString, by_how_much: String },
+    #[error("{0} still holds some \"{1}\"; bring that tally to zero before destroying it")]
+    DestroysBalance(ObjectId, CompactString),
+    #[error("the field by which {0} conserves \"{1}\" cannot change; create another object")]
+    ChangesCurrency(ObjectId, CompactString),
     #[error("the program ran for too long; look for an endless loop, or do less at once")]
     OutOfFuel,
     #[error("the program used more than {0} bytes of memory; do less at once")]
@@ -160,6 +169,9 @@ impl Refusal {
             Self::FutureIdentifier(_) | Self::FutureTime(..) => "future_identifier",
             Self::AbandonedHistory(_) => "abandoned_history",
             Self::Overflow(_) => "overflow",
+            Self::Unbalanced { .. } | Self::DestroysBalance(..) | Self::ChangesCurrency(..) => {
+                "unbalanced"
+            }
             Self::OutOfFuel => "out_of_fuel",
             Self::OutOfMemory(_) => "out_of_memory",
             Self::StackOverflow => "stack_overflow",

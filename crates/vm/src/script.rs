@@ -12,10 +12,11 @@ use hopwire_model::{Call, Caller, Digest, Revision, Role, Schema, Time, Version}
 use wasm_encoder::CustomSection;
 use wasmparser::{Parser, Payload};
 
+use crate::conservation::Conservation;
 use crate::engine::{Engine, Interpreter, Native, OUT_OF_STACK, obstacle_to_native_code};
 use crate::limits::{MODULE_BYTES_MAX, SCRIPT_ABI_VERSION};
 use crate::module::{ABI_SECTION, Module};
-use crate::program::{ASYNCIFY_STATE, SCHEMA_SECTION};
+use crate::program::{ASYNCIFY_STATE, SCHEMA_SECTION, has_conservation};
 use crate::refusal::Refusal;
 use crate::run::{Ending, Run};
 use crate::transaction::Transaction;
@@ -102,7 +103,11 @@ impl<'a> Script<'a> {
         let schema = section(module, SCHEMA_SECTION).ok_or(InvalidModule::NoSchema)?;
         let script = section(module, SCRIPT_SECTION)
             .ok_or_else(|| InvalidModule::Malformed("its script is missing or cut short".into()))?;
-        Ok(Some(Self { schema: declaration::parse(schema)?, quickjs, script }))
+        Ok(Some(Self {
+            schema: declaration::parse(schema, has_conservation(module))?,
+            quickjs,
+            script,
+        }))
     }
 
     /// A script that does not load, which `hopwire build` never makes, fails alike everywhere. It is
@@ -110,11 +115,12 @@ impl<'a> Script<'a> {
     pub fn compile(self, engine: &impl Engine, digest: Digest) -> Result<Program, InvalidModule> {
         let mut program = unloaded(engine, self.quickjs)?;
         drop(load(&mut program, self.script, |_| ())?);
-        Ok(Program { digest, schema: Arc::new(self.schema), ..program })
+        let conservation = Conservation::of(&self.schema);
+        Ok(Program { digest, conservation, schema: Arc::new(self.schema), ..program })
     }
 }
 
-fn section<'a>(module: &'a [u8], name: &str) -> Option<&'a [u8]> {
+pub(crate) fn section<'a>(module: &'a [u8], name: &str) -> Option<&'a [u8]> {
     Parser::new(0).parse_all(module).map_while(Result::ok).find_map(|payload| match payload {
         Payload::CustomSection(section) if section.name() == name => Some(section.data()),
         _ => None,
@@ -128,6 +134,7 @@ fn unloaded(engine: &impl Engine, quickjs: &'static [u8]) -> Result<Program, Inv
     Ok(Program {
         digest: Digest::default(),
         schema: Arc::default(),
+        conservation: Conservation::default(),
         code: engine.compile_once(&metered)?,
         interpreted: OnceLock::new(),
         metered,

@@ -121,6 +121,8 @@ pub(crate) fn check_ending(entry: Entry, transaction: &mut Transaction) -> Resul
     if !are_values_of(&entry.message.result, &transaction.result) {
         return Err(Refusal::misuse("the result does not match the schema"));
     }
+    let may_tell = transaction.call().caller.role == Role::Operator;
+    entry.conservation.check(&mut transaction.footprint, &entry.message.issues, may_tell)?;
     // Last, since it depends on private tallies: the only other answer must be a commit.
     transaction.footprint.check_sums_fit()
 }

@@ -33,7 +33,7 @@ function readKinds(module) {
     kinds.set(name, { ...known, ...part });
   }
   return [...kinds.keys()].sort().map((name) => {
-    const { fields, owner, shared, messages = [] } = kinds.get(name);
-    return { name, fields, messages, owner, shared };
+    const { fields, owner, shared, conserved, messages = [] } = kinds.get(name);
+    return { name, fields, messages, owner, shared, conserved };
   });
 }

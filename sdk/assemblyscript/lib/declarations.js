@@ -7,7 +7,8 @@ const SCALARS = { bool: "bool", boolean: "bool", i32: "i32", i64: "i64", string:
 const ZEROS = { bool: "false", i32: "0", i64: "0", string: '""' };
 const BITS = { i32: 32, i64: 64 };
 const SENDERS = ["owner", "members"];
-const DECORATORS = ["message", "create", "owner", "shared", "inline", "lazy", "unsafe", "operator"];
+const MARKS = ["message", "create", "owner", "shared", "conserved", "issues"];
+const DECORATORS = [...MARKS, "inline", "lazy", "unsafe", "operator"];
 const RESERVED_MESSAGES = ["history", "owner", "requests"];
 
 /** A mistake in the program, with the place where it is. */
@@ -59,7 +60,7 @@ export function checkTypeNames(kinds, program) {
 /** Anywhere else the compiler would pass over them in silence. */
 function refuseStrayDecorators(node) {
   if (hasDecorator(node, "object")) throw new SourceError(node, "@object marks a class at the top of a file, outside any namespace");
-  const stray = ["message", "create", "owner", "shared"].find((name) => hasDecorator(node, name));
+  const stray = MARKS.find((name) => hasDecorator(node, name));
   if (stray) throw new SourceError(node, `@${stray} means nothing outside an @object class`);
   childrenOf(node).forEach(refuseStrayDecorators);
 }
@@ -90,16 +91,22 @@ function readKind(node, scope) {
   const fields = node.members.filter(isField).map((member) => readField(member, scope));
   const messages = node.members.filter(isMessage).map((member) => readMessage(member, scope));
   const owner = readOwner(node, fields, messages);
-  return { node, name: scope.kinds.get(node.name.text), fields, messages, owner, shared: readShared(node, fields, owner) };
+  const [shared, conserved] = [readShared(node, fields, owner), readConserved(node, fields)];
+  return { node, name: scope.kinds.get(node.name.text), fields, messages, owner, shared, conserved };
 }
 
 /** They say who may see and send, so none is passed over in silence. */
 function checkDecorators(member) {
   const names = (member.decorators ?? []).map(({ name }) => name.text ?? name.expression.text);
   const unknown = names.find((name) => !DECORATORS.includes(name));
-  if (unknown) throw new SourceError(member, `@${unknown} means nothing here; use @message, @create, @owner or @shared`);
+  if (unknown) throw new SourceError(member, `@${unknown} means nothing here; use one of @${MARKS.join(", @")}`);
   if (names.filter((name) => ["message", "create"].includes(name)).length > 1) {
     throw new SourceError(member, "a method has only one @message or @create");
+  }
+  const twice = ["conserved", "issues"].find((name) => names.indexOf(name) !== names.lastIndexOf(name));
+  if (twice) throw new SourceError(member, `write @${twice} only once here`);
+  if (names.includes("issues") && !names.includes("message") && !names.includes("create")) {
+    throw new SourceError(member, "@issues marks a @message or a @create, and covers all that it calls");
   }
 }
 
@@ -126,6 +133,33 @@ function readShared(node, fields, owner) {
     return tally.name;
   });
   return owner && tallies.length > 0 ? shared : undefined;
+}
+
+/** What `@conserved("money", { by: "currency" })` says of each tally. A kind with none has no such list. */
+function readConserved(node, fields) {
+  const rules = node.members.filter((member) => hasDecorator(member, "conserved")).map((member) => {
+    const tally = fields.find((field) => field.node === member && field.type === "tally");
+    const [total, options, extra] = findDecorator(member, "conserved").args ?? [];
+    const by = options?.names?.map(({ text }) => text).join() === "by" ? options.values[0] : options;
+    if (!tally || extra || !isText(total) || (options && (by === options || !isText(by)))) {
+      throw new SourceError(member, 'mark a tally with @conserved("money"), or @conserved("money", { by: "currency" })');
+    }
+    return { tally: tally.name, total: total.value, by: by?.value };
+  });
+  return rules.length > 0 ? rules : undefined;
+}
+
+/** What `@issues("money")` says. */
+function readIssues(node) {
+  const mark = findDecorator(node, "issues");
+  if (mark && !(mark.args?.length > 0 && mark.args.every(isText))) {
+    throw new SourceError(mark, 'name the conserved totals that it may change, as in @issues("money")');
+  }
+  return mark?.args.map(({ value }) => value);
+}
+
+function isText(node) {
+  return node?.kind === NodeKind.Literal && node.literalKind === LiteralKind.String;
 }
 
 /** What `@message("owner")` or `@create("members")` says. Nothing means operators only. */
@@ -171,6 +205,7 @@ function readMessage(node, scope) {
     parameters: parameters.map((parameter) => readParameter(parameter, without(scope, parameters))),
     result: returnType.range.toString() === "void" ? undefined : readType(returnType, scope),
     senders: readSenders(node),
+    issues: readIssues(node),
   };
 }
 

@@ -8,6 +8,8 @@ export const FEATURES = MutableGlobals | SignExt | NontrappingFPToInt | BulkMemo
 /** Imports from here do nothing. They are left in a module to tell the build what it uses. */
 export const MARKS = "hopwire.marks";
 export const START = "__start";
+/** The version of the rules that has conserved tallies. A module that needs none of it names no version. */
+const CONSERVING_ABI = Uint8Array.of(3, 0, 0, 0);
 
 /** `entries` maps each compiled function's export name to the name that the host looks for. */
 export function makeMovable(binary, entries, schema) {
@@ -24,6 +26,8 @@ export function makeMovable(binary, entries, schema) {
     asyncify(module);
     exportMutableGlobals(module);
     module.addCustomSection("hopwire.schema", new TextEncoder().encode(JSON.stringify(schema)));
+    const hasRules = ({ conserved, messages }) => conserved || messages.some(({ issues }) => issues);
+    if (schema.kinds.some(hasRules)) module.addCustomSection("hopwire.abi", CONSERVING_ABI);
     if (!module.validate()) throw new Error("Binaryen made an invalid module");
     return module.emitBinary();
   } finally {

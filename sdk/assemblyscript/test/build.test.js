@@ -69,6 +69,34 @@ test("a mistake in who owns or may send is an error, never an open or shut door"
   }
 });
 
+test("a module with conserved tallies declares them, and names the rules that have them", async () => {
+  const sections = async (members, name) => {
+    const module = new WebAssembly.Module(await buildSource(`@object class A { unit: string; ${members} }`));
+    return WebAssembly.Module.customSections(module, name).map((bytes) => new TextDecoder().decode(bytes));
+  };
+  const members = `@conserved("money", { by: "unit" }) cash: Tally; @conserved("shares") held: Tally;
+    @create @issues("money", "shares") open(): void {}`;
+  const [kind] = JSON.parse(await sections(members, "hopwire.schema")).kinds;
+  assert.deepEqual(kind.conserved, [{ tally: "cash", total: "money", by: "unit" }, { tally: "held", total: "shares" }]);
+  assert.deepEqual(kind.messages[0].issues, ["money", "shares"]);
+  assert.deepEqual(await sections(members, "hopwire.abi"), ["\x03\0\0\0"]);
+  assert.deepEqual(await sections("cash: Tally; @create open(): void {}", "hopwire.abi"), []);
+});
+
+test("a mistake in what is conserved is an error, and never leaves a tally unchecked", async () => {
+  for (const [members, complaint] of [
+    ['@conserved("money") cash: i64;', /mark a tally/],
+    ["@conserved cash: Tally;", /mark a tally/],
+    ['@conserved("money", "unit") cash: Tally;', /mark a tally/],
+    ['@conserved("money", { per: "unit" }) cash: Tally;', /mark a tally/],
+    ['@conserved("money") @conserved("shares") cash: Tally;', /only once/],
+    ['@issues("money") m(): void {}', /marks a @message/],
+    ["@message @issues m(): void {}", /name the conserved totals/],
+  ]) {
+    await assert.rejects(buildSource(`@object class A { ${members} }`), complaint, members);
+  }
+});
+
 test("an argument that may be left out needs a default, and the error gives one that builds", async () => {
   for (const [type, zero] of [["string", '""'], ["i64", "0"], ["i32[]", "[]"], ["Ref<A>", "new Ref<A>()"]]) {
     const mended = `note: ${type} = ${zero}`;

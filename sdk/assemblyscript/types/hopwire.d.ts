@@ -9,6 +9,15 @@ declare function owner(target: Object, field: string): void;
 /** Marks a tally to which any member may make a bounded add, and so learn its room. */
 declare function shared(target: Object, field: string): void;
 
+/**
+ * Makes a tally part of a total, such as `"money"`, that only a message which `@issues` it may change.
+ * With `by`, each value of that field has a total of its own, and the field cannot change.
+ */
+declare function conserved(total: string, options?: { by: string }): (target: Object, field: string) => void;
+
+/** Lets a message raise or lower these conserved totals. */
+declare function issues(...totals: string[]): (target: Object, name: string, descriptor: any) => void;
+
 /** Who may send a message besides operators: the member that owns the object, or any member. */
 declare type Senders = "owner" | "members";
 

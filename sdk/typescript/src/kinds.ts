@@ -94,6 +94,8 @@ interface Options<From, Args, P> {
   args?: Args;
   /** Lets the program send it in a letter. Every later version must then keep it. */
   posted?: P;
+  /** The conserved totals, such as `"money"`, that it may raise or lower. */
+  issues?: readonly string[];
 }
 
 /** Plain `void` would let any result through. */
@@ -186,6 +188,7 @@ function declareMessage(
     senders,
     posted: Boolean(posted),
     retry: policyOf(posted),
+    issues: options.issues,
   };
   return new DeclaredMessage(number, schema);
 }
@@ -239,6 +242,7 @@ function declareStored(
     watched,
     owner: named("owner")[0],
     shared: named("shared"),
+    conserved: members.flatMap(([tally, { rule }]) => (rule ? [{ tally, ...rule }] : [])),
   };
   const messages: DeclaredMessage[] = [];
   const queries: DeclaredMessage[] = [];

@@ -50,6 +50,11 @@ export type Frozen<T> = T extends Tally
         : { readonly [N in keyof T]: Frozen<T[N]> };
 
 export interface TallyType extends Pick<FieldType<Tally, bigint, false>, "~"> {
+  /**
+   * Makes it part of a total, such as `"money"`, that only a message which `issues` it may change.
+   * With `by`, each value of that field has a total of its own, and the field cannot change.
+   */
+  conserved(total: string, options?: { by: string }): this;
   /** Renames a field of a kind. Every later version must keep this. */
   was(name: string): this;
 }
@@ -135,7 +140,14 @@ export class Declared {
     readonly earlierNames: readonly string[] = [],
     /** Only a record has them. */
     readonly members?: [string, Declared][],
+    /** Only a conserved tally has it. */
+    readonly rule?: { total: string; by: string | undefined },
   ) {}
+
+  conserved(total: string, options?: { by: string }): Declared {
+    if (this.rule) throw new TypeError("a tally can be conserved under only one name");
+    return this.#with(this.fallback, this.earlierNames, { total, by: options?.by });
+  }
 
   default(value: unknown): Declared {
     return this.#with(value, this.earlierNames);
@@ -145,9 +157,9 @@ export class Declared {
     return this.#with(this.fallback, [...this.earlierNames, name]);
   }
 
-  #with(fallback: unknown, earlierNames: readonly string[]): Declared {
+  #with(fallback: unknown, names: readonly string[], rule = this.rule): Declared {
     const { toJson, role, members } = this;
-    return new Declared(this.schema, this.layout, toJson, role, fallback, earlierNames, members);
+    return new Declared(this.schema, this.layout, toJson, role, fallback, names, members, rule);
   }
 }
 

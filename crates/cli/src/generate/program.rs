@@ -1,6 +1,8 @@
 //! A TypeScript program with a given schema, whose handlers are still to be written.
 
-use hopwire_model::schema::{Condition, Field, Index, Kind, Message, Retry, Senders, Type};
+use hopwire_model::schema::{
+    Condition, Conserved, Field, Index, Kind, Message, Retry, Senders, Type,
+};
 use serde_json::{Value as Json, json};
 
 use super::collections::{Collection, without_pages};
@@ -34,6 +36,8 @@ fn kind(kind: &Kind, all: &[Kind]) -> String {
             _ if kind.owner.as_ref() == Some(&field.name) => "t.owner".into(),
             r#type => spell(r#type),
         };
+        let rule = kind.conserved.iter().find(|rule| rule.tally == field.name);
+        let base = base + &joined(rule, "", conserved);
         let whole = Collection::in_field(field, all).map_or(base + &default(field), collection);
         let renamed = kind.renamed.iter().filter(|renamed| renamed.field == field.name);
         let was = joined(renamed, "", |renamed| format!(".was({})", quoted(&renamed.was)));
@@ -54,6 +58,11 @@ fn kind(kind: &Kind, all: &[Kind]) -> String {
         property(&kind.name),
         joined(&kind.fields, "", field)
     )
+}
+
+fn conserved(Conserved { total, by, .. }: &Conserved) -> String {
+    let by = joined(by, "", |by| format!(", {{ by: {} }}", quoted(by)));
+    format!(".conserved({}{by})", quoted(total))
 }
 
 fn collection(Collection { item, order, .. }: Collection) -> String {
@@ -79,11 +88,12 @@ fn index(Index { name, on, only }: &Index, kind: &Kind) -> String {
 }
 
 fn handler(sort: &str, kind: &Kind, handler: &Message) -> String {
-    let Message { name, parameters, result, senders, posted, retry, .. } = handler;
+    let Message { name, parameters, result, senders, posted, retry, issues, .. } = handler;
     let options = object([
         (*senders != Senders::Operators).then(|| format!("from: {}", json!(senders))),
         (!parameters.is_empty()).then(|| format!("args: {}", members(parameters))),
         result.as_ref().map(|result| format!("returns: {}", spell(result))),
+        (!issues.is_empty()).then(|| format!("issues: [{}]", joined(issues, ", ", quoted))),
         posted.then(|| match retry {
             Some(Retry { every_ms, times }) => {
                 format!("posted: {{ retry: {{ every: \"{every_ms}ms\", times: {times} }} }}")

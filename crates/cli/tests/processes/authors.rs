@@ -123,6 +123,34 @@ fn rust_keeps_equal_references_once_and_gives_each_object_its_own_defaults() {
     program.hopwire("test").expect_code(0);
 }
 
+#[test]
+fn assemblyscript_and_rust_conserve_their_tallies() {
+    const ASSEMBLYSCRIPT: &str = r#"@object class Jar {
+        unit: string = "";
+        @conserved("sweets", { by: "unit" }) sweets: Tally = new Tally();
+        @create @issues("sweets") open(unit: string): void { this.unit = unit; this.sweets.add(9); }
+        @message give(to: Ref<Jar>): void { this.sweets.add(-1); to.get().sweets.add(1); }
+    }"#;
+    const RUST: &str = r#"use hopwire::{Ref, Tally, messages, object};
+        #[object] struct Jar { unit: String, #[conserved("sweets", by = unit)] sweets: Tally }
+        #[messages] impl Jar {
+            #[create] #[issues("sweets")]
+            fn open(&mut self, unit: String) { self.unit = unit; self.sweets.add(9); }
+            #[message] fn give(&self, to: Ref<Jar>) { self.sweets.add(-1); to.get().sweets.add(1); }
+        }"#;
+    const STEPS: &str =
+        "send jar:a open unit=mint\nsend jar:b open unit=mint\nsend jar:c open unit=fudge
+        test giving\nsend jar:a give to=jar:b\nsend jar:a give to=jar:c => refused unbalanced";
+    for (flag, file, source) in
+        [("--assemblyscript", "index.ts", ASSEMBLYSCRIPT), ("--rust", "src/lib.rs", RUST)]
+    {
+        let program = Program::new("conserving", &[flag]);
+        program.write(file, source);
+        program.write("tests/jar.test", STEPS);
+        program.hopwire("test").expect_code(0).expect_text("1 passed");
+    }
+}
+
 const SWAPS_IN_RUST: &str = "
 use std::mem::swap;
 use hopwire::*;

@@ -38,6 +38,7 @@ mod clocks;
 mod closing;
 mod collections;
 mod commands;
+mod conserved;
 mod crashes;
 mod crowding;
 mod dev;

@@ -304,9 +304,10 @@ impl From<DirectoryError> for Problem {
             DirectoryError::Unavailable | DirectoryError::Unsaved => Code::Undecided,
             DirectoryError::Rejected(rejection) => match rejection {
                 Rejection::InvalidModule(_) => Code::InvalidModule,
-                Rejection::Incompatible(_) | Rejection::OneWay(_) | Rejection::KindTaken { .. } => {
-                    Code::IncompatibleProgram
-                }
+                Rejection::Incompatible(_)
+                | Rejection::OneWay(_)
+                | Rejection::DropsRules(_)
+                | Rejection::KindTaken { .. } => Code::IncompatibleProgram,
                 Rejection::Placement(PlacementError::Busy(_)) => Code::Overtaken,
                 Rejection::Placement(PlacementError::Indivisible(..)) => Code::InvalidParameter,
                 Rejection::Placement(_)

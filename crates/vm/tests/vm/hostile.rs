@@ -40,7 +40,7 @@ fn a_module_that_could_misbehave_is_rejected_with_the_reason() {
         ("IMPORTS", r#"(import "wasi" "clock" (func))"#, "imports `wasi.clock`"),
         ("IMPORTS", r#"(import "hopwire" "now" (func))"#, "imports `hopwire.now`"),
         ("IMPORTS", r#"(import "hopwire" "now" (global i32))"#, "imports `hopwire.now`"),
-        ("OTHER", r#"(@custom "hopwire.abi" "\02\00\00\00")"#, "not for version 1"),
+        ("OTHER", r#"(@custom "hopwire.abi" "\02\00\00\00")"#, "a version of the guest interface"),
         ("IMPORTS", r#"(import "hopwire" "seed" (func (result i64)))"#, "imports `hopwire.seed`"),
         ("OTHER", "(start $entry)", "a start section"),
         ("OTHER", "(global funcref (ref.null func))", "not a number"),

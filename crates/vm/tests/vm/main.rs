@@ -1,5 +1,6 @@
 //! Runs real modules: the fixture, built by the AssemblyScript SDK, and hostile ones written by hand.
 
+mod conserved;
 mod hops;
 mod host_work;
 mod hostile;

@@ -16,7 +16,8 @@ use syn::parse_macro_input;
 /// A field is a `bool`, `i32`, `i64`, `String`, `Ref<T>`, `Timer`, a `Vec` of these, or a `Tally`. It may
 /// be marked `#[default(LITERAL)]`. One `String` may be marked `#[owner]`: it names the member to
 /// whom the object belongs. Other members can then make bounded adds only to a `Tally` that is marked
-/// `#[shared]`.
+/// `#[shared]`. One that is marked `#[conserved("money")]`, or `#[conserved("money", by = currency)]`,
+/// is part of a total that only a message which issues it may change.
 #[proc_macro_attribute]
 pub fn object(arguments: TokenStream, item: TokenStream) -> TokenStream {
     parse_macro_input!(arguments as Nothing);
@@ -27,7 +28,7 @@ pub fn object(arguments: TokenStream, item: TokenStream) -> TokenStream {
 ///
 /// A `#[message]` is sent to an object that exists, and a `#[create]` makes the one it is sent to.
 /// Only operators may send either, unless it says `(owner)` or `(members)`. A parameter may be
-/// marked `#[default(LITERAL)]`.
+/// marked `#[default(LITERAL)]`. With `#[issues("money")]` a message may change that conserved total.
 #[proc_macro_attribute]
 pub fn messages(arguments: TokenStream, item: TokenStream) -> TokenStream {
     parse_macro_input!(arguments as Nothing);

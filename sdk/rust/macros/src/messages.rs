@@ -3,9 +3,10 @@
 use proc_macro2::TokenStream;
 use quote::quote;
 use syn::ext::IdentExt;
+use syn::punctuated::Punctuated;
 use syn::{
-    Attribute, Error, FnArg, Ident, ImplItem, ImplItemFn, ItemImpl, Meta, Pat, PatType, Result,
-    ReturnType, Signature,
+    Attribute, Error, FnArg, Ident, ImplItem, ImplItemFn, ItemImpl, LitStr, Meta, Pat, PatType,
+    Result, ReturnType, Signature, Token,
 };
 
 use crate::schema::{self, Type};
@@ -15,6 +16,8 @@ pub struct Message {
     pub name: Ident,
     creates: bool,
     senders: String,
+    /// The conserved totals that it may change, each as JSON.
+    issues: Vec<String>,
     changes_fields: bool,
     pub parameters: Vec<Parameter>,
     result: Option<Type>,
@@ -61,6 +64,7 @@ impl Message {
             name: method.sig.ident.clone(),
             creates,
             senders: senders(&mark)?,
+            issues: issues(&mut method.attrs)?,
             changes_fields,
             result: match &method.sig.output {
                 ReturnType::Default => None,
@@ -75,8 +79,9 @@ impl Message {
         let parameters: Vec<_> = self.parameters.iter().map(|each| each.json.as_str()).collect();
         let parameters = parameters.join(",");
         let result = self.result.as_ref().map_or("null".into(), Type::json);
+        let issues = schema::list_unless_empty("issues", &self.issues);
         format!(
-            r#"{{"name":{name},"creates":{creates},"senders":"{senders}","parameters":[{parameters}],"result":{result}}}"#
+            r#"{{"name":{name},"creates":{creates},"senders":"{senders}","parameters":[{parameters}],"result":{result}{issues}}}"#
         )
     }
 
@@ -134,6 +139,14 @@ fn changes_fields(signature: &Signature) -> Result<bool> {
     let receiver = signature.receiver().filter(|receiver| is_plain && receiver.reference.is_some());
     let advice = "a message takes `&self` or `&mut self`, and is neither async nor generic";
     Ok(receiver.ok_or_else(|| Error::new_spanned(signature, advice))?.mutability.is_some())
+}
+
+fn issues(attributes: &mut Vec<Attribute>) -> Result<Vec<String>> {
+    let Some(mark) = marks::take(attributes, "issues") else { return Ok(Vec::new()) };
+    let advice = r#"name the conserved totals that it may change, as in #[issues("money")]"#;
+    let totals = (mark.parse_args_with(Punctuated::<LitStr, Token![,]>::parse_separated_nonempty))
+        .map_err(|_| Error::new_spanned(&mark, advice))?;
+    Ok(totals.iter().map(|total| schema::string(&total.value())).collect())
 }
 
 fn senders(mark: &Attribute) -> Result<String> {

@@ -3,7 +3,8 @@
 use proc_macro2::TokenStream;
 use quote::quote;
 use syn::ext::IdentExt;
-use syn::{Error, Fields, Ident, ItemStruct, Result};
+use syn::parse::ParseStream;
+use syn::{Attribute, Error, Fields, Ident, ItemStruct, LitStr, Result, Token};
 
 use crate::marks;
 use crate::schema::{self, Type};
@@ -18,6 +19,8 @@ struct Field {
     tally: Option<Ident>,
     /// Whether it is marked `#[shared]`.
     is_shared: bool,
+    /// Its rule as JSON, if it is marked `#[conserved]`.
+    conserved: Option<String>,
 }
 
 pub fn expand(mut item: ItemStruct) -> Result<TokenStream> {
@@ -63,9 +66,11 @@ fn describe(fields: &[Field]) -> Result<String> {
     let shared = fields.iter().filter(|field| field.is_shared).filter_map(|it| it.tally.as_ref());
     let shared: Vec<_> =
         shared.map(|name| schema::optional(Some(&name.unraw().to_string()))).collect();
+    let rules: Vec<_> = fields.iter().filter_map(|field| field.conserved.as_deref()).collect();
+    let conserved = schema::list_unless_empty("conserved", &rules);
     let fields: Vec<_> = fields.iter().map(|field| field.json.as_str()).collect();
     Ok(format!(
-        r#""fields":[{}],"owner":{owner},"shared":[{}]"#,
+        r#""fields":[{}],"owner":{owner},"shared":[{}]{conserved}"#,
         fields.join(","),
         shared.join(",")
     ))
@@ -89,13 +94,16 @@ fn read_field(field: &mut syn::Field, own: &Ident) -> Result<Field> {
             "#[shared] marks a Tally, whose room any member may then ask about",
         ));
     }
+    let conserved = marks::take(&mut field.attrs, "conserved");
+    let conserved = conserved.map(|mark| rule(&mark, &name, is("Tally"))).transpose()?;
     if is("Tally") {
         if let Some(default) = default {
             return Err(Error::new_spanned(default, "a tally starts at zero; add to it instead"));
         }
         let json = schema::field(&name, r#""tally""#, None);
         let decode = quote!(#name: fields.tally());
-        return Ok(Field { json, decode, encode: quote!(), owner, tally: Some(name), is_shared });
+        let (encode, tally) = (quote!(), Some(name));
+        return Ok(Field { json, decode, encode, owner, tally, is_shared, conserved });
     }
     let r#type = Type::of(&field.ty, own)?;
     let (default, initial) = match default {
@@ -109,5 +117,27 @@ fn read_field(field: &mut syn::Field, own: &Ident) -> Result<Field> {
         owner,
         tally: None,
         is_shared,
+        conserved,
     })
+}
+
+fn rule(mark: &Attribute, field: &Ident, is_tally: bool) -> Result<String> {
+    syn::custom_keyword!(by);
+    let read = mark.parse_args_with(|input: ParseStream| {
+        let total = input.parse::<LitStr>()?.value();
+        if input.is_empty() {
+            return Ok((total, None));
+        }
+        input.parse::<Token![,]>()?;
+        input.parse::<by>()?;
+        input.parse::<Token![=]>()?;
+        Ok((total, Some(input.parse::<Ident>()?.unraw().to_string())))
+    });
+    let advice =
+        r#"mark a Tally with #[conserved("money")], or #[conserved("money", by = currency)]"#;
+    let (total, currency) =
+        read.ok().filter(|_| is_tally).ok_or_else(|| Error::new_spanned(mark, advice))?;
+    let (tally, total) = (schema::string(&field.unraw().to_string()), schema::string(&total));
+    let currency = schema::optional(currency.as_deref());
+    Ok(format!(r#"{{"tally":{tally},"total":{total},"by":{currency}}}"#))
 }

@@ -1,5 +1,6 @@
 //! Rust's types and literals, as the schema spells them in JSON.
 
+use std::borrow::Borrow;
 use std::fmt::Write;
 
 use proc_macro2::{Literal, TokenStream};
@@ -150,6 +151,15 @@ pub fn string(text: &str) -> String {
 
 pub fn optional(text: Option<&str>) -> String {
     text.map_or("null".into(), string)
+}
+
+/// One more member of a JSON object, with the comma before it.
+pub fn list_unless_empty(name: &str, elements: &[impl Borrow<str>]) -> String {
+    if elements.is_empty() {
+        String::new()
+    } else {
+        format!(r#","{name}":[{}]"#, elements.join(","))
+    }
 }
 
 /// A field, or a parameter.

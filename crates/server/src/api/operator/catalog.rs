@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
-use hopwire_directory::{Catalog, CatalogVersion, Command, Program};
+use hopwire_directory::{Catalog, CatalogVersion, Command, DirectoryError, Program};
 use hopwire_model::schema::{Kind, Shown};
 use hopwire_model::value::Reader;
 use hopwire_model::{Digest, ObjectId, Record};
@@ -66,6 +66,11 @@ pub struct Rollback {
     /// Whether the earlier version may lack a tally that a later one gave to one of its kinds.
     #[serde(default)]
     past_tallies: bool,
+    // Gains a way to retire a rule, or to go back to a version from before it. Off because that version can
+    // make and destroy money. Turn it on only when that is meant. See journal/conserved-tallies.md.
+    /// Whether it may conserve less than the version in force does.
+    #[serde(default)]
+    drop_rules: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -77,6 +82,11 @@ pub struct Deployment {
     /// Whether it may widen a field, after which no narrower version can be rolled back to.
     #[serde(default)]
     one_way: bool,
+    // Gains a way to retire a rule, or to go back to a version from before it. Off because that version can
+    // make and destroy money. Turn it on only when that is meant. See journal/conserved-tallies.md.
+    /// Whether it may conserve less than the version in force does.
+    #[serde(default)]
+    drop_rules: bool,
 }
 
 impl<'a> ProgramView<'a> {
@@ -123,12 +133,16 @@ pub async fn deploy(
     body: Body,
 ) -> Reply {
     let module = input::body_within(UPLOAD_TIMEOUT, body, MODULE_BYTES_MAX, None).await?;
-    let deploy = if terms?.0.one_way { Command::DeployOneWay } else { Command::Deploy };
-    require_seen(&api, &headers).await?;
+    let InQuery(Deployment { one_way, drop_rules }) = terms?;
+    let deploy = if one_way { Command::DeployOneWay } else { Command::Deploy };
+    let seen = require_seen(&api, &headers).await?;
     let program = api.inspector.inspect(module.into(), &api.node.catalog()).await;
     let program = program.inspect_err(log_refusal)?;
     if let Some((protocol, what)) = program.protocol_needed() {
         require_protocol(&api, protocol, what).await?;
+    }
+    if !drop_rules {
+        check_keeps_rules(&*at_least(&api, seen).await?, &program)?;
     }
     put_in_force(&api, &headers, program.hash, deploy(program)).await
 }
@@ -144,10 +158,26 @@ pub async fn roll_back(
     State(api): Shared,
     headers: HeaderMap,
     InPath(hash): InPath<String>,
-    InQuery(Rollback { past_tallies }): InQuery<Rollback>,
+    InQuery(Rollback { past_tallies, drop_rules }): InQuery<Rollback>,
 ) -> Reply {
     let hash = hash.parse().map_err(|_| Code::NotFound.because("/v1/modules lists the hashes"))?;
+    let seen = require_seen(&api, &headers).await?;
+    if !drop_rules {
+        let catalog = at_least(&api, seen).await?;
+        catalog.program(hash).map(|program| check_keeps_rules(&catalog, program)).transpose()?;
+    }
     put_in_force(&api, &headers, hash, Command::RollBack { to: hash, past_tallies }).await
+}
+
+/// A catalog with every change that the sender of a command had seen.
+async fn at_least(api: &Api, seen: CatalogVersion) -> Result<Arc<Catalog>, Problem> {
+    let known = api.node.catalog();
+    if known.version() >= seen { Ok(known) } else { refreshed(api).await }
+}
+
+fn check_keeps_rules(catalog: &Catalog, next: &Program) -> Result<(), Problem> {
+    let kept = catalog.check_keeps_rules(&next.schema).map_err(DirectoryError::from);
+    kept.map_err(Problem::from).inspect_err(log_refusal)
 }
 
 async fn put_in_force(api: &Api, headers: &HeaderMap, hash: Digest, command: Command) -> Reply {

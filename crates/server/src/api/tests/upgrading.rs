@@ -101,6 +101,7 @@ async fn deploy(protocol: u32, module: &'static [u8]) -> (u16, bool) {
 async fn a_module_that_the_old_build_cannot_run_waits_for_the_finish() {
     const OLD: &[u8] = include_bytes!("../../../../vm/tests/frozen/frozen.wasm");
     const NEW: &[u8] = include_bytes!("../../../../vm/tests/frozen/frozen-2.wasm");
-    assert_eq!(deploy(26, NEW).await, (409, false));
+    const CONSERVING: &[u8] = include_bytes!("../../../../../programs/tallyhall/tallyhall.wasm");
+    assert_eq!([deploy(26, NEW).await, deploy(26, CONSERVING).await], [(409, false); 2]);
     assert!(deploy(26, OLD).await.1 && deploy(27, NEW).await.1);
 }
