@@ -1,0 +1,60 @@
+# A lane's batches follow each other, and nobody waits for a date
+
+**Decision.** A lane puts a batch to the vote a tenth of a vote's time after the last, and seals it without waiting for those ahead to commit. Every participant commits a follower only after
+the batch ahead, and aborts it with that batch. A transaction is handed over on a guessed date, and the lane's node gets the true date while the batch is voted on.
+
+| Option | A far client's wait over 30 ms links, in ms, reasoned | |
+|---|---|---|
+| As it was: the date, the grants, half of the batch ahead, its own vote and seal, the reply | 60 + 60 + 95 + 187 + 30 = 432 | Measured 434 for `zipf` |
+| Reserve on a guess, but hand over with the date | 402 | Not built. It needs no change of protocol, but gains half as much as the next |
+| **Hand over on a guess, which the lane dates** | 372 | Built |
+| The same, but the gateway sends the date after it | 372 | Not built. One slow gateway would hold up every batch, and each transaction would cost the lane another message |
+| Also send a prepare with the last batch's seal, and seal it when that one has committed | 324 | Not built. The seals are still in series, so half of 93 ms remains |
+| **Also seal it at once, on condition** | 287 | Built |
+| Also run before the grants have come | 257 | Not built. One stale copy would fell a whole chain |
+
+[A steadier lane](a-steadier-lane.md) has what each change gains by itself, and the rates.
+
+## The rules
+
+The models `chains`, `batches` and `hand_over` check these, and each breaks without its rule.
+
+1. A follower's prepare names the last undecided batch in which that participant takes part. The participant votes Yes only if that batch has its Yes, and has not fallen.
+2. The follower is validated on what those ahead leave. Their holds are not in its way, and everybody else's are. It holds each object in its own mode.
+3. It is sealed at a time above the batch ahead, and only when each of its participants takes part in every batch ahead that has yet to commit.
+4. A participant logs a follower's commit after that of the batch ahead, whether the lane, the arbiter or unanimous seals decided it. It logs a follower's abort before that batch's.
+5. The lane tells of commits in order. A restore decides batches in order too, and leaves a follower in doubt if the batch ahead is.
+
+Rule 3 keeps the promise that a participant can finish with the directory alone: it learns by its own recovery how those ahead have ended. So that the rule seldom delays a seal,
+a follower enlists every controller that the lane has used in the last second. To a follower, a split or a deployment is a No like any other. Seals carry the same log positions as before, so nothing changes for forgetful disks.
+
+A guess is judged as a gateway judges its own: by the token, the version, and a closed cluster. A refusal need not be run again, since one for a future cut already dates its batch below that cut.
+
+## What it costs
+
+- A busy lane has each enlisted controller log about 160 rulings a second, where it logged 16. Messages for each transaction of `zipf` at 500 a second rose from 44 to 52.
+- A controller that the lane used within the last second can stall it, even if no waiting transaction needs that controller.
+- A revoked token, or a deployment, can fell the batches that were behind its guess. A token that expires within a second is not guessed on.
+- The lane still goes one batch at a time while programs read the recent past, since no voter can vouch for that beside a pending write.
+
+## Wrong guesses
+
+- **A sealed follower was at first referred to the arbiter only once the batch ahead had committed.** That is safe, but each referral takes about 190 ms. With a controller lost,
+  `whichever_controller_is_lost…` saw a wait of 1,511 ms, where 1,500 are allowed. The rule was needless: the arbiter's word may be as conditional as a seal is. A whole chain is now referred at once.
+- **A No to a follower was at first heeded only when it reached the front.** Beside a firm without room for letters, an append took 700 ms, where 620 are allowed. A follower now falls at once,
+  and its retry follows those that still stand.
+- **A follower's No without a reason was blamed on nobody,** since its voter may only have missed the batch ahead. A controller that said No to everything then felled three chains in a row.
+  It is now excused only if it owes a vote on a batch ahead.
+- **A program that waited for an object's writer was never woken,** since a chain always has a write pending. It now goes on once the object is marked as hot.
+- **A guess whose batch needed only the lane's own controller borrowed a second voter,** so as to have a seal. For objects named by the time that was common, and the voter was the lost controller:
+  10 of 200 bystanders failed. Such a transaction now waits for its date.
+- We first meant a follower to hold exclusively whatever it shared with a writer ahead. One write to a rulebook would then have kept it exclusive for as long as the chain went on.
+  A replica's note that a write is pending had the same flaw, and is now a count.
+
+## Tests that changed
+
+| Test | Change |
+|---|---|
+| `transactions_that_a_cut_held_back_for_seconds…` | The cut begins with the requests, and not 30 ms later, by when their hand-overs have now left. Its limit is the same |
+| `a_lane_has_answered_all_within_half_a_second…`, `so_they_do_on_any_seed` | They were expected to fail, and now must pass |
+| The simulator's check that no two attempts share an id | The batch ahead differs between participants, so it is held against each share, with that share's claims |
