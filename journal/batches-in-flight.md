@@ -46,8 +46,9 @@ A guess is judged as a gateway judges its own: by the token, the version, and a 
 - **A follower's No without a reason was blamed on nobody,** since its voter may only have missed the batch ahead. A controller that said No to everything then felled three chains in a row.
   It is now excused only if it owes a vote on a batch ahead.
 - **A program that waited for an object's writer was never woken,** since a chain always has a write pending. It now goes on once the object is marked as hot.
-- **A guess whose batch needed only the lane's own controller borrowed a second voter,** so as to have a seal. For objects named by the time that was common, and the voter was the lost controller:
-  10 of 200 bystanders failed. Such a transaction now waits for its date.
+- **A guess whose batch needed only the lane's own controller borrowed a second voter,** so as to have a seal. That voter could be a lost controller.
+  With objects named by the time, 10 of 200 bystanders failed. We first only made the case rarer, and seed 4025502707132 then stalled a lane for good, on the one controller that was left.
+  Such a transaction now waits for its date, and a lane returns a guess that turns out to be one.
 - We first meant a follower to hold exclusively whatever it shared with a writer ahead. One write to a rulebook would then have kept it exclusive for as long as the chain went on.
   A replica's note that a write is pending had the same flaw, and is now a count.
 

@@ -63,10 +63,16 @@ impl LaneHints {
 
 /// Whether a run whose time is a guess may go to a lane as it is. One that needs only the lane's own
 /// controller waits for its date, since its batch may then do without a seal.
-pub fn may_be_a_guess(Plan { invocation, finished, .. }: &Plan, view: &View) -> bool {
+pub fn may_be_a_guess(
+    Plan { invocation, finished, .. }: &Plan,
+    hints: &LaneHints,
+    view: &View,
+) -> bool {
     let (catalog, placement) = (view.catalog(), view.placement());
     let program = catalog.program(invocation.program).map(|it| ProgramId::named(&it.schema.name));
-    let Some(host) = program.and_then(|it| it.hosts(placement).next()) else { return false };
+    let Some(LaneId { host, .. }) = program.and_then(|it| hints.find(it, &[], view)) else {
+        return false;
+    };
     // The next run may give what it creates another name.
     let mut lasting = finished.claims.iter().filter(|claim| !claim.creates());
     catalog.may_use(GUESSES_PROTOCOL) && lasting.any(|claim| placement.owner(&claim.object) != host)

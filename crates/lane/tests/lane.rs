@@ -479,3 +479,51 @@ fn a_lane_without_the_clusters_time_releases_what_nobody_waits_for() {
     };
     assert_eq!([released_after(1), released_after(3)], [0, 2]);
 }
+
+/// Its batch would commit without a seal.
+#[test]
+fn a_guess_that_needs_only_the_lanes_own_controller_is_returned() {
+    let (mut lane, guess) = (lane(), request(1, "firm", "cell:hot", at(1)));
+    let grants = grants_for(&guess, 0);
+    lane.handle_guess(guess, 0, at(1), NOW);
+    lane.handle_grants(ControllerId(0), grants, NOW);
+    lane.run(&mut Adder, at(1), NOW);
+    assert!(matches!(returned(&mut lane)[..], [(1, Return::Blocked(_))]));
+}
+
+#[test]
+fn a_follower_that_falls_is_run_again_on_what_the_batch_ahead_leaves() {
+    let mut lane = lane();
+    lane.allow_followers(true);
+    let after = |milliseconds| NOW + Duration::from_millis(milliseconds);
+    for (number, now) in [(1, NOW), (2, after(10)), (3, after(20))] {
+        run(&mut lane, request(number, "firm", "cell:hot", at(1)), 0, at(1));
+        assert!(number == 1 || lane.next_batch(at(2), after(10 * number - 11)).is_none());
+        lane.next_batch(at(2), now).unwrap();
+    }
+    lane.handle_abort(Setback { ahead: 1, losers: vec![(0, None)], ..Setback::default() });
+    assert_eq!(returned(&mut lane), [(2, Return::Refused)]);
+    lane.run(&mut Teller, at(3), after(30));
+    let (batch, _) = lane.next_batch(at(3), after(30)).unwrap();
+    assert!(matches!(&batch.transactions[..], [third] if third.claims[0].tallies[0].min == 1));
+}
+
+/// Its program also reads the tally that it adds to.
+struct Teller;
+
+impl Runner for Teller {
+    fn has_time(&self) -> bool {
+        true
+    }
+
+    fn has_time_for(&self, _: &HandOver) -> bool {
+        true
+    }
+
+    fn run(&mut self, request: &HandOver, world: &mut impl World) -> Step {
+        let Step::Finished(mut run) = Adder.run(request, world) else { unreachable!() };
+        let (value, tally) = (run.reads[0].1.tally(0), &mut run.claims[0].tallies[0]);
+        (tally.min, tally.max) = (value, value);
+        Step::Finished(run)
+    }
+}

@@ -85,10 +85,6 @@ impl Lanes {
         if !self.intake.admits(&request, view.now) {
             return out.count(Counter::HandOverIgnored);
         }
-        // This node has yet to hear of the split that gave the guess a second participant.
-        if guess.is_some() && request.program.hosts(view.placement()).nth(1).is_none() {
-            return reply(request.id, Reply::Returned(Return::Refused), out);
-        }
         if !view.programs.has(request.invocation.program) {
             out.tell(Local::Compile(request.invocation.program));
         } else if self.open(request.program, view).is_some() {

@@ -154,24 +154,20 @@ impl Votes {
         if is_follower {
             self.enlisted_until.keys().for_each(|&controller| _ = attempt.enlist(controller));
         }
-        // Alone it would commit without a seal, and so without its date. Its guesses' first runs all
-        // needed another controller, so this is rare.
-        if round.is_some() && attempt.participants().count() == 1 {
-            let others = program.hosts(view.placement()).filter(|&other| other != host);
-            let other = others.min_by_key(|&other| view.suspects_of(other));
-            attempt.enlist(other.expect("a lane takes no guess in a cluster of one controller"));
-        }
         // The leaders report as well, so a follower that does not costs little.
         let reporter = |controller| Some(view.nearest(controller)).filter(|&it| view.is_near(it));
         let mut coordinator =
             attempt.coordinate(Address { node, task: Task::Lanes(host) }, reporter, view);
         let is_held = is_follower || round.is_some();
-        if is_held {
+        // Alone it would commit without a seal. The lane keeps guesses out of such a batch, unless its map was behind.
+        let decision =
+            (is_held && coordinator.participants().count() == 1).then_some(Decision::Overruled);
+        if is_held && decision.is_none() {
             let ahead = |controller| self.flights.iter().rfind(|vote| vote.has(controller));
             coordinator.follow(|controller| Some(ahead(controller)?.coordinator.attempt()));
         }
-        coordinator.ask(|_| true, view, out);
-        let (began, date, decision) = (view.now, Time(0), None);
+        coordinator.ask(|_| decision.is_none(), view, out);
+        let (began, date) = (view.now, Time(0));
         let mut vote = Vote { coordinator, records, began, is_held, round, date, decision };
         vote.take_date(dated);
         self.flights.push_back(vote);

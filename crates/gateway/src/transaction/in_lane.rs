@@ -206,7 +206,7 @@ impl Request {
         !plan.is_query()
             && turn.memory.lanes.throttle.has_room(cause)
             && !self.call.token.is_some_and(|token| view.catalog().has_ended(&token, soon))
-            && may_be_a_guess(plan, view)
+            && may_be_a_guess(plan, &turn.memory.lanes, view)
     }
 
     /// Launches a request that has just come, unless its object's lane is known to have no room for it.
