@@ -67,11 +67,12 @@ impl View<'_> {
         (4 * round_trip.min(ROUND_TRIP_MAX) + syncs).min(SHORT_VOTE_MAX)
     }
 
-    /// The least that a gateway waits for a run at a cut. That may wait for a whole vote of a lane,
-    /// which on long links outlasts the usual.
+    /// The least that a gateway waits for a run at a cut. Beside a busy lane that run waits for a whole
+    /// vote and its seal, which on long links outlast the usual.
     pub fn snapshot_patience(&self) -> Duration {
         let usual = self.timing.withdraw_after;
-        self.stretched(usual).clamp(usual, usual + self.timing.run_patience)
+        let lanes_vote = self.stretched(usual).max(2 * self.short_vote());
+        lanes_vote.clamp(usual, usual + self.timing.run_patience)
     }
 
     /// How long a program waits in one place. Another run at a cut would cost two votes, so such a
