@@ -67,3 +67,31 @@ def test_resends_to_a_lost_controller_leave_room_for_other_sends() -> None:
             assert len(await stuck) == count
 
     asyncio.run(run())
+
+
+def test_a_burst_that_was_refused_once_all_settles() -> None:
+    """At ten resends a second, most would outlast their patience."""
+    count, seen = 1500, set[str]()
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        if request.path == "/v1/sends":
+            return web.json_response({"outcome": "rejected", "code": "unknown_route"}, status=404)
+        if request.method == "GET":
+            return web.Response()
+        names = {"id": "a:b", "key": (key := request.headers["Idempotency-Key"])}
+        if key not in seen:
+            seen.add(key)
+            refusal = {"outcome": "aborted", "code": "overloaded"}
+            return web.json_response(names | refusal, status=429)
+        rest = {"history_id": "0a", "result": None, "hops": 0, "attempts": 1}
+        return web.json_response({"outcome": "committed", **names, **rest})
+
+    async def run() -> None:
+        async with (
+            RawTestServer(answer) as server,
+            AsyncClient(str(server.make_url("/")), "t", timeout=99, patience=60) as client,
+        ):
+            sent = await asyncio.gather(*(client.send("a:b", "m") for _ in range(count)))
+            assert {each.key for each in sent} == seen
+
+    asyncio.run(run())

@@ -71,6 +71,7 @@ export class Cluster {
   async ask(request: Request): Promise<object> {
     const deadline = performance.now() + this.#patienceMs;
     let doubt: Unknown | undefined;
+    let resentAt: number | undefined;
     const tries: Tries = { latest: 0 };
     for (let longest = PAUSE_FIRST_MS; ; longest = Math.min(longest * 2, PAUSE_MAX_MS)) {
       request.stream?.signal.throwIfAborted();
@@ -78,6 +79,7 @@ export class Cluster {
       // A client that has been idle is told the time this way. After a doubt, patience comes first.
       if (isTooOld(attempt) && !doubt) attempt = await this.#askOnce(request, tries);
       if (request.stream?.hasAdvanced()) return {};
+      if (resentAt !== undefined && !mayPass(attempt)) this.#budget.widen(resentAt);
       if ("body" in attempt) return attempt.body;
       const { failure, waitMs } = attempt;
       if (failure instanceof Refused || failure.code === "index_too_large") throw failure;
@@ -90,8 +92,9 @@ export class Cluster {
         throw doubt ?? failure;
       }
       if (failure.code === "overloaded") {
-        if (await this.#budget.waitForTurn(waitMs, deadline)) continue;
-        throw doubt ?? failure;
+        if (!(await this.#budget.waitForTurn(waitMs, deadline))) throw doubt ?? failure;
+        resentAt = performance.now();
+        continue;
       }
       // Random, so that clients that failed together do not return together.
       await sleep(waitMs + Math.random() * Math.max(longest, waitMs / 2));
@@ -164,6 +167,11 @@ export class Cluster {
     const fit = least(up, (node) => node.standingFailure);
     return least(fit, (node) => node.roundTripMs, NEAR_MS)[0]!;
   }
+}
+
+function mayPass(attempt: Attempt): boolean {
+  const failure = "failure" in attempt && attempt.failure;
+  return failure instanceof Aborted || failure instanceof Unknown;
 }
 
 /** A program may refuse with the same code. */

@@ -308,6 +308,9 @@ impl Client {
                 Ok(response) => matches!(response.status, 429 | 502..=504),
                 Err(error) => matches!(error, Error::Unreachable { .. } | Error::NoAnswer { .. }),
             };
+            if !may_pass {
+                backoff.handle_admission();
+            }
             let problem =
                 result.as_ref().ok().filter(|_| may_pass).and_then(|it| it.problem().ok());
             // Only an operator can end that.

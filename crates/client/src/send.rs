@@ -45,6 +45,9 @@ impl Client {
         let (mut doubt, mut doubted, mut was_too_old) = (None, None, false);
         loop {
             let outcome = self.try_send(object, message, arguments, key, &mut doubted).await;
+            if !matches!(outcome, Outcome::Aborted(_) | Outcome::Unknown(_)) {
+                backoff.handle_admission();
+            }
             let problem = match &outcome {
                 Outcome::Committed(_) | Outcome::Refused(_) => return outcome,
                 Outcome::Rejected(_) => return doubt.unwrap_or(outcome),

@@ -33,8 +33,11 @@ impl Window {
         if committed {
             self.quickest = self.quickest.min(took);
         }
-        let has_queued = took > self.quickest.saturating_add(QUEUEING_MAX.max(self.quickest));
-        let size = if has_queued { self.size - 1 } else { self.size + 1 };
+        let size = if has_queued(took, self.quickest) { self.size - 1 } else { self.size + 1 };
         self.size = size.clamp(OPEN_AT_FIRST, OPEN_MAX);
     }
+}
+
+pub(crate) fn has_queued(took: Duration, quickest: Duration) -> bool {
+    took > quickest.saturating_add(QUEUEING_MAX.max(quickest))
 }

@@ -107,6 +107,7 @@ class Cluster:
         doubt: Unknown | None = None
         tries = Tries()
         stuck: HopwireError | None = None
+        resent_at: float | None = None
         while True:
             async with self._place(deadline, stuck) if stuck else nullcontext():
                 answer, wait = await self._ask_once(request, tries, deadline)
@@ -115,6 +116,8 @@ class Cluster:
                 answer, wait = await self._ask_once(request, tries, deadline)
             if request.stream and request.stream.has_advanced:
                 return {}
+            if resent_at is not None and not isinstance(answer, Aborted | Unknown):
+                self._budget.widen(resent_at)
             if isinstance(answer, dict):
                 return answer
             if isinstance(answer, Refused) or answer.code == "index_too_large":
@@ -126,6 +129,7 @@ class Cluster:
             may_pass = isinstance(answer, Aborted | Unknown) and not self._is_closed
             if may_pass and answer.code == "overloaded":
                 if await self._budget.wait_for_turn(wait, deadline):
+                    resent_at = monotonic()
                     continue
                 may_pass = False
             if not may_pass or monotonic() + wait >= deadline:

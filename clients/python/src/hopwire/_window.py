@@ -13,6 +13,10 @@ _OPEN_MAX = 8192
 _QUEUEING_SECONDS = 0.4
 
 
+def has_queued(seconds: float, quickest: float) -> bool:
+    return seconds > quickest + max(_QUEUEING_SECONDS, quickest)
+
+
 class Window:
     """While sends wait for it, it doubles with each round trip, until they queue in the cluster."""
 
@@ -36,9 +40,7 @@ class Window:
         if status == 200:
             self._quickest = min(self._quickest, seconds)
         # One that waited for a lost controller was in no queue.
-        is_slow = status != 503 and seconds > self._quickest + max(
-            _QUEUEING_SECONDS, self._quickest
-        )
+        is_slow = status != 503 and has_queued(seconds, self._quickest)
         if status == 429 or is_slow:
             self._size = max(self._size - 1, _OPEN_MIN)
         elif status == 200 and self._line:

@@ -68,6 +68,7 @@ impl<A: Serialize> Request<A> {
         record: &mut Record<impl Transaction>,
     ) -> Option<Outcome> {
         let (mut in_doubt, mut has_failed, mut pause) = (false, false, PAUSE_FIRST);
+        let mut resent_at = None;
         let mut node = router.gateway(self.arrival.region, self.controller);
         loop {
             node = router.choose(node, std::mem::take(&mut has_failed));
@@ -88,6 +89,9 @@ impl<A: Serialize> Request<A> {
                 }
                 answer => {
                     router.budget.earn();
+                    if let Some(resent_at) = resent_at {
+                        router.budget.widen(resent_at);
+                    }
                     return Some(answer);
                 }
             };
@@ -106,6 +110,7 @@ impl<A: Serialize> Request<A> {
                 }
                 (_, "overloaded") if self.manners == Manners::Polite => {
                     router.budget.wait_for_turn(problem.retry_after, give_up).await.then_some(())?;
+                    resent_at = Some(tokio::time::Instant::now());
                     continue;
                 }
                 (_, "overloaded") => pause = pause.max(PAUSE_IMPOLITE),
