@@ -2,6 +2,7 @@
 //! It is how JSON from a client becomes a program's arguments, and an object becomes JSON.
 
 mod conserved;
+mod from_text;
 mod index;
 mod scalars;
 mod shown;
