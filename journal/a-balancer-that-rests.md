@@ -1,0 +1,37 @@
+# A balancer that rests
+
+**Decision.** The balancer moves work only off a node that is near its limit, or onto one that is new. It pauses one controller at a time, unless the cluster is overloaded already.
+It splits only where that brings more cores to the work. Lag no longer makes a machine count as slow, and fatigue is gone. This replaces the parts of [the first design](the-balancer.md) that say otherwise.
+
+| When to move for load | Why not, or why |
+|---|---|
+| Whenever the shares are uneven, with fatigue to end it | The first design. It changed the map 14 times a minute on 36 machines, and each change costs a pause or a copy |
+| A fixed rest of six rounds after each change | Tried. It spaced the pauses, but put a new cluster's first split off to 38 s, and the moves still never ended |
+| Predict each node's busy time, and even that | Not built. A lightly loaded node's fixed costs hide its speed, and a simulated turn takes no time, so the simulator could not test it |
+| **Only when a node is measured to be near its limit, the target is measured to have room, and the reckoned shares agree** | Nothing moves while all have room, or while all are equally full |
+
+## The problem
+
+Several workloads did better with the balancer off. Under a steady load with no lag it moved every lead twice in 45 s, and each round of moves raised the p99 from 236 ms to between 600 and 1,030.
+In a new cluster it split three controllers in three seconds, and the worst second had 36% in time. After an overload on 36 machines it called 33 of them slow, because each had lagged in its turn.
+
+## The rules
+
+- **Near its limit** is a `busy` of 0.6, or 0.3 in an overload. Relief goes on to a tenth below that. The target must be at most 0.8 times as busy.
+- **A node is filled** if it has under half of the usual number of replicas for its cores. Replicas are counted, so no shift of load sets this off.
+- **A pause** is a split, or a change of a busy controller's preferred leader. Pauses are read from the map, so an operator's count too. The next needs two rounds of rest and of open admission.
+  Nobody counts which controllers share transactions, so all that are not idle are taken to.
+- **An overload** is three rounds of closed admission with no pause to blame. Waiting for admission to open would then wait for ever, so all that is due is done together.
+  A part is split again after two rounds and not six. That splits a controller several ways with no change of protocol.
+- **A busy leader's replica does not move for load,** since its pause would come whenever the copy ended. The lead moves first. A drain hands the lead to another member in the order that begins the copy.
+- **Slowness** is what a byte of log has lately cost the node, over the median. It counts from 1.25, and in full from 1.5. It has no memory, and at most half of the nodes can be over the median.
+
+## What failed
+
+These are from the model in `crates/balancer/tests/plans.rs`.
+
+- **With leaders kept in place, growing from 12 nodes to 24 left 182 links in use,** where the test allows 168. Doubling and quadrupling the bonus for affinity changed nothing: the best target was busy with another copy, so a worse one was taken.
+  Filling now waits for the best, which leaves 150. That made it slower, so three times as many moves may be under way while admission is open.
+- **A node came to rest at 0.61,** and noise set off one more move 300 rounds later. A margin alone did not mend that. The spell had ended before the smoothed measurements showed its last move, and it now stays open for ten rounds.
+- **Forgiving the first 1.25 of every machine's cost** left one of half speed at 0.75, where the others were at 0.58.
+- **A controller of 12 times the usual work,** on 36 nodes at 70%, was in eight parts after 9 rounds, but its nodes were still overloaded after 20. Each sheds two replicas at a time. With 7 times it is over within 20.
