@@ -56,7 +56,7 @@ impl<S: Store> Replica<S> {
     pub fn check_owner(&self, object: &ObjectId, out: &mut Outputs) -> Result<(), Halt> {
         if !self.state.owns(object) {
             out.count(Counter::WrongOwner);
-            return Err(Halt::Wait(Obstacle::NotReady));
+            return Err(Halt::Wait(Obstacle::Child));
         }
         Ok(())
     }
@@ -220,7 +220,7 @@ impl<S: Store> Replica<S> {
             // A busy lane always has a batch pending on a hot object.
             (Obstacle::Writer(object), _) => self.has_writer(object) && !self.marks.is_hot(object),
             (Obstacle::Deployment(deployment), _) => !self.requires(*deployment),
-            (Obstacle::NotReady | Obstacle::Damage, _) => true,
+            (Obstacle::NotReady | Obstacle::Child | Obstacle::Damage, _) => true,
         }
     }
 

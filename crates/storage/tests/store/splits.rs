@@ -222,3 +222,18 @@ fn a_power_cut_at_any_step_of_sharing_harms_neither_part() {
         }
     }
 }
+
+#[test]
+fn a_store_that_prepares_to_split_has_its_open_segment_sealed_and_indexed() {
+    let mut parent = Replica::new(1, 1);
+    while parent.store.prepare_split() {
+        parent.apply(1);
+        parent.settle().unwrap();
+    }
+    let open = parent.store.open_segment();
+    parent.store.keep_itself_up().unwrap();
+    assert_eq!(parent.store.open_segment(), open + 1);
+    assert!(!parent.store.prepare_split(), "it has yet to be indexed");
+    parent.settle().unwrap();
+    assert!(parent.store.prepare_split());
+}
