@@ -21,6 +21,7 @@ use crate::gone::Gone;
 use crate::lately::Lately;
 use crate::liveness::{Liveness, PeerNews};
 use crate::reboots::{Reboots, Steps};
+use crate::service::ServiceKeeper;
 use crate::survey::Surveys;
 use crate::tasks::{COMPILER, Input};
 use crate::usage::Usage;
@@ -52,6 +53,7 @@ pub struct Housekeeping {
     surveys: Surveys,
     usage: Usage,
     lag: Lag,
+    service: ServiceKeeper,
     threshold: Option<Threshold>,
     next_round: Moment,
     next_measurement: Moment,
@@ -100,6 +102,7 @@ impl Housekeeping {
             surveys: Surveys::default(),
             usage: Usage::default(),
             lag: Lag::default(),
+            service: ServiceKeeper::new(now),
             threshold: None,
             next_round: now,
             next_measurement: now,
@@ -283,7 +286,11 @@ impl Housekeeping {
         out: &mut Outputs,
     ) {
         match message {
-            ToNode::Ping(ping) => self.liveness.handle_ping(from, ping, &node.traffic, view),
+            ToNode::Ping(ping) => {
+                self.service.answer_ping(from, view, out);
+                self.liveness.handle_ping(from, ping, &node.traffic, view)
+            }
+            ToNode::Vitals(vitals) if from != view.me => self.service.hear(from, vitals, view, out),
             ToNode::Pong(pong) => self.liveness.handle_pong(from, pong, &node.traffic, view, out),
             ToNode::Hail { gateway, read } => {
                 out.send(from, Message::Gateway(gateway, ToGateway::Hailed { read, node: view.me }))
@@ -299,6 +306,7 @@ impl Housekeeping {
             ToNode::Lag(at, lag) if view.placement().has_node(at) => {
                 self.lag.hear(from, (at, lag), view, out)
             }
+            ToNode::ProgramWait(wait) => view.peers.note_program_wait(from, wait, view.now),
             ToNode::DiskHasRoom(overdrafts) => {
                 view.peers.overdrafts.note(from, overdrafts, view.now + view.timing.full_disk_lasts)
             }
@@ -341,7 +349,7 @@ impl Housekeeping {
                 self.has_news = true;
                 self.usage.hear_totals(&page);
             }
-            ToNode::Lag(..) | ToNode::Status { .. } | ToNode::Stored(..) => {}
+            ToNode::Lag(..) | ToNode::Vitals(_) | ToNode::Status { .. } | ToNode::Stored(..) => {}
         }
     }
 
@@ -523,7 +531,9 @@ impl Housekeeping {
         if view.now >= self.next_round {
             self.next_round = view.now + view.timing.ping_every;
             let is_stalled = node.slots.iter().any(|slot| slot.is_disk_stalled.load(Relaxed));
-            self.liveness.round(&node.traffic, is_stalled, node.is_far_behind(view), view, out);
+            self.liveness.round(&node.traffic, is_stalled, view, out);
+            let peers = Vec::from_iter(self.liveness.peers());
+            self.service.round(node, &peers, self.lag.own_or_latest(), view, out);
             *node.drifts.lock() = self.liveness.drifts(view.now);
             node.tell_of_stopped_replicas(view, out);
         }
@@ -560,12 +570,16 @@ impl Housekeeping {
         // No mailbox shows what waits for a disk, or for room on a link.
         let arrears = Duration::from_nanos(commit_waits.max().unwrap_or(0))
             .saturating_sub(self.liveness.round_trip() + view.timing.commit_slack);
-        let others =
-            [arrears, node.jobs.lock().delay(view.now), view.now.since(self.next_measurement)];
+        let program_wait = node.jobs.lock().delay(view.now);
+        // Under a light load a wait is a hiccup, and is over before anybody has heard of it.
+        let peers = self.liveness.peers();
+        self.lag.note_program_wait(program_wait * u32::from(node.is_loaded()), peers, view, out);
+        let others = [arrears, program_wait, view.now.since(self.next_measurement)];
         let sample = waits.chain(others).max().unwrap_or_default();
         let notable = node.settings.tolerance.lag / 4;
-        self.lag.note_own(sample, notable, self.liveness.peers(), view, out);
-        if self.lag.own() >= node.settings.tolerance.lag / 2 {
+        let is_heard = self.service.is_heard();
+        self.lag.note_own(sample, notable, self.liveness.peers().filter(|_| is_heard), view, out);
+        if is_heard && self.lag.own() >= node.settings.tolerance.lag / 2 {
             out.count(Counter::Lagged);
         }
         self.lag.note_laggards(node.settings.tolerance.lag / 2, view);

@@ -267,31 +267,6 @@ impl View<'_> {
         self.alive_from(controller, self.placement().replicas(controller).other_than(node).next()?)
     }
 
-    /// The nearest node of `controller` that is not suspect, and if possible neither stranded nor lagging.
-    pub fn nearest_alive(&self, controller: ControllerId) -> Option<NodeId> {
-        let nearest = self.nearest(controller);
-        let nearest = self.stand_in(controller, nearest).unwrap_or(nearest);
-        let mut ring = self.placement().replicas(controller).starting_at(nearest);
-        ring.find(|&node| !self.peers.is_suspect(node) && !self.peers.is_stranded(node))
-            .or_else(|| self.alive_from(controller, nearest))
-    }
-
-    /// Half of the nodes turn to each of the other replicas, so that neither gets twice its load.
-    fn stand_in(&self, controller: ControllerId, node: NodeId) -> Option<NodeId> {
-        if !self.peers.is_spared(node, self.now) {
-            return None;
-        }
-        let (peers, now) = (self.peers, self.now);
-        let has_room = |&it: &NodeId| {
-            !(peers.is_suspect(it)
-                || peers.is_stranded(it)
-                || peers.is_spared(it, now)
-                || peers.lags(it, now))
-        };
-        let mut others = self.placement().replicas(controller).other_than(node);
-        others.nth(usize::from(self.me.0 % 2)).filter(has_room)
-    }
-
     /// Its leader, or if that seems dead a node that can name the next.
     pub fn leader_or_alive(&self, controller: ControllerId) -> Option<NodeId> {
         self.alive_from(controller, self.leader(controller))

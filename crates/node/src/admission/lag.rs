@@ -2,7 +2,8 @@
 //!
 //! A transaction visits many nodes, so the slowest sets the rate for all. A node that lags tells the
 //! peers that it is in touch with. One of another region passes that on within its own, whose votes
-//! depend on the same leaders. A dead node says nothing, and so causes no alarm.
+//! depend on the same leaders. A dead node says nothing, and so causes no alarm. Nor does a node that
+//! can cure its lag by [stepping aside](crate::service).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,21 +11,19 @@ use std::time::Duration;
 use hopwire_model::{ControllerId, GroupId, Moment, NodeId, Placement};
 use hopwire_protocol::{Message, ToNode};
 use hopwire_task::timing::MEASURE_LAG_EVERY;
-use hopwire_task::{Outputs, View};
+use hopwire_task::{DETOUR_FROM, Outputs, View};
+
+use crate::service::SERVICE_PROTOCOL;
 
 const SAMPLES: usize = 4;
-/// Nobody is told that a lag has gone.
+/// Nobody is told that a lag has gone. A long one is believed for as long as it is, up to [`BLAMED_FOR`],
+/// since a node with long turns speaks seldom.
 const BELIEVED_FOR: Duration = MEASURE_LAG_EVERY.saturating_mul(4);
 /// A threshold brings a lag down, and should go on being for the nodes that had it.
 const BLAMED_FOR: Duration = Duration::from_secs(1);
 /// If more than one in so many controllers lag, most transactions would meet one, after work that is
 /// then lost.
 const FEW_CONTROLLERS: usize = 5;
-/// Programs keep away from a node that has lagged, and read from replicas in other regions. That costs
-/// each a round trip, and is the only work that can be moved at once.
-const SPARED_FOR: Duration = Duration::from_secs(5);
-/// So that the rest have room for it. In a cluster of up to six none is spared.
-const NODES_PER_SPARED: usize = 4;
 
 /// The work that a threshold holds back.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -39,6 +38,7 @@ pub struct Lag {
     /// The latest samples. Only the least of them counts, as in CoDel: a queue that has just been
     /// short is from a hiccup, and will go by itself.
     own: [Duration; SAMPLES],
+    last_program_wait: Duration,
     /// Each with when it was heard.
     heard: BTreeMap<NodeId, (Duration, Moment)>,
 }
@@ -55,9 +55,27 @@ impl Lag {
     ) {
         self.own.rotate_right(1);
         self.own[0] = sample;
-        self.heard.retain(|_, (_, at)| view.now < *at + BELIEVED_FOR);
+        self.heard.retain(|_, (lag, at)| view.now < *at + (*lag).clamp(BELIEVED_FOR, BLAMED_FOR));
         if self.own() >= notable {
             peers.for_each(|peer| out.send(peer, Message::Node(ToNode::Lag(view.me, self.own()))));
+        }
+    }
+
+    /// Tells whoever may send programs here that they wait, unless only this one sample says so.
+    pub fn note_program_wait(
+        &mut self,
+        sample: Duration,
+        peers: impl Iterator<Item = NodeId>,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        let wait = std::mem::replace(&mut self.last_program_wait, sample).min(sample);
+        if wait >= DETOUR_FROM && view.catalog().may_use(SERVICE_PROTOCOL) {
+            view.peers.note_program_wait(view.me, wait, view.now);
+            let near = view.placement().nodes_in(view.placement().region(view.me));
+            let told =
+                near.filter(|&it| it != view.me).chain(peers.filter(|&it| !view.is_near(it)));
+            told.for_each(|to| out.send(to, Message::Node(ToNode::ProgramWait(wait))));
         }
     }
 
@@ -81,11 +99,6 @@ impl Lag {
         let heard = self.heard.iter().map(|(&node, &(lag, _))| (node, lag));
         for (node, _) in heard.chain([(view.me, self.own())]).filter(|&(_, lag)| lag >= from) {
             view.peers.note_lag(node, view.now + BLAMED_FOR);
-            let others = || view.placement().nodes().filter(|&it| it != node);
-            let spared = others().filter(|&it| view.peers.is_spared(it, view.now)).count();
-            if (spared + 1) * NODES_PER_SPARED + 2 <= others().count() {
-                view.peers.spare(node, view.now + SPARED_FOR);
-            }
         }
     }
 
@@ -112,6 +125,12 @@ impl Lag {
 
     pub fn last_sample(&self) -> Duration {
         self.own[0]
+    }
+
+    /// Errs long on a node that is too slow even to take its samples on time.
+    pub fn own_or_latest(&self) -> Duration {
+        let latest = self.last_sample();
+        if latest >= BELIEVED_FOR { latest } else { self.own() }
     }
 
     pub fn own(&self) -> Duration {

@@ -14,7 +14,7 @@ use hopwire_protocol::Message;
 
 use super::io::{Deed, SimulatedIo};
 use super::process::Order;
-use super::process::{Input, Process};
+use super::process::{Costs, Input, Process};
 use super::{Event, Notice, Sign, World};
 use crate::chance::{Chance, us};
 
@@ -86,8 +86,11 @@ impl World {
             return self.wake(node, now);
         }
         if self.obey(node) && self.take_in(node) {
-            let cost = TURN_COST_MIN + self.random.up_to(self.plan.turn_cost);
-            self.call(node, |process, io| process.work(now, cost, io));
+            let turn = TURN_COST_MIN + self.random.up_to(self.plan.turn_cost);
+            let (until, times) = self.machine(node).slowed;
+            let slowness = if now < until { times } else { 1 };
+            let costs = Costs { turn, output: self.plan.output_cost, slowness };
+            self.call(node, |process, io| process.work(now, costs, io));
             self.note_settlements(node);
             self.demand_commits_of_a_leader(node);
             self.demand_revocations(node);
@@ -201,7 +204,8 @@ impl World {
                 process.orders.push((group, if is_open { Order::Open } else { Order::Delete }));
                 self.restart_replicas(node);
             }
-            Output::Threshold(_) | Output::ForIndexer { .. } => {}
+            Output::Threshold(threshold) => process.threshold = threshold,
+            Output::ForIndexer { .. } => {}
             Output::Stopped { group, error, has_forgotten_nothing } => {
                 self.note_stop(node, group, error, has_forgotten_nothing);
                 self.restart_replicas(node);

@@ -70,6 +70,7 @@ mod splits;
 mod squalls;
 mod stage;
 mod starvation;
+mod stepping_aside;
 mod stopped;
 mod stranded;
 mod timeless;
