@@ -1,7 +1,7 @@
 # Closures, tried from outside
 
 **Verdict.** The mends to [closures](naming-closures.md), [dates](dates-within-the-log.md), [landmarks](bugs/false-history-overwrites-a-landmark.md) and [lending](bugs/copy-from-during-a-move-lends.md) held against a tester who had written none of them.
-The trial found [one loss](bugs/true-time-confirms-old-disks.md), which is open, and [one leftover flag that stopped a node](bugs/leftover-backup-flag-stops-a-node.md), which is mended.
+The trial found [one loss](bugs/true-time-confirms-old-disks.md), and [one leftover flag that stopped a node](bugs/leftover-backup-flag-stops-a-node.md). Both are mended.
 
 Three clients paid between four accounts, and recorded every answer. Wherever the real disks served again, each acknowledged payment was sent again with its key, and had to get the same identifier. The balances had to match the record.
 A power cut was a kill and the loss of the boot notes, so no unsynced write was lost. Each row ran once, on a development build and an overloaded machine.

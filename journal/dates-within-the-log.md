@@ -1,7 +1,7 @@
 # Dates stay within the directory's log
 
 **Decision.** A witness dates nothing that is over 2 s beyond its seat's last logged reservation. One function, `Seat::dates_through` in `clock/src/roster.rs`, gives that bound both to the witness and to
-[the confirmation after reboots](reboots.md). So the true time of the last service always confirms sound disks, and a loss of over 2 s never passes. Both hold for the cluster's own time, which [a wall clock's may not be](bugs/true-time-confirms-old-disks.md).
+[the confirmation after reboots](reboots.md). So the true time of the last service always confirms sound disks, and a loss of over 2 s never passes. Both hold for the cluster's own time, so [the operator gives an identifier](bugs/true-time-confirms-old-disks.md).
 
 | Question | Chosen | Passed over |
 |---|---|---|

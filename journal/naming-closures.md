@@ -33,7 +33,7 @@ The model (`lab/spec/src/reboots.rs`) now has an operator who leaves every flag 
 A restored cluster's history ends at its cut, which the catalog already has as the start of its last era. The witnesses' reservations would not do, since the restore starts them 15 s later.
 What a restore keeps above its cut does not count, because other transactions of that time may be missing.
 
-`--accept-loss` is refused at any other closure. A restore begins an era, so no lost identifier is used again. Old snapshots have no such guard, and must be restored.
+A duration is refused at any other closure, where `--accept-loss` only [lets a time stand in for an identifier](bugs/true-time-confirms-old-disks.md). A restore begins an era, so no lost identifier is used again. Old snapshots have no such guard, and must be restored.
 
 ## A follower as a witness
 

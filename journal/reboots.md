@@ -8,7 +8,7 @@ A node tells a reboot from a restart by a note in its machine's memory (`machine
 | How to tell old disks from a power cut | Do not try. Both stop and ask | One more landmark, note or wait for each case. Five such patches each left a case that no disk can show |
 | What closes | Everything but diagnosis, for every token | The closure of a halt. On snapshots, a revoked operator's token read a stale balance, issued a token and ran `open` |
 | Who may confirm | Whoever can start a node, with a flag | A request with a token, which may have been revoked in the lost history |
-| What the operator gives | The last time of service from outside records. A backup is only a further check | The time at which the disks end, as `status` would print it. A script can paste that. A backup alone, which [lost payments](#wrong-guesses) |
+| What the operator gives | The last history identifier, from outside records. A backup is only a further check | A wall clock's time, which [lost payments](bugs/true-time-confirms-old-disks.md) and now needs `--accept-loss`. The time at which the disks end, as `status` would print it. A script can paste that. A backup alone, which [lost payments](#wrong-guesses) |
 | What holds service back until the decision | A rebooted witness tells no time, and a rebooted replica of a controller claims no term | A bit in every report of a starting replica, and a leader that logs the closure first. A node that has lost its catalog cannot know whether its peers can decode that bit. A question at every election would slow each failover |
 | Where the disks end | The middle one of the five seats' reservations | The highest. Two seats on a machine that did not reboot may speak again before the closure is logged, and would bring that up to the present |
 | A founding | Exempt while fewer than three seats have ever been taken. A restored cluster [is not](naming-closures.md) | Exempting disks that have never run. Two such disks would vouch for an old third |

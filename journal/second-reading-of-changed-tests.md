@@ -18,7 +18,7 @@ A reader who had written none of these changes read each existing test that they
 
 | Test | Reading |
 |---|---|
-| `no_directory::a_send_is_clearly_aborted…` | **Looser, for a true reason.** It met 400 ms after a pause only by dating beyond the log, which is the bug, and no promise names that figure. But it now allows 1,049 ms, and nobody has shown that woken replicas must wait a whole timeout before they elect. The partition gets the same allowance though it needs none, so a delay there would pass. It should again be held to 400 ms. The test is stricter in demanding a commit, and no answer without a leader |
+| `no_directory::a_send_is_clearly_aborted…` | **Looser, for a true reason.** It met 400 ms after a pause only by dating beyond the log, which is the bug, and no promise names that figure. But it now allows 1,049 ms, and nobody has shown that woken replicas must wait a whole timeout before they elect. The partition gets the same allowance though it needs none, so a delay there would pass. It is now held to 400 ms again. The test is stricter in demanding a commit, and no answer without a leader |
 | `EditsLastUntilTheOwnAddressIsLogged` left `every_rule_is_needed` | **Rightly removed,** since the model has no counterexample without it, and two rules that have one took the place of `AFounderVouchesForAMove`. But the early return in `Edits::settle` is now shown to be needed by nothing, and its unit test does not aim at it |
 | The model's copy from during a move | Rightly changed from a break to a proof. The proof has one machine that joins, where the break allowed two |
 | `reboots::the_reboot_of_all_three…` | **Rightly changed, and as strict.** Controllers 0 and 2 have the same machines, so the old test demanded the winner of a race. The new one still refuses the directory, and any controller on other machines |
@@ -29,6 +29,16 @@ A reader who had written none of these changes read each existing test that they
 | The late landmark in `forgetting/directory.rs`, and the old snapshots and sound disks in `forgetting/reboots.rs` | As strict. Their bodies are only shared with new tests |
 | The simulator's operator and its excuse for `closed` | Stricter. It overrules no refusal, and excuses only an answer that met a closure |
 | The unit tests of `opening.rs`, `state.rs` and `admission.rs`, and the model of reboots | As strict. The model's two new rules are shown to be needed only by a test that is ignored by default |
+
+Another reader, who had written neither, read the changes to tests in `62026bfa` and `57bab7da`.
+
+| Test | Reading |
+|---|---|
+| `restored_folders_open_a_second_time`, whose restores now confirm | **Rightly changed, and its verdict is the same.** Both starts get the true last identifier, and a loss of 10 s is accepted. The second start is refused only because a restore begins its time 15 s later, so a bound of 15 s or more could pass. The test on processes has the exact bound, and checks the reason for the refusal |
+| `grown_cluster_forgets_a_revocation` | As strict. It waits for five nodes instead of one, to read the closure's name |
+| Three moves in `admission.rs` | As strict about moves, which are their subject. They confirm only if the cluster is closed, and with evidence from long before, so they show nothing about closures. They did not before either |
+| `reboots.rs`, in `62026bfa` | Stricter. Every node must show the same closure, and leftover flags meet snapshots too |
+| `evidence_that_cannot_be_read…`, now `a_time_that_cannot_be_read…` | **Rightly cut in half.** The half that went demanded the bug, that a node stops over a backup that it cannot read. What mattered in it, that such a backup confirms nothing and is named, is demanded by `leftover_backup_flag_stops_a_node`. The half that stays is unchanged |
 
 ## Arguments that no fix is possible
 

@@ -5,7 +5,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Lost data | Status |
 |---|---|
-| [The true time confirms old disks if the cluster's time was ahead](true-time-confirms-old-disks.md) | Open |
+| [The true time confirmed old disks if the cluster's time was ahead](true-time-confirms-old-disks.md) | Fixed |
 | [A replica that had forgotten entries vouched for its log](vouching-for-a-forgotten-log.md) | Fixed |
 | [Two machines can hold one seat](two-machines-in-one-seat.md) | Fixed |
 | [A node with an old catalog turned the true directory away for good](old-catalog-turns-the-directory-away.md) | Fixed |

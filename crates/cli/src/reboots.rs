@@ -18,16 +18,17 @@ pub struct Args {
     /// Restart one node with it and --last-served. They are ignored at any other closure
     #[arg(long, value_name = "NAME", requires = "last_served")]
     closure: Option<ClosureName>,
-    /// With --closure: when the cluster last served, by records from outside its machines. Give a time such as
-    /// 2031-05-17T12:00:00Z, or the identifier of the last transaction that it answered, or several of those.
-    /// Disks that end earlier, or lack one, are refused. A change of tokens or programs counts as service too
-    #[arg(long, value_name = "TIME", requires = "closure")]
+    /// With --closure: the last history identifier that the cluster gave out, in an answer or at /v1/now, by records
+    /// from outside its machines. You can give several. Disks that end earlier, or lack one, are refused. A change of tokens or
+    /// programs counts as service too. A time such as 2031-05-17T12:00:00Z can refuse disks, but confirms them only with --accept-loss
+    #[arg(long, value_name = "ID", requires = "closure")]
     last_served: Vec<String>,
-    // Gains service from a restore whose sources end early; there is no figure to measure. Off because what
-    // was acknowledged in that span is lost. Turn it on when no source has more. See journal/reboots.md.
-    /// With --last-served, at the first start of a restored cluster: its cut may be up to this long before that time
+    // Gains service without an identifier, or from a restore whose sources end early; there is no figure to measure.
+    // Off because what was acknowledged can be lost. Turn it on when no record or source has more. See journal/naming-closures.md.
+    /// With --last-served: go on by a time alone, which can hide a loss of acknowledged transactions. At the first start
+    /// of a restored cluster it can take a duration, and the cut may then be up to that long before --last-served
     #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span, requires = "last_served")]
-    accept_loss: Option<Duration>,
+    accept_loss: Option<Option<Duration>>,
     /// With --last-served: the folder or s3://BUCKET/PREFIX of a backup that followed the cluster. Disks that lack what it has
     /// are refused too. A backup alone confirms nothing, since the cluster may have served after it ends
     #[arg(long, value_name = "PLACE", requires = "last_served")]
@@ -48,23 +49,23 @@ impl Args {
         Ok(Some(Confirmation {
             closure,
             last_served: last.time,
-            accepted_loss: self.accept_loss,
-            transactions: points
-                .into_iter()
-                .filter(|&it| it != HistoryId::cut_at(it.time))
-                .collect(),
+            accepted_loss: self.accept_loss.map(Option::unwrap_or_default),
+            identifiers: self.last_served.iter().filter_map(|it| read_identifier(it)).collect(),
             backup,
         }))
     }
 }
 
+fn read_identifier(text: &str) -> Option<HistoryId> {
+    hopwire_model::text::trimmed(text).parse::<PublicId>().ok().map(|it| it.unchecked())
+}
+
 /// A time with no zone is refused, since a local time that is taken for UTC would let old disks pass.
 fn read_point(text: &str) -> Result<HistoryId> {
     let text = hopwire_model::text::trimmed(text);
-    let identifier = text.parse::<PublicId>().ok().map(|it| it.unchecked());
     // A date alone would mean its first moment, which old disks reach too.
     let time = parse_system_time(text).ok().filter(|_| text.contains(':')).map(clock::as_time);
-    identifier.or(time.map(HistoryId::cut_at)).with_context(|| {
+    read_identifier(text).or(time.map(HistoryId::cut_at)).with_context(|| {
         format!("cannot use --last-served {text:?}; give a time with its zone, such as 2031-05-17T12:00:00Z, or a history identifier")
     })
 }
@@ -105,8 +106,10 @@ pub fn explain(Unconfirmed { closure, restored, controller, refusal }: &Unconfir
     let refusal = refusal.as_ref().map(|it| format!("\nIts history was REFUSED: {it}."));
     format!(
         "The cluster is CLOSED, since {cause}.
-It serves nothing, and no token can open it. Find out when it last served, from records outside its machines. An operator's
-change, such as a revocation, counts as service too. Then restart one node with `--closure {closure} --last-served TIME`.
+It serves nothing, and no token can open it. In records outside its machines, find the last history identifier that it
+gave out, in an answer or at /v1/now. An operator's change, such as a revocation, counts as service too.
+Then restart one node with `--closure {closure} --last-served ID`.
+If your records have only a time, give that and `--accept-loss`, since a time can hide a loss.
 {advice}{}",
         refusal.unwrap_or_default()
     )

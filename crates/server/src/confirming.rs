@@ -24,10 +24,10 @@ const READ_WITHIN: Duration = Duration::from_secs(5);
 pub struct Confirmation {
     pub closure: ClosureName,
     pub last_served: Time,
-    /// How much of what was served before that a restore may lack.
+    /// The operator accepts what a wall clock's time would hide, and that a restore lacks this much more.
     pub accepted_loss: Option<Duration>,
-    /// The cluster has answered these, so the disks must have them.
-    pub transactions: Vec<HistoryId>,
+    /// The cluster has given these out, so the disks must have each that names a transaction.
+    pub identifiers: Vec<HistoryId>,
     pub backup: Option<BackupEnd>,
 }
 
@@ -100,12 +100,13 @@ impl Confirmation {
             }
         }
         // Any later one lies within the loss that is accepted.
-        for &id in self.transactions.iter().filter(|it| closure.reaches(it.time)) {
-            if !has_transaction(id, node).await? {
+        for &id in self.identifiers.iter().filter(|it| closure.reaches(it.time)) {
+            if id != HistoryId::cut_at(id.time) && !has_transaction(id, node).await? {
                 return Ok(Evidence::LostTransaction(id));
             }
         }
-        Ok(word)
+        let is_unfounded = self.identifiers.is_empty() && self.accepted_loss.is_none();
+        Ok(if is_unfounded { Evidence::WallClock } else { word })
     }
 }
 

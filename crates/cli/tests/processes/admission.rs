@@ -2,14 +2,13 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use hopwire_client::{Client, Method, Unconfirmed};
 use hopwire_local::{ClusterFolder, PortPair, Shape};
 use hopwire_machine::config::{ClusterConfig, NodeAddress, NodeConfig};
 
 use crate::harness::{
-    Background, PATIENCE, TestCluster, apart, committed, copy_dir, eventually, hopwire, packed, run,
+    Background, TestCluster, apart, committed, copy_dir, eventually, hopwire, packed, run,
 };
 use crate::joining::{NewMachine, invite};
 use crate::ledger::Ledger;
@@ -230,13 +229,14 @@ async fn a_node_turns_away_a_copy_of_its_founders_while_the_real_ones_are_down()
 #[tokio::test]
 async fn nodes_that_joined_move_with_the_rest_when_every_file_is_edited() {
     let (cluster, ledger) = start().await;
+    let served = cluster.client.now().await.unwrap();
     let (machines, processes) = outlive_two_founders(&cluster).await;
     drop(processes);
     stop_and_move_all(&cluster, &machines, "127.0.0.9");
     cluster.restart("east-1").unwrap();
     let _processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.9:").await;
-    confirm_if_closed(&cluster, &machines).await;
+    confirm_if_closed(&cluster, &machines, &served).await;
     for machine in &machines {
         pay_and_audit(&ledger, &machine.ready(&cluster).await).await;
     }
@@ -247,7 +247,7 @@ fn start_all(machines: &[NewMachine]) -> Vec<Background> {
 }
 
 /// A node at a new address has no boot note, so a move of most of the directory closes the cluster.
-async fn confirm_if_closed(cluster: &TestCluster, machines: &[NewMachine]) {
+async fn confirm_if_closed(cluster: &TestCluster, machines: &[NewMachine], served: &str) {
     for machine in machines {
         machine.ready(cluster).await;
     }
@@ -262,8 +262,7 @@ async fn confirm_if_closed(cluster: &TestCluster, machines: &[NewMachine]) {
             }
         });
     let Some(Unconfirmed { closure, .. }) = closure.await else { return };
-    let long_before_the_stop = humantime::format_rfc3339(SystemTime::now() - 3 * PATIENCE);
-    let flags = [format!("--closure={closure}"), format!("--last-served={long_before_the_stop}")];
+    let flags = [format!("--closure={closure}"), format!("--last-served={served}")];
     cluster.restart_with("east-1", |command| command.extend(flags)).unwrap();
 }
 
@@ -369,6 +368,7 @@ async fn an_old_catalog_does_not_turn_away_a_node_that_has_moved_again() {
 #[tokio::test]
 async fn an_old_catalog_lets_in_a_machine_that_has_gone_back_to_its_configured_address() {
     let (cluster, ledger) = start().await;
+    let served = cluster.client.now().await.unwrap();
     let (machines, processes) = outlive_two_founders(&cluster).await;
     drop(processes);
     stop_and_move_all(&cluster, &machines, "127.0.0.9");
@@ -384,20 +384,21 @@ async fn an_old_catalog_lets_in_a_machine_that_has_gone_back_to_its_configured_a
     cluster.restart("east-1").unwrap();
     let processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.9:").await;
-    confirm_if_closed(&cluster, &machines).await;
+    confirm_if_closed(&cluster, &machines, &served).await;
     drop(processes);
     stop_and_move_all(&cluster, &machines, "127.0.0.1");
     notes.iter().for_each(|(early, path)| fs::write(path, early).unwrap());
     cluster.restart("east-1").unwrap();
     let _processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.1:").await;
-    confirm_if_closed(&cluster, &machines).await;
+    confirm_if_closed(&cluster, &machines, &served).await;
     pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
 }
 
 #[tokio::test]
 async fn an_edit_outlasts_an_earlier_move_that_was_logged_and_not_yet_cached() {
     let (cluster, ledger) = start().await;
+    let served = cluster.client.now().await.unwrap();
     let (machines, mut processes) = outlive_two_founders(&cluster).await;
     drop(processes.pop());
     let disks = [cluster.folder().data_dir("east-1"), machines[0].folder.join("disk")];
@@ -413,7 +414,7 @@ async fn an_edit_outlasts_an_earlier_move_that_was_logged_and_not_yet_cached() {
     cluster.restart("east-1").unwrap();
     let _processes = start_all(&machines);
     await_all_at(&cluster, "127.0.0.9:").await;
-    confirm_if_closed(&cluster, &machines).await;
+    confirm_if_closed(&cluster, &machines, &served).await;
     pay_and_audit(&ledger, &machines[1].ready(&cluster).await).await;
 }
 

@@ -194,7 +194,7 @@ async fn after_a_power_cut_it_serves_once_confirmed_and_a_flag_that_is_left_conf
     machines.start_all();
     machines.await_closure(|_| true).await;
     machines.assert_serves_nothing(&cluster.client).await;
-    run(&mut cluster.hopwire(["status"])).expect_code(0).expect_text("--last-served TIME");
+    run(&mut cluster.hopwire(["status"])).expect_code(0).expect_text("--last-served ID");
 
     // Restarts of the processes do not erase the doubt.
     cluster.kill_all();
@@ -337,6 +337,35 @@ async fn snapshots_obey_no_revoked_token_and_are_refused_by_the_time_and_by_the_
     machines.await_closure(|it| it.refusal.is_some()).await;
     run(&mut cluster.hopwire(["status"])).expect_text("REFUSED").expect_text("`hopwire restore`");
     machines.assert_serves_nothing(&cluster.client).await;
+}
+
+/// A wall clock that is far behind the cluster's time shows, at the last service, a time that old disks reach.
+#[tokio::test]
+async fn a_wall_clocks_time_confirms_nothing_unless_a_loss_is_accepted_and_a_probe_does() {
+    let machines = Machines::start(packed(3)).await;
+    let cluster = &machines.cluster;
+    let by_the_wall = Duration::from_millis(time_of(&machines.pay().await));
+    let by_the_wall = humantime::format_rfc3339(SystemTime::UNIX_EPOCH + by_the_wall).to_string();
+    let snapshots = machines.take_snapshots().await;
+    machines.pay().await;
+    let probe = cluster.client.now().await.unwrap();
+    machines.cut_power(&cluster.names());
+    machines.start_all();
+    machines.give_evidence("east-1", &["--last-served", &probe]).await;
+    machines.assert_serves_with_every_payment().await;
+    tokio::time::sleep(BEYOND_THE_MARGIN).await;
+    let probe = cluster.client.now().await.unwrap();
+
+    cluster.wait_ready().await.unwrap();
+    machines.boot_from(snapshots.path());
+    let refusal = machines.await_refusal_of(&["--last-served", &by_the_wall]).await;
+    assert!(refusal.contains("add --accept-loss"), "{refusal}");
+    let refusal = machines.await_refusal_of(&["--last-served", &probe, "--accept-loss"]).await;
+    assert!(refusal.contains("the disks end at least"), "{refusal}");
+    machines.assert_serves_nothing(&cluster.client).await;
+
+    machines.give_evidence("east-1", &["--accept-loss", "--last-served", &by_the_wall]).await;
+    eventually("the cluster to serve", async || cluster.client.now().await.ok()).await;
 }
 
 /// The copies are of running nodes, as `mv` makes them, and are too recent for a time to tell.

@@ -62,9 +62,10 @@ pub(crate) struct Reach {
 /// What shows, from outside the cluster's machines, when it last served.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Evidence {
-    /// The operator's word.
+    /// The operator's word, which rests on a history identifier and so is in the cluster's own time.
     LastServed(Time),
-    /// The same, with the word that a restore may lack this much of what came before.
+    /// A word that may rest on a wall clock alone, and accepts the loss that this would hide.
+    /// A restore may lack `accepted` more.
     Loss { last_served: Time, accepted: Duration },
     /// The latest time that a following backup has reached.
     Backup(Time),
@@ -72,6 +73,9 @@ pub enum Evidence {
     LostTransaction(HistoryId),
     /// A backup has a landmark that the directory's log lacks.
     LostLandmark,
+    /// The operator gave no identifier, and accepted no loss. The cluster's time may have been ahead of
+    /// any wall clock, and old disks would then seem to reach that much further.
+    WallClock,
 }
 
 /// Why evidence did not confirm the history.
@@ -81,12 +85,12 @@ pub enum Mismatch {
     DisksEndEarlier(Duration),
     #[error(
         "the restore's cut is {:.3} s before the cluster last served; if a cluster has served from these \
-         folders before, restore from its disks or its backup; if no source has more, give --accept-loss",
+         folders before, restore from its disks or its backup; if no source has more, give --accept-loss DURATION",
         .0.as_secs_f64()
     )]
     RestoreEndsEarlier(Duration),
     #[error(
-        "--accept-loss is only for the first start of a restored cluster; give --last-served without it"
+        "--accept-loss takes a duration only at the first start of a restored cluster; leave the duration out"
     )]
     LossWithoutRestore,
     #[error(
@@ -98,6 +102,12 @@ pub enum Mismatch {
     LostTransaction(HistoryId),
     #[error("the disks lack history that the backup has; {WAYS_OUT}")]
     LostLandmark,
+    #[error(
+        "a time cannot show that the disks are whole, since the cluster's own may have been ahead of it; give \
+         --last-served a history identifier, from the last answer or the last probe of /v1/now; if your records \
+         have none, add --accept-loss, and acknowledged transactions may then be lost unnoticed"
+    )]
+    WallClock,
 }
 
 impl ClosureName {
@@ -129,6 +139,9 @@ impl fmt::Display for Evidence {
             Self::LastServed(time) => {
                 write!(f, "the word that it last served at {}", Rfc3339(time))
             }
+            Self::Loss { last_served, accepted: Duration::ZERO } => {
+                write!(f, "{}, accepting any loss that this hides", Self::LastServed(last_served))
+            }
             Self::Loss { last_served, accepted } => write!(
                 f,
                 "{}, accepting the loss of the {:.3} s before that",
@@ -138,6 +151,7 @@ impl fmt::Display for Evidence {
             Self::Backup(time) => write!(f, "a backup that ends at {}", Rfc3339(time)),
             Self::LostTransaction(id) => write!(f, "the transaction {id}, which it lacks"),
             Self::LostLandmark => write!(f, "a backup with history that it lacks"),
+            Self::WallClock => write!(f, "a wall clock's time alone"),
         }
     }
 }
@@ -193,10 +207,13 @@ impl Unconfirmed {
                 check_reach(time, Duration::ZERO)
             }
             // Only a restore begins an era, without which the identifiers of what is lost would be used again.
-            Evidence::Loss { .. } if !self.is_restored => Err(Mismatch::LossWithoutRestore),
+            Evidence::Loss { accepted, .. } if !self.is_restored && !accepted.is_zero() => {
+                Err(Mismatch::LossWithoutRestore)
+            }
             Evidence::Loss { last_served, accepted } => check_reach(last_served, accepted),
             Evidence::LostTransaction(id) => Err(Mismatch::LostTransaction(id)),
             Evidence::LostLandmark => Err(Mismatch::LostLandmark),
+            Evidence::WallClock => Err(Mismatch::WallClock),
         }
     }
 }
@@ -329,11 +346,15 @@ mod tests {
             (Evidence::Backup(END + second), Mismatch::DisksEndEarlier(second)),
             (Evidence::Backup(END - 61 * second), Mismatch::BackupEndsEarlier),
             (loss(END + second, 5), Mismatch::LossWithoutRestore),
+            (loss(END + second, 0), Mismatch::DisksEndEarlier(second)),
+            (Evidence::WallClock, Mismatch::WallClock),
         ] {
             assert_eq!(confirm(&mut catalog, evidence), Some(mismatch));
             assert!(catalog.is_closed());
         }
-        for evidence in [Evidence::LastServed(END), Evidence::Backup(END - 5 * second)] {
+        for evidence in
+            [Evidence::LastServed(END), Evidence::Backup(END - 5 * second), loss(END, 0)]
+        {
             let mut catalog = catalog.clone();
             assert_eq!(confirm(&mut catalog, evidence), None);
             assert!(!catalog.is_closed());

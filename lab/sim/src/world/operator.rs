@@ -13,7 +13,7 @@ use super::process::Input;
 pub(super) struct Operator {
     /// Nobody confirms anything meanwhile.
     is_away: bool,
-    /// When the cluster last served before a power cut, as its members' records would show.
+    /// The time in the last identifier that the cluster gave out before a power cut. No wall clock is read.
     last_served: Time,
     /// The last moment at which each node had a closure in force. `MAX` while it has.
     closed_until: BTreeMap<NodeId, Duration>,
@@ -38,7 +38,7 @@ impl World {
         self.give_flags(node, closure.expect("it is closed").name, self.operator.last_served);
     }
 
-    /// As `--closure` and `--last-served` do.
+    /// As `--closure` and `--last-served` do, with an identifier from `/v1/now`.
     pub fn give_flags(&mut self, node: NodeId, name: ClosureName, last_served: Time) {
         let evidence = Evidence::LastServed(last_served);
         self.trace(format_args!("{node:?} is given {evidence:?} for {name}"));

@@ -26,7 +26,8 @@ fn absences() -> [fn(&mut World, u64); 2] {
 
 #[test]
 fn a_send_is_clearly_aborted_and_service_is_back_with_the_majority() {
-    for leave in absences() {
+    // Nothing is dated until the log shows the present. Replicas that were paused must elect first.
+    for (leave, must_elect) in absences().into_iter().zip([true, false]) {
         let mut world = stage();
         let [cell, ..] = open_cells(&mut world);
         let (began, back) = (world.now(), world.now() + ms(4_000));
@@ -50,13 +51,12 @@ fn a_send_is_clearly_aborted_and_service_is_back_with_the_majority() {
         assert!(world.now() < back);
         world.run_for(back - world.now());
         let ticket = world.request(gateway(), append(&[&cell], "afterwards"));
-        // Nothing is dated until the log shows the present. Replicas that were paused must elect first.
         let Tuning { election_timeout, election_stagger, .. } = Tuning::default();
         while !DIRECTORY.iter().any(|&it| replica_on(&world, it).consensus.role == Role::Leader) {
             assert!(world.run_for(ms(1)).is_empty(), "it was answered with no leader");
             assert!(world.now() - back < election_timeout + election_stagger, "nobody leads");
         }
-        let answer = world.run_until(world.now() + ms(399));
+        let answer = world.run_until(if must_elect { world.now() } else { back } + ms(399));
         assert!(
             matches!(&answer, Some(Notice::Answered(to, it)) if Some(*to) == ticket && is_committed(it)),
             "{answer:?}"
