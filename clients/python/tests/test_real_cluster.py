@@ -129,7 +129,7 @@ def test_threads_pay_exactly_once_while_their_node_is_killed(distant: DevCluster
                 client.now()
             distant.signal(name, signal.SIGKILL)
 
-    with Client(gateways(distant), distant.token, ca=distant.ca) as client:
+    with Client(gateways(distant), distant.token, ca=distant.ca, follow_nodes=False) as client:
         client.send("account:payer", "open", {"balance": FORTUNE})
         client.send("account:payee", "open", {"balance": 0})
         with ThreadPoolExecutor(PAYERS) as threads:
@@ -154,7 +154,9 @@ def test_tasks_pay_exactly_once_while_their_node_is(distant: DevCluster, fault: 
 
     async def run() -> None:
         # A timeout beyond its patience: only noticing the silence can save a send.
-        client = AsyncClient(gateways(distant), distant.token, ca=distant.ca, timeout=60)
+        client = AsyncClient(
+            gateways(distant), distant.token, ca=distant.ca, timeout=60, follow_nodes=False
+        )
         async with client:
             await client.send("account:payer", "open", {"balance": FORTUNE})
             await client.send("account:payee", "open", {"balance": 0})

@@ -154,7 +154,7 @@ def test_a_slow_watcher_gets_each_change_once_though_its_node_is_killed() -> Non
     with dev_cluster() as cluster, Client(cluster.urls, cluster.token) as writer:
         cluster.deploy_sampler()
         start, names = writer.now(), [f"note:{number}" for number in range(150)]
-        with Client(cluster.urls[:2], cluster.token) as client:
+        with Client(cluster.urls[:2], cluster.token, follow_nodes=False) as client:
             api = Api(client)
             events = api.note.watch(api.deal, after=start, member="acme")
             changes, seen = (entry for event in events for entry in event.entries), []

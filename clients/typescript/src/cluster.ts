@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { ResendBudget } from "./budget.js";
 import { Dates, type Tries } from "./dates.js";
-import { chooseUrls, type NodeList } from "./discovery.js";
+import { chooseUrls, listsAny, type NodeList } from "./discovery.js";
 import { Aborted, HopwireError, Refused, Rejected, Unknown } from "./errors.js";
 import { headerText, type Request, success } from "./http.js";
 import { Node } from "./node.js";
@@ -18,6 +18,7 @@ const NEAR_MS = 5;
 const GRACE_MS = 1_000;
 /** With no other node to turn to, hanging up on a busy one gains nothing. */
 const SILENCE_ALONE_MS = 12_000;
+const SILENCE_MS = 1_000;
 const DISCOVER_EVERY_MS = 5_000;
 const PAUSE_FIRST_MS = 10;
 const PAUSE_MAX_MS = 500;
@@ -28,10 +29,15 @@ export class Cluster {
   readonly #given: Node[];
   /** Those that it has discovered, and then the rest of those that it was given. */
   #nodes: Node[];
-  readonly #newNode: (url: string) => Node;
+  readonly #ca: string | undefined;
+  readonly #silenceMs: number;
   readonly #seed = randomUUID();
+  /** Undefined until the cluster's list shows whether this client talks to its nodes directly. */
+  #follows: boolean | undefined;
+  /** A short-lived client would gain nothing from connections to further nodes. */
+  readonly #followAt = performance.now() + DISCOVER_EVERY_MS;
   /** It runs while nothing is sent too, since every node that it knows may leave meanwhile. */
-  readonly #following: NodeJS.Timeout | undefined;
+  #following: NodeJS.Timeout | undefined;
   readonly #headers: Record<string, string>;
   readonly #timeoutMs: number;
   readonly #patienceMs: number;
@@ -47,11 +53,11 @@ export class Cluster {
     const urls = listed.map((url) => url.trim()).filter(Boolean);
     if (urls.length === 0) throw new TypeError("give the URL of at least one node");
     const caPath = options.ca ?? process.env["HOPWIRE_CA"]?.trim();
-    const ca = caPath ? readFileSync(caPath, "utf8") : undefined;
+    this.#ca = caPath ? readFileSync(caPath, "utf8") : undefined;
     const isAlone = urls.length === 1 && !options.followNodes;
-    const silenceMs = options.silenceMs ?? (isAlone ? SILENCE_ALONE_MS : 1_000);
-    this.#newNode = (url) => new Node(url.trim(), ca, silenceMs);
-    this.#nodes = this.#given = urls.map(this.#newNode);
+    this.#silenceMs = options.silenceMs ?? SILENCE_MS;
+    const silenceMs = isAlone ? (options.silenceMs ?? SILENCE_ALONE_MS) : this.#silenceMs;
+    this.#nodes = this.#given = urls.map((url) => new Node(url, this.#ca, silenceMs));
     this.#timeoutMs = options.timeoutMs ?? 5_000;
     this.#patienceMs = options.patienceMs ?? 30_000;
     this.#isDating = !options.keepKeys;
@@ -60,11 +66,8 @@ export class Cluster {
       authorization: `Bearer ${headerText("token", token.trim())}`,
       "hopwire-timeout-ms": String(Math.ceil(this.#timeoutMs)),
     };
-    if (!options.followNodes) return;
-    // If it fails, the nodes that it has will do until the next time.
-    const follow = (): void => void this.#discover().catch(() => {});
-    this.#following = setInterval(follow, DISCOVER_EVERY_MS).unref();
-    follow();
+    this.#follows = options.followNodes;
+    if (this.#follows) this.#follow();
   }
 
   /** Repeats a request until it has a lasting answer, or patience runs out. */
@@ -111,7 +114,8 @@ export class Cluster {
     let waitMs = 0;
     try {
       if (this.#isClosed) throw new Aborted("closed", "this client has been closed");
-      if (this.#nodes.length > 1 || this.#following) this.#probe();
+      if (this.#follows === undefined && performance.now() >= this.#followAt) this.#follow();
+      this.#probe();
       const dates = this.#isDating && request.message !== undefined && this.#dates.headers(tries);
       const signed = { ...request, headers: { ...this.#headers, ...request.headers, ...dates } };
       const node = this.#bestNode();
@@ -141,18 +145,34 @@ export class Cluster {
   }
 
   #probe(): void {
-    for (const node of this.#nodes) node.probeIfDue(this.#headers);
+    if (this.#nodes.length === 1 && !this.#follows) return;
+    for (const node of this.#nodes) void node.probeIfDue(this.#headers);
+  }
+
+  #follow(): void {
+    if (this.#following) return;
+    // If it fails, the nodes that it has will do until the next time.
+    const discover = (): void => void this.#discover().catch(() => {});
+    this.#following = setInterval(discover, DISCOVER_EVERY_MS).unref();
+    discover();
   }
 
   async #discover(): Promise<void> {
     this.#probe();
     const request = { method: "GET", path: "/v1/nodes", headers: this.#headers } as const;
-    const response = await this.#bestNode().exchange(request, DISCOVER_EVERY_MS);
+    const asked = this.#bestNode();
+    const response = await asked.exchange(request, DISCOVER_EVERY_MS);
     const list = success(response, { ...request, members: ["nodes"] }) as NodeList;
-    if (this.#isClosed) return;
+    const given = this.#given.map(({ url }) => url);
+    if (this.#follows === undefined && (this.#follows = listsAny(list, given))) {
+      // Once measured, it is preferred to any new node until that has answered too.
+      await asked.probeIfDue(this.#headers);
+      asked.setSilence(this.#silenceMs);
+    }
+    if (this.#isClosed || !this.#follows) return clearInterval(this.#following);
     const before = this.#nodes;
     const chosen = chooseUrls(list, new URL(this.#given[0]!.url).protocol, this.#seed).map(
-      (url) => before.find((node) => node.url === url) ?? this.#newNode(url),
+      (url) => before.find((node) => node.url === url) ?? new Node(url, this.#ca, this.#silenceMs),
     );
     this.#nodes = [...new Set([...chosen, ...this.#given])];
     for (const node of before.filter((node) => !this.#nodes.includes(node))) {
@@ -161,11 +181,19 @@ export class Cluster {
     }
   }
 
-  /** The first near node in good standing, or else the one that failed longest ago. */
+  /**
+   * The first near node in good standing, or else the one that failed longest ago. A node that has
+   * stepped aside passes on the requests that it does not want to the next.
+   */
   #bestNode(): Node {
     const up = least(this.#nodes, (node) => Number(node.isDown));
     const fit = least(up, (node) => node.standingFailure);
-    return least(fit, (node) => node.roundTripMs, NEAR_MS)[0]!;
+    for (let left = fit; left.length > 0;) {
+      const nearest = least(left, (node) => node.roundTripMs, NEAR_MS)[0]!;
+      if (nearest.wantsAnother()) return nearest;
+      left = left.filter((node) => node !== nearest);
+    }
+    return least(fit, (node) => -node.share)[0]!;
   }
 }
 

@@ -30,7 +30,9 @@ export class Connection {
   /** Below TLS and HTTP/2, which hand over only what is whole and meant for a request. */
   readonly #socket: Socket;
   #bytesRead = 0;
-  readonly #silenceMs: number;
+  #silenceMs: number;
+  /** Is told the `Hopwire-Share` of each answer as it begins, or 100 if it has none. */
+  readonly #onShare: (percent: number) => void;
   /** Resolves once the connection is made, or has failed. */
   readonly #dialled: Promise<void>;
   #reason = "it was closed";
@@ -45,8 +47,14 @@ export class Connection {
   #downloaded = 0;
   #downloads = 0;
 
-  constructor(url: string, ca: string | undefined, silenceMs: number) {
+  constructor(
+    url: string,
+    ca: string | undefined,
+    silenceMs: number,
+    onShare: (percent: number) => void,
+  ) {
     this.#url = url;
+    this.#onShare = onShare;
     this.#authority = new URL(url).host;
     this.#silenceMs = silenceMs;
     const settings = { initialWindowSize: WINDOW_BYTES };
@@ -87,6 +95,13 @@ export class Connection {
     }
   }
 
+  setSilence(silenceMs: number): void {
+    this.#silenceMs = silenceMs;
+    if (this.#openRequests === 0) return;
+    this.#stopWatching();
+    this.#startWatching();
+  }
+
   close(reason = "the client was closed"): void {
     this.#reason = reason;
     // An error is announced at once. A close waits for the socket, which a paused node holds up.
@@ -122,6 +137,7 @@ export class Connection {
           this.#downloads += 1;
           stream.once("close", () => (this.#downloads -= 1));
         }
+        this.#onShare(Number(/^\d{1,2}$/.exec(String(answer["hopwire-share"]))?.[0] ?? 100));
         response.status = Number(answer[":status"]);
         response.retryAfterMs = Math.max(Number(answer["retry-after"]) * 1000 || 0, 0);
         response.time = /^\d{1,18}$/.exec(String(answer["hopwire-time"]))?.[0];

@@ -27,3 +27,8 @@ export function chooseUrls({ nodes }: NodeList, protocol: string, seed: string):
     })
     .map(({ url }) => new URL(url).origin);
 }
+
+/** If the cluster lists none of a client's URLs, they are a proxy's or a tunnel's. */
+export function listsAny({ nodes }: NodeList, urls: string[]): boolean {
+  return nodes.some(({ url }) => urls.includes(new URL(url).origin));
+}

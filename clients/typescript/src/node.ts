@@ -11,6 +11,9 @@ const PROBE_DOWN_MS = 500;
 const PROBE_UP_MS = 30_000;
 /** The first pays for the connection, and any may meet a busy moment, so the quickest counts. */
 const ROUND_TRIPS_PER_PROBE = 3;
+/** The percentage of its requests that a node gets, whatever it asks, so its answers stay fresh. */
+const SHARE_MIN = 2;
+const SHARE_BELIEVED_MS = 5_000;
 
 export class Node {
   readonly url: string;
@@ -22,13 +25,14 @@ export class Node {
    */
   isDown = false;
   readonly #connect: (silenceMs: number) => Connection;
-  readonly #silenceMs: number;
+  #silenceMs: number;
   #connection: Connection | undefined;
   /** Each stream has a connection to itself, so that a quiet one is seldom pinged. */
   readonly #streams = new Set<Connection>();
   #failedAt = -Infinity;
   #probeAt = -Infinity;
-  #isProbing = false;
+  #share = { percent: 100, at: -Infinity };
+  #probing: Promise<void> | undefined;
   #isClosed = false;
 
   constructor(url: string, ca: string | undefined, silenceMs: number) {
@@ -36,7 +40,8 @@ export class Node {
       throw new TypeError(`"${url}" is not a node's URL: write it as https://HOST:PORT`);
     }
     this.url = new URL(url).origin;
-    this.#connect = (silence) => new Connection(url, ca, silence);
+    const onShare = (percent: number) => (this.#share = { percent, at: performance.now() });
+    this.#connect = (silence) => new Connection(url, ca, silence, onShare);
     this.#silenceMs = silenceMs;
   }
 
@@ -44,6 +49,17 @@ export class Node {
   get standingFailure(): number {
     const stands = this.isDown || performance.now() - this.#failedAt < AVOIDED_MS;
     return stands ? this.#failedAt : -Infinity;
+  }
+
+  /** The percentage of its usual requests that it wants. Under 100, it has stepped aside. */
+  get share(): number {
+    const { percent, at } = this.#share;
+    return percent < 100 && performance.now() - at < SHARE_BELIEVED_MS ? percent : 100;
+  }
+
+  /** True at random, as often as it has asked. */
+  wantsAnother(): boolean {
+    return Math.random() * 100 < Math.max(this.share, SHARE_MIN);
   }
 
   async exchange(request: Request, waitMs: number): Promise<Response> {
@@ -71,12 +87,17 @@ export class Node {
     this.#failedAt = performance.now();
   }
 
-  probeIfDue(headers: Record<string, string>): void {
-    if (this.#isProbing || performance.now() < this.#probeAt) return;
-    this.#isProbing = true;
-    this.#measure({ method: "GET", path: "/readyz", headers })
+  setSilence(silenceMs: number): void {
+    this.#silenceMs = silenceMs;
+    this.#connection?.setSilence(silenceMs);
+  }
+
+  /** Returns the probe that is under way, if any. It never fails. */
+  probeIfDue(headers: Record<string, string>): Promise<void> | undefined {
+    if (performance.now() < this.#probeAt) return this.#probing;
+    return (this.#probing ??= this.#measure({ method: "GET", path: "/readyz", headers })
       .catch(() => this.#handleSilence())
-      .finally(() => (this.#isProbing = false));
+      .finally(() => (this.#probing = undefined)));
   }
 
   close(): void {

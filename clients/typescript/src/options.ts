@@ -6,7 +6,8 @@ export interface Options {
   urls?: string | readonly string[] | undefined;
   /**
    * Ask the cluster for its nodes every 5 s, use a near one of this client's own choosing, and fall
-   * back on `urls`. Off by default, since it must be able to reach the nodes' own addresses.
+   * back on `urls`. By default a client that is still in use after 5 s does so, if the cluster lists
+   * one of its URLs. `true` does so at once and even from behind a proxy.
    */
   followNodes?: boolean | undefined;
   /**

@@ -40,7 +40,7 @@ async function serve(
 
 test("a send bears the time last told, and is dated again if that is too old", async () => {
   const { urls, dates } = await serve([TOO_OLD, COMMITTED]);
-  const client = new Client({ urls, token: "t", patienceMs: 0 });
+  const client = new Client({ urls, token: "t", followNodes: false, patienceMs: 0 });
   await client.send("a:b", "m");
   await client.send("a:b", "m");
   assert.deepEqual(dates, ["0", "1", "2"]);
@@ -49,9 +49,15 @@ test("a send bears the time last told, and is dated again if that is too old", a
 test("a client that keeps its keys dates no try, alone or among many", async () => {
   for (const header of ["hopwire-sent-after", "hopwire-doubt-after"]) {
     const { urls, dates } = await serve([UNKNOWN, TOO_OLD, COMMITTED], { header });
-    await new Client({ urls, token: "t", keepKeys: true }).send("a:b", "m");
+    await new Client({ urls, token: "t", followNodes: false, keepKeys: true }).send("a:b", "m");
     // This server cannot answer many sends, so only their request is judged.
-    const client = new Client({ urls, token: "t", keepKeys: true, patienceMs: 0 });
+    const client = new Client({
+      urls,
+      token: "t",
+      followNodes: false,
+      keepKeys: true,
+      patienceMs: 0,
+    });
     await Promise.allSettled([client.send("a:b", "m"), client.send("a:b", "m")]);
     assert.deepEqual(dates, Array(4).fill(undefined));
   }
@@ -60,13 +66,19 @@ test("a client that keeps its keys dates no try, alone or among many", async () 
 test("a program's refusal is final, though its code is too_old", async () => {
   const refused: Answer = [422, { outcome: "refused", code: "too_old", history_id: ID }];
   const { urls } = await serve([refused, TOO_OLD]);
-  const sending = new Client({ urls, token: "t", patienceMs: 0 }).send("a:b", "m");
+  const sending = new Client({ urls, token: "t", followNodes: false, patienceMs: 0 }).send(
+    "a:b",
+    "m",
+  );
   await assert.rejects(sending, { name: "Refused" });
 });
 
 test("too old does not outweigh an unknown", async () => {
   const { urls } = await serve([UNKNOWN, TOO_OLD]);
-  const sending = new Client({ urls, token: "t", patienceMs: 500 }).send("a:b", "m");
+  const sending = new Client({ urls, token: "t", followNodes: false, patienceMs: 500 }).send(
+    "a:b",
+    "m",
+  );
   await assert.rejects(sending, { name: "Unknown" });
 });
 
@@ -78,7 +90,7 @@ test("no time that is told later makes a doubt younger", async () => {
     [UNKNOWN, TOO_OLD, UNKNOWN, COMMITTED],
   ]) {
     const { urls, dates } = await serve(script, options);
-    await new Client({ urls, token: "t" }).send("a:b", "m");
+    await new Client({ urls, token: "t", followNodes: false }).send("a:b", "m");
     const days = dates.map((date) => date && Math.round(Number(date) / options.step));
     assert.deepEqual(days, [undefined, script[0] === UNKNOWN ? 1 : undefined, 1, 1]);
   }
@@ -88,7 +100,7 @@ test("no time that is told later makes a doubt younger", async () => {
 test("the time that a client was idle is no part of the date of a doubt", async () => {
   const options = { header: "hopwire-doubt-after", step: 86_400_000 };
   const { urls, dates } = await serve([COMMITTED, UNKNOWN, COMMITTED], options);
-  const client = new Client({ urls, token: "t" });
+  const client = new Client({ urls, token: "t", followNodes: false });
   await client.send("a:b", "m");
   await new Promise((resolve) => setTimeout(resolve, 20));
   await client.send("a:b", "m");
@@ -97,7 +109,7 @@ test("the time that a client was idle is no part of the date of a doubt", async 
 
 test("a client that was idle asks for the time", async (context) => {
   const { urls, dates } = await serve([COMMITTED, TOO_OLD, COMMITTED]);
-  const client = new Client({ urls, token: "t" });
+  const client = new Client({ urls, token: "t", followNodes: false });
   await client.send("a:b", "m");
   const now = performance.now.bind(performance);
   context.mock.method(performance, "now", () => now() + 30_000);

@@ -47,7 +47,10 @@ async function serve(script: Script, patienceMs = 0): Promise<{ client: Client; 
   server.on("session", (session) => session.unref());
   await once(server.listen(0, "127.0.0.1").unref(), "listening");
   const urls = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-  return { client: new Client({ urls, token: "t", patienceMs, timeoutMs: 60_000 }), seen };
+  return {
+    client: new Client({ urls, token: "t", followNodes: false, patienceMs, timeoutMs: 60_000 }),
+    seen,
+  };
 }
 
 /** Each send's history identifier, or its failure's name and key. */

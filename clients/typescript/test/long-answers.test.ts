@@ -59,7 +59,7 @@ test("integers are exact, and nothing else is taken for one", async () => {
 test("a value is read whole wherever a piece of the answer ends", async () => {
   const item = String.raw`"a\"b\\" , -1234567890123456789,1.5e3, true,{"k": null},`;
   const urls = await serve("[", item.repeat(500_000), " ".repeat(9 << 20), "0]");
-  const client = new Client({ urls, token: "t", timeoutMs: 600_000 });
+  const client = new Client({ urls, token: "t", timeoutMs: 600_000, followNodes: false });
   const values = ['a"b\\', -1234567890123456789n, 1500, true, { k: null }];
   const { result } = await client.send("a:b", "m");
   assert.deepEqual(result, [...Array(500_000).fill(values).flat(), 0n]);

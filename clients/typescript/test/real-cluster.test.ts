@@ -114,6 +114,7 @@ for (const fault of ["SIGKILL", "SIGSTOP"]) {
       token,
       ca,
       timeoutMs: 60_000,
+      followNodes: false,
     });
     await client.send("account:payer", "open", { balance: FORTUNE });
     await client.send("account:payee", "open", { balance: 0 });

@@ -94,13 +94,14 @@ impl Connection {
             let token = self.token.as_ref();
             let token = token.context("no token given: set HOPWIRE_TOKEN, or pass --token")?;
             let client =
-                Client::new(&self.url, token)?.with_trust(&Trust::load(self.ca.as_deref())?);
+                Client::pinned_to(&self.url, token)?.with_trust(&Trust::load(self.ca.as_deref())?);
             return Ok(Lookout::new(client.with_patience(self.patience())));
         };
         let folder = ClusterFolder::new(dir)?;
         let config = ClusterConfig::load(&folder.config_path())?;
         let trust = Trust::load(config.uses_tls().then(|| folder.keys().authority()).as_deref())?;
-        let client = Client::new(config.listed().map(|node| &node.address.url), folder.token()?)?;
+        let client =
+            Client::pinned_to(config.listed().map(|node| &node.address.url), folder.token()?)?;
         let lookout = Lookout::new(client.with_trust(&trust).with_patience(self.patience()));
         Ok(lookout.noting_in(&folder, config.cluster_id)?)
     }

@@ -23,7 +23,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut clients = Vec::new();
     for _ in 0..SERVERS {
         let listener = servers.block_on(TcpListener::bind("127.0.0.1:0"))?;
-        let client = Client::new([format!("http://{}", listener.local_addr()?)], "token")?;
+        let client = Client::pinned_to([format!("http://{}", listener.local_addr()?)], "token")?;
         let is_singly = std::env::args().any(|argument| argument == "singly");
         clients.push(if is_singly { client.sending_singly() } else { client });
         let app = axum::Router::new().route("/v1/sends", axum::routing::post(answer_many));

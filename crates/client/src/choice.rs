@@ -8,6 +8,7 @@ use http::Method;
 use tokio::time::Instant;
 
 use crate::Client;
+use crate::discovery::Following;
 use crate::endpoint::Endpoint;
 
 /// Round trips that differ by less than this are equal, so that noise does not reorder a region.
@@ -22,7 +23,7 @@ impl Client {
         let endpoints = self.endpoints.current();
         let rank = |endpoint: &Arc<Endpoint>| {
             let health = endpoint.health();
-            let round_trip = health.round_trip().filter(|_| self.prefers_nearest);
+            let round_trip = health.round_trip().filter(|_| self.prefers_nearest());
             (
                 (self.is_barred(&endpoint.url), health.is_silent(), health.standing_failure()),
                 round_trip.unwrap_or(Duration::MAX),
@@ -42,11 +43,10 @@ impl Client {
 
     /// Starts those that are due. A client that is not used sends none.
     pub(crate) fn send_probes(&self) {
-        if self.follows_nodes {
-            self.discover_if_due();
-        }
+        self.discover_if_due();
         let endpoints = self.endpoints.current();
-        let measures = self.prefers_nearest && (endpoints.len() > 1 || self.follows_nodes);
+        let measures =
+            self.prefers_nearest() && (endpoints.len() > 1 || self.following == Following::Always);
         for endpoint in endpoints.iter().filter(|it| !self.is_barred(&it.url)) {
             let mut health = endpoint.health();
             if health.take_probe() {
@@ -59,7 +59,7 @@ impl Client {
         }
     }
 
-    async fn measure(&self, endpoint: &Endpoint) {
+    pub(crate) async fn measure(&self, endpoint: &Endpoint) {
         let mut quickest = Duration::MAX;
         for _ in 0..ROUND_TRIPS_PER_MEASUREMENT {
             let Some(round_trip) = self.probe(endpoint).await else { return };

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::backoff::Backoff;
 use crate::dates::Dates;
-use crate::discovery::Endpoints;
+use crate::discovery::{Endpoints, Following};
 use crate::endpoint::Endpoint;
 use crate::{Error, Problem, ResendBudget, Trust};
 
@@ -46,11 +46,12 @@ pub struct Client {
     pub(crate) timeout: Duration,
     timeout_header: HeaderValue,
     pub(crate) patience: Duration,
-    pub(crate) silence: Duration,
+    /// `None` if it depends on whether there is another node to turn to.
+    silence: Option<Duration>,
     pub(crate) gathers: bool,
     pub(crate) keeps_keys: bool,
-    pub(crate) prefers_nearest: bool,
-    pub(crate) follows_nodes: bool,
+    prefers_nearest: bool,
+    pub(crate) following: Following,
     pub(crate) barred: Option<crate::Barred>,
 }
 
@@ -74,14 +75,24 @@ impl Client {
 
     /// Talks to the nodes at `urls`, preferring the earlier ones. Any node accepts any request;
     /// the best is a near replica of the addressed object.
+    ///
+    /// If it is still in use after 5 s, and the cluster lists one of `urls` as a node's, it begins
+    /// [following the nodes](Self::following_nodes). So a client behind a proxy stays there.
     pub fn new(
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         token: impl AsRef<str>,
     ) -> Result<Self, Error> {
-        let endpoints = Endpoints::new(urls)?;
+        Ok(Self { following: Following::UnlessProxied, ..Self::pinned_to(urls, token)? })
+    }
+
+    /// As [`new`](Self::new), but it talks to no other nodes than those at `urls`.
+    pub fn pinned_to(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        token: impl AsRef<str>,
+    ) -> Result<Self, Error> {
         Ok(Self {
-            silence: silence_for(&endpoints),
-            endpoints,
+            endpoints: Endpoints::new(urls)?,
+            silence: None,
             budget: Arc::default(),
             dates: Arc::default(),
             doubt_after: None,
@@ -93,7 +104,7 @@ impl Client {
             gathers: true,
             keeps_keys: false,
             prefers_nearest: false,
-            follows_nodes: false,
+            following: Following::Never,
             barred: None,
         })
     }
@@ -144,13 +155,18 @@ impl Client {
         Ok(self)
     }
 
-    /// The same caller, talking to other nodes of the cluster.
+    /// The same caller, talking to other nodes of the cluster. It keeps to those, unless
+    /// [`following_nodes`](Self::following_nodes) was called.
     pub fn with_nodes(
         &self,
         urls: impl IntoIterator<Item = impl AsRef<str>>,
     ) -> Result<Self, Error> {
         let endpoints = Endpoints::new(urls)?;
-        let client = Self { silence: silence_for(&endpoints), endpoints, ..self.clone() };
+        let following = match self.following {
+            Following::Always => Following::Always,
+            Following::UnlessProxied | Following::Never => Following::Never,
+        };
+        let client = Self { silence: None, endpoints, following, ..self.clone() };
         Ok(client.with_trust(self.endpoints.trust()))
     }
 
@@ -174,7 +190,7 @@ impl Client {
     /// trips above 200 ms.
     #[must_use]
     pub fn with_silence(mut self, silence: Duration) -> Self {
-        self.silence = silence;
+        self.silence = Some(silence);
         self
     }
 
@@ -225,6 +241,15 @@ impl Client {
         self.timeout.saturating_add(GRACE)
     }
 
+    pub(crate) fn silence(&self) -> Duration {
+        let usual = if self.endpoints.is_alone() { SILENCE_ALONE } else { Self::FAILOVER_SILENCE };
+        self.silence.unwrap_or(usual)
+    }
+
+    pub(crate) fn prefers_nearest(&self) -> bool {
+        self.prefers_nearest || self.endpoints.is_following()
+    }
+
     /// A key comes with the date of its send, unless the key is to be kept for good.
     pub(crate) async fn ask(
         &self,
@@ -242,7 +267,7 @@ impl Client {
             key.set_sensitive(true);
             request.headers_mut().insert(IDEMPOTENCY_KEY, key);
         }
-        let response = endpoint.exchange(request, self.wait(), self.silence).await?;
+        let response = endpoint.exchange(request, self.wait(), self.silence()).await?;
         self.hear_time_in(&response);
         Ok(response)
     }
@@ -348,10 +373,6 @@ fn doubt_in(result: &Result<Response, Error>) -> Option<Error> {
         },
         Err(error) => matches!(error, Error::NoAnswer { .. }).then(|| error.clone()),
     }
-}
-
-fn silence_for(endpoints: &Endpoints) -> Duration {
-    if endpoints.current().len() > 1 { Client::FAILOVER_SILENCE } else { SILENCE_ALONE }
 }
 
 /// A setting that comes from a file may have its byte order mark, or the end of its line.

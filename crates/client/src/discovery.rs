@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -17,12 +18,25 @@ const ASK_EVERY: Duration = Duration::from_secs(5);
 /// Each costs a connection, and a cluster may have a thousand.
 const NODES_PER_REGION: usize = 3;
 
+/// Whether a client uses the nodes that the cluster lists.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Following {
+    Never,
+    /// If the cluster lists none of a client's URLs, they are a proxy's or a tunnel's.
+    UnlessProxied,
+    Always,
+}
+
 /// The nodes that a client and its clones use.
 pub(crate) struct Endpoints {
     given: Arc<[Arc<Endpoint>]>,
     /// Those that it has discovered, and then the rest of those that it was given.
     current: Mutex<Arc<[Arc<Endpoint>]>>,
+    made_at: Instant,
     next_asking: Mutex<Instant>,
+    /// At most one of these two is set by the first list that a client hears.
+    is_following: AtomicBool,
+    is_proxied: AtomicBool,
     /// Each client ranks the nodes in an order of its own (rendezvous hashing). So clients spread
     /// evenly, and a node that joins takes its share of them and moves no others.
     order: RandomState,
@@ -63,8 +77,29 @@ impl Endpoints {
     }
 
     fn of(given: Arc<[Arc<Endpoint>]>) -> Arc<Self> {
-        let (current, next_asking) = (given.clone().into(), Instant::now().into());
-        Arc::new(Self { given, current, next_asking, order: RandomState::new() })
+        let made_at = Instant::now();
+        Arc::new(Self {
+            current: given.clone().into(),
+            given,
+            made_at,
+            next_asking: made_at.into(),
+            is_following: false.into(),
+            is_proxied: false.into(),
+            order: RandomState::new(),
+        })
+    }
+
+    pub fn is_following(&self) -> bool {
+        self.is_following.load(Ordering::Relaxed)
+    }
+
+    pub fn is_alone(&self) -> bool {
+        self.given.len() == 1 && !self.is_following()
+    }
+
+    fn has_any_given_in(&self, list: &NodeList) -> bool {
+        let mut listed = list.nodes.iter().filter_map(|node| Endpoint::new(&node.url).ok());
+        listed.any(|listed| self.given.iter().any(|given| given.url == listed.url))
     }
 
     pub fn trust(&self) -> &Trust {
@@ -105,14 +140,27 @@ impl Endpoints {
 impl Client {
     /// Asks the cluster for its nodes, in the background and every 5 s from its first use. It then
     /// prefers a near one of its own choosing, and falls back on those that it was given. So it
-    /// outlives those, and clients spread over nodes that join.
+    /// outlives those, and clients spread over nodes that join. Unlike a client that is only
+    /// [`new`](Self::new), it does so at once, and even from behind a proxy.
     #[must_use]
     pub fn following_nodes(mut self) -> Self {
-        self.follows_nodes = true;
+        self.following = Following::Always;
         self.with_silence(Self::FAILOVER_SILENCE).preferring_nearest()
     }
 
     pub(crate) fn discover_if_due(&self) {
+        let is_wanted = match self.following {
+            Following::Never => false,
+            // A short-lived client would gain nothing from connections to further nodes.
+            Following::UnlessProxied => {
+                !self.endpoints.is_proxied.load(Ordering::Relaxed)
+                    && self.endpoints.made_at.elapsed() >= ASK_EVERY
+            }
+            Following::Always => true,
+        };
+        if !is_wanted {
+            return;
+        }
         let (mut due, now) = (lock(&self.endpoints.next_asking), Instant::now());
         if now >= *due {
             *due = now + ASK_EVERY;
@@ -121,7 +169,7 @@ impl Client {
                 let node = client.best_endpoint();
                 let asking = client.ask(&node, Method::GET, "/v1/nodes", None, "".into());
                 match timeout_at(due, asking).await.map(|answer| answer?.success()?.json()) {
-                    Ok(Ok(list)) => client.endpoints.follow(list),
+                    Ok(Ok(list)) => client.hear_of_nodes(&node, list).await,
                     // Another clone may have a better token.
                     Ok(Err(Error::Answered(problem))) if problem.status == Some(401) => return,
                     _ => {}
@@ -133,6 +181,23 @@ impl Client {
                 }
             });
         }
+    }
+
+    async fn hear_of_nodes(&self, asked: &Endpoint, list: NodeList) {
+        let endpoints = &self.endpoints;
+        if self.following == Following::UnlessProxied && !endpoints.is_following() {
+            if !endpoints.has_any_given_in(&list) {
+                return endpoints.is_proxied.store(true, Ordering::Relaxed);
+            }
+            // Once measured, it is preferred to any new node until that has answered too.
+            self.measure(asked).await;
+            endpoints.is_following.store(true, Ordering::Relaxed);
+            if endpoints.given.len() == 1 {
+                // It was opened with the long silence of a client that has no other node.
+                asked.retire_connection();
+            }
+        }
+        endpoints.follow(list);
     }
 
     /// Where the nodes are. Any caller may ask, and it costs the cluster little.

@@ -338,6 +338,11 @@ impl Endpoint {
             .map_err(|error| self.unreachable(error))
     }
 
+    /// Later requests get a new connection. Those that are open end on the old one.
+    pub fn retire_connection(&self) {
+        *lock(&self.sender) = None;
+    }
+
     fn open_sender(&self) -> Option<Sender> {
         lock(&self.sender).as_ref().filter(|sender| !sender.is_closed()).cloned()
     }

@@ -222,7 +222,7 @@ impl Client {
                 problem => Err(Error::Answered(Box::new(problem))),
             }
         };
-        endpoint.converse(request, self.wait(), self.silence, read).await.inspect_err(|error| {
+        endpoint.converse(request, self.wait(), self.silence(), read).await.inspect_err(|error| {
             if matches!(error, Error::Unreachable { .. } | Error::NoAnswer { .. }) {
                 endpoint.note(Err(error));
             }

@@ -137,14 +137,14 @@ impl Watch {
         client.send_probes();
         let (endpoint, path) = (client.best_endpoint(), format!("{path}{after}"));
         let request = client.compose(&endpoint, Method::GET, &path, None, Bytes::new())?;
-        let carrier = endpoint.carrier(client.silence).await;
+        let carrier = endpoint.carrier(client.silence()).await;
         let carrier = carrier.inspect_err(|error| endpoint.note(Err(error)))?;
         let sender = carrier.as_ref().map(|carrier| carrier.sender.clone());
         let opened = endpoint.converse_on(
             sender,
             request,
             client.wait(),
-            client.silence,
+            client.silence(),
             async |head, body| {
                 Ok(match head.status {
                     200 => (head, Some(body)),

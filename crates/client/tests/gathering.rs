@@ -47,7 +47,8 @@ async fn serve(answer: fn(&[Value]) -> Response) -> (Client, Seen) {
     };
     let app = axum::Router::new().route("/v1/sends", post(many)).fallback(lone);
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client = Client::new([format!("http://{}", listener.local_addr().unwrap())], "t").unwrap();
+    let client =
+        Client::pinned_to([format!("http://{}", listener.local_addr().unwrap())], "t").unwrap();
     tokio::spawn(axum::serve(listener, app).into_future());
     assert!(send(&client, 0).await.is_settled());
     assert_eq!(seen.lock().unwrap().pop(), Some(json!({"key": "0", "doubt": null})));

@@ -45,7 +45,7 @@ async fn serve_telling(
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(axum::serve(listener, app).into_future());
-    (Client::new([url], "token").unwrap(), values)
+    (Client::pinned_to([url], "token").unwrap(), values)
 }
 
 #[tokio::test]

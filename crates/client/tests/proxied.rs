@@ -22,7 +22,7 @@ const OPENING: &str = "data: {\"history_id\": \"1\", \"time\": \"t\", \"entries\
 /// Each stream has `text`, a byte at a time, and then only comments. Also returns the count of open connections.
 async fn proxy(streams_max: u32, text: String) -> (Client, Arc<AtomicUsize>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let client = Client::new([format!("http://{}", listener.local_addr().unwrap())], "token");
+    let client = Client::pinned_to([format!("http://{}", listener.local_addr().unwrap())], "token");
     let watch = async move || {
         let comments = stream::repeat(()).then(async |()| {
             sleep(Duration::from_secs(1)).await;

@@ -32,7 +32,7 @@ async fn serve_slowly() -> String {
 
 #[tokio::test]
 async fn pages_that_share_a_slow_link_all_arrive_at_the_first_try() {
-    let client = Client::new([serve_slowly().await], "token")
+    let client = Client::pinned_to([serve_slowly().await], "token")
         .unwrap()
         .with_patience(Duration::ZERO)
         .with_timeout(Duration::from_secs(3))
@@ -44,8 +44,9 @@ async fn pages_that_share_a_slow_link_all_arrive_at_the_first_try() {
 
 #[tokio::test]
 async fn a_querys_answer_may_outlast_the_timeout_too() {
-    let client =
-        Client::new([serve_slowly().await], "token").unwrap().with_timeout(Duration::from_secs(3));
+    let client = Client::pinned_to([serve_slowly().await], "token")
+        .unwrap()
+        .with_timeout(Duration::from_secs(3));
     let answer = client.request(Method::POST, "/v1/objects/a:b/queries/q", None, "{}").await;
     assert_eq!(answer.unwrap().body.len(), PAGE_BYTES);
 }

@@ -35,7 +35,7 @@ async fn serve(made: Arc<AtomicUsize>) -> std::net::SocketAddr {
 }
 
 fn client_of(address: std::net::SocketAddr) -> Client {
-    let client = Client::new([format!("http://{address}")], "token").unwrap();
+    let client = Client::pinned_to([format!("http://{address}")], "token").unwrap();
     client.with_patience(Duration::ZERO).with_silence(Duration::from_secs(60))
 }
 

@@ -47,7 +47,8 @@ impl Machine {
             machine: self.newcomer(&key, uses_tls),
             claim: key.claim(),
         };
-        let client = Client::new(&token.urls, &token.secret)?.with_trust(&self.trust(uses_tls)?);
+        let client =
+            Client::pinned_to(&token.urls, &token.secret)?.with_trust(&self.trust(uses_tls)?);
         let client = Lookout::new(client).guarded();
         let welcome: Welcome = client.command(Method::POST, "/v1/join", &enrolment).await?;
         let config = kept.map_or_else(|| welcome.config(), Ok)?;
@@ -61,7 +62,7 @@ impl Machine {
         let has_urls = urls.iter().any(|url| !url.trim().is_empty());
         let others = config.listed().filter(|node| node.name != *name && !has_urls);
         let urls = urls.iter().chain(others.map(|node| &node.address.url));
-        let given = Client::new(urls, token)?.with_trust(&self.trust(config.uses_tls())?);
+        let given = Client::pinned_to(urls, token)?.with_trust(&self.trust(config.uses_tls())?);
         let guard = |client| {
             let folder = ClusterFolder::new(&Path::new(".").join(self.folder()))?;
             let lookout = Lookout::new(client).noting_in(&folder, config.cluster_id)?;

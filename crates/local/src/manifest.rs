@@ -49,13 +49,13 @@ impl DevManifest {
 
     /// An operator's client that can use every node.
     pub fn client(&self) -> Result<Client, LocalError> {
-        Ok(Client::new(self.nodes.iter().map(|node| &node.url), &self.token)?
+        Ok(Client::pinned_to(self.nodes.iter().map(|node| &node.url), &self.token)?
             .with_trust(&self.trust()?))
     }
 
     /// An operator's client that talks to one node only.
     pub fn client_of(&self, name: &str) -> Result<Client, LocalError> {
-        Ok(Client::new([&self.node(name)?.url], &self.token)?.with_trust(&self.trust()?))
+        Ok(Client::pinned_to([&self.node(name)?.url], &self.token)?.with_trust(&self.trust()?))
     }
 
     pub fn trust(&self) -> Result<Trust, LocalError> {

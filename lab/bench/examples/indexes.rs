@@ -47,7 +47,7 @@ enum What {
 #[tokio::main]
 async fn main() -> Result<()> {
     let Args { url, token, members, what } = Args::parse();
-    let any = Client::new(url, token)?.with_patience(Duration::from_secs(120));
+    let any = Client::pinned_to(url, token)?.with_patience(Duration::from_secs(120));
     let nodes = any.cluster().await?.nodes.into_iter().map(|node| any.with_nodes([node.url]));
     let nodes: Vec<_> = nodes.collect::<Result<_, _>>()?;
     let figures = match what {

@@ -64,7 +64,7 @@ impl<'a> Bench<'a> {
         trust: Trust,
         own: Option<&'a LocalCluster>,
     ) -> Result<Self> {
-        let client = Client::new(urls, token)?.with_trust(&trust);
+        let client = Client::pinned_to(urls, token)?.with_trust(&trust);
         let client =
             if own.is_some() { client } else { hopwire_local::Lookout::new(client).guarded() };
         let mut cluster = client.cluster().await.context("asking the cluster for its nodes")?;

@@ -123,7 +123,7 @@ async fn drive_running_cluster(
     diary: &Diary,
 ) -> Result<Record> {
     let trust = Trust::load(args.ca.as_deref())?;
-    let client = Client::new(&args.url, token)?.with_trust(&trust);
+    let client = Client::pinned_to(&args.url, token)?.with_trust(&trust);
     let targets = args.url.iter().map(|url| Target::new(url, url, token, &trust));
     deploy(&client, &shape, None).await?;
     if let Some(dated_ids) = &mut shape.dated_ids {

@@ -38,7 +38,7 @@ pub struct Target {
 
 impl Target {
     pub fn new(name: &str, url: &str, token: &str, trust: &Trust) -> Result<Target> {
-        let client = Client::new([url], token)?.with_trust(trust).with_timeout(CALL_TIMEOUT);
+        let client = Client::pinned_to([url], token)?.with_trust(trust).with_timeout(CALL_TIMEOUT);
         Ok(Target { name: name.to_owned(), sender: client.clone(), client })
     }
 

@@ -16,7 +16,7 @@ from yarl import URL
 
 from ._budget import ResendBudget
 from ._dates import Dates, Tries
-from ._discovery import choose_urls
+from ._discovery import choose_urls, lists_any
 from ._errors import Aborted, HopwireError, Refused, Unknown
 from ._gather import Batch, Gatherer
 from ._http import Request, Response, header_text
@@ -30,6 +30,7 @@ _NEAR_SECONDS = 0.005
 _GRACE_SECONDS = 1.0
 #: With no other node to turn to, hanging up on a busy one gains nothing.
 _SILENCE_ALONE_SECONDS = 12.0
+_SILENCE_SECONDS = 1.0
 _DISCOVER_EVERY_SECONDS = 5.0
 _PAUSE_FIRST_SECONDS = 0.01
 _PAUSE_MAX_SECONDS = 0.5
@@ -49,7 +50,8 @@ class Options(TypedDict, total=False):
     #: How long a node may answer nothing, not even a ping, before it is left. 1 by default.
     silence: float
     #: Ask the cluster for its nodes every 5 s, use a near one of this client's own choosing, and
-    #: fall back on the URLs. Off by default, since it must reach the nodes' own addresses.
+    #: fall back on the URLs. By default a client that is still in use after 5 s does so, if the
+    #: cluster lists one of its URLs. True does so at once and even from behind a proxy.
     follow_nodes: bool
     #: Have the cluster remember each send's key for good, and not only for its retention. Off by
     #: default, since each such key takes storage for ever. Use it for keys that may be sent again
@@ -66,16 +68,22 @@ class Cluster:
         urls = [url for url in map(_trimmed, listed) if url]
         if not urls:
             raise ValueError("give the URL of at least one node")
-        follows = options.get("follow_nodes", False)
+        follows = options.get("follow_nodes")
         self._is_alone = len(urls) == 1 and not follows
-        self._silence = options.get("silence", _SILENCE_ALONE_SECONDS if self._is_alone else 1.0)
-        self._given = [Node(url, self._silence) for url in urls]
+        self._silence = options.get("silence", _SILENCE_SECONDS)
+        silence = (
+            options.get("silence", _SILENCE_ALONE_SECONDS) if self._is_alone else self._silence
+        )
+        self._given = [Node(url, silence) for url in urls]
         #: Those that it has discovered, and then the rest of those that it was given.
         self._nodes = self._given
         #: All that it has ever used, by URL. Requests may still be open on any.
         self._known = {node.url: node for node in self._given}
         self._seed = os.urandom(16)
-        self._is_to_follow = follows
+        #: None until the cluster's list shows whether this client talks to its nodes directly.
+        self._follows = follows
+        #: A short-lived client would gain nothing from connections to further nodes.
+        self._follow_at = monotonic() + (_DISCOVER_EVERY_SECONDS if follows is None else 0)
         self._background: set[asyncio.Task[None]] = set()
         self._timeout = options.get("timeout", 5.0)
         self._patience = options.get("patience", 30.0)
@@ -221,24 +229,31 @@ class Cluster:
         """It also starts the probes and the discovery that are due."""
         for node in () if self._is_alone else self._nodes:
             node.probe_if_due(session)
-        if self._is_to_follow:
-            self._is_to_follow = False
+        if monotonic() >= self._follow_at:
+            self._follow_at = math.inf
             self.until_closed(self._follow(session))
         return self._best_node()
 
     async def _follow(self, session: aiohttp.ClientSession) -> None:
         """Also while it sends nothing, since every node that it knows may leave meanwhile."""
-        while True:
+        while self._follows is not False:
             await self._discover(session)
             await asyncio.sleep(_DISCOVER_EVERY_SECONDS)
 
     async def _discover(self, session: aiohttp.ClientSession) -> None:
         """If it fails, the nodes that it has will do until the next time."""
-        with suppress(HopwireError):
+        with suppress(HopwireError, LookupError, TypeError, ValueError):
             request = Request("GET", "/v1/nodes", members=("nodes",))
             node = self._choose_node(session)
             response = await node.exchange(session, request, _DISCOVER_EVERY_SECONDS)
             listed = response.success(request)["nodes"]
+            if self._follows is None:
+                self._follows = lists_any(listed, [given.url for given in self._given])
+                if not self._follows:
+                    return
+                # Once measured, it is preferred to any new node until that has answered too.
+                await node.measure(session)
+                self._is_alone, node.silence = False, self._silence
             urls = choose_urls(listed, URL(self._given[0].url).scheme, self._seed)
             chosen = [self._known.setdefault(url, Node(url, self._silence)) for url in urls]
             self._nodes = chosen + [node for node in self._given if node not in chosen]
@@ -263,12 +278,16 @@ class Cluster:
         return deadline - monotonic() if self._patience else self._timeout + _GRACE_SECONDS
 
     def _best_node(self) -> Node:
-        """The first near node in good standing, or else the one that failed longest ago."""
+        """The first near node in good standing, or else the one that failed longest ago.
+
+        A node that has stepped aside passes on the requests that it does not want to the next.
+        """
         standings = [(node.is_down, node.standing_failure()) for node in self._nodes]
         best = min(standings)
         fit = [node for node, own in zip(self._nodes, standings, strict=True) if own == best]
         near = min(node.round_trip for node in fit) + _NEAR_SECONDS
-        return next(node for node in fit if node.round_trip <= near)
+        fit.sort(key=lambda node: max(node.round_trip, near))
+        return next(filter(Node.wants_another, fit), None) or max(fit, key=Node.share)
 
     def _is_inherited(self) -> bool:
         return self._process not in (None, os.getpid())

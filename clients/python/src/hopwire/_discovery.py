@@ -23,3 +23,8 @@ def choose_urls(nodes: list[dict[str, Any]], scheme: str, seed: bytes) -> list[s
             taken[region] += 1
             chosen.append(str(url.origin()))
     return chosen
+
+
+def lists_any(nodes: list[dict[str, Any]], urls: list[str]) -> bool:
+    """If the cluster lists none of a client's URLs, they are a proxy's or a tunnel's."""
+    return any(str(URL(node["url"]).origin()) in urls for node in nodes)

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import random
 from time import monotonic
 
 import aiohttp
@@ -17,6 +18,9 @@ _PROBE_DOWN_SECONDS = 0.5
 _PROBE_UP_SECONDS = 30.0
 #: The first pays for the connection, and any may meet a busy moment, so the quickest counts.
 _ROUND_TRIPS_PER_PROBE = 3
+#: The percentage of its requests that a node gets, whatever it asks, so its answers stay fresh.
+_SHARE_MIN = 2
+_SHARE_BELIEVED_SECONDS = 5.0
 #: A node that works says something on a stream well within this.
 _STREAM_SILENCE_SECONDS = 20.0
 #: A body is given the time that it takes on so slow a link. Pings notice a dead node sooner.
@@ -33,8 +37,9 @@ class Node:
         #: Time alone does not clear this. Finding that a node is still silent is slow, so a probe
         #: pays for it and no request does.
         self.is_down = False
-        self._silence = silence
+        self.silence = silence
         self._failed_at = self._heard_at = self._probe_at = -math.inf
+        self._share, self._share_at = 100, -math.inf
         self._ping: asyncio.Task[bool] | None = None
         self._probe: asyncio.Task[None] | None = None
 
@@ -42,6 +47,14 @@ class Node:
         """When it failed, if another node is to be preferred."""
         stands = self.is_down or monotonic() - self._failed_at < _AVOIDED_SECONDS
         return self._failed_at if stands else -math.inf
+
+    def share(self) -> int:
+        """The percentage of its usual requests that it wants. Under 100, it has stepped aside."""
+        return self._share if monotonic() - self._share_at < _SHARE_BELIEVED_SECONDS else 100
+
+    def wants_another(self) -> bool:
+        """True at random, as often as it has asked."""
+        return random.random() * 100 < max(self.share(), _SHARE_MIN)
 
     async def exchange(
         self, session: aiohttp.ClientSession, request: Request, wait: float
@@ -73,7 +86,7 @@ class Node:
 
     def probe_if_due(self, session: aiohttp.ClientSession) -> None:
         if monotonic() >= self._probe_at and (self._probe is None or self._probe.done()):
-            self._probe = asyncio.create_task(self._measure(session))
+            self._probe = asyncio.create_task(self.measure(session))
 
     async def stop(self) -> None:
         tasks = [task for task in (self._ping, self._probe) if task]
@@ -99,6 +112,9 @@ class Node:
                     allow_redirects=False,
                 ) as response,
             ):
+                share = response.headers.get("Hopwire-Share", "")
+                self._share = int(share) if share.isdecimal() and len(share) <= 2 else 100
+                self._share_at = monotonic()
                 told = response.headers.get("Hopwire-Time", "")
                 time, body = told if told.isdecimal() else None, bytearray()
                 async for piece in response.content.iter_any():
@@ -124,9 +140,9 @@ class Node:
     async def _until_silent(self, session: aiohttp.ClientSession, traffic: Traffic) -> None:
         """A paused process closes nothing, and a slow transaction looks the same. A ping tells."""
         while True:
-            await asyncio.sleep(self._silence / 4)
+            await asyncio.sleep(self.silence / 4)
             asked_at, count = monotonic(), traffic.count()
-            if asked_at - self._heard_at < self._silence / 4:
+            if asked_at - self._heard_at < self.silence / 4:
                 continue
             if self._ping is None or self._ping.done():
                 self._ping = asyncio.create_task(self._is_ok(session, "/healthz"))
@@ -134,7 +150,7 @@ class Node:
             if not is_heard and traffic.count() <= count:
                 return
 
-    async def _measure(self, session: aiohttp.ClientSession) -> None:
+    async def measure(self, session: aiohttp.ClientSession) -> None:
         quickest = math.inf
         for _ in range(_ROUND_TRIPS_PER_PROBE):
             began = monotonic()
@@ -149,7 +165,7 @@ class Node:
 
     async def _is_ok(self, session: aiohttp.ClientSession, path: str) -> bool:
         try:
-            request, wait = Request("GET", path), self._silence * 3 / 4
+            request, wait = Request("GET", path), self.silence * 3 / 4
             response = await self._transmit(session, request, wait, Traffic())
         except (Aborted, Unknown):
             return False

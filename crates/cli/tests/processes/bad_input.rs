@@ -76,7 +76,7 @@ async fn malformed_requests_are_rejected_with_the_reason() {
 #[tokio::test]
 async fn nothing_is_sent_read_or_deployed_without_the_token() {
     let cluster = TestCluster::start().await;
-    let stranger = Client::new([&cluster.manifest().nodes[3].url], "guess").unwrap();
+    let stranger = Client::pinned_to([&cluster.manifest().nodes[3].url], "guess").unwrap();
     let routes = [
         (Method::POST, "/v1/objects/account:a/open"),
         (Method::GET, "/v1/objects/account:a"),

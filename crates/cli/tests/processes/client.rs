@@ -24,7 +24,7 @@ async fn large_payments_apply_exactly_once_while_one_node_is_killed_and_another_
     let manifest = cluster.manifest();
     let gateways =
         manifest.nodes.iter().filter(|node| ["east-2", "west-1", "north-2"].contains(&&*node.name));
-    let client = Client::new(gateways.map(|node| &node.url), &manifest.token).unwrap();
+    let client = Client::pinned_to(gateways.map(|node| &node.url), &manifest.token).unwrap();
     let client = client.with_trust(&manifest.trust().unwrap()).preferring_nearest();
     let payer = cluster.open_account(0, "payer", i64::MAX).await;
     let payee = cluster.open_account(1, "payee", 0).await;

@@ -214,7 +214,7 @@ impl Drill {
     pub async fn replace(&mut self, name: &str) {
         self.destroy(&[name]);
         let ports = PortPair::reserve_any().unwrap();
-        let client = Client::new([ports.address().url], "none").unwrap();
+        let client = Client::pinned_to([ports.address().url], "none").unwrap();
         let machine = Background::start(&mut replace(&self.cluster, name, &ports));
         eventually("the newcomer to catch up", async || client.is_ready().await.then_some(()))
             .await;

@@ -60,7 +60,8 @@ impl NewMachine {
 
     pub async fn ready(&self, cluster: &TestCluster) -> Client {
         let manifest = cluster.manifest();
-        let client = Client::new([format!("https://{}", self.host())], &manifest.token).unwrap();
+        let client =
+            Client::pinned_to([format!("https://{}", self.host())], &manifest.token).unwrap();
         let client = client.with_trust(&manifest.trust().unwrap()).with_patience(PATIENCE);
         eventually("a new machine to be ready", async || client.is_ready().await.then_some(()))
             .await;

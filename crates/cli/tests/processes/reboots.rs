@@ -249,7 +249,7 @@ async fn a_waiting_follower_refutes_snapshots_whatever_the_operator_says_and_a_s
     let (id, Landmark(landmark)) = (kept.identity().cluster, kept.landmark().unwrap());
     let path = format!("/v1/backup?cluster={id}&landmark={landmark}");
     for (token, status) in [("hw_of_a_stranger", 401), (&member.token, 403)] {
-        let client = Client::new([cluster.address_of("east-1").url], token).unwrap();
+        let client = Client::pinned_to([cluster.address_of("east-1").url], token).unwrap();
         eventually("a node to refuse the token", async || {
             let response = client.request(Method::GET, &path, None, String::new()).await.ok()?;
             (response.status == status).then_some(())
@@ -324,7 +324,7 @@ async fn snapshots_obey_no_revoked_token_and_are_refused_by_the_time_and_by_the_
     machines.boot_from(snapshots.path());
     machines.await_closure(|_| true).await;
     let url = cluster.address_of("east-1").url;
-    machines.assert_serves_nothing(&Client::new([url], &issued.token).unwrap()).await;
+    machines.assert_serves_nothing(&Client::pinned_to([url], &issued.token).unwrap()).await;
     run(&mut cluster.hopwire(["open", "--keep-time", "--keep-tokens", "--patience=2s"]))
         .expect_text("until its operator confirms");
 

@@ -32,7 +32,7 @@ pub fn restart_without(cluster: &TestCluster, name: &str, gone: &str) {
 
 /// Runs it again whenever it is refused, as it is for as long as the directory is stopped.
 async fn replace_until_ready(cluster: &TestCluster, name: &str, ports: &PortPair) -> Background {
-    let client = Client::new([ports.address().url], cluster.manifest().token).unwrap();
+    let client = Client::pinned_to([ports.address().url], cluster.manifest().token).unwrap();
     let mut process = Background::start(&mut replace(cluster, name, ports));
     eventually("the newcomer to catch up", async || {
         if process.0.try_wait().unwrap().is_some() {
@@ -56,7 +56,7 @@ async fn one_command_puts_a_new_machine_at_another_address_in_a_dead_nodes_seat(
         let ports = PortPair::reserve_any().unwrap();
         cluster.kill(name).unwrap();
         let process = Background::start(&mut replace(&cluster, name, &ports));
-        let client = Client::new([ports.address().url], cluster.manifest().token).unwrap();
+        let client = Client::pinned_to([ports.address().url], cluster.manifest().token).unwrap();
         eventually("the newcomer to catch up", async || client.is_ready().await.then_some(()))
             .await;
         let listed = cluster.survey().await.into_iter().find(|node| node.name == name).unwrap();

@@ -113,7 +113,7 @@ async fn commands_streams_and_many_sends_pass_through_nginx_on_its_defaults() {
         Background::start(tool("nginx").args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(home));
     eventually("nginx", async || TcpStream::connect(address).ok()).await;
     let (url, token) = (format!("http://{address}"), cluster.manifest().token);
-    let client = Client::new([&url], &token).unwrap().with_patience(PATIENCE);
+    let client = Client::pinned_to([&url], &token).unwrap().with_patience(PATIENCE);
     let first = client.request(hopwire_client::Method::GET, "/healthz", None, "").await;
     assert_eq!(first.unwrap().status, 200, "it needs no second try");
     let command = |line: &str| {

@@ -23,7 +23,7 @@ async fn a_client_must_speak_tls_and_trust_this_clusters_authority() {
     let (url, own) = (&manifest.nodes[3].url, manifest.ca.as_ref().unwrap());
     let foreign = Trust::load(Some(&other.path().join("tls/ca.pem"))).unwrap();
     let now = async |url: &str, trust: &Trust| {
-        let client = Client::new([url], &manifest.token).unwrap().with_trust(trust);
+        let client = Client::pinned_to([url], &manifest.token).unwrap().with_trust(trust);
         client.request(Method::GET, "/v1/now", None, "").await
     };
     assert_eq!(now(url, &manifest.trust().unwrap()).await.unwrap().status, 200);

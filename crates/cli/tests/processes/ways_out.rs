@@ -24,7 +24,7 @@ async fn get(client: &Client, path: &str) -> (u16, Value) {
 }
 
 async fn until_ready(ports: &PortPair) {
-    let client = Client::new([ports.address().url], "none").unwrap();
+    let client = Client::pinned_to([ports.address().url], "none").unwrap();
     eventually("the newcomer to catch up", async || client.is_ready().await.then_some(())).await;
 }
 

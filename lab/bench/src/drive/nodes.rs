@@ -89,7 +89,7 @@ impl Nodes {
 impl Operator {
     fn client<'a>(&self, nodes: impl IntoIterator<Item = &'a Node>) -> Result<Client> {
         let urls = nodes.into_iter().map(|node| &node.url);
-        Ok(Client::new(urls, &self.token)?.with_trust(&self.trust))
+        Ok(Client::pinned_to(urls, &self.token)?.with_trust(&self.trust))
     }
 
     async fn keep_up(self, maps: watch::Sender<Arc<Map>>) {
