@@ -35,7 +35,7 @@ A guess is judged as a gateway judges its own: by the token, the version, and a 
 - A busy lane has each enlisted controller log about 160 rulings a second, where it logged 16. Messages for each transaction of `zipf` at 500 a second rose from 44 to 52.
 - A controller that the lane used within the last second can stall it, even if no waiting transaction needs that controller.
 - A read at a fresh cut of an object that the lane keeps changing waits for a whole vote, where on average it waited for half, since some batch has always just left. That is reasoned.
-  On 100 ms links with a short group, one such run in 2,200 then ran out of time twice (`nor_does_one_in_the_lanes_region`). A run at a cut now gets two short votes' time.
+  On 100 ms links with a short group, one such run in 2,200 then ran out of time twice (`nor_does_one_in_the_lanes_region`). On long links a run at a cut now gets two short votes' time.
 - A revoked token, or a deployment, can fell the batches that were behind its guess. A token that expires within a second is not guessed on.
 - The lane still goes one batch at a time while programs read the recent past, since no voter can vouch for that beside a pending write.
 

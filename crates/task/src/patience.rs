@@ -71,7 +71,8 @@ impl View<'_> {
     /// vote and its seal, which on long links outlast the usual.
     pub fn snapshot_patience(&self) -> Duration {
         let usual = self.timing.withdraw_after;
-        let lanes_vote = self.stretched(usual).max(2 * self.short_vote());
+        let is_far = self.round_trip() > USUAL_ROUND_TRIP;
+        let lanes_vote = self.stretched(usual).max(self.short_vote() * if is_far { 2 } else { 0 });
         lanes_vote.clamp(usual, usual + self.timing.run_patience)
     }
 
