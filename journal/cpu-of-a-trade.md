@@ -12,6 +12,7 @@ The layouts of prepares, hops and results stay as they are.
 | 4. Claims are divided with less copying | Profiles | 6.8 | 1.2 | Yes |
 | 5. The file's own code in huge pages | A pair | 490 in all | 24 ± 3 | Yes |
 | A private copy of the code in huge pages | A pair | 471 in all | 53 ± 4 more | No |
+| jemalloc keeps large blocks (`oversize_threshold:0`) | A pair | 450 in all | None, ± 2 | No |
 | Ticks of 16 ms | Switches | 331 in all but the stores | 40 ± 11, for 78 ms more wait | No |
 
 ## How single changes were measured
@@ -25,6 +26,22 @@ The builds are `--profile trial`, the data was on a RAM disk, the balancer was o
 - **Profiles** are 30,000 stacks of each build, at 14,000 a second. A function's samples were divided by those of `StateMachine::apply`, which did not change. Rows 3 and 4 together gained 6.5 ± 3.1 in a pair.
 
     hopwire bench --scale 0.01 --controllers 12 --node-threads 4 --link-delay 30ms --members --tls --bulk --rate 8000
+
+Row 5 was measured with the advice given from outside the binary. A node that asks for itself then had 44 MB of code in huge pages.
+
+## Other traffic
+
+These compare `0113714b` with rows 1 to 4, on eight cores of the same machine, with ticks left to themselves. No check found anything wrong.
+
+| Traffic | CPU µs, before | After | Cold p50 ms, before | After |
+|---|---|---|---|---|
+| `rewrite` at 8,000 a second, in turn | 878, 914, 869 | 892, 866, 845 | 224, 234, 225 | 226, 217, 235 |
+| Tallyhall in TypeScript at 3,000, in turn | 2,185, 2,200 | 2,253, 2,190 | 212, 208 | 204, 207 |
+| `skewed` at 500, in a pair | 7,442 | 7,649 | 221 | 217 |
+| `rewrite` at 4,000, in a pair that filled the cores | 940 | 998 | 643 | 1,057 |
+
+A calm node takes about 2% more, probably because each wake-up now reads two epoll sets.
+In the last row the two clusters competed for cores. We suppose that the one which wakes fewer threads got less of them, but that was not shown.
 
 ## Where the time went
 
