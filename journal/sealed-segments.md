@@ -23,7 +23,7 @@ No run had lasted long enough to show that.
 ## How it works
 
 **A segment** is entries and records in log order, in blocks of 64 KB. A block ends by its size, so replicas end it alike. The block
-that is unfinished at a checkpoint goes into the manifest. The leader logs a seal at 16 MB, after a minute if there is an archive, or when
+that is unfinished at a checkpoint goes into the manifest. The leader logs a seal at 16 MB, or [now up to 64](compressing-the-disk.md), after a minute if there is an archive, or when
 memory is short. The command carries its digest of the segment before, which covers all earlier ones, and a replica whose own differs says so.
 
 **Each seal adds four sorted runs:** heads, receipts, tombstones, and those of [dated ids](dated-ids.md). A job makes them from the segment's bytes, so the replica's thread
