@@ -2,6 +2,7 @@
 
 **On a busy node no socket wakes a second worker, a node's code is in huge pages, a send is parsed once, and the package has the profile-guided build.**
 The layouts of prepares, hops and results stay as they are.
+These gains were measured at a seventh to a third of the sustained rate, and not at that rate.
 
 | Change | Measured by | Before, µs a trade | Its own gain | Kept |
 |---|---|--:|--:|---|
@@ -72,6 +73,11 @@ Our explanation is that six nodes then no longer share the code's lines in the p
 
 So the pages must stay the file's own. The linker aligns the code to 2 MB in the file and in memory alike, and a node asks for `MADV_HUGEPAGE` and `MADV_COLLAPSE`.
 That worked with Linux 7.3 on ext4, also for a file that had just been written in small pieces. Where the kernel refuses, nothing changes.
+
+## The package
+
+`scripts/build-deb` now packs what `scripts/build-trained` makes. CI gives it the plain build that it has already, and `scripts/nightly` runs its checks on the trained one.
+The gain that is known is [9 to 16%, on earlier code](what-limits-the-rate.md#a-profile-guided-build). On this code only the script's parts were tried: its training run with an ordinary binary, and Debian's `llvm-profdata-22` on a small program.
 
 ## What was not built
 
