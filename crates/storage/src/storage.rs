@@ -219,3 +219,29 @@ impl Drop for Inner {
         self.node.jobs.close();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{FileId, FileKind, HistoryId};
+
+    use super::*;
+    use crate::files::stored::Reach;
+    use crate::files::table::Writer;
+    use crate::format::contents::{Description, Span};
+    use crate::fs::OsFileSystem;
+
+    #[test]
+    fn a_copy_of_a_file_is_not_read_by_the_cached_contents_of_one_that_lies_differently() {
+        let dir = tempfile::tempdir().unwrap();
+        let storage = Storage::new(Arc::new(OsFileSystem), Options::default());
+        let folder = Folder::new(storage.0.node.clone(), dir.path().into());
+        let id = FileId { kind: FileKind::Index, first: 0, end: 1 };
+        for value in [&b"short"[..], b"somewhat longer"] {
+            let description = Description::new(id, Span::of(HistoryId::default()));
+            let mut writer = Writer::new(description, &folder).unwrap();
+            writer.push(b"key", value).unwrap();
+            let file = writer.finish().unwrap().released();
+            assert_eq!(file.find(b"key", Reach::Disk).unwrap().unwrap(), value);
+        }
+    }
+}
