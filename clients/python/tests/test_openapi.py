@@ -199,6 +199,10 @@ def send_many(api: Api) -> None:
     ]
     answers = api.expect(200, SENDS, {"sends": sends})["answers"]
     assert [answer["status"] for answer in answers] == [200, 409, 422]
+    wanted = [{"object": "account:a", "key": key} for key in ("paid", "refused", "never")]
+    answers = api.expect(200, "POST /v1/receipts", {"receipts": wanted})["answers"]
+    assert [answer["status"] for answer in answers] == [200, 422, 404]
+    api.expect(413, "POST /v1/receipts", {"receipts": wanted * 334})
     api.expect(413, SENDS, {"sends": sends * 334})
     api.expect(429, SENDS, {"sends": sends}, {"Hopwire-Sent-After": "0"})
 

@@ -6,7 +6,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from hopwire import AsyncClient
+from hopwire import Aborted, AsyncClient
 
 
 def test_an_idle_client_follows_the_nodes(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -93,5 +93,30 @@ def test_a_burst_that_was_refused_once_all_settles() -> None:
         ):
             sent = await asyncio.gather(*(client.send("a:b", "m") for _ in range(count)))
             assert {each.key for each in sent} == seen
+
+    asyncio.run(run())
+
+
+def test_after_an_overload_reads_of_receipts_stay_in_the_client() -> None:
+    asked: list[str] = []
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        if request.path == "/v1/now":
+            return web.json_response({"history_id": "0a"})
+        asked.append(key := request.path.rpartition("/")[2])
+        refusal = {"outcome": "aborted", "code": "overloaded", "id": "a:b", "key": key}
+        limit = {"limit": "memory_quota"} if key == "quota" else {}
+        return web.json_response(refusal | limit, status=429, headers={"Retry-After": "3600"})
+
+    async def run() -> None:
+        async with (
+            RawTestServer(answer) as server,
+            AsyncClient(str(server.make_url("/")), "t", timeout=99, follow_nodes=False) as client,
+        ):
+            for key in ("quota", "busy", "held"):
+                with pytest.raises(Aborted, match="overloaded"):
+                    await client.receipt("a:b", key)
+            assert asked == ["quota", "busy"]
+            assert await client.now() == "0a"
 
     asyncio.run(run())

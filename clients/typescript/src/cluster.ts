@@ -20,6 +20,7 @@ const GRACE_MS = 1_000;
 const SILENCE_ALONE_MS = 12_000;
 const SILENCE_MS = 1_000;
 const DISCOVER_EVERY_MS = 5_000;
+const HELD_MIN_MS = 1_000;
 const PAUSE_FIRST_MS = 10;
 const PAUSE_MAX_MS = 500;
 
@@ -42,6 +43,10 @@ export class Cluster {
   readonly #timeoutMs: number;
   readonly #patienceMs: number;
   readonly #budget = new ResendBudget();
+  /** Apart from the sends' budget, which many waiting reads would otherwise use up. */
+  readonly #budgetOfReceipts = new ResendBudget();
+  /** A node pays even for a read that it refuses, so after one, new ones wait here. */
+  #receiptsHeldUntil = -Infinity;
   readonly #dates = new Dates();
   /** The key of a send with no date is remembered for good. */
   readonly #isDating: boolean;
@@ -75,6 +80,14 @@ export class Cluster {
     const deadline = performance.now() + this.#patienceMs;
     let doubt: Unknown | undefined;
     let resentAt: number | undefined;
+    const budget = this.#budgetOf(request);
+    const heldMs = isReceipt(request) ? this.#receiptsHeldUntil - performance.now() : 0;
+    if (heldMs > 0) {
+      if (!(await budget.waitForTurn(heldMs, deadline))) {
+        throw new Aborted("overloaded", "a node has just refused such a read; ask again later");
+      }
+      resentAt = performance.now();
+    }
     const tries: Tries = { latest: 0 };
     for (let longest = PAUSE_FIRST_MS; ; longest = Math.min(longest * 2, PAUSE_MAX_MS)) {
       request.stream?.signal.throwIfAborted();
@@ -82,7 +95,7 @@ export class Cluster {
       // A client that has been idle is told the time this way. After a doubt, patience comes first.
       if (isTooOld(attempt) && !doubt) attempt = await this.#askOnce(request, tries);
       if (request.stream?.hasAdvanced()) return {};
-      if (resentAt !== undefined && !mayPass(attempt)) this.#budget.widen(resentAt);
+      if (resentAt !== undefined && !mayPass(attempt)) budget.widen(resentAt);
       if ("body" in attempt) return attempt.body;
       const { failure, waitMs } = attempt;
       if (failure instanceof Refused || failure.code === "index_too_large") throw failure;
@@ -90,12 +103,15 @@ export class Cluster {
         doubt = failure;
         tries.doubt ??= tries.latest;
       }
+      if (isReceipt(request) && failure.code === "overloaded" && !failure.limit) {
+        this.#receiptsHeldUntil = performance.now() + Math.max(waitMs, HELD_MIN_MS);
+      }
       if (failure instanceof Rejected || this.#isClosed || performance.now() + waitMs >= deadline) {
         // A later abort or rejection says nothing of an earlier send that may yet commit.
         throw doubt ?? failure;
       }
       if (failure.code === "overloaded") {
-        if (!(await this.#budget.waitForTurn(waitMs, deadline))) throw doubt ?? failure;
+        if (!(await budget.waitForTurn(waitMs, deadline))) throw doubt ?? failure;
         resentAt = performance.now();
         continue;
       }
@@ -127,7 +143,7 @@ export class Cluster {
         node.noteFailure();
         throw failure;
       }
-      if (response.status < 500 && response.status !== 429) this.#budget.earn();
+      if (response.status < 500 && response.status !== 429) this.#budgetOf(request).earn();
       // A node in trouble speaks only for itself. Overload and contention are everywhere.
       if (response.status < 500 || this.#bestNode().standingFailure > -Infinity) {
         waitMs = response.retryAfterMs;
@@ -142,6 +158,10 @@ export class Cluster {
       const failure = error instanceof HopwireError ? error : new Unknown("no_answer", `${error}`);
       return { failure, waitMs };
     }
+  }
+
+  #budgetOf(request: Request): ResendBudget {
+    return isReceipt(request) ? this.#budgetOfReceipts : this.#budget;
   }
 
   #probe(): void {
@@ -195,6 +215,10 @@ export class Cluster {
     }
     return least(fit, (node) => -node.share)[0]!;
   }
+}
+
+function isReceipt({ names, message }: Request): boolean {
+  return names?.key !== undefined && message === undefined;
 }
 
 function mayPass(attempt: Attempt): boolean {

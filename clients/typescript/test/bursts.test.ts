@@ -21,7 +21,11 @@ async function serve(t: TestContext, admits: (tries: number) => boolean): Promis
     return { id: "a:b", key, hops: 0, attempts: 1, ...(admits(before) ? COMMITTED : OVERLOADED) };
   };
   const server = createServer(async (request, response) => {
-    if (request.method === "GET") return void response.writeHead(404).end();
+    if (request.method === "GET") {
+      const receipt = answer(request.url.split("/").at(-1));
+      response.writeHead(receipt.status, { "retry-after": "3600" });
+      return void response.end(JSON.stringify(receipt));
+    }
     const { sends } = JSON.parse(await text(request));
     if (sends) {
       const line = ({ key }: { key: string }, index: number) =>
@@ -40,8 +44,19 @@ async function serve(t: TestContext, admits: (tries: number) => boolean): Promis
 test("a burst that was refused once all settles", async (t) => {
   const urls = await serve(t, (tries) => tries > 0);
   // At ten resends a second, most would outlast their patience.
-  const client = new Client({ urls, token: "t", patienceMs: 60_000 });
+  const client = new Client({ urls, token: "t", patienceMs: 60_000, followNodes: false });
   t.after(() => client.close());
   const sent = await Promise.all(Array.from({ length: 3000 }, () => client.send("a:b", "m")));
   assert.equal(new Set(sent.map(({ key }) => key)).size, 3000);
+});
+
+test("after an overload, reads of receipts stay in the client, and sends do not", async (t) => {
+  let asked = 0;
+  const urls = await serve(t, () => ++asked > 1);
+  const client = new Client({ urls, token: "t", timeoutMs: 60_000, followNodes: false });
+  t.after(() => client.close());
+  await assert.rejects(client.receipt("a:b", "busy"), { code: "overloaded" });
+  await assert.rejects(client.receipt("a:b", "held"), { code: "overloaded" });
+  assert.equal(asked, 1);
+  await client.send("a:b", "m");
 });

@@ -16,6 +16,7 @@ use crate::backoff::Backoff;
 use crate::dates::Dates;
 use crate::discovery::{Endpoints, Following};
 use crate::endpoint::Endpoint;
+use crate::receipts::Restraint;
 use crate::{Error, Problem, ResendBudget, Trust};
 
 pub(crate) const IDEMPOTENCY_KEY: HeaderName = HeaderName::from_static("idempotency-key");
@@ -37,6 +38,7 @@ const SILENCE_ALONE: Duration = Duration::from_secs(12);
 pub struct Client {
     pub(crate) endpoints: Arc<Endpoints>,
     pub(crate) budget: Arc<ResendBudget>,
+    pub(crate) restraint: Arc<Restraint>,
     pub(crate) dates: Arc<Dates>,
     /// For a resend, the date of the first try that may have been applied.
     pub(crate) doubt_after: Option<u64>,
@@ -94,6 +96,7 @@ impl Client {
             endpoints: Endpoints::new(urls)?,
             silence: None,
             budget: Arc::default(),
+            restraint: Arc::default(),
             dates: Arc::default(),
             doubt_after: None,
             seen: None,
@@ -118,7 +121,7 @@ impl Client {
     }
 
     /// Gives each send a request of its own. Otherwise, sends that are made at the same time share
-    /// one `POST /v1/sends`, which costs both ends less.
+    /// one `POST /v1/sends`, which costs both ends less. The same goes for reads of receipts.
     #[must_use]
     pub fn sending_singly(mut self) -> Self {
         self.gathers = false;
@@ -230,6 +233,10 @@ impl Client {
         response.inspect(|response| self.earn_by(response))
     }
 
+    pub(crate) fn with_budget(&self, budget: &Arc<ResendBudget>) -> Self {
+        Self { budget: budget.clone(), ..self.clone() }
+    }
+
     pub(crate) fn earn_by(&self, response: &Response) {
         if !matches!(response.status, 429 | 500..) {
             self.budget.earn();
@@ -329,9 +336,17 @@ impl Client {
         body: Bytes,
         is_change: bool,
     ) -> Result<Response, Error> {
+        self.repeat_try(is_change, || self.request(method.clone(), path, None, body.clone())).await
+    }
+
+    pub(crate) async fn repeat_try<F: Future<Output = Result<Response, Error>>>(
+        &self,
+        is_change: bool,
+        mut try_once: impl FnMut() -> F,
+    ) -> Result<Response, Error> {
         let (mut backoff, mut doubt) = (Backoff::new(self), None);
         loop {
-            let result = self.request(method.clone(), path, None, body.clone()).await;
+            let result = try_once().await;
             if is_change {
                 doubt = doubt_in(&result).or(doubt);
             }

@@ -22,7 +22,7 @@ use tokio_util::io::InspectReader;
 use crate::arrivals::Arrivals;
 use crate::carriers::Carriers;
 use crate::client::IDEMPOTENCY_KEY;
-use crate::gather::{Gathering, OPEN_MAX};
+use crate::gather::{Gatherings, OPEN_MAX};
 use crate::health::Health;
 use crate::http1::{self, Fallback};
 use crate::unhurried::Unhurried;
@@ -57,7 +57,7 @@ pub(crate) struct Endpoint {
     pub arrivals: Arrivals,
     resolver: Resolver,
     health: Mutex<Health>,
-    pub gathering: Mutex<Gathering>,
+    pub gathering: Mutex<Gatherings>,
     /// For open sends.
     pub places: Semaphore,
     pub carriers: tokio::sync::Mutex<Carriers>,

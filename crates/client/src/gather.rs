@@ -1,4 +1,5 @@
-//! Gathers the sends that are made at the same time into one `POST /v1/sends`.
+//! Gathers the sends that are made at the same time into one `POST /v1/sends`, and the reads of
+//! receipts into one `POST /v1/receipts`.
 //!
 //! It stands in for one try of each, and no more. A send gets the response that it would have had
 //! alone, so the rules for trying again know nothing of this.
@@ -35,8 +36,16 @@ const LINGER_PARTS: u32 = 64;
 const LINGER_MIN: Duration = Duration::from_millis(1);
 const LINGER_MAX: Duration = Duration::from_millis(8);
 
-/// A send as `/v1/sends` takes it, but for the closing brace.
+/// What a request carries many of.
+#[derive(Clone, Copy)]
+enum Cargo {
+    Sends,
+    Receipts,
+}
+
+/// A send or a read as its route takes it, but for the closing brace.
 pub(crate) struct Written {
+    cargo: Cargo,
     text: Bytes,
     arguments_at: usize,
     may_share: bool,
@@ -44,7 +53,13 @@ pub(crate) struct Written {
 
 /// One node's.
 #[derive(Default)]
-pub(crate) struct Gathering {
+pub(crate) struct Gatherings {
+    sends: Gathering,
+    receipts: Gathering,
+}
+
+#[derive(Default)]
+struct Gathering {
     /// The request that has yet to leave. It closes the channel when it does.
     boarding: Option<(Terms, mpsc::UnboundedSender<Passenger>)>,
     /// How long the latest request waited for its first answer.
@@ -95,11 +110,38 @@ impl Written {
         let arguments_at = text.len();
         serde_json::to_writer(&mut text, arguments)?;
         let may_share = text.len() <= SEND_BYTES_MAX && !key.contains(char::is_control);
-        Ok(Self { text: text.into(), arguments_at, may_share })
+        Ok(Self { cargo: Cargo::Sends, text: text.into(), arguments_at, may_share })
+    }
+
+    /// `wanted` is a JSON object with at least one member.
+    pub fn receipt(wanted: &serde_json::Value) -> Self {
+        let mut text = wanted.to_string();
+        text.pop();
+        let (arguments_at, may_share) = (text.len(), text.len() <= SEND_BYTES_MAX);
+        Self { cargo: Cargo::Receipts, text: text.into(), arguments_at, may_share }
     }
 
     pub fn arguments(&self) -> Bytes {
         self.text.slice(self.arguments_at..)
+    }
+}
+
+impl Cargo {
+    /// It names both the route and the body's one member.
+    fn name(self) -> &'static str {
+        match self {
+            Self::Sends => "sends",
+            Self::Receipts => "receipts",
+        }
+    }
+}
+
+impl Gatherings {
+    fn of(&mut self, cargo: Cargo) -> &mut Gathering {
+        match cargo {
+            Cargo::Sends => &mut self.sends,
+            Cargo::Receipts => &mut self.receipts,
+        }
     }
 }
 
@@ -125,14 +167,15 @@ impl Client {
         }
         let (reply, answer) = oneshot::channel();
         let (text, authorization) = (send.text.clone(), self.authorization.clone());
-        self.board(endpoint, Passenger { text, authorization, date, reply });
+        self.board(endpoint, send.cargo, Passenger { text, authorization, date, reply });
         let lost =
             |_| Some(Err(endpoint.no_answer("the runtime that carried the send has stopped")));
         Some(answer.await.unwrap_or_else(lost)?.inspect(|response| self.hear_time_in(response)))
     }
 
-    fn board(&self, endpoint: &Arc<Endpoint>, mut passenger: Passenger) {
-        let mut gathering = lock(&endpoint.gathering);
+    fn board(&self, endpoint: &Arc<Endpoint>, cargo: Cargo, mut passenger: Passenger) {
+        let mut gatherings = lock(&endpoint.gathering);
+        let gathering = gatherings.of(cargo);
         let terms = Terms { timeout: self.timeout, is_dated: passenger.date.is_some() };
         if let Some((shared, boarding)) = &gathering.boarding
             && *shared == terms
@@ -158,23 +201,27 @@ impl Client {
             let (mut load, mut bytes) = (Vec::new(), 0);
             for next in [passenger].into_iter().chain(others).filter(|it| !it.reply.is_closed()) {
                 if load.len() == SENDS_MAX || bytes >= BODY_BYTES {
-                    tokio::spawn(client.clone().carry(endpoint.clone(), std::mem::take(&mut load)));
+                    tokio::spawn(client.clone().carry(
+                        endpoint.clone(),
+                        cargo,
+                        std::mem::take(&mut load),
+                    ));
                     bytes = 0;
                 }
                 bytes += next.bytes();
                 load.push(next);
             }
-            Box::pin(client.carry(endpoint, load)).await;
+            Box::pin(client.carry(endpoint, cargo, load)).await;
         });
     }
 
     /// Makes one request, and replies to each of its sends.
-    async fn carry(self, endpoint: Arc<Endpoint>, load: Vec<Passenger>) {
+    async fn carry(self, endpoint: Arc<Endpoint>, cargo: Cargo, load: Vec<Passenger>) {
         let date = load.iter().filter_map(|passenger| passenger.date).min();
-        let body = (load.len() > 1).then(|| self.body_of(&load));
+        let body = (load.len() > 1).then(|| self.body_of(cargo, &load));
         let mut replies = Vec::from_iter(load.into_iter().map(|passenger| Some(passenger.reply)));
         let failure = match body {
-            Some(body) => self.post(&endpoint, body, date, &mut replies).await.err(),
+            Some(body) => self.post(&endpoint, cargo, body, date, &mut replies).await.err(),
             None => None,
         };
         for reply in replies.into_iter().flatten() {
@@ -182,9 +229,9 @@ impl Client {
         }
     }
 
-    fn body_of(&self, load: &[Passenger]) -> Bytes {
+    fn body_of(&self, cargo: Cargo, load: &[Passenger]) -> Bytes {
         let mut body = Vec::with_capacity(load.iter().map(Passenger::bytes).sum());
-        body.extend_from_slice(b"{\"sends\":[");
+        body.extend_from_slice(format!(r#"{{"{}":["#, cargo.name()).as_bytes());
         for Passenger { text, authorization, .. } in load {
             body.extend_from_slice(text);
             if *authorization != self.authorization {
@@ -203,16 +250,18 @@ impl Client {
     async fn post(
         &self,
         endpoint: &Endpoint,
+        cargo: Cargo,
         body: Bytes,
         date: Option<u64>,
         replies: &mut [Option<Reply>],
     ) -> Result<(), Error> {
-        let mut request = self.compose(endpoint, Method::POST, "/v1/sends", date, body)?;
+        let path = format!("/v1/{}", cargo.name());
+        let mut request = self.compose(endpoint, Method::POST, &path, date, body)?;
         request.headers_mut().insert(ACCEPT, HeaderValue::from_static("application/x-ndjson"));
         let left = Instant::now();
         let read = |head: Response, body| async move {
             if head.status == 200 {
-                return pass_on(endpoint, (head, body), left, replies).await;
+                return pass_on(endpoint, cargo, (head, body), left, replies).await;
             }
             let refusal = endpoint.read_whole(head, body).await?;
             endpoint.note(Ok(&refusal));
@@ -251,6 +300,7 @@ impl Passenger {
 /// Gives each send its answer as soon as that has come.
 async fn pass_on(
     endpoint: &Endpoint,
+    cargo: Cargo,
     (head, mut body): (Response, Incoming),
     left: Instant,
     replies: &mut [Option<Reply>],
@@ -271,7 +321,7 @@ async fn pass_on(
             let reply = replies.get_mut(index).and_then(Option::take);
             let reply = reply.ok_or_else(|| malformed("include one that was not asked for"))?;
             if unanswered == replies.len() {
-                lock(&endpoint.gathering).answered_after = left.elapsed();
+                lock(&endpoint.gathering).of(cargo).answered_after = left.elapsed();
             }
             unanswered -= 1;
             let retry_after = retry_after.map(|seconds| Duration::from_secs(seconds.into()));

@@ -26,6 +26,7 @@ mod outcome;
 mod query;
 mod quotas;
 mod read;
+mod receipts;
 mod resolver;
 mod scan;
 mod send;

@@ -76,7 +76,7 @@ impl Client {
     /// The stored answer to this caller's request with `key`: committed or refused. `None` if it has
     /// not settled so far, or its key is forgotten. For another caller's, use [`Self::receipt_of`].
     pub async fn receipt(&self, object: &str, key: &str) -> Result<Option<Outcome>, Error> {
-        self.look_up_receipt(object, key, "").await
+        self.look_up_receipt(object, key, None).await
     }
 
     /// The same for a request of the caller with this role, such as `member`, and this name. Only
@@ -88,18 +88,16 @@ impl Client {
         object: &str,
         key: &str,
     ) -> Result<Option<Outcome>, Error> {
-        let query = format!("?role={}&caller={}", escaped(role), escaped(caller));
-        self.look_up_receipt(object, key, &query).await
+        self.look_up_receipt(object, key, Some((role, caller))).await
     }
 
     async fn look_up_receipt(
         &self,
         object: &str,
         key: &str,
-        query: &str,
+        owner: Option<(&str, &str)>,
     ) -> Result<Option<Outcome>, Error> {
-        let path = format!("/v1/objects/{}/requests/{}{query}", escaped(object), escaped(key));
-        match self.fetch(&path).await?.about(Some(object), Some(key))? {
+        match self.fetch_receipt(object, key, owner).await?.about(Some(object), Some(key))? {
             refusal @ Response { status: 422, .. } => refusal.json().map(Some),
             response => unless_absent(response),
         }

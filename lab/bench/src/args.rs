@@ -342,7 +342,7 @@ impl Args {
         let each = if self.url.is_empty() { 10_000.0 } else { 5_000.0 };
         // Each thread gathers its own trades, so fewer of them make fuller requests.
         let each = if self.bulk { 2.0 * each } else { each };
-        // Each trade brings five requests for receipts, which share nothing.
+        // Each trade brings five requests for receipts, which share nothing without --bulk.
         let each = if self.workload == Workload::Stampede { 2_000.0 } else { each };
         self.threads.unwrap_or(((rate / each).ceil() as usize).clamp(1, most) as u16)
     }

@@ -32,6 +32,7 @@ _GRACE_SECONDS = 1.0
 _SILENCE_ALONE_SECONDS = 12.0
 _SILENCE_SECONDS = 1.0
 _DISCOVER_EVERY_SECONDS = 5.0
+_HELD_MIN_SECONDS = 1.0
 _PAUSE_FIRST_SECONDS = 0.01
 _PAUSE_MAX_SECONDS = 0.5
 #: Each open request takes a socket. Further ones wait their turn.
@@ -101,6 +102,10 @@ class Cluster:
         #: Those that a lost controller has failed would otherwise pile up, and take every place.
         self._places_of_the_stuck = asyncio.Semaphore(_OPEN_REQUESTS_MAX // 4)
         self._budget = ResendBudget()
+        #: Apart from the sends' budget, which many waiting reads would otherwise use up.
+        self._budget_of_receipts = ResendBudget()
+        #: A node pays even for a read that it refuses, so after one, new ones wait here.
+        self._receipts_held_until = -math.inf
         self._session: aiohttp.ClientSession | None = None
         #: The process that opened the session. Its children share its sockets.
         self._process: int | None = None
@@ -116,6 +121,11 @@ class Cluster:
         tries = Tries()
         stuck: HopwireError | None = None
         resent_at: float | None = None
+        budget = self._budget_of(request)
+        if request.is_receipt and (held := self._receipts_held_until - monotonic()) > 0:
+            if not await budget.wait_for_turn(held, deadline):
+                raise Aborted("overloaded", "a node has just refused such a read; ask again later")
+            resent_at = monotonic()
         while True:
             async with self._place(deadline, stuck) if stuck else nullcontext():
                 answer, wait = await self._ask_once(request, tries, deadline)
@@ -125,7 +135,7 @@ class Cluster:
             if request.stream and request.stream.has_advanced:
                 return {}
             if resent_at is not None and not isinstance(answer, Aborted | Unknown):
-                self._budget.widen(resent_at)
+                budget.widen(resent_at)
             if isinstance(answer, dict):
                 return answer
             if isinstance(answer, Refused) or answer.code == "index_too_large":
@@ -136,7 +146,9 @@ class Cluster:
             stuck = (doubt or answer) if is_stuck and not request.stream else None
             may_pass = isinstance(answer, Aborted | Unknown) and not self._is_closed
             if may_pass and answer.code == "overloaded":
-                if await self._budget.wait_for_turn(wait, deadline):
+                if request.is_receipt and answer.status == 429 and answer.limit is None:
+                    self._receipts_held_until = monotonic() + max(wait, _HELD_MIN_SECONDS)
+                if await budget.wait_for_turn(wait, deadline):
                     resent_at = monotonic()
                     continue
                 may_pass = False
@@ -182,7 +194,7 @@ class Cluster:
                 node.note_failure()
                 raise ending
             if response.status < 500 and response.status != 429:
-                self._budget.earn()
+                self._budget_of(request).earn()
             # A node in trouble speaks only for itself. Overload and contention are everywhere.
             if response.status < 500 or self._best_node().standing_failure() > -math.inf:
                 wait = response.retry_after
@@ -273,6 +285,9 @@ class Cluster:
             yield
         finally:
             places.release()
+
+    def _budget_of(self, request: Request) -> ResendBudget:
+        return self._budget_of_receipts if request.is_receipt else self._budget
 
     def _wait_for_place(self, deadline: float) -> float:
         return deadline - monotonic() if self._patience else self._timeout + _GRACE_SECONDS

@@ -35,6 +35,10 @@ class Request:
     #: Only for an answer that has no end.
     stream: "Stream | None" = None
 
+    @property
+    def is_receipt(self) -> bool:
+        return self.key is not None and self.message is None
+
 
 class Stream(Protocol):
     #: If so, it must not be asked for again from the same place.

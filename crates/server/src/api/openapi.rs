@@ -24,7 +24,7 @@ use super::operator::{
 #[openapi(
     info(title = "Hopwire", description = "Send messages to objects, and read their histories."),
     paths(
-        document, send::send, bulk::sends, query::query,
+        document, send::send, bulk::sends, bulk::receipts::receipts, query::query,
         read::object, read::history, read::receipt, read::owner, read::now, watch::watch,
         catalog::programs, catalog::deploy, catalog::roll_back, catalog::version,
         machines::invite, machines::join, machines::relocate, machines::replace, machines::revoke_machine,

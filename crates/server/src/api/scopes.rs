@@ -26,6 +26,8 @@ pub enum Needs {
     Sending,
     /// To read something. The handler then checks each kind.
     ReadingKinds,
+    /// The same, for a request that only carries reads. Each is checked and admitted by itself.
+    ReadingEach,
     /// No scope is enough: whoever may do this can get all of the cluster's power.
     Unscoped,
 }
@@ -67,7 +69,7 @@ impl Scopes {
                 self.check(&Scope::List(Some(kind.into())))
             }
             Needs::Sending => self.require("send", |own| Scope::Send(None).includes(own)),
-            Needs::ReadingKinds => self.require("read", |own| {
+            Needs::ReadingKinds | Needs::ReadingEach => self.require("read", |own| {
                 matches!(own, Scope::Read(_)) || own.includes(&Scope::Read(None))
             }),
             Needs::Unscoped if self.listed().is_none() => Ok(()),

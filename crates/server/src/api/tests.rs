@@ -6,6 +6,7 @@ mod cluster;
 mod connections;
 mod holdings;
 mod late;
+mod receipts;
 mod scopes;
 mod scripted;
 mod sends;

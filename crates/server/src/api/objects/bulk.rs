@@ -2,6 +2,7 @@
 //! admission and answer, and goes the way of a lone one, through [`Sending::settle`].
 
 mod answers;
+pub mod receipts;
 mod request;
 
 use std::sync::Arc;
@@ -16,7 +17,7 @@ use tokio::task::yield_now;
 use self::answers::{Answer, Answers, Form, Line, PROBLEM_BYTES};
 use self::request::{OneSend, Parsed, Sends};
 use super::send::{self, Sending, Settled, Terms};
-use crate::api::access::Authorized;
+use crate::api::access::{Authorized, Rule};
 use crate::api::limits::memory::{self, Reservation};
 use crate::api::problem::Problem;
 use crate::api::{Api, Reply, Shared, input};
@@ -25,12 +26,12 @@ use crate::api::{Api, Reply, Shared, input};
 /// party's read budget brings in as lone sends.
 const SENDS_PER_TURN: usize = 64;
 
-/// What the sends of one request have in common.
-struct Envelope {
+/// What the sends or the reads of one request have in common.
+struct Envelope<T> {
     api: Arc<Api>,
     head: Parts,
     carrier: Authorized,
-    terms: Terms,
+    terms: T,
     /// The carrier's. It has room for the request, and for each send to be told of a problem.
     memory: Reservation,
 }
@@ -76,21 +77,26 @@ pub async fn sends(State(api): Shared, carrier: Authorized, request: Request) ->
         tokio::select! {
             biased;
             () = lines.closed() => {}
-            () = envelope.run(sends, &lines) => {}
+            () = envelope.run(sends, &lines, |index, send| envelope.answer(index, send)) => {}
         }
     });
     Ok(response)
 }
 
-impl Envelope {
-    async fn run(&self, sends: Vec<Parsed>, lines: &mpsc::UnboundedSender<Line>) {
-        let mut waiting = sends.into_iter().enumerate();
+impl<T> Envelope<T> {
+    async fn run<Item, F: Future<Output = Line>>(
+        &self,
+        items: Vec<Item>,
+        lines: &mpsc::UnboundedSender<Line>,
+        answer: impl Fn(usize, Item) -> F,
+    ) {
+        let mut waiting = items.into_iter().enumerate();
         let mut running = FuturesUnordered::new();
         // The client may have gone. Its receipts are there when it comes back.
         let pass_on = |line| drop(lines.send(line));
         loop {
             let turn = waiting.by_ref().take(SENDS_PER_TURN);
-            running.extend(turn.map(|(index, send)| self.answer(index, send)));
+            running.extend(turn.map(|(index, item)| answer(index, item)));
             self.api.node.together(&mut || {
                 std::iter::from_fn(|| running.next().now_or_never()?).for_each(pass_on);
             });
@@ -104,16 +110,7 @@ impl Envelope {
         }
     }
 
-    async fn answer(&self, index: usize, send: Parsed) -> Line {
-        let problem = match send {
-            Ok(mut send) => match self.settle(&mut send).await {
-                Ok(settled) => return Line::of_settled(index, settled),
-                Err(problem) => {
-                    problem.answering(&send.object, Some(send.key.trim_matches(input::BLANKS)))
-                }
-            },
-            Err(problem) => problem,
-        };
+    fn line_of_problem(&self, index: usize, problem: Problem) -> Line {
         if let Some(limit) = problem.limit() {
             self.api.count_met(limit);
         }
@@ -128,12 +125,29 @@ impl Envelope {
         }
         line
     }
+}
+
+impl Envelope<Terms> {
+    async fn answer(&self, index: usize, send: Parsed) -> Line {
+        let problem = match send {
+            Ok(mut send) => match self.settle(&mut send).await {
+                Ok(settled) => return Line::of_settled(index, settled),
+                Err(problem) => {
+                    problem.answering(&send.object, Some(send.key.trim_matches(input::BLANKS)))
+                }
+            },
+            Err(problem) => problem,
+        };
+        self.line_of_problem(index, problem)
+    }
 
     async fn settle(&self, send: &mut OneSend) -> Result<Settled, Problem> {
         let Self { api, head, terms, .. } = self;
         let at_owner = |problem| send::at_owner(api, problem, &send.object);
         let sender = match send.token {
-            Some(token) => Authorized::to_send(api, token, head).await.map_err(at_owner)?,
+            Some(token) => {
+                Authorized::by(Rule::Senders, api, token, head).await.map_err(at_owner)?
+            }
             None => self.carrier.clone(),
         };
         let memory = api.reserve_for(&sender.caller).map_err(at_owner)?;

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::feed;
-use super::send::{self, Committed, Refused};
+use super::send::{self, Committed, Refused, Settled};
 use crate::api::input::{self, InPath, InQuery, Key, Timeout};
 use crate::api::limits::pages;
 use crate::api::limits::reading::Reading;
@@ -57,10 +57,10 @@ pub struct Page {
 #[into_params(parameter_in = Query)]
 pub struct KeyOwner {
     /// The name of whoever sent the request. Only operators and auditors may name another caller.
-    caller: Option<String>,
+    pub caller: Option<String>,
     /// That caller's role, such as `operator`. It is `member` unless given.
     #[param(value_type = Option<String>)]
-    role: Option<Role>,
+    pub role: Option<Role>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -288,12 +288,20 @@ fn no_receipt(Caller { role, name }: &Caller, asker: Role) -> Problem {
     ),
 )]
 pub async fn receipt(
-    mut reading: Reading,
+    reading: Reading,
     InPath((id, key)): InPath<(String, String)>,
     InQuery(owner): InQuery<KeyOwner>,
 ) -> Reply {
-    let object = input::object_id(&id)?;
-    let Key { bare, spelled } = input::key(&key)?;
+    find_receipt(reading, input::object_id(&id)?, &key, owner).await?.reply()
+}
+
+pub async fn find_receipt(
+    mut reading: Reading,
+    object: ObjectId,
+    key: &str,
+    owner: KeyOwner,
+) -> Result<Settled, Problem> {
+    let Key { bare, spelled } = input::key(key)?;
     let (caller, asker) = (owner.resolve(&reading.caller)?, reading.caller.role);
     let mut look_under = async |key: &str, at| {
         let key = ReceiptKey::new(&object, &caller, key);
@@ -314,7 +322,7 @@ pub async fn receipt(
     }
     reading
         .render(found.bytes(), move || {
-            send::settled(&catalog, &found, &spelled, &[], asker, memory)?.reply()
+            send::settled(&catalog, &found, &spelled, &[], asker, memory)
         })
         .await
 }

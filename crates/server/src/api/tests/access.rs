@@ -24,6 +24,7 @@ pub const ADMITTED: &[(&str, &[&str])] = &[
     ("GET /v1/objects/{id}/history", EVERYONE),
     ("GET /v1/objects/{id}/owner", EVERYONE),
     ("GET /v1/objects/{id}/requests/{key}", EVERYONE),
+    ("POST /v1/receipts", EVERYONE),
     ("GET /v1/now", EVERYONE),
     ("GET /v1/programs", EVERYONE),
     ("GET /v1/nodes", EVERYONE),

@@ -45,6 +45,7 @@ const ENOUGH: &[(&str, &[&str])] = &[
     ("GET /v1/objects/{id}/history", READ),
     ("GET /v1/objects/{id}/owner", READ),
     ("GET /v1/objects/{id}/requests/{key}", READ),
+    ("POST /v1/receipts", &["read", "read:a", "read:ab", "audit", "backup"]),
     ("GET /v1/watch", READ),
     ("GET /v1/kinds/{kind}/objects", &["read", "read:a", "list", "list:a", "audit", "backup"]),
     ("GET /v1/now", SCOPES),

@@ -54,7 +54,7 @@ pub struct OneSend {
 }
 
 /// Serde would also fill a struct from an array, by position.
-struct ByName<T>(T);
+pub struct ByName<T>(pub T);
 
 pub fn parse(body: Vec<u8>) -> Result<Vec<Parsed>, Problem> {
     let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
@@ -66,7 +66,7 @@ pub fn parse(body: Vec<u8>) -> Result<Vec<Parsed>, Problem> {
     check_count(sends).map(|all| all.map(parse).collect())
 }
 
-fn check_count<T>(sends: Vec<T>) -> Result<impl Iterator<Item = T>, Problem> {
+pub fn check_count<T>(sends: Vec<T>) -> Result<impl Iterator<Item = T>, Problem> {
     if sends.len() > SENDS_MAX {
         let why = format!("send at most {SENDS_MAX} in one request, not {}", sends.len());
         return Err(Code::TooLarge.because(why));
@@ -74,7 +74,7 @@ fn check_count<T>(sends: Vec<T>) -> Result<impl Iterator<Item = T>, Problem> {
     Ok(sends.into_iter())
 }
 
-fn parse_object<'a, T: Deserialize<'a>>(text: &'a [u8], fault: &str) -> Result<T, Problem> {
+pub fn parse_object<'a, T: Deserialize<'a>>(text: &'a [u8], fault: &str) -> Result<T, Problem> {
     if text.trim_ascii_start().starts_with(b"[") {
         return Err(Code::MalformedJson.because(format_args!("{fault}: it is an array")));
     }
@@ -89,7 +89,7 @@ fn copy_of_text<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
 }
 
 /// Null is an error. A bureau that failed to find a member's token must not act in its own name.
-fn hash_of_token<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Digest>, D::Error> {
+pub fn hash_of_token<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Digest>, D::Error> {
     String::deserialize(from).map(|token| Some(Digest::of(token.trim().as_bytes())))
 }
 
