@@ -62,7 +62,13 @@ export function balancing({ name, draining }, { moves, slow, given_up }) {
   return [...notes.filter(Boolean), ...moves.filter(({ to }) => to.includes(name)).map(arrival)];
 }
 
-const IMPAIRMENTS = { cores: "short of CPU", disk: "slow disk", returning: "returning", catching_up: "catching up", cut_off: "cut off" };
+const IMPAIRMENTS = {
+  cores: "short of CPU",
+  disk: "slow disk",
+  returning: "returning",
+  catching_up: "catching up",
+  cut_off: "cut off",
+};
 
 function steppedAside({ state, share, cause }) {
   const takes = { out: "out", follower_only: `follower only, takes ${share}%` }[state] ?? `takes ${share}%`;

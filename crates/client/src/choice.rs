@@ -75,3 +75,20 @@ impl Client {
         answer.is_ok_and(|response| response.status == 200).then(|| began.elapsed())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_gets_the_share_that_it_asks_for_unless_no_other_can_take_the_rest() {
+        let client = Client::new(["http://127.0.0.1:1", "http://127.0.0.1:2"], "token").unwrap();
+        let endpoints = client.endpoints.current();
+        let is_first = |_: &u32| Arc::ptr_eq(&client.best_endpoint(), &endpoints[0]);
+        let asked_of_first = || (0..10_000).filter(is_first).count();
+        endpoints[0].health().handle_share(Some(30));
+        assert!((2_500..3_500).contains(&asked_of_first()));
+        endpoints[1].health().handle_silence();
+        assert_eq!(asked_of_first(), 10_000);
+    }
+}

@@ -533,7 +533,7 @@ impl Housekeeping {
             let is_stalled = node.slots.iter().any(|slot| slot.is_disk_stalled.load(Relaxed));
             self.liveness.round(&node.traffic, is_stalled, view, out);
             let peers = Vec::from_iter(self.liveness.peers());
-            self.service.round(node, &peers, self.lag.own_or_latest(), view, out);
+            self.service.round(node, &peers, &self.lag, view, out);
             *node.drifts.lock() = self.liveness.drifts(view.now);
             node.tell_of_stopped_replicas(view, out);
         }
@@ -574,8 +574,10 @@ impl Housekeeping {
         // Under a light load a wait is a hiccup, and is over before anybody has heard of it.
         let peers = self.liveness.peers();
         self.lag.note_program_wait(program_wait * u32::from(node.is_loaded()), peers, view, out);
-        let others = [arrears, program_wait, view.now.since(self.next_measurement)];
-        let sample = waits.chain(others).max().unwrap_or_default();
+        let others = [arrears, view.now.since(self.next_measurement)];
+        let turn_wait = waits.chain(others).max().unwrap_or_default();
+        self.lag.note_turn_wait(turn_wait);
+        let sample = turn_wait.max(program_wait);
         let notable = node.settings.tolerance.lag / 4;
         let is_heard = self.service.is_heard();
         self.lag.note_own(sample, notable, self.liveness.peers().filter(|_| is_heard), view, out);

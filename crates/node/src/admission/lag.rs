@@ -39,6 +39,8 @@ pub struct Lag {
     /// short is from a hiccup, and will go by itself.
     own: [Duration; SAMPLES],
     last_program_wait: Duration,
+    /// The latest two samples without the program queue.
+    turn_waits: [Duration; 2],
     /// Each with when it was heard.
     heard: BTreeMap<NodeId, (Duration, Moment)>,
 }
@@ -77,6 +79,14 @@ impl Lag {
                 near.filter(|&it| it != view.me).chain(peers.filter(|&it| !view.is_near(it)));
             told.for_each(|to| out.send(to, Message::Node(ToNode::ProgramWait(wait))));
         }
+    }
+
+    pub fn note_turn_wait(&mut self, sample: Duration) {
+        self.turn_waits = [sample, self.turn_waits[0]];
+    }
+
+    pub fn of_turns(&self) -> Duration {
+        self.turn_waits[0].min(self.turn_waits[1])
     }
 
     pub fn hear(

@@ -23,6 +23,7 @@ pub use self::gauges::Gauges;
 use self::gauges::Readings;
 use self::regulator::{Regulator, Signs, Weakness};
 use crate::Node;
+use crate::admission::Lag;
 use crate::liveness::Liveness;
 
 /// The protocol from which nodes tell each other their vitals, and how long programs wait.
@@ -97,7 +98,7 @@ impl ServiceKeeper {
         &mut self,
         node: &Node<S>,
         peers: &[NodeId],
-        lag: Duration,
+        lag: &Lag,
         view: &View,
         out: &mut Outputs,
     ) {
@@ -138,7 +139,7 @@ impl ServiceKeeper {
         &mut self,
         node: &Node<S>,
         peers: &[NodeId],
-        lag: Duration,
+        lag: &Lag,
         view: &View,
     ) -> Signs {
         let since_last = view.now.since(std::mem::replace(&mut self.last_round, view.now));
@@ -164,7 +165,8 @@ impl ServiceKeeper {
             was_paused,
             is_loaded,
             has_cover: 2 * peers.iter().filter(in_full_service).count() >= peers.len().max(1),
-            strain: lag.div_duration_f32(tolerance.lag),
+            strain: lag.own_or_latest().div_duration_f32(tolerance.lag),
+            turn_strain: lag.of_turns().div_duration_f32(tolerance.lag),
             preferred_leads: match self.regulator.leads() {
                 Some(_) => preferred_leads(view.placement(), view.me).count() as u16,
                 None => 0,

@@ -14,14 +14,14 @@ use hopwire_model::{Impairment, Moment, Service, ServiceState};
 const WHOLE: f32 = Service::WHOLE_SHARE as f32;
 /// What a cut leaves.
 const KEPT: f32 = 0.7;
-/// At this lag, in multiples of the governor's target, timeouts are near. A cut then counts twice, the leads go, and
-/// a node that transactions must pass through asks the governor for help.
+/// At this lag, in multiples of the governor's target, timeouts are near, and a cut counts twice. If its
+/// turns wait so long, a node gives up its leads, and asks the governor for help until they have gone.
 const DIRE_STRAIN: f32 = 3.0;
 /// Peers and clients take about this long to obey a cut.
 const CUT_EVERY: Duration = Duration::from_millis(150);
 /// A smaller share is not worth the hops.
 const SHARE_MIN: f32 = 5.0;
-/// A node that still lags with so small a share gives up its leads.
+/// A node whose turns still wait with so small a share gives up its leads.
 const YIELD_LEADS_BELOW: f32 = 25.0;
 /// The points that a calm round adds to the share of a node that is well, and of one that is still weak.
 const GAIN: f32 = 3.0;
@@ -46,6 +46,8 @@ pub struct Signs {
     pub has_cover: bool,
     /// Its lag, in multiples of the governor's target.
     pub strain: f32,
+    /// The same without its program queue, which drains by itself once programs go elsewhere.
+    pub turn_strain: f32,
     /// How many controllers prefer it as their leader.
     pub preferred_leads: u16,
 }
@@ -67,6 +69,7 @@ pub struct Regulator {
     is_excused: bool,
     returning_until: Moment,
     last_strain: f32,
+    are_turns_dire: bool,
     /// When the share was last cut or made whole, or the leads last changed.
     changed_at: Moment,
 }
@@ -81,6 +84,7 @@ impl Default for Regulator {
             is_excused: false,
             returning_until: Moment(0),
             last_strain: 0.0,
+            are_turns_dire: false,
             changed_at: Moment(0),
         }
     }
@@ -102,6 +106,11 @@ impl Regulator {
         }
         let weakness = signs.weakness.filter(|_| signs.has_cover);
         self.is_excused = weakness.is_some() || signs.has_cover && now < self.returning_until;
+        self.are_turns_dire = signs.turn_strain >= DIRE_STRAIN;
+        let is_too_weak = self.share < YIELD_LEADS_BELOW && signs.turn_strain >= 1.0;
+        if self.is_excused && (is_too_weak || self.are_turns_dire) {
+            self.leads = Some(0);
+        }
         match weakness {
             // Votes and reads wait for a slow disk however little else the node does.
             Some(Weakness::Disk) => (self.share, self.leads) = (0.0, Some(0)),
@@ -126,10 +135,6 @@ impl Regulator {
         let kept = if strain < DIRE_STRAIN { KEPT } else { KEPT * KEPT };
         if is_draining || self.share < WHOLE && now < self.changed_at + CUT_EVERY {
             return;
-        }
-        // Later its turns would be too long for a handover.
-        if self.share < YIELD_LEADS_BELOW || strain >= DIRE_STRAIN {
-            self.leads = Some(0);
         }
         self.share = match weakness {
             Some(Weakness::Cores(speed)) if self.share == WHOLE => WHOLE * speed.clamp(0.3, kept),
@@ -169,6 +174,6 @@ impl Regulator {
     /// Whether only admitting less would cure its lag. A node that `is_needed` has work that no other
     /// can take. One that is not may lag and fall behind, and nothing waits for it.
     pub fn is_heard(&self, is_needed: bool) -> bool {
-        !self.is_excused || is_needed && (self.share == 0.0 || self.last_strain >= DIRE_STRAIN)
+        !self.is_excused || is_needed && (self.share == 0.0 || self.are_turns_dire)
     }
 }

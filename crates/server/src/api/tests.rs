@@ -53,11 +53,14 @@ struct TestNode {
     /// When it was last in touch with the directory. The default never gets old.
     touched: Option<Moment>,
     rehearsal: bool,
+    /// Of every node.
+    service: hopwire_model::Service,
 }
 
 impl TestNode {
     fn new(answer: Answer) -> Self {
-        Self { answer, credentials: Vec::new(), touched: Some(Moment::MAX), rehearsal: false }
+        let (credentials, rehearsal, service) = Default::default();
+        Self { answer, credentials, touched: Some(Moment::MAX), rehearsal, service }
     }
 
     /// The directory answers, and all else ends in `failure`.
@@ -127,6 +130,14 @@ impl Backend for TestNode {
 
     fn threshold(&self) -> Option<Threshold> {
         None
+    }
+
+    fn service_of(&self, _: NodeId) -> hopwire_model::Service {
+        self.service
+    }
+
+    fn share(&self) -> u8 {
+        self.service.share
     }
 
     fn vouched(&self) -> Option<hopwire_directory::Vouched> {

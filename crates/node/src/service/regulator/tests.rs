@@ -10,6 +10,7 @@ const CALM: Signs = Signs {
     is_loaded: true,
     has_cover: true,
     strain: 0.0,
+    turn_strain: 0.0,
     preferred_leads: 3,
 };
 const WEAK: Signs = Signs { weakness: Some(Weakness::Cores(0.5)), ..CALM };
@@ -30,7 +31,10 @@ impl Model {
             // Peers obey one round late.
             let share = f32::from(self.regulator.service().share) / WHOLE;
             self.now = self.now + ROUND;
-            self.regulator.step(Signs { strain: self.queue / 0.08, ..signs }, self.now);
+            let strain = self.queue / 0.08;
+            // Turns go before programs, so they wait only if they alone are too much.
+            let turn_strain = if load > 3.0 { strain } else { 0.0 };
+            self.regulator.step(Signs { strain, turn_strain, ..signs }, self.now);
             let work = load * (1.0 + 2.0 * share) / 3.0;
             self.queue = (self.queue + (work - 1.0) * ROUND.as_secs_f32()).max(0.0);
             (self.regulator.service(), self.queue)
@@ -50,6 +54,13 @@ fn a_weak_node_carries_most_of_what_it_can_and_keeps_its_leads() {
     let mean = rounds.iter().map(|(it, _)| f32::from(it.share)).sum::<f32>() / 300.0;
     assert!((40.0..=52.0).contains(&mean), "it can carry 50%, and took {mean}%");
     assert!(rounds.iter().all(|(it, queue)| it.state == ServiceState::Serving && *queue < 0.2));
+    assert!(!model.regulator.is_heard(true));
+}
+
+#[test]
+fn a_long_queue_of_programs_costs_no_lead_and_holds_nobody_back() {
+    let mut model = Model { queue: 0.5, ..Model::default() };
+    assert_eq!(model.run(WEAK, 1.5, 2)[1].0.state, ServiceState::Serving);
     assert!(!model.regulator.is_heard(true));
 }
 

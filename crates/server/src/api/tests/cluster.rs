@@ -71,6 +71,23 @@ async fn the_cluster_lists_replicas_that_do_not_run_and_names_detours_and_awaite
     assert_eq!(states, json!([[true, true], [true, false], [false, false]]));
 }
 
+#[tokio::test]
+async fn a_node_that_has_stepped_aside_says_so_in_its_answers_and_in_the_clusters_status() {
+    use hopwire_model::{Impairment, Service, ServiceState};
+    let mut node = TestNode::new(Answer::Survey(vec![holding(3, [])]));
+    let told = node.ask("GET /v1/cluster", &[TOKEN], "").await;
+    assert_eq!(told.headers.get("hopwire-share"), None);
+    assert_eq!(told.body["nodes"][3].get("service"), None);
+
+    let (state, cause) = (ServiceState::FollowerOnly, Some(Impairment::Cores));
+    node.service = Service { state, share: 40, cause };
+    let told = node.ask("GET /v1/cluster", &[TOKEN], "").await;
+    assert_eq!(told.headers["hopwire-share"], "40");
+    let shown = json!({"state": "follower_only", "share": 40, "cause": "cores"});
+    assert_eq!(told.body["nodes"][3]["service"], shown);
+    assert_eq!(told.body["nodes"][4].get("service"), None, "it is down");
+}
+
 #[test]
 fn a_thousand_replicas_add_series_only_for_their_problems_and_only_so_many() {
     let render = |controllers, leaderless: u16| {
