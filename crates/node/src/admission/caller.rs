@@ -22,8 +22,8 @@ const REQUESTS_REMEMBERED: f32 = 512.0;
 /// A large firm is often somewhat over its share through no fault of its own.
 const ADMITTED_FRACTION_FAIR: f32 = 0.25;
 const WEIGHT_MAX: f32 = 16.0;
-/// From the first wait in vain.
-const CLOSES_AFTER: Duration = Duration::from_secs(1);
+/// From the first wait in vain. The backlog that a lost region leaves takes about this long to get in.
+const CLOSES_AFTER: Duration = Duration::from_secs(2);
 /// A caller is within its share when none of its requests has been refused for this long.
 const REOPENS_AFTER: Duration = Duration::from_secs(1);
 

@@ -37,9 +37,9 @@ const PER_EXCESS_SQUARED: f32 = 0.0045;
 const PER_RISE: f32 = 0.07;
 /// The share to add in a period for each period of calm before it. As in TCP, it is larger while the
 /// flow is well below what the cluster has lately carried.
-const PER_CALM_PERIOD: f32 = 0.002;
+const PER_CALM_PERIOD: f32 = 0.004;
 const PER_CALM_PERIOD_AFTER_A_CUT: f32 = 0.01;
-const WELL_BELOW: f32 = 0.8;
+const WELL_BELOW: f32 = 0.9;
 const PERIODS_OF_USUAL_FLOW: f32 = 60.0;
 
 #[derive(Clone, Copy, Debug)]

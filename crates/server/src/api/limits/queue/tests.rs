@@ -86,20 +86,20 @@ async fn a_node_that_has_stepped_aside_sends_its_excess_elsewhere_at_once() {
 #[tokio::test(start_paused = true)]
 async fn a_caller_that_stays_over_its_share_gets_that_and_is_refused_the_rest_at_once() {
     let (queue, _threshold) = busy_queue();
-    let told = offer(&queue, "acme", 350, 14).await;
-    let lasting = &told[4 * 350..];
+    let told = offer(&queue, "acme", 350, 15).await;
+    let lasting = &told[5 * 350..];
     assert!((800..=1_010).contains(&admitted(lasting)), "{}", admitted(lasting));
     assert!(lasting.iter().all(|told| told.waited.is_zero()));
     let mut asked: Vec<_> = told.iter().filter_map(|told| told.retry_after.as_deref()).collect();
     asked.dedup();
-    assert_eq!(asked, ["1", "2", "3"]);
+    assert_eq!(asked, ["1", "2", "3", "4"]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_caller_that_floods_gets_less_than_its_share() {
     let (queue, _threshold) = busy_queue();
-    let told = offer(&queue, "bolt", 2_000, 7).await;
-    let in_four_seconds = admitted(&told[3 * 2_000..]);
+    let told = offer(&queue, "bolt", 2_000, 8).await;
+    let in_four_seconds = admitted(&told[4 * 2_000..]);
     assert!((1..200).contains(&in_four_seconds), "{in_four_seconds}");
 }
 
