@@ -19,3 +19,4 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 | When a stream ends, the Python and TypeScript clients take its opening `Hopwire-Time` as fresh, so a send in doubt might stay `too_old`. One try did not show it | A tester of the clients |
 | Three uploads at once over 128 kbit/s failed in every client. A time of `00.0010000000001Z` was taken, and not refused. Neither was repeated | Testers of the clients |
 | Notes that hang still hold up a start, and the chores of a node whose files were deleted | [Hung notes](bugs/hung-notes-stop-the-chores.md) |
+| A lane may seal a guess's `future_identifier` for a cut in the same millisecond as its date. On 100 ms links, pauses may leave more sends undecided than they did | A tester of [batches in flight](batches-in-flight-tried-from-outside.md#what-was-found) |
