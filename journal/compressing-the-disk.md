@@ -134,3 +134,5 @@ Seals and commits are 15% of the plain log, so lists of them could now save at m
 
 Stores that keep their runs in different forms repair each other, even when their history is lost. The simulator draws that form anew at each start of a node, and its entries lie on both sides of the 512 bytes.
 One scenario finishes an upgrade and cuts the power around the first compressed entry. The frozen folders of `c4310433` are upgraded, seen to have no compressed entry before the finish, and restored after it.
+`lab/outside/check --workload witness --seconds 80 --seed 669724` passed from `c4310433` to a trial build with these forms, going back once and then finishing.
+A first run began at `73d24434`, and its old nodes exited at the first compressed entry. That commit already founds clusters at protocol 27, so such a cluster cannot be upgraded one node at a time.
