@@ -141,7 +141,8 @@ fn measure<S: Store>(node: &Node<S>, span: Duration, has_held_back: bool, view: 
         (bytes >= 1.0).then_some(ReplicaLoad {
             controller,
             log_bytes_per_second: bytes as u64,
-            busy,
+            // Time spent waiting for a core is no reason to split: a second thread would wait too.
+            busy: busy * node.gauges.granted(),
         })
     });
     Report {

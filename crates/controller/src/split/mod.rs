@@ -12,6 +12,8 @@
 
 mod sample;
 
+use std::time::Duration;
+
 use hopwire_model::{
     ControllerId, Key, Moment, NodeId, Split, SplitOrder, Step, Store, StoreResult,
 };
@@ -29,6 +31,8 @@ use crate::waiting::Cause;
 const TRIES_MAX: u32 = 5;
 /// A split is needed most when votes are slow, so a bar that was too short is made longer.
 const DOUBLINGS_MAX: u32 = 2;
+/// Indexing the largest segment takes a second or two. Nothing is barred meanwhile.
+const PREPARING_MAX: Duration = Duration::from_secs(2);
 
 /// A leader's tries at one order.
 #[derive(Default)]
@@ -88,7 +92,7 @@ impl<S: Store> Replica<S> {
             return locks.log_split(SplitCommand::Forgo(child));
         }
         if tries.bar.is_none() && view.now >= tries.end {
-            let until = *tries.prepares_until.get_or_insert(view.now + view.timing.split_rest);
+            let until = *tries.prepares_until.get_or_insert(view.now + PREPARING_MAX);
             if view.now < until && !self.store.prepare_split() {
                 return;
             }

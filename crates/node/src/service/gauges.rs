@@ -55,6 +55,14 @@ impl Gauges {
         self.speed.store(percent.clamp(1, 100), Relaxed);
     }
 
+    /// The part of the processor time that the node lately got, of what it asked for.
+    pub fn granted(&self) -> f32 {
+        match self.speed.load(Relaxed) {
+            0 => 1.0,
+            percent => f32::from(percent) / 100.0,
+        }
+    }
+
     pub fn note_sync(&self, took: Duration) {
         self.quickest_sync_micros.fetch_min(took.as_micros() as u64, Relaxed);
     }

@@ -14,8 +14,8 @@ const PERIOD_SEGMENTS_MAX: u32 = 256;
 const PERIOD_BYTES_MAX: u64 = 4 << 30;
 /// An unindexed append pins a head, at the most.
 const PINNED_BYTES: usize = 256;
-/// Less than such a part of a segment is quicker to read again than to seal and index.
-const NEGLIGIBLE_PARTS: u64 = 16;
+/// So many steps' worth of rows are quicker to read again than to seal and index.
+const NEGLIGIBLE_STEPS: u64 = 2;
 
 #[derive(Default)]
 pub struct Schedule {
@@ -83,12 +83,17 @@ impl FileStore {
         Some(command)
     }
 
-    /// Has all that is in the store now sealed and indexed. Returns true, once, when that is done.
+    /// Has the open segment sealed and indexed, and again if much was added meanwhile. Returns true
+    /// once little is left that is in no run.
     pub(super) fn index_early(&mut self) -> bool {
-        let is_large = self.recent.open_bytes() > self.options().segment_bytes / NEGLIGIBLE_PARTS;
-        let wanted = &mut self.schedule.wanted_early;
-        wanted.get_or_insert(self.recent.open_segment() + u32::from(is_large));
-        wanted.take_if(|wanted| self.catalog.progress.indexed >= *wanted).is_some()
+        let (options, open) = (self.options(), self.recent.open_segment());
+        let negligible = (NEGLIGIBLE_STEPS * options.step_bytes).min(options.segment_bytes / 8);
+        let is_indexed = self.catalog.progress.indexed >= open;
+        let is_large = self.recent.open_bytes() > negligible;
+        if is_indexed {
+            self.schedule.wanted_early = is_large.then_some(open + 1);
+        }
+        is_indexed && !is_large
     }
 
     fn should_seal(&self, timer: Timer, now: Moment) -> bool {
