@@ -26,6 +26,41 @@ In a new cluster it split three controllers in three seconds, and the worst seco
 - **A busy leader's replica does not move for load,** since its pause would come whenever the copy ended. The lead moves first. A drain hands the lead to another member in the order that begins the copy.
 - **Slowness** is what a byte of log has lately cost the node, over the median. It counts from 1.25, and in full from 1.5. It has no memory, and at most half of the nodes can be over the median.
 
+## Measured
+
+`lab/measure/bad-days` with `--nodes 9 --controllers 12 --region-cores 3 --threads 2 --scale 0.05`, data in memory, 30 ms links and `trial` builds. Before is `389b7aa9`, and the two ran in turn, three times each.
+Three clusters shared a machine of 32 hardware threads, each on its own. Every run was checked, and nothing was wrong. The sustained rate was not searched for: at 11,000 a second the nodes used all their cores, and some runs were late
+with no fault, so 7,500 is taken as 70%. After is `33f4b6fe`, which also has that day's savings of processor time, and does not yet have the nodes' states.
+
+| At 7,500 a second | Before | After |
+|---|---|---|
+| `steady`, 48 s: changes of the map | 10, 7, 8 | 0, 0, 0 |
+| Its highest p99 of any second, in ms | 827, 688, 643 | 297, 297, 299 |
+| `join`, while three join: cold within 2 s | 99.01%, 99.71%, 99.94% | All, three times |
+| Splits that the join set off | 1, 1, 1 | None |
+| While three drain | All in time | All in time |
+| Seconds to drain | 26, 29, 26 | 25, 31, 23 |
+| `machine`, from its death to 6 s after its replacement | Late for 8 s in one run | All in time, three times |
+| Seconds to replace it, of which 60 are the wait | 62, 64, 64 | 63, 64, 64 |
+
+**A drain is no quicker,** although more may move at once. The three that leave are one copyset, so each of their groups makes three moves in a row, and the leads go one at a time.
+
+At 11,000, with no room at all, the first version of this change (`502408d4`, on the branch `keep-balancer-first`) was compared in the same way:
+
+| At 11,000 a second | Before | After |
+|---|---|---|
+| `steady`, 55 s: changes, and the second of the last | 22 (54), 15 (41), 14 (46) | 7 (18), 7 (19), 10 (42) |
+| Its cold within 2 s | 99.4%, all, all | All, three times |
+| `join`: cold within 2 s while three join | 78%, 83%, 98% | 98%, 93%, 95% |
+| And while three drain | 89%, 89%, 99.8% | 90%, 87%, 95% |
+| Seconds to drain | 34, 27, 29 | 37, 42, 41 |
+| `machine`: cold within 2 s until it is replaced | 97%, 98%, all | 93%, 96%, 99.96% |
+
+So without room it was no better on those two days, and perhaps worse. Here a node that joins brings no cores, and a dead one's cores stay with its region. That version also [lifted its pace in an overload](one-pace-for-copies.md#what-was-wrong-with-the-old-pace).
+It split once in every steady run, though no core was free. The likely cause is that a replica's busy time includes its wait for a core. That time is now scaled by the share of the processor that the node gets. Neither mend has been run at that rate.
+
+**Not measured:** eighteen or more nodes, slow nodes, a new cluster whose largest controller is really full, and whether any workload still does better with the balancer off. The twenty seconds of a new cluster are shown only in the model.
+
 ## What failed
 
 These are from the model in `crates/balancer/tests/plans.rs`.

@@ -30,6 +30,20 @@ The guess had been that the election was the slow part. The store's start was as
 In the second run the last step included two turns of 47 ms, in which the child read its heads into memory. Those steps are now a quarter as long.
 And the parent's nodes used a third more processor time in that second, since every waiting program was resumed at each tick: 14,557 times in all. Neither of these two changes was timed by itself.
 
+## What trades see
+
+`lab/measure/bad-days split --nodes 6 --controllers 6 --region-cores 2`, with the balancer off, and otherwise [as for the balancer](a-balancer-that-rests.md#measured). Each figure is the highest p99 of any one second's arrivals, in ms.
+
+| A second | Before | After |
+|---|---|---|
+| 7,000 | Over 4,000; 1,556; 1,516 | 1,065; 1,040; 1,278 |
+| 9,000, near the limit | Over 4,000, three times, with 85 to 91% of cold in time over 4 s | 1,303; 1,245; 1,147, with all in time |
+
+**The aim of under a second is missed.** In the simulator, where work takes no time, the slowest trade takes 810 ms: the drain, the split's commit, the grant, the first entry and its landmark, and then the trade itself.
+Real nodes add the store's start, a cold cache and the burst of all that waited. The rest would take one of the first three options above.
+
+Since these runs a segment may hold 64 MiB, and much is added while one is indexed. So the leader now repeats that until under 2 MiB are left, for two seconds at most. This has not been timed.
+
 ## Why no model changed
 
 The model of granted terms in `lab/spec` has no trials: any replica may claim at any time. So a claim with no trial is one of its behaviours already. The replica assumes the founding record, which was true when the split was ordered.

@@ -16,6 +16,11 @@ It never falls below 24 MB a second, or 48 for a group with a dead replica, so a
 - **It was lifted when the other follower fell behind,** on the reasoning that the group then needs the newcomer. In an overload every follower falls behind. The first version of this change kept that test, and its
   survivors sent 80 to 107 MB a second while trades were late. Now the pace is lifted only if no other follower is being sent the log at all.
 
+## Measured
+
+In [the balancer's runs](a-balancer-that-rests.md#measured) at 7,500 a second, a dead machine's replicas were copied in about three seconds, by both survivors, at up to 111 MB a second from one. That is what the old pace gave too.
+The replicas were too small for the pace to rise for long, so **its gain is not shown.** A turn's bound is in bytes, reckoned from 17 ms for each MB of rows on a busy machine, and the turns were not timed afterwards.
+
 ## What is not under the budget
 
 A follower that the log still reaches is sent that log with a fixed window, of 4 MB for each round trip. That is at most 64 MB for a group. Adopting an imported checkpoint still waits for the disk within a turn.

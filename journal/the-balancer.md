@@ -3,6 +3,8 @@
 **Decision.** Work is measured in bytes of log, and a node's capacity in cores. Time is used only to find machines that are slower than
 their cores suggest. One greedy rule moves leaders and replicas, and a controller splits only when it is too large to pack.
 
+When it moves, and how it finds slow machines, [has changed since](a-balancer-that-rests.md).
+
 | What to even out | Why not, or why |
 |---|---|
 | Replicas, by number | The largest firm's controller has several times the work of the others |
