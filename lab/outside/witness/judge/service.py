@@ -1,5 +1,6 @@
 """The promises about the form of answers, about audits, and about coming back from faults."""
 
+import json
 from collections import defaultdict
 from typing import Any
 
@@ -67,6 +68,23 @@ def is_amid_a_split(evidence: Evidence, send: dict[str, Any]) -> bool:
     )
 
 
+def is_amid_an_unasked_split(evidence: Evidence, send: dict[str, Any]) -> bool:
+    """The balancer's own show only as a child that is new in a placement, and that no command reported."""
+    ordered = {
+        json.loads(change["output"])["id"]
+        for change in evidence.all("change")
+        if change["arguments"][0] == "split" and change["exit"] == 0
+    }
+    controller, known, since = send["body"].get("controller"), ordered, evidence.stage["ended"]
+    for placement in sorted(evidence.all("placement"), key=lambda each: each["ended"]):
+        new = [each for each in placement["map"]["controllers"] if each["id"] not in known]
+        is_parent = any(each.get("parent") is not None and each["parent"] == controller for each in new)
+        if is_parent and since < send["ended"] and send["began"] < placement["ended"] + 2:
+            return True
+        known, since = known | {each["id"] for each in new}, placement["began"]
+    return False
+
+
 def limits_are_true(evidence):
     """A disk is short of space only in one fault, and only one firm has a quota within reach."""
     full = [(fault["began"], fault["ended"] + 10) for fault in evidence.all("fault") if fault["fault"] == "fill_disk"]
@@ -77,7 +95,8 @@ def limits_are_true(evidence):
             if limit == "disk_space":
                 true = not evidence.run["own_cluster"] or any(a < send["ended"] and send["began"] < b for a, b in full)
             elif limit == "split":
-                true = not evidence.run["own_cluster"] or is_amid_a_split(evidence, send)
+                is_amid_one = is_amid_a_split(evidence, send) or is_amid_an_unasked_split(evidence, send)
+                true = not evidence.run["own_cluster"] or is_amid_one
             else:
                 true = (send["caller"], limit) == (evidence.stage["glutton"], "fuel_quota")
             yield true, "it names a limit that was not reached", send
