@@ -59,7 +59,14 @@ At 11,000, with no room at all, the first version of this change (`502408d4`, on
 So without room it was no better on those two days, and perhaps worse. Here a node that joins brings no cores, and a dead one's cores stay with its region. That version also [lifted its pace in an overload](one-pace-for-copies.md#what-was-wrong-with-the-old-pace).
 It split once in every steady run, though no core was free. The likely cause is that a replica's busy time includes its wait for a core. That time is now scaled by the share of the processor that the node gets. Neither mend has been run at that rate.
 
-**Not measured:** eighteen or more nodes, slow nodes, a new cluster whose largest controller is really full, and whether any workload still does better with the balancer off. The twenty seconds of a new cluster are shown only in the model.
+Two more single runs used `3dfd073c`, on a machine that other work kept very busy. Both were checked.
+
+- **Three controllers on six nodes and five shared cores, at 4,000 a second.** The old balancer changed the map 8 times in 22 s, with a cold p99 of 537 ms. The new one changed nothing, and the p99 was 234 ms.
+- **A new cluster missed its aim.** It had one controller, nine nodes on twelve shared cores, and 14,000 a second. It was late from 7 s to the end at 30 s, and 68% of cold were in time. The generator was late too, by 358 ms at p99.
+  The controller was split at 11, 18 and 26 s, but **no part ever left its three nodes.** Moves were ordered, and at least one was taken back because its controller was due to split again. So the splits brought no other node's cores.
+  The next thing to try is to take no move back when the reason for the split is only that the controller is hard to pack.
+
+**Not measured:** eighteen or more nodes, slow nodes, and whether any workload still does better with the balancer off. The twenty seconds of a new cluster are shown only in the model, whose moves take three rounds.
 
 ## What failed
 
