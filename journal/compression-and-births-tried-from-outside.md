@@ -28,7 +28,7 @@ It does not mend the upgrade, which records no placement. That needs placements 
 Runs of heads and tombstones are compressed even before `upgrade finish`. `c4310433` can read them, but it lacks two mends that came with them: the key of a cached table of contents, and the refusal of a peer's table that lists blocks beyond its own place.
 By reading, either can only make a read or a repair fail, since each block has a hash.
 
-To try that, three nodes with a segment each second went back and forth between the builds twelve times under load, with an emptied disk and a split. At most restarts, 70% of that node's runs were cut short, emptied or overwritten in part.
+To try that, three nodes with a segment each second were restarted twelve times under load, eleven of them into the other build, with an emptied disk and a split. At most restarts, 70% of that node's runs were cut short, emptied or overwritten in part.
 After the finish and a second split, all three were killed and damaged together. Every node was ready each time, and no damage stayed listed.
 A restore from those disks named a run that no scrub had yet reached, and refused. With `--salvage` it was whole, with all 22,646 transactions.
 
