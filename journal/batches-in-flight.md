@@ -54,6 +54,18 @@ A guess is judged as a gateway judges its own: by the token, the version, and a 
 - We first meant a follower to hold exclusively whatever it shared with a writer ahead. One write to a rulebook would then have kept it exclusive for as long as the chain went on.
   A replica's note that a write is pending had the same flaw, and is now a count.
 
+## Rules taken out of the code
+
+| Without | These failed |
+|---|---|
+| Committing a follower only after the batch ahead | `batches_that_all_have_sealed_fall_with_the_one_ahead` |
+| Counting pending writes | `a_cell_that_a_chain_has_rewritten_is_shared_again…` |
+| Holding the seal for the date | `a_lane_seals_no_guess_without_a_date_of_its_own`, `nor_in_the_lane_of_a_hot_object` |
+| Judging the guess | `a_lane_commits_no_guess_of_a_version…`, `nor_in_the_lane_of_a_hot_object` |
+| Aborting a follower with the batch ahead | **None of `chains`,** since a living lane aborts its followers itself. Only the model shows it. A scene that also kills the lane is still to be written |
+
+No test restores real disks on which a chain is pending. That rule has the model and a unit test.
+
 ## Tests that changed
 
 | Test | Change |
