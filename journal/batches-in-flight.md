@@ -28,7 +28,8 @@ The models `chains`, `batches` and `hand_over` check these, and each breaks with
 Rule 3 keeps the promise that a participant can finish with the directory alone: it learns by its own recovery how those ahead have ended. So that the rule seldom delays a seal,
 a follower enlists every controller that the lane has used in the last second. To a follower, a split or a deployment is a No like any other. Seals carry the same log positions as before, so nothing changes for forgetful disks.
 
-A guess is judged as a gateway judges its own: by the token, the version, and a closed cluster. A refusal need not be run again, since one for a future cut already dates its batch below that cut.
+A guess is judged as a gateway judges its own: by the token, the version, and a closed cluster. A guess that is refused for a future cut is returned, to run again with its date.
+We first thought it enough that such a batch is dated below the cut, but a second reader saw that this holds only to the millisecond. No test stages that yet.
 
 ## What it costs
 
@@ -36,6 +37,7 @@ A guess is judged as a gateway judges its own: by the token, the version, and a 
 - A controller that the lane used within the last second can stall it, even if no waiting transaction needs that controller.
 - A read at a fresh cut of an object that the lane keeps changing waits for a whole vote, where on average it waited for half, since some batch has always just left. That is reasoned.
   On 100 ms links with a short group, one such run in 2,200 then ran out of time twice (`nor_does_one_in_the_lanes_region`). On long links a run at a cut now gets two short votes' time.
+- On 100 ms links with nodes paused again and again, one run had a p90 of 5.3 s and 165 undecided sends, where the earlier code had 3.6 s and 29. Its median was 1.55 s, for 2.09. That was not traced.
 - A revoked token, or a deployment, can fell the batches that were behind its guess. A token that expires within a second is not guessed on.
 - The lane still goes one batch at a time while programs read the recent past, since no voter can vouch for that beside a pending write.
 

@@ -179,7 +179,9 @@ fn obstacle_at(object: ObjectId, view: &View) -> Failure {
     let owner = view.placement().owner(&object);
     match view.placement().split_order(owner) {
         // Unless the order names the first of those keys, only the controller knows it.
-        Some(order) if order.at.is_none_or(|at| object.key() >= at) => Failure::Splitting(owner),
+        Some(order) if order.at.is_none_or(|at| object.key() >= at) => {
+            Failure::Splitting(order.parent)
+        }
         _ => Failure::Contended(object),
     }
 }
