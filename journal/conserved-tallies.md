@@ -23,6 +23,20 @@
 - **Tallyhall conserves only its cash.** An order holds its securities in a plain field. A tally there would be zero in every order that is already stored.
 - **`audit --by` gives each currency a total of its own,** in the same list as the sums, so the format of a work folder is unchanged.
 
+## A rollback to a version without the kind
+
+Such a rollback needs `--drop-rules`. At first it did not, since a version cannot touch the objects of a kind that it lacks. But the next version was held only to that one,
+so it could bring the kind back without its rule, [and make money](batches-in-flight-tried-from-outside.md#what-was-found).
+
+| Option | |
+|---|---|
+| Hold such a kind to the widest version | Versions that differ only in their rules are equally wide, so their hashes would decide. Not built |
+| Hold it to every version that ever had it | A rule that was dropped on purpose would block deployments again after a rollback. Not built |
+| Hold it to the last version in force that had it | It is exact, but the catalog does not keep the order of versions. Backups and restores would have to carry that too. Not built |
+| **Count a missing kind as dropping its rules** | It removes an exception, since a missing tally already counted so. No rule leaves force without the flag, whatever the order of deployments and rollbacks |
+
+The price is one more flag on such a rollback, after which nothing warns of a version that brings the kind back without the rule.
+
 ## With the last release
 
 This was tried once by hand, with a debug build of `c4310433`. The new `hopwire bench` ran at 300 a second with nothing wrong against old nodes, against new nodes before `upgrade finish`, and after it with the new Tallyhall.

@@ -91,15 +91,19 @@ impl Schema {
     }
 
     /// Whether this version conserves all that `current` does. Fields go by their places, since they
-    /// can be renamed. A version that lacks a whole kind cannot touch its objects, and so drops nothing.
+    /// can be renamed. To lack a field or a whole kind is to drop its rules, since the next version is
+    /// held only to this one.
     pub fn check_keeps_rules_of(&self, current: &Schema) -> Result<(), RuleDropped> {
         let places = |kind: &Kind, rule| {
             let ConservedTally { index, total, by } = kind.locate(rule)?;
             Some((index, total, by.map(|field| field.place)))
         };
-        for (old, new) in current.kinds.iter().filter_map(|it| Some((it, self.kind(&it.name)?))) {
-            let is_kept =
-                |rule| new.conserved.iter().any(|it| places(new, it) == places(old, rule));
+        for old in &current.kinds {
+            let is_kept = |rule| {
+                self.kind(&old.name).is_some_and(|new| {
+                    new.conserved.iter().any(|it| places(new, it) == places(old, rule))
+                })
+            };
             if let Some(Conserved { tally, total, .. }) =
                 old.conserved.iter().find(|it| !is_kept(it))
             {
@@ -165,7 +169,7 @@ mod tests {
         for (next, is_kept) in [
             (bank(NAMES, json!([rule("fees", "money", Some("currency")), kept])), true),
             (bank(["unit", "cash"], json!([rule("cash", "money", Some("unit"))])), true),
-            (Schema::default(), true),
+            (Schema::default(), false),
             (bank(NAMES, json!([])), false),
             (bank(NAMES, json!([rule("fees", "money", Some("currency"))])), false),
             (bank(NAMES, json!([rule("balance", "cash", Some("currency"))])), false),
