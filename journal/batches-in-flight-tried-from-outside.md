@@ -22,10 +22,12 @@ No bug was planted to test that check. The restores came after every node was ki
 
 ## What was found
 
-- **A rollback can drop a rule.** One version adds a kind with a conserved tally, and is rolled back to a version without that kind. A version that has the kind and not the rule is then accepted without `--drop-rules`,
-  and makes money. `check_keeps_rules` looks only at the version in force.
-- **An answer can name a split's child as the controller that is being split.** The send was indeed held up by that split. The likely cause is `obstacle_at`, which takes a child's order for its own. It is older than these changes.
-- **By reading only:** a guess that is refused as `future_identifier` is still sealed if its date is in the same millisecond as its `now()`. The cut can lie between the two, if the clocks of both the gateway and the lane lag.
+- **A rollback could drop a rule.** One version adds a kind with a conserved tally, and is rolled back to a version without that kind. A version that has the kind and not the rule is then accepted without `--drop-rules`,
+  and makes money. `check_keeps_rules` looks only at the version in force. [Such a rollback now needs the flag](conserved-tallies.md#a-rollback-to-a-version-without-the-kind).
+- **An answer could name a split's child as the controller that is being split.** The send was indeed held up by that split. The likely cause is `obstacle_at`, which took a child's order for its own. It is older than these changes.
+  It now names the parent. A unit test shows that it did not before, but the run was not repeated.
+- **By reading only:** a guess that is refused as `future_identifier` was still sealed if its date was in the same millisecond as its `now()`. The cut can lie between the two, if the clocks of both the gateway and the lane lag.
+  A lane now returns such a guess, and it runs again with its date. The test is of the lane alone, and the wrong answer itself was never seen.
 - **On 100 ms links the slowest sends suffer more from pauses.** Each figure below is from one run of the bank with 120 clients. Of the runs with pauses, the earlier build had 29 answers of `undecided`, and this one 165.
   The cause was not traced. The pauses followed one seed, but did not always strike the same nodes.
 

@@ -29,7 +29,7 @@ Rule 3 keeps the promise that a participant can finish with the directory alone:
 a follower enlists every controller that the lane has used in the last second. To a follower, a split or a deployment is a No like any other. Seals carry the same log positions as before, so nothing changes for forgetful disks.
 
 A guess is judged as a gateway judges its own: by the token, the version, and a closed cluster. A guess that is refused for a future cut is returned, to run again with its date.
-We first thought it enough that such a batch is dated below the cut, but a second reader saw that this holds only to the millisecond. No test stages that yet.
+We first thought it enough that such a batch is dated below the cut, but a second reader saw that this holds only to the millisecond. A test of the lane alone shows that it is returned.
 
 ## What it costs
 

@@ -20,8 +20,12 @@ fn at(milliseconds: u64) -> Time {
 }
 
 fn lane() -> Lane {
+    lane_among(1)
+}
+
+fn lane_among(controllers: u16) -> Lane {
     let id = LaneId { program: ProgramId::named("test"), host: ControllerId(0), node: NodeId(2) };
-    let placement = Placement::even(3, 3, 1, Default::default()).unwrap();
+    let placement = Placement::even(3, 3, controllers, Default::default()).unwrap();
     Lane::new(id, placement.into(), Timing::default(), Limits::default(), at(0))
 }
 
@@ -489,6 +493,26 @@ fn a_guess_that_needs_only_the_lanes_own_controller_is_returned() {
     lane.handle_grants(ControllerId(0), grants, NOW);
     lane.run(&mut Adder, at(1), NOW);
     assert!(matches!(returned(&mut lane)[..], [(1, Return::Blocked(_))]));
+}
+
+/// Its date may be later than the cut, and yet in the millisecond of its batch.
+#[test]
+fn a_guess_that_is_refused_for_a_future_cut_is_returned() {
+    let placement = Placement::even(3, 3, 2, Default::default()).unwrap();
+    let mut objects = (0..).map(|it| format!("cell:{it}"));
+    let far = objects.find(|it| placement.owner(&it.parse().unwrap()) == ControllerId(1)).unwrap();
+    let [mut accepted, mut refused] = [(); 2].map(|()| {
+        let (mut lane, guess) = (lane_among(2), request(1, "firm", &far, at(1)));
+        let grants = grants_for(&guess, 0);
+        lane.handle_guess(guess, 0, at(1), NOW);
+        lane.handle_grants(ControllerId(1), grants, NOW);
+        lane
+    });
+    accepted.run(&mut Adder, at(2), NOW);
+    assert!(accepted.next_batch(at(2), NOW).is_some());
+    refused.run(&mut Foreseeing(at(2).next()), at(2), NOW);
+    assert!(refused.next_batch(at(2), NOW).is_none());
+    assert_eq!(returned(&mut refused), [(1, Return::Blocked(far.parse().unwrap()))]);
 }
 
 #[test]

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use hopwire_directory::CatalogVersion;
 use hopwire_lane::{HandOverId, LaneId, Reply, Return};
-use hopwire_model::{Claim, ControllerId, Moment, ObjectId};
+use hopwire_model::{Claim, ControllerId, Moment, ObjectId, Placement};
 use hopwire_protocol::trace::Event;
 use hopwire_protocol::{Counter, Failure};
-use hopwire_task::View;
 use hopwire_task::timing::FUTURE_SLACK;
 
 use super::{Phase, Request, Turn, Undated, Voting};
@@ -141,7 +140,7 @@ impl InLane {
             Return::DiskFull(controller) => request.fail(Failure::DiskFull(Some(controller))),
             Return::OverMemoryShare => request.fail(Failure::OverMemoryShare(None)),
             Return::Splitting(controller) => request.rest(Failure::Splitting(controller), turn),
-            Return::Blocked(object) => request.rest(obstacle_at(object, view), turn),
+            Return::Blocked(object) => request.rest(obstacle_at(object, view.placement()), turn),
             Return::Leased(object, end) => {
                 request.await_leases(vec![Barrier::recalled((object, end))], turn)
             }
@@ -175,9 +174,8 @@ impl InLane {
 
 /// Why a lane could not have `object`. A controller that is about to split grants nothing on the
 /// keys that will leave it, and the lane cannot tell that from a rival.
-fn obstacle_at(object: ObjectId, view: &View) -> Failure {
-    let owner = view.placement().owner(&object);
-    match view.placement().split_order(owner) {
+fn obstacle_at(object: ObjectId, placement: &Placement) -> Failure {
+    match placement.split_order(placement.owner(&object)) {
         // Unless the order names the first of those keys, only the controller knows it.
         Some(order) if order.at.is_none_or(|at| object.key() >= at) => {
             Failure::Splitting(order.parent)
@@ -254,5 +252,24 @@ impl Request {
             }
             Err(failure) => self.rest(failure, turn),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::Split;
+
+    use super::*;
+
+    #[test]
+    fn it_is_the_parent_that_is_being_split_even_once_the_child_has_the_object() {
+        let mut placement = Placement::even(3, 3, 1, Default::default()).unwrap();
+        let (parent, child) = (ControllerId(0), ControllerId(1));
+        let object: ObjectId = "cell:hot".parse().unwrap();
+        placement.take(placement.split_step(parent, None)).unwrap();
+        assert_eq!(obstacle_at(object.clone(), &placement), Failure::Splitting(parent));
+        placement.learn(Split { parent, child, at: object.key() });
+        assert_eq!(placement.owner(&object), child);
+        assert_eq!(obstacle_at(object, &placement), Failure::Splitting(parent));
     }
 }
