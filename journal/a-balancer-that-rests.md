@@ -45,7 +45,7 @@ with no fault, so 7,500 is taken as 70%. After is `33f4b6fe`, which also has tha
 
 **A drain is no quicker,** although more may move at once. The three that leave are one copyset, so each of their groups makes three moves in a row, and the leads go one at a time.
 
-At 11,000, with no room at all, the first version of this change (`502408d4`, on the branch `keep-balancer-first`) was compared in the same way:
+At 11,000, with no room at all, the first version of this change (`502408d4`) was compared in the same way:
 
 | At 11,000 a second | Before | After |
 |---|---|---|
