@@ -7,6 +7,7 @@ use hopwire_model::{GroupId, NodeId, Placement, Reason, Standing, Step};
 
 use crate::Action;
 use crate::loads::Loads;
+use crate::pauses::{Leeway, Pauses};
 use crate::silence::Silence;
 
 /// Each move costs its nodes time. Unless it is for safety, it waits until there are this many for it.
@@ -17,6 +18,9 @@ pub struct Board<'a> {
     pub map: Placement,
     pub loads: &'a Loads,
     pub silence: &'a Silence,
+    /// What is left of it, after the steps so far.
+    pub leeway: Leeway,
+    pub is_overloaded: bool,
     /// The nodes that are being drained without force.
     pub unforced: &'a BTreeSet<NodeId>,
     nodes: BTreeMap<NodeId, Tally>,
@@ -41,12 +45,21 @@ impl<'a> Board<'a> {
         map: &Placement,
         loads: &'a Loads,
         silence: &'a Silence,
+        pauses: &Pauses,
         unforced: &'a BTreeSet<NodeId>,
     ) -> Self {
         let tally = |node| (node, Tally { work: loads.of_gateway(node), ..Tally::default() });
-        let (nodes, touched, steps) =
-            (map.nodes().map(tally).collect(), BTreeSet::new(), Vec::new());
-        let mut board = Self { map: map.clone(), loads, silence, unforced, nodes, touched, steps };
+        let mut board = Self {
+            map: map.clone(),
+            loads,
+            silence,
+            leeway: pauses.leeway(),
+            is_overloaded: pauses.is_overloaded(),
+            unforced,
+            nodes: map.nodes().map(tally).collect(),
+            touched: BTreeSet::new(),
+            steps: Vec::new(),
+        };
         map.groups().for_each(|group| board.count(group, 1));
         board
     }
@@ -83,13 +96,38 @@ impl<'a> Board<'a> {
         sum(&|node| self.nodes[&node].work) / sum(&|node| self.loads.capacity(node)).max(1e-9)
     }
 
-    /// The nodes that may be given work.
+    /// The nodes that may give up work for the sake of load,
+    pub fn givers(&self) -> impl Iterator<Item = NodeId> {
+        self.map.nodes().filter(|&node| self.is_in_service(node))
+    }
+
+    /// and those that may be given it.
     pub fn takers(&self) -> impl Iterator<Item = NodeId> {
         self.map.nodes().filter(|&node| self.may_take(node))
     }
 
     pub fn may_take(&self, node: NodeId) -> bool {
+        self.is_in_service(node) && !self.silence.is_on_probation(node)
+    }
+
+    pub fn is_in_service(&self, node: NodeId) -> bool {
         self.map.standing(node) == Standing::Active && self.silence.is_well(node)
+    }
+
+    /// Whether `from` is near its limit, and `to` is seen to have clearly more room.
+    pub fn could_relieve(&self, from: NodeId, to: NodeId) -> bool {
+        self.loads.is_near_limit(from, self.is_overloaded)
+            && self.loads.is_clearly_roomier(to, from)
+    }
+
+    pub fn may_move_lead(&self, group: GroupId) -> bool {
+        self.leeway != Leeway::None || self.loads.is_idle(group)
+    }
+
+    pub fn note_pause(&mut self) {
+        if self.leeway == Leeway::One {
+            self.leeway = Leeway::None;
+        }
     }
 
     /// Whether the disk of `node` can take a replica of `group`, beside those that are on their way. One
@@ -131,7 +169,7 @@ impl<'a> Board<'a> {
     }
 
     pub fn has_enough_moving(&self) -> bool {
-        let most = self.takers().count().div_ceil(NODES_PER_MOVE).max(2);
+        let most = self.givers().count().div_ceil(NODES_PER_MOVE).max(2);
         self.map.groups().filter(|&it| self.is_moving(it) && !self.is_held_up(it)).count() >= most
     }
 
@@ -186,10 +224,14 @@ impl<'a> Board<'a> {
     }
 
     fn take(&mut self, group: GroupId, step: Step) {
+        let leader = self.map.replicas(group).preferred_leader;
         self.count(group, -1);
         self.steps.extend(self.map.take(step.clone()).ok().map(|()| step));
         self.count(group, 1);
         self.touched.insert(group);
+        if self.map.replicas(group).preferred_leader != leader && !self.loads.is_idle(group) {
+            self.note_pause();
+        }
     }
 
     pub fn into_actions(self) -> impl Iterator<Item = Action> + use<> {

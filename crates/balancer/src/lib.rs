@@ -9,14 +9,16 @@
 //! |---|---|
 //! | `loads` | How much work is each group, and how much can each node do? |
 //! | `silence` | Which nodes are dead, and is it a whole region? |
+//! | `pauses` | May a controller be stopped for a moment, or was one just now? |
 //! | `board` | What would the nodes carry after these moves? |
 //! | `repair` | What must move, because a node is dead or leaving, or holds up a move? |
-//! | `level` | What should move, because a node has more than its share? |
+//! | `level` | What should move, because a node is near its limit, or new? |
 //! | `split` | What is too large for any move to help? |
 
 mod board;
 mod level;
 mod loads;
+mod pauses;
 mod repair;
 mod silence;
 mod split;
@@ -28,9 +30,10 @@ use hopwire_model::{ControllerId, NodeId, Placement, RegionId, Step};
 use serde::{Deserialize, Serialize};
 
 use crate::board::Board;
-use crate::level::Fatigue;
+use crate::level::Levelling;
 use crate::loads::Loads;
 pub use crate::loads::{DiskUse, ReplicaLoad, Report};
+use crate::pauses::Pauses;
 pub use crate::repair::{Objection, objection_to_draining};
 use crate::silence::Silence;
 use crate::split::Splits;
@@ -45,6 +48,8 @@ pub struct Rules {
     pub replace_after: Duration,
     /// Bytes of log a second. A replica with less is as good as idle, and only counted.
     pub idle_work: u64,
+    /// A node whose [`Report::busy`] is this high is near its limit.
+    pub near_limit: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,11 +75,10 @@ pub struct Balancer {
     loads: Loads,
     silence: Silence,
     splits: Splits,
-    fatigue: Fatigue,
+    levelling: Levelling,
+    pauses: Pauses,
     unforced: BTreeSet<NodeId>,
     rounds_led: u32,
-    /// Rounds in a row in which some move would have evened the load.
-    rounds_uneven: u32,
 }
 
 impl Default for Rules {
@@ -83,6 +87,7 @@ impl Default for Rules {
             round: Duration::from_secs(1),
             replace_after: Duration::from_secs(60),
             idle_work: 64 << 10,
+            near_limit: 0.6,
         }
     }
 }
@@ -92,13 +97,13 @@ impl Balancer {
         let patience = rules.replace_after.div_duration_f64(rules.round).ceil() as u32;
         Self {
             rules,
-            loads: Loads::new(rules.idle_work),
+            loads: Loads::new(&rules),
             silence: Silence::new(patience),
             splits: Splits::default(),
-            fatigue: Fatigue::default(),
+            levelling: Levelling::default(),
+            pauses: Pauses::default(),
             unforced: BTreeSet::new(),
             rounds_led: 0,
-            rounds_uneven: 0,
         }
     }
 
@@ -116,6 +121,12 @@ impl Balancer {
         self.silence.write_off(node);
     }
 
+    /// The node has stepped aside in this round, wholly or in part. It is given no work for the sake of
+    /// load until it has served in full for a while.
+    pub fn note_aside(&mut self, node: NodeId) {
+        self.silence.note_aside(node);
+    }
+
     /// Names the draining nodes that keep a replica sooner than have its group lose a region.
     pub fn keep_layout_for(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.unforced = nodes.into_iter().collect();
@@ -127,6 +138,7 @@ impl Balancer {
         self.rounds_led = if leads { self.rounds_led.saturating_add(1) } else { 0 };
         self.silence.count_round(map);
         self.loads.count_round(map, &self.silence);
+        self.pauses.count_round(map, &self.loads);
     }
 
     /// What to do now. Call it only when `map` shows all that came of the last plan.
@@ -134,35 +146,26 @@ impl Balancer {
         if self.rounds_led < WARM_UP_ROUNDS {
             return Vec::new();
         }
-        let mut board = Board::new(map, &self.loads, &self.silence, &self.unforced);
+        let mut board = Board::new(map, &self.loads, &self.silence, &self.pauses, &self.unforced);
         let retirements = repair::plan(&mut board);
         // A controller cannot split while it moves, and its parts are easier to place.
         let may_split = may_level && self.silence.are_regions_settled();
-        let (split, will_split) =
+        let (splits, will_split) =
             if may_split { self.splits.plan(&mut board) } else { Default::default() };
         // While a node is away, the others' loads are not what they will be.
-        if !may_level || !self.silence.is_calm(map) {
-            self.rounds_uneven = 0;
-            return board.into_actions().chain(retirements).chain(split).collect();
+        match may_level && self.silence.is_calm(map) {
+            true => self.levelling.plan(&mut board, &will_split),
+            false => self.levelling.interrupt(),
         }
-        self.fatigue.follow(&board);
-        let (mut levelled, mut fatigue) = (board.clone(), self.fatigue.clone());
-        let is_at_rest = self.rounds_uneven < level::PATIENCE_ROUNDS;
-        let is_uneven = level::plan(&mut levelled, &mut fatigue, is_at_rest, &will_split)
-            || map.groups().any(|it| board.is_moving(it));
-        self.rounds_uneven = if is_uneven { self.rounds_uneven + 1 } else { 0 };
-        if self.rounds_uneven >= level::PATIENCE_ROUNDS {
-            (board, self.fatigue) = (levelled, fatigue);
-        }
-        board.into_actions().chain(retirements).chain(split).collect()
+        board.into_actions().chain(retirements).chain(splits).collect()
     }
 
     pub fn findings(&self, map: &Placement) -> Findings {
-        let speed = |node| (node, (100.0 / self.loads.slowness(node)) as u8);
+        let speed = |node| Some((node, (100.0 * self.loads.speed_if_slow(node)?) as u8));
         Findings {
             given_up: map.nodes().filter(|&node| self.silence.is_given_up(node)).collect(),
             lost_regions: map.regions().filter(|&it| self.silence.is_lost(it, map)).collect(),
-            slow: map.nodes().map(speed).filter(|&(_, percent)| percent < 90).collect(),
+            slow: map.nodes().filter_map(speed).collect(),
         }
     }
 }

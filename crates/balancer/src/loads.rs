@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use hopwire_model::{ControllerId, GroupId, KeyRange, NodeId, Placement};
 use serde::{Deserialize, Serialize};
 
+use crate::Rules;
 use crate::silence::Silence;
 
 /// What leading adds to a replica's work.
@@ -17,27 +18,22 @@ const REQUEST_BYTES: f64 = 1_000.0;
 /// The share of a smoothed figure that each round replaces.
 const SMOOTHING: f64 = 0.25;
 
-/// A node is suspected of being slow only if it is this busy, and this much busier than most.
-const PRESSED: f64 = 0.5;
-const PRESSED_OVER_MEDIAN: f64 = 1.15;
 /// A node's requests count against it once it is this busy, and until it is this idle. The gap keeps
 /// a replica from going to and fro.
 const BUSY: f64 = 0.25;
 const IDLE: f64 = 0.05;
-/// Machines of one kind differ by this much, and from minute to minute.
-const SLOWNESS_NOTED: f64 = 1.25;
+/// Machines of one kind differ by this much, and from minute to minute. Only what a machine's work
+/// costs it beyond that counts against it.
+const COST_TOLERATED: f64 = 1.25;
+/// The operator is told of a machine on which work costs so many times the usual.
+const COST_NOTED: f64 = 1.5;
 /// A host that withholds time for a few seconds is no reason to copy anything.
-const SLOWNESS_SMOOTHING: f64 = 0.05;
-const SLOWNESS_MAX: f64 = 20.0;
-/// Time that is withheld between turns makes a node lag without looking busy. So each round with a lag
-/// makes it count as this much slower, up to a limit, unless one in so many nodes lags.
-const SLOWER_PER_LAG: f64 = 1.1;
-const SLOWNESS_BY_LAG_MAX: f64 = 4.0;
-const FEW_LAGGARDS: usize = 5;
-const LAG_REMEMBERED_ROUNDS: u32 = 20;
-/// A slow node that has been relieved looks well. So it is trusted again only by degrees: half of
-/// its slowness is forgotten in 700 rounds.
-const FORGIVING: f64 = 0.001;
+const COST_SMOOTHING: f64 = 0.05;
+const COST_MAX: f64 = 20.0;
+/// A node relieves another only if it is seen to be at most this part as busy.
+const ROOMY: f64 = 0.8;
+/// Admission counts as closed if the nodes that hold requests back take this part of them all.
+const HELD_BACK: f64 = 0.25;
 
 /// One node's last round.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -45,8 +41,8 @@ pub struct Report {
     pub is_ready: bool,
     /// Its disk is nearly full, or hangs.
     pub cannot_store: bool,
-    /// Work has stood in a queue there for so long that others had to make way.
-    pub has_lagged: bool,
+    /// For much of the round it had an admission threshold, because it or another node lagged.
+    pub has_held_back: bool,
     pub cores: u16,
     /// The time that its threads spent in turns and programs, over that of all its cores. A thread
     /// that waits for a core meanwhile counts, so this is a queue's length more than CPU used.
@@ -78,6 +74,7 @@ pub struct ReplicaLoad {
 
 pub struct Loads {
     idle_work: f64,
+    near_limit: f64,
     latest: BTreeMap<NodeId, Report>,
     nodes: BTreeMap<NodeId, NodeLoad>,
     groups: BTreeMap<ControllerId, GroupLoad>,
@@ -93,10 +90,8 @@ struct NodeLoad {
     is_busy: bool,
     /// What its work has lately cost it, over what that costs most nodes.
     cost: f64,
-    slowness: f64,
     /// Since its replicas last changed. Copying keeps a node busy, and averages take time to follow.
     rounds_settled: u32,
-    rounds_since_lag: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -111,9 +106,10 @@ pub struct GroupLoad {
 }
 
 impl Loads {
-    pub fn new(idle_work: u64) -> Self {
+    pub fn new(rules: &Rules) -> Self {
         let (latest, nodes, groups, disk_bytes) = Default::default();
-        Self { idle_work: idle_work.max(1) as f64, latest, nodes, groups, disk_bytes }
+        let (idle_work, near_limit) = (rules.idle_work.max(1) as f64, rules.near_limit);
+        Self { idle_work, near_limit, latest, nodes, groups, disk_bytes }
     }
 
     pub fn hear(&mut self, from: NodeId, mut report: Report) {
@@ -146,9 +142,7 @@ impl Loads {
                 requests,
                 is_busy: false,
                 cost: 1.0,
-                slowness: 1.0,
                 rounds_settled: 0,
-                rounds_since_lag: u32::MAX,
             };
             let load = self.nodes.entry(node).or_insert(first);
             load.cores = report.cores.max(1).into();
@@ -156,8 +150,6 @@ impl Loads {
             load.is_busy = load.busy > if load.is_busy { IDLE } else { BUSY };
             load.requests += SMOOTHING * (requests - load.requests);
             load.rounds_settled = load.rounds_settled.saturating_add(1);
-            load.rounds_since_lag =
-                if report.has_lagged { 0 } else { load.rounds_since_lag.saturating_add(1) };
         }
         let moving = map.groups().map(|group| map.replicas(group)).filter(|it| it.is_moving());
         for id in moving
@@ -168,7 +160,6 @@ impl Loads {
         // While some nodes are away or catching up, none has its usual costs.
         if silence.is_calm(map) {
             self.judge_speeds(map);
-            self.judge_lags();
         }
     }
 
@@ -190,10 +181,6 @@ impl Loads {
         let load = self.groups.entry(controller).or_insert(first);
         if load.range != first.range {
             *load = first;
-            // It was probably full, which made its nodes lag. One that is slow will soon lag again.
-            for node in map.replicas(controller).nodes() {
-                self.nodes.entry(node).and_modify(|load| load.slowness = 1.0);
-            }
         }
         let share = SMOOTHING.max(1.0 / f64::from(load.rounds.max(1)));
         load.work += share * (work - load.work);
@@ -216,40 +203,32 @@ impl Loads {
         // A node that has hardly any work, such as a new one, says nothing of what is usual.
         let enough = work.values().sum::<f64>() / (2 * work.len()) as f64;
         let working = work.iter().filter(|&(_, &work)| work >= enough);
-        let usual_cost = median(working.clone().map(|(node, &it)| cost(&self.nodes[node], it)));
-        let usually_busy = median(working.map(|(node, _)| self.nodes[node].busy));
+        let usual_cost = median(working.map(|(node, &it)| cost(&self.nodes[node], it)));
         for (node, work) in work {
             let load = self.nodes.get_mut(&node).expect("it has reported");
-            let seen = (cost(load, work) / usual_cost.max(f64::MIN_POSITIVE)).min(SLOWNESS_MAX);
-            let is_pressed = load.busy > PRESSED.max(PRESSED_OVER_MEDIAN * usually_busy);
-            if f64::from(load.rounds_settled) > 1.0 / SMOOTHING && work >= enough / load.slowness {
-                load.cost += SLOWNESS_SMOOTHING * (seen - load.cost);
-            }
-            if is_pressed && load.cost > SLOWNESS_NOTED.max(load.slowness) {
-                load.slowness = load.cost;
-            } else if seen < load.slowness || load.busy < PRESSED / 2.0 {
-                load.slowness -= FORGIVING * (load.slowness - 1.0);
+            // With little to do, a node's fixed costs hide its speed, and its speed does not matter.
+            let seen = match load.busy > BUSY && work >= enough / load.cost.max(1.0) {
+                true => (cost(load, work) / usual_cost.max(f64::MIN_POSITIVE)).min(COST_MAX),
+                false => 1.0,
+            };
+            if f64::from(load.rounds_settled) > 1.0 / SMOOTHING {
+                load.cost += COST_SMOOTHING * (seen - load.cost);
             }
         }
     }
 
-    fn judge_lags(&mut self) {
-        let laggards = self.latest.iter().filter(|(_, report)| report.has_lagged);
-        let are_few = FEW_LAGGARDS * laggards.clone().count() <= self.latest.len();
-        for (node, _) in laggards.filter(|_| are_few) {
-            let load = self.nodes.get_mut(node).expect("it has reported");
-            if load.is_busy && load.slowness < SLOWNESS_BY_LAG_MAX {
-                load.slowness *= SLOWER_PER_LAG;
-            }
-        }
-        // If most have lagged in their turn, that is the usual speed.
-        let usual = median(self.latest.keys().map(|node| self.nodes[node].slowness));
-        let usual = if usual > SLOWNESS_BY_LAG_MAX / 2.0 { usual } else { 1.0 };
-        self.nodes.values_mut().for_each(|load| load.slowness = (load.slowness / usual).max(1.0));
+    pub fn are_requests_held_back(&self) -> bool {
+        let requests = |report: &Report| f64::from(report.requests_per_second);
+        let held_back = self.latest.values().filter(|it| it.has_held_back).map(requests);
+        held_back.sum::<f64>() > HELD_BACK * self.latest.values().map(requests).sum::<f64>()
     }
 
     pub fn of_group(&self, controller: ControllerId) -> Option<&GroupLoad> {
         self.groups.get(&controller)
+    }
+
+    pub fn is_idle(&self, group: GroupId) -> bool {
+        self.of_replica(group, false) <= self.idle_work
     }
 
     /// A light load is invisible, so that it never sets anything moving.
@@ -265,7 +244,7 @@ impl Loads {
         if self.is_busy(node) { self.of_requests(node) } else { 0.0 }
     }
 
-    pub fn is_busy(&self, node: NodeId) -> bool {
+    fn is_busy(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|load| load.is_busy)
     }
 
@@ -274,11 +253,22 @@ impl Loads {
         (requests * REQUEST_BYTES - self.idle_work).max(0.0)
     }
 
-    /// Shares are only reckoned. No work goes to a node that is seen to be the busier, unless the other lags.
-    pub fn is_seen_to_be_worse(&self, from: NodeId, to: NodeId) -> bool {
-        let lags =
-            self.nodes.get(&from).is_some_and(|it| it.rounds_since_lag < LAG_REMEMBERED_ROUNDS);
-        !lags && self.busy(to) > self.busy(from).max(BUSY)
+    /// In an overload the limit has been reached, however busy the nodes look.
+    pub fn is_near_limit(&self, node: NodeId, is_overloaded: bool) -> bool {
+        self.busy(node) >= if is_overloaded { self.near_limit / 2.0 } else { self.near_limit }
+    }
+
+    /// Shares are only reckoned, so these two say what has been measured.
+    pub fn is_clearly_roomier(&self, node: NodeId, than: NodeId) -> bool {
+        self.busy(node) <= ROOMY * self.busy(than)
+    }
+
+    pub fn is_busier(&self, node: NodeId, than: NodeId) -> bool {
+        self.busy(node) > self.busy(than).max(BUSY)
+    }
+
+    pub fn spare_cores(&self, node: NodeId) -> f64 {
+        self.nodes.get(&node).map_or(0.0, |load| load.cores * (1.0 - load.busy))
     }
 
     pub fn idle_work(&self) -> f64 {
@@ -287,14 +277,15 @@ impl Loads {
 
     /// In the cores of a usual machine.
     pub fn capacity(&self, node: NodeId) -> f64 {
-        self.nodes.get(&node).map_or(1.0, |load| load.cores / load.slowness)
+        self.nodes.get(&node).map_or(1.0, |load| load.cores / (load.cost / COST_TOLERATED).max(1.0))
     }
 
-    pub fn slowness(&self, node: NodeId) -> f64 {
-        self.nodes.get(&node).map_or(1.0, |load| load.slowness)
+    /// As a part of a usual node's.
+    pub fn speed_if_slow(&self, node: NodeId) -> Option<f64> {
+        self.nodes.get(&node).filter(|load| load.cost > COST_NOTED).map(|load| 1.0 / load.cost)
     }
 
-    pub fn busy(&self, node: NodeId) -> f64 {
+    fn busy(&self, node: NodeId) -> f64 {
         self.nodes.get(&node).map_or(0.0, |load| load.busy)
     }
 }

@@ -177,11 +177,30 @@ fn swap(group: GroupId, board: &mut Board, is_due: fn(Prospect, Prospect, isize)
     let fittest = moves.into_iter().filter(|&(merit, _)| Some(merit) == most).map(|(_, it)| it);
     let best = fittest.min_by(|one, other| burden(one).total_cmp(&burden(other)));
     let best = best.filter(|&(_, to)| replicas.hosts(to) || board.arriving(to) < ARRIVALS_MAX);
-    if let Some((from, to)) = best {
-        let reason = reason(group, &board.swapped(group, from, to), board);
+    best.is_some_and(|(from, to)| order_move(group, from, to, board))
+}
+
+/// A busy leader that is drained hands over at once, when it is its turn to pause, and not whenever the
+/// copy ends. Says whether the order was given.
+fn order_move(group: GroupId, from: NodeId, to: NodeId, board: &mut Board) -> bool {
+    let (replicas, nodes) = (*board.map.replicas(group), board.swapped(group, from, to));
+    let reason = reason(group, &nodes, board);
+    let is_pause = reason == Reason::Drain
+        && from == replicas.preferred_leader
+        && replicas.serves(from)
+        && board.silence.is_well(from)
+        && !board.loads.is_idle(group);
+    if !is_pause {
         board.move_replica(group, from, to, reason);
+    } else if board.may_move_lead(group) {
+        let stand_ins =
+            nodes.iter().copied().filter(|&it| replicas.serves(it) && board.may_take(it));
+        let leader = stand_ins.min_by(|&a, &b| board.share(a, 0.0).total_cmp(&board.share(b, 0.0)));
+        board.order(group, nodes, leader.unwrap_or(to), reason);
+    } else {
+        return false;
     }
-    best.is_some()
+    true
 }
 
 /// Why the group is to go from those that serve it to `nodes`.
@@ -266,7 +285,7 @@ fn choose_directory(
             let has_it = (replicas.wanted.on(node).is_some(), replicas.serves(node));
             let (leads, groups) =
                 (node == replicas.preferred_leader, board.groups_on(node).count());
-            (fitness, has_it, board.may_take(node), leads, Reverse(groups))
+            (fitness, has_it, board.is_in_service(node), leads, Reverse(groups))
         });
         nodes.extend(able.pop());
     }

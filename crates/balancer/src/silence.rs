@@ -16,6 +16,8 @@ const AWAY_AFTER: u32 = 3;
 const STALLED_AFTER: u32 = 10;
 /// A region's leaders and clients take up to so many rounds to come back after it.
 const RETURN_ROUNDS_MAX: u32 = 30;
+/// A node that has stepped aside may soon do so again, so for this long it is given nothing.
+const PROBATION_ROUNDS: u32 = 30;
 
 pub struct Silence {
     replace_after: u32,
@@ -34,6 +36,8 @@ struct Record {
     silent: u32,
     /// The part of that since its region was last lost.
     silent_alone: u32,
+    /// Rounds until it has served in full for long enough.
+    probation: u32,
 }
 
 impl Silence {
@@ -48,7 +52,17 @@ impl Silence {
     pub fn hear(&mut self, node: NodeId, &Report { is_ready, cannot_store, .. }: &Report) {
         let (can_store, unable) =
             if cannot_store { (false, self.of(node).unable) } else { (true, 0) };
-        self.nodes.insert(node, Record { is_ready, can_store, unable, ..Record::default() });
+        let probation = self.of(node).probation;
+        let record = Record { is_ready, can_store, unable, probation, ..Record::default() };
+        self.nodes.insert(node, record);
+    }
+
+    pub fn note_aside(&mut self, node: NodeId) {
+        self.nodes.entry(node).or_default().probation = PROBATION_ROUNDS;
+    }
+
+    pub fn is_on_probation(&self, node: NodeId) -> bool {
+        self.of(node).probation > 0
     }
 
     /// Its machine is revoked, so there is nothing to wait for.
@@ -73,6 +87,7 @@ impl Silence {
             let is_excused =
                 lost.contains(&map.region(node)) && record.silent_alone < self.replace_after;
             record.unable = record.unable.saturating_add(1);
+            record.probation = record.probation.saturating_sub(1);
             record.silent = record.silent.saturating_add(1);
             record.silent_alone =
                 if is_excused { 0 } else { record.silent_alone.saturating_add(1) };

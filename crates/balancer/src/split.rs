@@ -1,29 +1,33 @@
 //! Splits a controller that no move can make room for.
 //!
-//! Nothing joins controllers again, and each makes transactions touch more of them. So a split
-//! needs a cluster that is really busy, and a controller that has been too large for a while.
+//! Nothing joins controllers again, and each makes transactions touch more of them. So a controller is
+//! split only if that brings more cores to its work: its own nodes' idle ones, or another node's.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, KeyRange, Reason};
+use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, KeyRange, NodeId, Reason};
 
 use crate::Action;
 use crate::board::Board;
+use crate::level::GAP_MIN;
 use crate::loads::GroupLoad;
+use crate::pauses::Leeway;
 
 /// A replica with more than this part of a node's fair share is hard to pack.
 const LARGE: f64 = 0.4;
-/// That matters only if one of its nodes is this busy.
-const NODE_BUSY: f64 = 0.3;
 /// A replica that is in its turn this much will soon be a limit, wherever it lies.
 const REPLICA_BUSY: f64 = 0.5;
 /// A leader has about twice a follower's work, and more with a region gone. But its machine may be slow,
 /// so this counts only for a controller that is so many times the mean.
 const LEADER_BUSY: f64 = 0.35;
 const OVER_MEAN: f64 = 1.7;
+/// A second thread helps such a replica only on a node that has this much of a core to spare.
+const SPARE_CORES: f64 = 0.5;
 /// And in any case only with this many times the work of an idle one.
 const OVER_IDLE: f64 = 8.0;
 const PATIENCE_ROUNDS: u32 = 6;
+/// Enough to measure a part. So a controller that is several times too large is soon in several parts.
+const PATIENCE_ROUNDS_IN_OVERLOAD: u32 = 2;
 /// A part that kept more than this of the load is one hot object, or little else.
 const FUTILE: f64 = 0.85;
 const REST_ROUNDS: u32 = 3_600;
@@ -36,8 +40,8 @@ pub struct Splits {
 }
 
 impl Splits {
-    /// The split to order now, if any, and all that will be split if they stay as they are.
-    pub fn plan(&mut self, board: &mut Board) -> (Option<Action>, BTreeSet<GroupId>) {
+    /// The splits to order now, and all that will be split if they stay as they are.
+    pub fn plan(&mut self, board: &mut Board) -> (Vec<Action>, BTreeSet<GroupId>) {
         self.past.retain_mut(|(_, rounds)| {
             *rounds += 1;
             *rounds < REST_ROUNDS
@@ -56,16 +60,25 @@ impl Splits {
         let has_room = board.map.controller_ids().len() < CONTROLLERS_MAX.into();
         large.retain(|(_, load)| has_room && !self.was_futile(load, board));
         let will_split = large.iter().map(|&(controller, _)| controller.into()).collect();
+        let patience =
+            if board.is_overloaded { PATIENCE_ROUNDS_IN_OVERLOAD } else { PATIENCE_ROUNDS };
         large.retain(|&(controller, load)| {
-            self.rounds_large[&controller].min(load.rounds) >= PATIENCE_ROUNDS
+            self.rounds_large[&controller].min(load.rounds) >= patience
                 && board.map.can_move(controller.into(), Reason::Load)
                 && !board.map.replicas(controller).nodes().any(|it| board.silence.is_away(it))
         });
         large.iter().for_each(|&(controller, _)| call_back(controller.into(), board));
         large.retain(|&(controller, _)| !board.is_moving(controller.into()));
-        let due = large.into_iter().max_by(|(_, a), (_, b)| a.work.total_cmp(&b.work));
-        self.past.extend(due.map(|(_, load)| (load.range, 0)));
-        (due.map(|(controller, _)| Action::Split(controller)), will_split)
+        large.sort_by(|(_, a), (_, b)| b.work.total_cmp(&a.work));
+        let mut splits = Vec::new();
+        for (controller, load) in large {
+            if board.leeway != Leeway::None {
+                board.note_pause();
+                self.past.push((load.range, 0));
+                splits.push(Action::Split(controller));
+            }
+        }
+        (splits, will_split)
     }
 
     /// Whether the last split of this range left nearly all the load in this part, or came to nothing.
@@ -106,13 +119,19 @@ fn is_large(
 ) -> bool {
     let nodes = || board.map.replicas(controller).nodes();
     let roomiest = nodes().map(|node| board.loads.capacity(node)).fold(0.0, f64::max);
-    // With every node holding a replica of everything, there is nowhere for a part to go.
-    let has_elsewhere = board.takers().count() > nodes().len();
-    let is_hard_to_pack = has_elsewhere
-        && fair.is_some_and(|fair| load.work / roomiest > LARGE * fair)
-        && nodes().any(|node| board.loads.busy(node) > NODE_BUSY);
+    let would_take_half = |from: NodeId, to: NodeId, fair: f64| {
+        board.could_relieve(from, to)
+            && !board.map.replicas(controller).hosts(to)
+            && board.share(to, load.work / 2.0) < board.share(from, 0.0) - GAP_MIN * fair
+            && board.gain_in_fitness(controller.into(), from, to) >= 0
+    };
+    let is_hard_to_pack = fair.is_some_and(|fair| {
+        load.work / roomiest > LARGE * fair
+            && nodes().any(|from| board.takers().any(|to| would_take_half(from, to, fair)))
+    });
     let is_a_limit = (load.busy > REPLICA_BUSY
         || load.leader_busy > LEADER_BUSY && load.work > OVER_MEAN * mean)
-        && roomiest >= 2.0;
+        && roomiest >= 2.0
+        && nodes().any(|node| board.loads.spare_cores(node) >= SPARE_CORES);
     load.work > OVER_IDLE * board.loads.idle_work() && (is_hard_to_pack || is_a_limit)
 }

@@ -23,7 +23,13 @@ struct Cluster {
     work: Vec<f64>,
     speeds: BTreeMap<NodeId, f64>,
     requests_per_second: BTreeMap<NodeId, u32>,
-    lags_above: BTreeMap<NodeId, f64>,
+    /// Every node holds requests back while any is busier than this.
+    holds_back_above: f64,
+    /// How much of a thread each replica takes, for each whole node that its work would.
+    thread_share: f64,
+    aside: Option<NodeId>,
+    /// Each split then halves its controller's work, within the round.
+    carries_out_splits: bool,
     dead: BTreeSet<NodeId>,
     unready: Option<NodeId>,
     full: Option<NodeId>,
@@ -51,7 +57,10 @@ impl Cluster {
             work,
             speeds,
             requests_per_second,
-            lags_above: BTreeMap::new(),
+            holds_back_above: f64::INFINITY,
+            thread_share: 1.0,
+            aside: None,
+            carries_out_splits: false,
             dead,
             unready: None,
             full: None,
@@ -77,6 +86,10 @@ impl Cluster {
         self.map.nodes().map(|node| self.busy(node)).fold(0.0, f64::max)
     }
 
+    fn is_overloaded(&self) -> bool {
+        self.busiest() > self.holds_back_above
+    }
+
     fn report(&mut self, node: NodeId) -> Report {
         let here = Vec::from_iter(self.map.groups_on(node).filter_map(GroupId::controller));
         let replica = |controller: ControllerId| {
@@ -84,13 +97,13 @@ impl Cluster {
             ReplicaLoad {
                 controller,
                 log_bytes_per_second: work as u64,
-                busy: (work / NODE_WORK) as f32,
+                busy: (self.thread_share * work / NODE_WORK) as f32,
             }
         };
         let replicas = here.into_iter().map(replica).collect();
         let busy = (self.busy(node) * self.random.random_range(0.85..1.15)) as f32;
-        let has_lagged = self.lags_above.get(&node).is_some_and(|&most| self.busy(node) > most);
-        let requests_per_second = self.requests_per_second.get(&node).copied().unwrap_or_default();
+        let has_held_back = self.holds_back_above.is_finite() && self.is_overloaded();
+        let requests_per_second = self.requests_per_second.get(&node).copied().unwrap_or(1);
         let is_ready = self.unready != Some(node);
         let cannot_store = self.full == Some(node);
         let held = self.map.controllers().filter(|&it| self.map.replicas(it).hosts(node));
@@ -100,7 +113,7 @@ impl Cluster {
         Report {
             is_ready,
             cannot_store,
-            has_lagged,
+            has_held_back,
             cores: CORES,
             busy,
             requests_per_second,
@@ -134,16 +147,41 @@ impl Cluster {
                 self.map.take(Step::Confirm { group, epoch: replicas.epoch }).unwrap();
             }
         }
+        self.aside.into_iter().for_each(|node| self.balancer.note_aside(node));
         self.balancer.observe(&self.map, true);
         let actions = self.balancer.plan(&self.map, !self.is_paused);
         for action in actions.clone() {
             match action {
                 Action::Place(step) => self.map.take(step).unwrap(),
                 Action::Retire(node) => self.map.set_standing(node, Standing::Retired).unwrap(),
+                Action::Split(parent) if self.carries_out_splits => self.split(parent),
                 Action::Split(_) => {}
             }
         }
         actions
+    }
+
+    fn split(&mut self, parent: ControllerId) {
+        let (child, keys) = (ControllerId(self.work.len() as u16), self.map.range(parent));
+        let at = Key(keys.first.0.midpoint(keys.last.0));
+        self.map.take(self.map.split_step(parent, None)).unwrap();
+        self.map.take(Step::ConfirmSplit(Split { parent, child, at })).unwrap();
+        self.work[usize::from(parent.0)] /= 2.0;
+        self.work.push(self.work[usize::from(parent.0)]);
+    }
+
+    /// Runs them, and gives the round of each split and of each change of a preferred leader.
+    fn pauses(&mut self, rounds: u32) -> Vec<u32> {
+        let leaders = |map: &Placement| {
+            Vec::from_iter(map.controllers().map(|it| map.replicas(it).preferred_leader))
+        };
+        let in_round = |round| {
+            let before = leaders(&self.map);
+            let splits = self.round().iter().filter(|it| matches!(it, Action::Split(_))).count();
+            let changes = before.into_iter().zip(leaders(&self.map)).filter(|(a, b)| a != b);
+            std::iter::repeat_n(round, splits + changes.count())
+        };
+        (0..rounds).flat_map(in_round).collect()
     }
 
     fn grow(&mut self, each: usize) -> Vec<NodeId> {
@@ -229,13 +267,89 @@ fn a_slow_machine_is_given_less() {
 }
 
 #[test]
-fn a_machine_that_lags_is_given_less_though_it_looks_no_busier() {
-    let (mut cluster, slow) = (Cluster::new(24, 60, Layout::Spread), NodeId(4));
+fn an_uneven_load_moves_nothing_while_every_node_has_room() {
+    let mut cluster = Cluster::new(24, 60, Layout::Spread);
+    cluster.work.fill(USUAL_WORK / 2.0);
+    cluster.work[..3].fill(2.0 * USUAL_WORK);
+    assert!((0.4..0.5).contains(&cluster.busiest()), "{}", cluster.busiest());
+    assert_eq!(cluster.run(600), []);
+}
+
+#[test]
+fn an_overload_of_all_alike_moves_nothing_and_makes_no_machine_slow() {
+    let mut cluster = Cluster::new(36, 72, Layout::Spread);
+    cluster.holds_back_above = 0.9;
+    cluster.work.fill(2.5 * USUAL_WORK);
+    assert!(cluster.is_overloaded());
+    assert_eq!(cluster.run(120), []);
+    assert_eq!(cluster.balancer.findings(&cluster.map).slow, []);
+}
+
+#[test]
+fn while_requests_are_in_time_each_pause_waits_for_the_last_and_for_a_rest() {
+    let mut cluster = Cluster::new(24, 60, Layout::Spread);
+    cluster.carries_out_splits = true;
+    cluster.work[..3].fill(6.0 * USUAL_WORK);
+    let mut pauses = cluster.pauses(100);
+    assert!(cluster.map.controllers().count() >= 63);
+    cluster.grow(1);
+    for node in [3, 4, 5].map(NodeId) {
+        cluster.map.set_standing(node, Standing::Draining).unwrap();
+    }
+    pauses.extend(cluster.pauses(200).into_iter().map(|round| 100 + round));
+    assert_eq!(cluster.map.nodes().count(), 24);
+    assert!(pauses.len() > 10 && pauses.is_sorted_by(|a, b| a + 3 <= *b), "{pauses:?}");
+}
+
+#[test]
+fn no_pause_begins_until_admission_has_been_open_for_two_rounds() {
+    let mut cluster = Cluster::new(24, 60, Layout::Spread);
+    cluster.work[..2].fill(9.0 * USUAL_WORK);
+    cluster.carries_out_splits = true;
+    while cluster.pauses(1).is_empty() {}
+    cluster.holds_back_above = 0.0;
+    assert_eq!(cluster.pauses(4), []);
+    cluster.holds_back_above = f64::INFINITY;
+    assert_eq!(cluster.pauses(2), [1]);
+}
+
+#[test]
+fn a_controller_that_overloads_a_new_cluster_is_in_parts_on_other_nodes_within_twenty_rounds() {
+    let mut cluster = Cluster::new(36, 72, Layout::Spread);
+    cluster.work.fill(0.0);
+    cluster.run(10);
+    (cluster.holds_back_above, cluster.carries_out_splits) = (0.8, true);
+    cluster.work.fill(1.2 * USUAL_WORK);
+    cluster.work[5] *= 12.0;
+    cluster.thread_share = 2.0;
+    cluster.run(20);
+    assert!(cluster.map.controllers().count() >= 75);
+    assert!(!cluster.is_overloaded(), "{}", cluster.busiest());
+}
+
+#[test]
+fn a_full_controller_is_not_split_if_no_node_has_a_core_to_spare() {
+    let splits = |speed| {
+        let mut cluster = Cluster::new(6, 4, Layout::Spread);
+        cluster.speeds = cluster.map.nodes().map(|node| (node, speed)).collect();
+        cluster.thread_share = 12.0;
+        cluster.run(30).iter().any(|it| matches!(it, Action::Split(_)))
+    };
+    assert_eq!([1.0, 0.1].map(splits), [true, false]);
+}
+
+#[test]
+fn a_machine_that_steps_aside_is_given_nothing_until_it_has_served_for_a_while() {
+    let mut cluster = Cluster::new(6, 12, Layout::Spread);
+    let added = cluster.grow(1);
+    cluster.aside = Some(added[0]);
     cluster.run(60);
-    let most = 0.6 * cluster.busy(slow);
-    cluster.lags_above.insert(slow, most);
-    cluster.run(30);
-    assert!(cluster.busy(slow) <= most);
+    assert_eq!([0, 1].map(|it| cluster.controllers_on(added[it])), [0, 4]);
+    cluster.aside = None;
+    cluster.run(20);
+    assert_eq!(cluster.controllers_on(added[0]), 0);
+    cluster.run(60);
+    assert_eq!(cluster.controllers_on(added[0]), 4);
 }
 
 #[test]
@@ -461,24 +575,6 @@ fn nothing_is_split_until_a_region_that_returns_has_had_time_to_catch_up() {
     cluster.dead.clear();
     assert_eq!(cluster.run(25), []);
     assert!(cluster.run(15).contains(&Action::Split(ControllerId(5))));
-}
-
-#[test]
-fn machines_that_lagged_under_a_full_controller_are_not_slow_once_it_has_split() {
-    let (mut cluster, parent) = (Cluster::new(24, 60, Layout::Spread), ControllerId(5));
-    cluster.run(10);
-    cluster.work[5] *= 9.0;
-    cluster.lags_above.extend(cluster.map.replicas(parent).nodes().map(|node| (node, 0.0)));
-    assert!((0..30).any(|_| cluster.round().contains(&Action::Split(parent))));
-    assert_eq!(cluster.balancer.findings(&cluster.map).slow.len(), 3);
-    let (child, at) = (ControllerId(60), Key(cluster.map.range(parent).first.0 + 1));
-    cluster.map.take(cluster.map.split_step(parent, None)).unwrap();
-    cluster.map.take(Step::ConfirmSplit(Split { parent, child, at })).unwrap();
-    cluster.work[5] /= 2.0;
-    cluster.work.push(cluster.work[5]);
-    cluster.lags_above.clear();
-    cluster.round();
-    assert_eq!(cluster.balancer.findings(&cluster.map).slow, []);
 }
 
 #[test]

@@ -13,6 +13,9 @@ use parking_lot::Mutex;
 
 use crate::Node;
 
+/// A threshold that stands for less than such a part of a round delays no request by much.
+const HICCUPS_PER_ROUND: u32 = 4;
+
 /// Added to by any thread, and emptied once a round.
 #[derive(Default)]
 #[repr(align(128))]
@@ -29,7 +32,8 @@ pub struct Published(Mutex<(Report, Option<Findings>)>);
 pub struct Balancing {
     balancer: Balancer,
     last_round: Moment,
-    has_lagged: bool,
+    /// For how much of this round there was an admission threshold, and when that was last looked at.
+    held_back: (Duration, Moment),
 }
 
 impl Meter {
@@ -63,11 +67,12 @@ impl<S: Store> Node<S> {
 
 impl Balancing {
     pub fn new(rules: Rules, now: Moment) -> Self {
-        Self { balancer: Balancer::new(rules), last_round: now, has_lagged: false }
+        Self { balancer: Balancer::new(rules), last_round: now, held_back: (Duration::ZERO, now) }
     }
 
-    pub fn note_lag(&mut self) {
-        self.has_lagged = true;
+    pub fn note_admission(&mut self, has_threshold: bool, now: Moment) {
+        let (span, noted_at) = &mut self.held_back;
+        *span += now.since(std::mem::replace(noted_at, now)) * u32::from(has_threshold);
     }
 
     pub fn hear(&mut self, from: NodeId, report: Report) {
@@ -87,8 +92,8 @@ impl Balancing {
         out: &mut Outputs,
     ) -> Vec<Command> {
         let span = view.now.since(std::mem::replace(&mut self.last_round, view.now));
-        let has_lagged = std::mem::take(&mut self.has_lagged);
-        let (map, report) = (view.placement(), measure(node, span, has_lagged, view));
+        let has_held_back = std::mem::take(&mut self.held_back.0) > span / HICCUPS_PER_ROUND;
+        let (map, report) = (view.placement(), measure(node, span, has_held_back, view));
         let directory = map.replicas(GroupId::Directory);
         for to in directory.hosted.nodes() {
             out.send(to, Message::Node(ToNode::Load(Box::new(report.clone()))));
@@ -96,6 +101,8 @@ impl Balancing {
         let leads = node.slots.get(GroupId::Directory).is_some_and(|it| it.leads.load(Relaxed));
         let revoked = map.nodes().filter(|&node| view.catalog().is_revoked(node));
         revoked.for_each(|node| self.balancer.write_off(node));
+        let aside = map.nodes().filter(|&node| view.peers.is_stranded(node));
+        aside.for_each(|node| self.balancer.note_aside(node));
         match directory.hosts(view.me) {
             true => self.balancer.observe(map, leads),
             false => self.balancer = Balancer::new(*self.balancer.rules()),
@@ -115,7 +122,7 @@ impl Balancing {
     }
 }
 
-fn measure<S: Store>(node: &Node<S>, span: Duration, has_lagged: bool, view: &View) -> Report {
+fn measure<S: Store>(node: &Node<S>, span: Duration, has_held_back: bool, view: &View) -> Report {
     let (threads, requests) = node.meter.take(span);
     let cores = node.settings.program_threads as u16;
     let replicas = node.slots.iter().filter_map(|slot| {
@@ -130,7 +137,7 @@ fn measure<S: Store>(node: &Node<S>, span: Duration, has_lagged: bool, view: &Vi
         is_ready: node.serves_all(view),
         cannot_store: view.peers.has_full_disk(view.me, view.now)
             || node.slots.iter().any(|slot| slot.is_disk_stalled.load(Relaxed)),
-        has_lagged,
+        has_held_back,
         cores,
         busy: threads / f32::from(cores),
         requests_per_second: requests as u32,

@@ -565,10 +565,10 @@ impl Housekeeping {
         self.lag.note_own(sample, notable, self.liveness.peers(), view, out);
         if self.lag.own() >= node.settings.tolerance.lag / 2 {
             out.count(Counter::Lagged);
-            self.balancing.note_lag();
         }
         self.lag.note_laggards(node.settings.tolerance.lag / 2, view);
         let (threshold, is_busy) = node.admission.steer(&self.lag, view);
+        self.balancing.note_admission(threshold.is_some(), view.now);
         if std::mem::replace(&mut self.threshold, threshold) != threshold {
             io.obey(Output::Threshold(threshold));
         }

@@ -21,13 +21,19 @@ use crate::knobs::SMALL_LANE;
 use crate::trials::Trial;
 
 /// A balancer that sees no load, and gives nobody up.
-const IMPASSIVE: Rules =
-    Rules { round: Duration::from_secs(1), replace_after: Duration::MAX, idle_work: 1 << 40 };
+const IMPASSIVE: Rules = Rules {
+    round: Duration::from_secs(1),
+    replace_after: Duration::MAX,
+    idle_work: 1 << 40,
+    ..EAGER
+};
 /// One that gives a node up within an ordinary outage, and minds a trickle of load.
 const EAGER: Rules = Rules {
     round: Duration::from_millis(150),
     replace_after: Duration::from_millis(900),
     idle_work: 2_000,
+    // A simulated turn takes no time by its node's clock.
+    near_limit: 0.0,
 };
 /// A simulated processor is seldom full. These nodes take any wait for overload, so that they
 /// refuse work in the middle of the faults.

@@ -20,6 +20,8 @@ const NODE: NodeId = NodeId(3);
 
 fn stage_balanced(cluster: Cluster, idle_work: u64) -> World {
     let balancing = Rules { replace_after: REPLACE_AFTER, idle_work, ..Rules::default() };
+    // A simulated turn takes no time by its node's clock.
+    let balancing = Rules { near_limit: 0.0, ..balancing };
     stage_planned(Plan { cluster, balancing, ..Plan::ordinary(1, 3) })
 }
 
