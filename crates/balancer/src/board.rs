@@ -11,7 +11,10 @@ use crate::pauses::{Leeway, Pauses};
 use crate::silence::Silence;
 
 /// Each move costs its nodes time. Unless it is for safety, it waits until there are this many for it.
-const NODES_PER_MOVE: usize = 6;
+const NODES_PER_MOVE: usize = 2;
+const NODES_PER_MOVE_WHILE_HELD_BACK: usize = 6;
+/// In an overload the limit has been reached, though the nodes may look only half as busy.
+const PRESSURE_IN_OVERLOAD: f64 = 0.5;
 
 #[derive(Clone)]
 pub struct Board<'a> {
@@ -21,6 +24,7 @@ pub struct Board<'a> {
     /// What is left of it, after the steps so far.
     pub leeway: Leeway,
     pub is_overloaded: bool,
+    nodes_per_move: usize,
     /// The nodes that are being drained without force.
     pub unforced: &'a BTreeSet<NodeId>,
     nodes: BTreeMap<NodeId, Tally>,
@@ -55,6 +59,10 @@ impl<'a> Board<'a> {
             silence,
             leeway: pauses.leeway(),
             is_overloaded: pauses.is_overloaded(),
+            nodes_per_move: match pauses.is_admission_open() {
+                true => NODES_PER_MOVE,
+                false => NODES_PER_MOVE_WHILE_HELD_BACK,
+            },
             unforced,
             nodes: map.nodes().map(tally).collect(),
             touched: BTreeSet::new(),
@@ -114,10 +122,11 @@ impl<'a> Board<'a> {
         self.map.standing(node) == Standing::Active && self.silence.is_well(node)
     }
 
-    /// Whether `from` is near its limit, and `to` is seen to have clearly more room.
-    pub fn could_relieve(&self, from: NodeId, to: NodeId) -> bool {
-        self.loads.is_near_limit(from, self.is_overloaded)
-            && self.loads.is_clearly_roomier(to, from)
+    /// Whether `from` is near its limit, or within `margin` of that, and `to` is seen to have clearly
+    /// more room.
+    pub fn could_relieve(&self, from: NodeId, to: NodeId, margin: f64) -> bool {
+        let least = if self.is_overloaded { PRESSURE_IN_OVERLOAD } else { 1.0 - margin };
+        self.loads.pressure(from) >= least && self.loads.is_clearly_roomier(to, from)
     }
 
     pub fn may_move_lead(&self, group: GroupId) -> bool {
@@ -169,7 +178,7 @@ impl<'a> Board<'a> {
     }
 
     pub fn has_enough_moving(&self) -> bool {
-        let most = self.givers().count().div_ceil(NODES_PER_MOVE).max(2);
+        let most = self.givers().count().div_ceil(self.nodes_per_move).max(2);
         self.map.groups().filter(|&it| self.is_moving(it) && !self.is_held_up(it)).count() >= most
     }
 

@@ -13,12 +13,16 @@ use crate::pauses::Leeway;
 
 /// How long a reason to move must last. A burst is over before any copy would be.
 const PATIENCE_ROUNDS: u32 = 5;
+/// How long the nodes' measurements take to show the last move, which may have made another due.
+const SETTLING_ROUNDS: u32 = 10;
 /// Nodes whose shares differ by less than this part of the fair share are even.
 pub const GAP_MIN: f64 = 0.12;
 /// A move must gain this part of the fair share, or else half of all that it moves.
 const GAIN_MIN: f64 = 0.04;
 /// It takes this much more to begin than to go on, so that noise does not begin anything.
 const INERTIA: f64 = 1.4;
+/// And a node is relieved until it is this far below where that began.
+const RELIEF_MARGIN: f64 = 0.1;
 /// Each link that it saves makes a move this much more attractive.
 const AFFINITY_BONUS: f64 = 0.5;
 /// So many of the least loaded nodes are considered for each move.
@@ -32,6 +36,8 @@ pub struct Levelling {
     filling: BTreeSet<NodeId>,
     /// Rounds in a row in which some move was due.
     rounds_due: u32,
+    /// Since a move was due or under way.
+    rounds_settled: u32,
 }
 
 struct Move {
@@ -51,15 +57,21 @@ impl Levelling {
         }
         let is_settled =
             levelled.leeway != Leeway::None && !board.map.groups().any(|it| board.is_moving(it));
-        if self.make_moves(&mut levelled, will_split) {
+        let is_due = self.make_moves(&mut levelled, will_split);
+        self.rounds_settled = if is_settled && !is_due { self.rounds_settled + 1 } else { 0 };
+        if is_due {
             self.rounds_due = self.rounds_due.saturating_add(1);
-        } else if is_settled || self.rounds_due < PATIENCE_ROUNDS {
+        } else if self.is_at_rest() || self.rounds_settled >= SETTLING_ROUNDS {
             *self = Self::default();
         }
         // An overload has lasted for some rounds already.
-        if self.rounds_due >= PATIENCE_ROUNDS || board.is_overloaded {
+        if !self.is_at_rest() || board.is_overloaded {
             *board = levelled;
         }
+    }
+
+    fn is_at_rest(&self) -> bool {
+        self.rounds_due < PATIENCE_ROUNDS
     }
 
     pub fn interrupt(&mut self) {
@@ -68,7 +80,7 @@ impl Levelling {
 
     /// Returns whether any is due, even if it must wait for its turn to pause.
     fn make_moves(&self, board: &mut Board, will_split: &BTreeSet<GroupId>) -> bool {
-        let inertia = if self.rounds_due < PATIENCE_ROUNDS { INERTIA } else { 1.0 };
+        let inertia = if self.is_at_rest() { INERTIA } else { 1.0 };
         let (fair, mut is_due) = (board.fair_share() * inertia, false);
         for from in by_share(board, board.givers()).into_iter().rev() {
             let Some(Move { group, to, is_only_the_lead, .. }) =
@@ -79,9 +91,9 @@ impl Levelling {
             is_due = true;
             if board.has_enough_moving() {
                 break;
-            } else if !is_only_the_lead {
+            } else if !is_only_the_lead && board.arriving(to) == 0 {
                 board.move_replica(group, from, to, Reason::Load);
-            } else if board.may_move_lead(group) {
+            } else if is_only_the_lead && board.may_move_lead(group) {
                 board.move_lead(group, to);
             }
         }
@@ -97,10 +109,11 @@ impl Levelling {
         board: &Board,
     ) -> Option<Move> {
         let before = board.share(from, 0.0);
+        let margin = if self.is_at_rest() { 0.0 } else { RELIEF_MARGIN };
         let mut targets = by_share(board, board.takers());
         targets.retain(|&to| {
             let is_filled = self.filling.contains(&to) && !board.loads.is_busier(to, from);
-            (is_filled || board.could_relieve(from, to))
+            (is_filled || board.could_relieve(from, to, margin))
                 && before - board.share(to, 0.0) > GAP_MIN * fair
         });
         let gain = |to: NodeId, work: f64| {
@@ -109,7 +122,10 @@ impl Levelling {
             let least = (GAIN_MIN * fair).min((before - relieved) / 2.0).max(1e-6 * fair);
             (gain > least).then_some(gain)
         };
-        let has_room = |&&to: &&NodeId| board.arriving(to) == 0 && board.leaving(from) < 2;
+        // Filling is in no hurry, so it waits for the node that needs the fewest new links.
+        let has_room = |&&to: &&NodeId| {
+            (board.arriving(to) == 0 || self.filling.contains(&to)) && board.leaving(from) < 2
+        };
         let mut moves = Vec::new();
         for group in board.groups_on(from).filter(|it| !will_split.contains(it)) {
             let (replicas, work) = (board.map.replicas(group), board.work(group, from));

@@ -22,10 +22,9 @@ const SMOOTHING: f64 = 0.25;
 /// a replica from going to and fro.
 const BUSY: f64 = 0.25;
 const IDLE: f64 = 0.05;
-/// Machines of one kind differ by this much, and from minute to minute. Only what a machine's work
-/// costs it beyond that counts against it.
+/// Machines of one kind differ by this much, and from minute to minute, so it is not held against them.
 const COST_TOLERATED: f64 = 1.25;
-/// The operator is told of a machine on which work costs so many times the usual.
+/// From here on all of the cost is, and the operator is told. Between the two it counts by degrees.
 const COST_NOTED: f64 = 1.5;
 /// A host that withholds time for a few seconds is no reason to copy anything.
 const COST_SMOOTHING: f64 = 0.05;
@@ -92,6 +91,13 @@ struct NodeLoad {
     cost: f64,
     /// Since its replicas last changed. Copying keeps a node busy, and averages take time to follow.
     rounds_settled: u32,
+}
+
+impl NodeLoad {
+    fn slowness(&self) -> f64 {
+        let certainty = (self.cost - COST_TOLERATED) / (COST_NOTED - COST_TOLERATED);
+        1.0 + certainty.clamp(0.0, 1.0) * (self.cost - 1.0)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -253,9 +259,9 @@ impl Loads {
         (requests * REQUEST_BYTES - self.idle_work).max(0.0)
     }
 
-    /// In an overload the limit has been reached, however busy the nodes look.
-    pub fn is_near_limit(&self, node: NodeId, is_overloaded: bool) -> bool {
-        self.busy(node) >= if is_overloaded { self.near_limit / 2.0 } else { self.near_limit }
+    /// Near its limit, this is 1.
+    pub fn pressure(&self, node: NodeId) -> f64 {
+        if self.near_limit > 0.0 { self.busy(node) / self.near_limit } else { f64::INFINITY }
     }
 
     /// Shares are only reckoned, so these two say what has been measured.
@@ -277,7 +283,7 @@ impl Loads {
 
     /// In the cores of a usual machine.
     pub fn capacity(&self, node: NodeId) -> f64 {
-        self.nodes.get(&node).map_or(1.0, |load| load.cores / (load.cost / COST_TOLERATED).max(1.0))
+        self.nodes.get(&node).map_or(1.0, |load| load.cores / load.slowness())
     }
 
     /// As a part of a usual node's.

@@ -54,7 +54,7 @@ impl Pauses {
         self.rounds_at_rest =
             if is_splitting || is_handing_over { 0 } else { self.rounds_at_rest.saturating_add(1) };
         self.rounds_open = if is_held_back { 0 } else { self.rounds_open.saturating_add(1) };
-        if self.rounds_open >= REST_ROUNDS {
+        if self.is_admission_open() {
             self.rounds_held_back = 0;
         } else if is_held_back && self.rounds_at_rest > REST_ROUNDS {
             self.rounds_held_back = self.rounds_held_back.saturating_add(1);
@@ -88,11 +88,15 @@ impl Pauses {
             Leeway::None
         } else if self.is_overloaded() {
             Leeway::All
-        } else if self.rounds_open >= REST_ROUNDS {
+        } else if self.is_admission_open() {
             Leeway::One
         } else {
             Leeway::None
         }
+    }
+
+    pub fn is_admission_open(&self) -> bool {
+        self.rounds_open >= REST_ROUNDS
     }
 
     pub fn is_overloaded(&self) -> bool {
