@@ -24,6 +24,10 @@ pub struct Birth {
 
 /// A store's part in a split.
 pub trait Splitting {
+    /// For a leader that is about to split, until it returns true. A child starts by reading again all
+    /// that is in no index yet, so the store asks for that to be sealed, and indexes it.
+    fn prepare_split(&mut self) -> bool;
+
     /// Gives up the child's keys, which are never asked about again.
     ///
     /// With the child's `first` checkpoint, it also makes a store for the child that shares all of

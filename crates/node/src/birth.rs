@@ -11,13 +11,20 @@ use hopwire_task::View;
 pub struct Birth {
     /// The parent has applied the split in this process, and the child's store is there.
     has_store: bool,
+    /// The parent led here at that moment, so the child claims its first term as soon as it starts.
+    is_to_lead: bool,
     /// When the node first found the child confirmed, and had nothing of it.
     missed_at: Option<Moment>,
 }
 
 impl Birth {
-    pub fn note_store(&mut self) {
-        self.has_store = true;
+    pub fn note_store(&mut self, is_to_lead: bool) {
+        (self.has_store, self.is_to_lead) = (true, is_to_lead);
+    }
+
+    /// True for the child's first start at most.
+    pub fn take_lead(&mut self) -> bool {
+        std::mem::take(&mut self.is_to_lead)
     }
 
     /// If `group` is not to be started yet: when to look again, if nothing else happens.

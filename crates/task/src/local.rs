@@ -54,7 +54,11 @@ pub enum Local {
     },
 
     /// From a split's parent: its child has a store here, and may be started.
-    Born(ControllerId),
+    Born {
+        child: ControllerId,
+        /// The parent leads here, and the child has never run.
+        is_to_lead: bool,
+    },
 
     /// From a replica, for the directory.
     Settled(ControllerId, SettledMark),

@@ -5,13 +5,14 @@
 //! not is below that landmark. So the child starts as any controller does.
 
 use bytes::Bytes;
-use hopwire_model::{Checkpoint, ReplicaSet};
+use hopwire_model::{Checkpoint, Moment, ReplicaSet};
 use serde::{Deserialize, Serialize};
 
 use super::Group;
 use crate::change::{Change, Roster};
 use crate::disk::FOUNDING;
 use crate::summary::Summary;
+use crate::{Aim, GroupRecord, GroupReply, Hosts};
 
 /// What the parent logs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,21 @@ impl Group {
         let in_force = self.configuration();
         self.leadership.as_ref().filter(|_| self.is_settled() && in_force.epoch == epoch)?;
         Some(Founding { epoch, replicas: in_force.members })
+    }
+
+    /// Claims the first term at once. A trial would only find that there is no leader to depose, and an
+    /// inquiry that the record is the founding one. If it is not, the directory refuses the claim.
+    pub fn lead_from_birth(&mut self, now: Moment) {
+        if self.last() != FOUNDING || self.raft.term > FOUNDING.term {
+            return;
+        }
+        let (aim, founders) = (self.settings.aim, self.configuration());
+        let record =
+            GroupRecord::founding(Aim { epoch: founders.epoch, wanted: founders.members, ..aim });
+        let hosts = Hosts { hosted: aim.hosted, revoked: ReplicaSet::default() };
+        self.note_input(now);
+        self.stand_at_birth();
+        self.handle_reply(GroupReply { record, hosts }, now);
     }
 
     /// Whether an entry has committed since the founding, so that two disks have what it began with.

@@ -1,6 +1,7 @@
 //! Splitting, as the directory has ordered. `hopwire_model::SplitOrder` has the directory's part.
 //!
-//! The parent's leader bars the upper half, waits until nothing is pending there, and logs the split.
+//! The parent's leader has its store indexed, so that the child has little to read at its start.
+//! Then it bars the upper half, waits until nothing is pending there, and logs the split.
 //! So no attempt ever straddles one, and the child starts with no votes. Each replica that applies it
 //! makes the child's store beside its own. None takes a checkpoint until the child is confirmed: one
 //! that was brought past the split by a snapshot would have no child, and a single disk might have all
@@ -32,6 +33,8 @@ const DOUBLINGS_MAX: u32 = 2;
 #[derive(Default)]
 pub struct Tries {
     failed: u32,
+    /// Until when this try waits for the store, before it sets the bar.
+    prepares_until: Option<Moment>,
     bar: Option<Key>,
     /// Of the bar, or of the rest after it.
     end: Moment,
@@ -55,7 +58,7 @@ impl<S: Store> Replica<S> {
             if !birth.is_new {
                 out.count(Counter::ChildSpared);
             }
-            out.tell(Local::Born(child));
+            out.tell(Local::Born { child, is_to_lead: birth.is_new && self.leading.is_some() });
         }
         self.announce_birth(view, out);
         let (map, Some(Leading { locks, .. })) = (view.placement(), &mut self.leading) else {
@@ -84,6 +87,11 @@ impl<S: Store> Replica<S> {
             return locks.log_split(SplitCommand::Forgo(child));
         }
         if tries.bar.is_none() && view.now >= tries.end {
+            let until = *tries.prepares_until.get_or_insert(view.now + view.timing.split_rest);
+            if view.now < until && !self.store.prepare_split() {
+                return;
+            }
+            tries.prepares_until = Some(view.now);
             tries.bar = at.or_else(|| locks.median());
             // A hold lasts for the vote, the seal and the outcome.
             let first_bar = view.timing.split_bar + 4 * view.round_trip();
@@ -102,8 +110,8 @@ impl<S: Store> Replica<S> {
             out.count(Counter::SplitPutOff);
             *tries = Tries {
                 failed: tries.failed + 1,
-                bar: None,
                 end: view.now + view.timing.split_rest,
+                ..Tries::default()
             };
             return locks.set_bar(None);
         } else {

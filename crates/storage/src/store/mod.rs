@@ -232,6 +232,10 @@ impl Checkpoints for FileStore {
 }
 
 impl Splitting for FileStore {
+    fn prepare_split(&mut self) -> bool {
+        self.index_early()
+    }
+
     fn split(&mut self, split: Split, first: Option<Checkpoint>) -> StoreResult<()> {
         self.obey(&Upkeep::Seal { segment: self.open_segment(), previous: None })?;
         self.shared.post(Task::Split(split, first));

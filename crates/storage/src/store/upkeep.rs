@@ -13,6 +13,8 @@ const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const PERIOD_SEGMENTS_MAX: u32 = 256;
 /// An unindexed append pins a head, at the most.
 const PINNED_BYTES: usize = 256;
+/// Less than such a part of a segment is quicker to read again than to seal and index.
+const NEGLIGIBLE_PARTS: u64 = 16;
 
 #[derive(Default)]
 pub struct Schedule {
@@ -22,6 +24,8 @@ pub struct Schedule {
     segment_timer: Option<Timer>,
     index_timer: Option<Timer>,
     offered_at: Option<Moment>,
+    /// So many segments are to be sealed and indexed, however small the last.
+    wanted_early: Option<u32>,
 }
 
 /// It runs up to a quarter short or long, so that a node's stores, which start together, do not all
@@ -77,11 +81,20 @@ impl FileStore {
         Some(command)
     }
 
+    /// Has all that is in the store now sealed and indexed. Returns true, once, when that is done.
+    pub(super) fn index_early(&mut self) -> bool {
+        let is_large = self.recent.open_bytes() > self.options().segment_bytes / NEGLIGIBLE_PARTS;
+        let wanted = &mut self.schedule.wanted_early;
+        wanted.get_or_insert(self.recent.open_segment() + u32::from(is_large));
+        wanted.take_if(|wanted| self.catalog.progress.indexed >= *wanted).is_some()
+    }
+
     fn should_seal(&self, timer: Timer, now: Moment) -> bool {
         let (options, bytes) = (self.options(), self.recent.open_bytes());
         let lacks_memory =
             self.recent.appends() * PINNED_BYTES > self.shared.folder.node.budget.share();
         bytes >= options.segment_bytes
+            || self.schedule.wanted_early > Some(self.recent.open_segment())
             || (lacks_memory && bytes >= options.block_bytes as u64)
             || (options.bucket.is_some() && timer.has_run(options.seal_every, now))
     }

@@ -404,6 +404,10 @@ impl Checkpoints for CheckedStore {
 }
 
 impl Splitting for CheckedStore {
+    fn prepare_split(&mut self) -> bool {
+        self.real().prepare_split()
+    }
+
     fn split(&mut self, split: Split, first: Option<Checkpoint>) -> StoreResult<()> {
         let position = first.as_ref().map(|checkpoint| checkpoint.position);
         self.real().split(split, first)?;

@@ -55,6 +55,8 @@ pub(in crate::group) struct Campaign {
     began_at: Moment,
     /// The leader asked for it, so nobody need be leaderless.
     is_handover: bool,
+    /// It is for the first term of a split's child, whose replicas all have the same log.
+    is_at_birth: bool,
     /// Each peer's latest, and when it came.
     opinions: BTreeMap<ReplicaId, (Moment, Opinion)>,
     /// When the directory was first and last heard,
@@ -100,6 +102,7 @@ impl Group {
             let campaign = campaign.get_or_insert_with(|| Campaign {
                 began_at: now,
                 is_handover,
+                is_at_birth: false,
                 opinions: BTreeMap::new(),
                 replied_at: None,
                 is_answered: false,
@@ -116,6 +119,12 @@ impl Group {
         if !is_handover {
             self.election.retry(backoff, now, &mut self.random);
         }
+    }
+
+    pub(in crate::group) fn stand_at_birth(&mut self) {
+        self.stand_for_grant(true);
+        self.election.retry(None, self.now, &mut self.random);
+        self.granted_mut().campaign.iter_mut().for_each(|it| it.is_at_birth = true);
     }
 
     /// Whether hearing the leader is no reason to give up.
@@ -329,8 +338,9 @@ impl Group {
                 opinion.filter(|(at, _)| self.is_in_grace(*at) && !self.is_doubted(member));
             if member == me { self.intact_to() } else { opinion?.1.intact_to }
         };
+        let is_at_birth = granted.campaign.as_ref().is_some_and(|it| it.is_at_birth);
         let is_full = replicas.contains(&me)
-            && replicas.iter().all(|&it| intact_to(it) >= Some(landmark.position));
+            && (is_at_birth || replicas.iter().all(|&it| intact_to(it) >= Some(landmark.position)));
         let members = self.in_full(epoch, replicas).filter(|_| is_full);
         self.lead();
         let opening = self.last();
