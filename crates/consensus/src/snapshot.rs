@@ -50,11 +50,12 @@ impl Export {
         }
     }
 
-    /// The next piece that the window has room for.
+    pub fn has_room(&self) -> bool {
+        !self.has_sent_last && self.sent < self.resender.taken() + WINDOW
+    }
+
+    /// The next piece, once the store has read it. The window must have room for it.
     pub fn fresh_piece(&mut self, store: &mut impl Checkpoints) -> StoreResult<Option<Piece>> {
-        if self.has_sent_last || self.sent >= self.resender.taken() + WINDOW {
-            return Ok(None);
-        }
         let piece = self.piece(self.sent, store)?;
         if let Some(piece) = &piece {
             self.sent += 1;

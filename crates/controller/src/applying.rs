@@ -20,13 +20,20 @@ use crate::waiting::Cause;
 /// What one turn may apply, so that a backlog does not silence the replica. The size of the log
 /// alone would not do: an add of a few bytes copies its whole object into the history.
 const BYTES_STORED_PER_TURN: u64 = 16 << 20;
+/// A follower's is about 10 ms of work, so that one with much to catch up on holds up no other task. A
+/// leader must apply as much as it has voted on, however long its turns are.
+const BYTES_STORED_PER_FOLLOWERS_TURN: u64 = 4 << 20;
 /// A byte of the log is also decoded, and its objects are looked up.
 const LOG_BYTE_WEIGHT: u64 = 16;
 
 impl<S: Store> Replica<S> {
     pub(crate) fn apply_committed(&mut self, view: &View, out: &mut Outputs) -> StoreResult<()> {
         let mut applied = 0;
-        while applied < BYTES_STORED_PER_TURN
+        let most = match self.leading {
+            Some(_) => BYTES_STORED_PER_TURN,
+            None => BYTES_STORED_PER_FOLLOWERS_TURN,
+        };
+        while applied < most
             && let Some(log_bytes) = self.group.apply_next(view.now)
         {
             self.obey_group(view, out)?;

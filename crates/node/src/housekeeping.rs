@@ -568,6 +568,7 @@ impl Housekeeping {
         }
         self.lag.note_laggards(node.settings.tolerance.lag / 2, view);
         let (threshold, is_busy) = node.admission.steer(&self.lag, view);
+        node.pace.steer(self.lag.worst() >= notable, view.now);
         self.balancing.note_admission(threshold.is_some(), view.now);
         if std::mem::replace(&mut self.threshold, threshold) != threshold {
             io.obey(Output::Threshold(threshold));

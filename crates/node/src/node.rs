@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
-use hopwire_consensus::{LogBudget, Tenure};
+use hopwire_consensus::{LogBudget, Pace, Tenure};
 use hopwire_directory::{Catalog, Evidence};
 use hopwire_executor::{Gatherer, LeaseKeeper, Queue};
 use hopwire_gateway::Gateway;
@@ -73,6 +73,7 @@ pub struct Node<S> {
     pub(crate) counts: Mutex<Vec<Arc<Counts>>>,
     random: Mutex<ChaCha8Rng>,
     log_budget: LogBudget,
+    pub(crate) pace: Pace,
 }
 
 impl<S: Store> Node<S> {
@@ -121,6 +122,7 @@ impl<S: Store> Node<S> {
             build: Mutex::default(),
             counts: Mutex::default(),
             random: random.into(),
+            pace: Pace::default(),
             log_budget: LogBudget::new(settings.log_memory_bytes),
             tasks,
             settings,
@@ -161,6 +163,7 @@ impl<S: Store> Node<S> {
                 let mut hosted =
                     Hosted::start((group, id), placement, settings, saved, store, now)?;
                 hosted.group_mut().share_log_budget(&self.log_budget);
+                hosted.group_mut().keep_pace(&self.pace);
                 if slot.birth.lock().take_lead() {
                     hosted.group_mut().lead_from_birth(now);
                 }

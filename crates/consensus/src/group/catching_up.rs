@@ -12,7 +12,7 @@ use crate::log::Log;
 use crate::message::{Piece, Rpc};
 use crate::snapshot::{Export, Import};
 use crate::summary::{Summary, disowns};
-use crate::{Event, SnapshotProgress, Tuning};
+use crate::{Event, Pace, SnapshotProgress, Tuning};
 
 /// Of the patience with a transfer that makes no progress.
 const DOUBLINGS_MAX: u32 = 5;
@@ -24,6 +24,9 @@ pub(super) struct Snapshots {
     transfers_begun: u64,
     recipients: BTreeMap<ReplicaId, Recipient>,
     import: Option<Import>,
+    pace: Option<Pace>,
+    /// When the pace lets a piece go that waits for it.
+    paced_until: Option<Moment>,
     /// The first entry of this log beyond its commits, if the leader cannot show that it was committed.
     pub superseded: Option<LogPosition>,
 }
@@ -82,6 +85,10 @@ impl Snapshots {
         self.recipients.entry(peer).or_default()
     }
 
+    pub fn wakeup(&self) -> Moment {
+        self.paced_until.unwrap_or(Moment::MAX)
+    }
+
     pub fn drop_import(&mut self) {
         self.import = None;
     }
@@ -112,7 +119,13 @@ impl Snapshots {
 }
 
 impl Group {
+    /// Without one, it sends its checkpoint as fast as that is taken.
+    pub fn keep_pace(&mut self, pace: &Pace) {
+        self.snapshots.pace = Some(pace.clone());
+    }
+
     pub(super) fn advance_snapshots(&mut self, store: &mut impl Checkpoints) -> StoreResult<()> {
+        self.snapshots.paced_until = None;
         self.snapshots.recipients.retain(|peer, recipient| {
             let is_peer = self.peers.contains(peer);
             if !is_peer && recipient.export.is_some() {
@@ -232,21 +245,31 @@ impl Group {
             self.counters.chunks_resent += 1;
             self.send_rpc(peer, Rpc::Piece(piece));
         }
-        // A busy leader has turns enough to keep the pace. One that waits for this very peer must not.
-        let is_paced = self.last().index > self.raft.raft_log.committed
-            && self.peers.iter().any(|&it| it != peer && self.is_keeping_up(it));
-        while (self.checkpoints.share.as_ref())
-            .is_none_or(|it| !is_paced || it.may_send_piece(self.now))
-            && let Some(piece) = export.fresh_piece(store)?
-        {
-            if let Some(share) = self.checkpoints.share.as_ref().filter(|_| is_paced) {
-                let is_repair = self.peers.iter().any(|&it| it != peer && self.is_doubted(it));
-                let haste = if is_repair { HASTE_IN_REPAIR } else { 1 };
-                share.note_piece(piece.chunk.data.len() / haste, self.now);
+        self.send_fresh_pieces(peer, &mut export, store)?;
+        self.snapshots.recipient(peer).export = Some(export);
+        Ok(())
+    }
+
+    fn send_fresh_pieces(
+        &mut self,
+        peer: ReplicaId,
+        export: &mut Export,
+        store: &mut impl Checkpoints,
+    ) -> StoreResult<()> {
+        let others = || self.peers.iter().copied().filter(|&it| it != peer);
+        // A group that can commit nothing without this very peer gives way to nobody.
+        let can_commit = others().any(|it| self.is_keeping_up(it) && !self.is_doubted(it));
+        let haste = if others().any(|it| self.is_doubted(it)) { HASTE_IN_REPAIR } else { 1 };
+        let pace = self.snapshots.pace.clone().filter(|_| can_commit);
+        while export.has_room() {
+            if let Some(until) = pace.as_ref().and_then(|it| it.waits_until(self.now)) {
+                self.snapshots.paced_until = Some(until);
+                break;
             }
+            let Some(piece) = export.fresh_piece(store)? else { break };
+            pace.iter().for_each(|it| it.note_piece(piece.chunk.data.len() / haste, self.now));
             self.send_rpc(peer, Rpc::Piece(piece));
         }
-        self.snapshots.recipient(peer).export = Some(export);
         Ok(())
     }
 
