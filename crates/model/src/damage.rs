@@ -76,7 +76,8 @@ pub trait Repairs {
         false
     }
 
-    /// Whether it holds all that it may in memory for a full disk. Nothing should be applied meanwhile.
+    /// Whether it holds all that it may in memory for a full disk, or is still reading in a checkpoint
+    /// that it has imported. Nothing should be applied meanwhile.
     fn is_congested(&self) -> bool {
         false
     }

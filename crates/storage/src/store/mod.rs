@@ -61,6 +61,8 @@ pub struct FileStore {
     /// What kept the unindexed segments from being read again. Nothing can be answered until it has
     /// been repaired.
     unreadable: Option<Damage>,
+    /// The next block, while a peer's checkpoint is read into memory a step at a time.
+    replays_from: Option<Address>,
     /// The repairs that were under way at the last poll. `catalog` may still have their files.
     polled_repairs: Vec<Repair>,
     expired_before: Time,
@@ -94,6 +96,7 @@ impl FileStore {
             sharing: None,
             recent: Recent::new(0, Charge::new(budget, Use::Unsealed, 0)),
             unreadable: None,
+            replays_from: None,
             polled_repairs: shared.health().repairs,
             expired_before: Time::default(),
             schedule: Schedule::default(),
@@ -125,6 +128,9 @@ impl FileStore {
     }
 
     fn take_news(&mut self) -> StoreResult<()> {
+        if self.replays_from.is_some() {
+            return Ok(());
+        }
         if let Some((catalog, durable)) = self.shared.take_news()? {
             (*self.catalog.change(), self.durable) = (catalog, durable);
             if self.unreadable.is_none() {
@@ -142,8 +148,15 @@ impl FileStore {
         if let Some((catalog, durable)) = self.shared.take_news()? {
             (*self.catalog.change(), self.durable) = (catalog, durable);
         }
-        self.replay()?;
-        self.check_readable()
+        self.begin_replay();
+        self.replay_a_step()?;
+        self.unreadable.clone().map_or(Ok(()), |damage| Err(StoreError::Damaged(damage)))
+    }
+
+    /// About 10 ms of it.
+    fn replay_a_step(&mut self) -> StoreResult<()> {
+        self.shared.wake();
+        self.replay_some(self.options().step_bytes / 2)
     }
 
     fn forget_what_the_files_have(&mut self) {
@@ -154,9 +167,10 @@ impl FileStore {
 
     #[inline]
     fn check_readable(&mut self) -> StoreResult<()> {
-        if self.unreadable.is_none() {
+        if self.unreadable.is_none() && self.replays_from.is_none() {
             return Ok(());
         }
+        self.finish_replay()?;
         self.poll_repairs()?;
         self.unreadable.clone().map_or(Ok(()), |damage| Err(StoreError::Damaged(damage)))
     }
@@ -170,6 +184,7 @@ impl Drop for FileStore {
 
 impl Checkpoints for FileStore {
     fn begin_checkpoint(&mut self, checkpoint: Checkpoint) -> StoreResult<()> {
+        self.finish_replay()?;
         self.take_news()?;
         // If nothing could be read, nothing has been added either.
         let tail = match self.unreadable {
@@ -219,6 +234,7 @@ impl Checkpoints for FileStore {
     }
 
     fn import(&mut self, number: u64, chunk: &Chunk) -> StoreResult<u64> {
+        self.finish_replay()?;
         self.take_news()?;
         Import::take(&mut self.import, number, chunk, &self.catalog, &self.shared)
     }
@@ -254,6 +270,9 @@ impl Repairs for FileStore {
     }
 
     fn poll_repairs(&mut self) -> StoreResult<()> {
+        if self.replays_from.is_some() {
+            return self.replay_a_step();
+        }
         if self.heads.trim(TRIMMED_AT_ONCE) {
             self.shared.wake();
         }
@@ -270,7 +289,8 @@ impl Repairs for FileStore {
     }
 
     fn is_congested(&self) -> bool {
-        self.shared.is_backlogged() && self.shared.would_wait_for_room(0)
+        self.replays_from.is_some()
+            || self.shared.is_backlogged() && self.shared.would_wait_for_room(0)
     }
 
     fn health(&self) -> Health {

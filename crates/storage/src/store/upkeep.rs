@@ -57,6 +57,7 @@ impl FileStore {
     pub(super) fn command_due(&mut self, now: Moment) -> Option<Upkeep> {
         let (segment, schedule) = (self.recent.open_segment(), &mut self.schedule);
         if self.unreadable.is_some()
+            || self.replays_from.is_some()
             || schedule.offered_at.is_some_and(|at| now.since(at) < OFFER_AGAIN_AFTER)
         {
             return None;

@@ -300,3 +300,24 @@ fn a_replica_that_returns_takes_little_room_beside_its_old_copy_and_either_outli
     Replica::open_in("/aside/controller-1", node.disk.snapshot(), tiny(), old, 0).unwrap().check();
     node.restarted_after(|disk| disk.remove(Path::new("/aside")).unwrap()).check();
 }
+
+#[test]
+fn a_checkpoint_is_read_in_by_steps_and_at_once_if_anything_needs_it() {
+    for steps in [0, 1, usize::MAX] {
+        let mut sender = Replica::new(1, 1);
+        for index in 1.. {
+            sender.apply_and_save(20, index);
+            let mut receiver = Replica::new(1, 2);
+            receiver.catch_up(&mut sender).unwrap();
+            if receiver.store.is_congested() {
+                for _ in 0..steps.min(100) {
+                    receiver.store.poll_repairs().unwrap();
+                }
+                assert!(steps < usize::MAX || !receiver.store.is_congested());
+                receiver.check();
+                break;
+            }
+            assert!(index < 100, "no import took more than one step");
+        }
+    }
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hopwire_disk::Fault;
 use hopwire_model::*;
-use hopwire_storage::FileStore;
+use hopwire_storage::{FileStore, Options};
 
 use crate::reference::{close_index, id_at, seal};
 use crate::replica::*;
@@ -221,4 +221,19 @@ fn a_power_cut_at_any_step_of_sharing_harms_neither_part() {
             return;
         }
     }
+}
+
+#[test]
+fn a_store_that_prepares_to_split_has_its_open_segment_sealed_and_indexed() {
+    let mut parent = Replica::with(Options { segment_bytes: 1 << 20, ..tiny() }, 1, 1);
+    while parent.store.prepare_split() {
+        parent.apply(100);
+        parent.settle().unwrap();
+    }
+    let open = parent.store.open_segment();
+    parent.store.keep_itself_up().unwrap();
+    assert_eq!(parent.store.open_segment(), open + 1);
+    assert!(!parent.store.prepare_split(), "it has yet to be indexed");
+    parent.settle().unwrap();
+    assert!(parent.store.prepare_split());
 }
