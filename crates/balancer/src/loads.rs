@@ -250,7 +250,7 @@ impl Loads {
         if self.is_busy(node) { self.of_requests(node) } else { 0.0 }
     }
 
-    fn is_busy(&self, node: NodeId) -> bool {
+    pub fn is_busy(&self, node: NodeId) -> bool {
         self.nodes.get(&node).is_some_and(|load| load.is_busy)
     }
 

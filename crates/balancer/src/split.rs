@@ -120,7 +120,8 @@ fn is_large(
     let nodes = || board.map.replicas(controller).nodes();
     let roomiest = nodes().map(|node| board.loads.capacity(node)).fold(0.0, f64::max);
     let would_take_half = |from: NodeId, to: NodeId, fair: f64| {
-        board.could_relieve(from, to, 0.0)
+        board.loads.is_busy(from)
+            && board.could_relieve(from, to, 0.0)
             && !board.map.replicas(controller).hosts(to)
             && board.share(to, load.work / 2.0) < board.share(from, 0.0) - GAP_MIN * fair
             && board.gain_in_fitness(controller.into(), from, to) >= 0

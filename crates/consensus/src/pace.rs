@@ -71,7 +71,8 @@ impl Pace {
         })
     }
 
-    pub(crate) fn note_piece(&self, bytes: usize, now: Moment) {
+    /// Counts a piece that is sent now.
+    pub fn note_piece(&self, bytes: usize, now: Moment) {
         let mut state = self.state();
         let cost = Duration::from_secs_f64(bytes as f64 / state.bytes_per_second);
         state.paid_at = state.paid_at.max(now) + cost;

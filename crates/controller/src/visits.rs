@@ -56,7 +56,7 @@ impl<S: Store> Replica<S> {
     pub fn check_owner(&self, object: &ObjectId, out: &mut Outputs) -> Result<(), Halt> {
         if !self.state.owns(object) {
             out.count(Counter::WrongOwner);
-            return Err(Halt::Wait(Obstacle::NotReady));
+            return Err(Halt::Wait(Obstacle::Child));
         }
         Ok(())
     }
@@ -219,7 +219,7 @@ impl<S: Store> Replica<S> {
             (Obstacle::Pending(subject, time), _) => self.state.may_change(subject, *time),
             (Obstacle::Writer(object), _) => self.has_writer(object),
             (Obstacle::Deployment(deployment), _) => !self.requires(*deployment),
-            (Obstacle::NotReady | Obstacle::Damage, _) => true,
+            (Obstacle::NotReady | Obstacle::Child | Obstacle::Damage, _) => true,
         }
     }
 

@@ -25,6 +25,7 @@ pub enum Cause {
     Open(Time),
     Subject(Subject),
     NotReady,
+    Child,
     Deployment(CatalogVersion),
 }
 
@@ -48,6 +49,7 @@ impl From<Obstacle> for Cause {
             Obstacle::Pending(subject, _) => Self::Subject(subject),
             Obstacle::Writer(object) => Self::Subject(Subject::Object(object)),
             Obstacle::NotReady | Obstacle::Damage => Self::NotReady,
+            Obstacle::Child => Self::Child,
             Obstacle::Deployment(deployment) => Self::Deployment(deployment),
         }
     }

@@ -113,7 +113,7 @@ fn copy(
                 copies.made.push(None);
                 continue;
             }
-            Err(Halt::Wait(Obstacle::NotReady)) if need.at.is_some() => {
+            Err(Halt::Wait(Obstacle::NotReady | Obstacle::Child)) if need.at.is_some() => {
                 copies.made.push(None);
                 copies.cold += 1;
                 if copies.cold == COLD_READS_MAX {

@@ -403,7 +403,9 @@ fn obey(mut run: Box<Run>, refusal: Refusal, view: &View, out: &mut Outputs) {
             out.tell(Local::Wait(owner, obstacle, Job::Run(run)));
         }
         // This replica's disk may be the only one that is slow, and a new launch would come back here.
-        Refusal::Halt(Halt::Wait(Obstacle::NotReady | Obstacle::Damage)) if run.detours == 0 => {
+        Refusal::Halt(Halt::Wait(Obstacle::NotReady | Obstacle::Child | Obstacle::Damage))
+            if run.detours == 0 =>
+        {
             obey(run, Halt::Detour.into(), view, out)
         }
         Refusal::Halt(Halt::Wait(obstacle)) => {

@@ -104,6 +104,8 @@ pub enum Obstacle {
     Writer(ObjectId),
     /// The replica has no leader, or the node lacks something. Looked at again on every tick.
     NotReady,
+    /// The object has gone to the child of a split, which this node has yet to hear of.
+    Child,
     /// What was asked for is damaged, and being repaired. It too is looked at on every tick.
     Damage,
     /// The log does not yet shut out requests from before this deployment.
@@ -116,7 +118,9 @@ impl Obstacle {
         match self {
             Self::Pending(subject, _) => Some(subject.clone()),
             Self::Writer(object) => Some(Subject::Object(object.clone())),
-            Self::Open(_) | Self::NotReady | Self::Damage | Self::Deployment(_) => None,
+            Self::Open(_) | Self::NotReady | Self::Child | Self::Damage | Self::Deployment(_) => {
+                None
+            }
         }
     }
 }

@@ -216,6 +216,24 @@ fn one_snapshot_is_enough_however_long_it_takes_over_a_bad_link() {
 }
 
 #[test]
+fn an_idle_group_keeps_its_nodes_pace_and_is_woken_when_that_allows() {
+    let mut world = World::new(1);
+    (world.tuning, world.snapshot_chunks) = (small_log(), 50);
+    FOUNDERS.into_iter().for_each(|node| world.start(node));
+    world.weather.load = 0.2;
+    world.run(3000);
+    world.weather.load = 0.0;
+    let pace = hopwire_consensus::Pace::default();
+    world.machine(0).process.as_mut().unwrap().group.keep_pace(&pace);
+    // Another group has sent five seconds' worth.
+    pace.note_piece(5 * 48_000_000, world.now());
+    world.restart_with(2, Disk::default());
+    world.run(4500);
+    assert!(world.status(2).receiving.is_none() && !world.status(0).sending.is_empty());
+    world.run_until(3000, |world| world.status(2).counters.snapshots_installed == 1).unwrap();
+}
+
+#[test]
 fn a_transfer_that_outlasts_the_log_does_not_pin_it_and_is_followed_by_a_shorter_one() {
     let mut world = World::new(1);
     world.tuning = Tuning { retain_more_bytes: 10_000, ..small_log() };

@@ -23,6 +23,7 @@ use crate::Replica;
 use crate::letters::Dispatcher;
 use crate::replica::Leading;
 use crate::state::SplitCommand;
+use crate::waiting::Cause;
 
 /// The order is then forgone, since no move for load is made while it stands.
 const TRIES_MAX: u32 = 5;
@@ -157,6 +158,14 @@ impl<S: Store> Replica<S> {
         if is_news || is_for_all {
             let told = view.placement().nodes().filter(|&node| is_for_all || node == view.me);
             told.for_each(|node| out.send(node, Message::Node(ToNode::HasSplit(split))));
+        }
+    }
+
+    /// Each try resumes a program, so those that wait for the child try only once the map has it.
+    pub(crate) fn rouse_for_child(&mut self, view: &View) {
+        let last_split = self.state.lineage().last_split;
+        if last_split.is_none_or(|split| view.placement().has_keys(split.child)) {
+            self.waiting.rouse(&Cause::Child);
         }
     }
 

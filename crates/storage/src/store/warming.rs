@@ -11,7 +11,7 @@ use crate::format::index::{Head, HeadRow};
 use crate::format::row;
 
 /// So many rows take a few milliseconds.
-const ROWS_AT_ONCE: usize = 4096;
+const ROWS_AT_ONCE: usize = 1024;
 
 impl FileStore {
     pub(super) fn begin_warming(&mut self) {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hopwire_disk::Fault;
 use hopwire_model::*;
-use hopwire_storage::{FileStore, Options};
+use hopwire_storage::FileStore;
 
 use crate::reference::{close_index, id_at, seal};
 use crate::replica::*;
@@ -225,9 +225,9 @@ fn a_power_cut_at_any_step_of_sharing_harms_neither_part() {
 
 #[test]
 fn a_store_that_prepares_to_split_has_its_open_segment_sealed_and_indexed() {
-    let mut parent = Replica::with(Options { segment_bytes: 1 << 20, ..tiny() }, 1, 1);
+    let mut parent = Replica::new(1, 1);
     while parent.store.prepare_split() {
-        parent.apply(100);
+        parent.apply(1);
         parent.settle().unwrap();
     }
     let open = parent.store.open_segment();

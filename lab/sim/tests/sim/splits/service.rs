@@ -34,15 +34,15 @@ fn split_under(world: &mut World, mut request: impl FnMut(usize) -> Request) -> 
 }
 
 #[test]
-fn work_in_the_childs_half_waits_about_a_second_and_none_of_it_goes_to_a_lane() {
+fn work_in_the_childs_half_waits_under_a_second_and_none_of_it_goes_to_a_lane() {
     let mut world = stage();
     let mut fresh = upper_cells(&world).zip(cells(&world, 1));
     let slowest = split_under(&mut world, |_| {
         let (upper, other) = fresh.next().unwrap();
         send(&upper, probe::OPEN, &[format!("create {other}")], "pair")
     });
-    // The child must be granted its first term, and is short until all three have kept up.
-    assert!(slowest < ms(1_000) + SEALING + 2 * BACKING, "{slowest:?}");
+    // The half must drain, and the child must be granted its first term and open it.
+    assert!(slowest < ms(850), "{slowest:?}");
     let coverage = world.coverage();
     assert!(coverage.times(Counter::BarredForSplit) > 0);
     assert_eq!(coverage.times(Counter::HandedOver), 0);
