@@ -216,7 +216,7 @@ fn one_snapshot_is_enough_however_long_it_takes_over_a_bad_link() {
 }
 
 #[test]
-fn an_idle_group_keeps_its_nodes_pace_and_is_woken_when_that_allows() {
+fn an_idle_group_sends_its_checkpoint_at_its_nodes_pace_too() {
     let mut world = World::new(1);
     (world.tuning, world.snapshot_chunks) = (small_log(), 50);
     FOUNDERS.into_iter().for_each(|node| world.start(node));
@@ -229,7 +229,7 @@ fn an_idle_group_keeps_its_nodes_pace_and_is_woken_when_that_allows() {
     pace.note_piece(5 * 48_000_000, world.now());
     world.restart_with(2, Disk::default());
     world.run(4500);
-    assert!(world.status(2).receiving.is_none() && !world.status(0).sending.is_empty());
+    assert_eq!(world.status(2).counters.snapshots_installed, 0);
     world.run_until(3000, |world| world.status(2).counters.snapshots_installed == 1).unwrap();
 }
 
