@@ -3,6 +3,10 @@
 //! They are all alike. Whichever is woken reads what has arrived, runs the turns that follow from
 //! it, and writes what is due, so a message changes threads nowhere on its way through. While one
 //! works the others wait on the sockets, so a long turn delays nothing but its own task.
+//!
+//! On a busy node a socket wakes nobody while any worker is awake. That worker reads it after its
+//! slice, so turns are fuller and their memory stays on one core. Another comes when work is left
+//! over, and at every tick, so a long turn delays a message by a tick at most.
 
 mod poller;
 #[cfg(test)]
@@ -131,11 +135,18 @@ impl Pool {
         let (mut worker, mut ready) = (job.worker(), Vec::new());
         while !self.is_stopping() {
             ready.drain(..).for_each(|socket| job.read(&mut worker, socket));
-            if !self.work_for_a_slice(job, &mut worker) {
-                self.sleep(job, &mut ready);
-            } else if self.awake.load(SeqCst) == self.threads {
-                // Nobody else is looking at the sockets.
+            let has_more = self.work_for_a_slice(job, &mut worker);
+            if has_more && self.awake.load(SeqCst) == self.threads {
+                // Nobody else is waiting for events.
                 self.poller.wait(Some(Duration::ZERO), &mut ready);
+                self.mind_sockets();
+                continue;
+            }
+            if !self.poller.is_listening() {
+                self.poller.take_ready(&mut ready);
+            }
+            if !has_more && ready.is_empty() {
+                self.sleep(job, &mut ready);
             } else if job.runnable() > 1 {
                 self.poller.wake();
             }
@@ -177,9 +188,18 @@ impl Pool {
         // What was announced while this thread still counted as awake has woken nobody.
         self.poller.wake_by(job.next_due());
         if job.runnable() == 0 {
+            self.mind_sockets();
             self.poller.wait(None, ready);
             self.wakeups.inc();
         }
         self.awake.fetch_add(1, SeqCst);
+        self.mind_sockets();
+    }
+
+    /// Invariant: while any worker waits, either the sockets or the next tick will wake one.
+    fn mind_sockets(&self) {
+        if !self.poller.listen_if(|| !self.cadence.is_busy() || self.awake.load(SeqCst) == 0) {
+            self.wake_by_tick(clock::now());
+        }
     }
 }

@@ -1,6 +1,8 @@
 //! A pool that runs closures.
 
 use std::collections::{HashSet, VecDeque};
+use std::io::Write;
+use std::os::unix::net::UnixStream;
 use std::sync::mpsc;
 
 use super::*;
@@ -18,6 +20,7 @@ struct Turns {
     timer_due: Deadline,
     batch_due: Deadline,
     on_flush: Mutex<Option<Turn>>,
+    on_read: Mutex<Option<Turn>>,
 }
 
 impl Job for Turns {
@@ -25,7 +28,9 @@ impl Job for Turns {
 
     fn worker(&self) {}
 
-    fn read(&self, (): &mut (), _: SocketId) {}
+    fn read(&self, (): &mut (), _: SocketId) {
+        self.on_read.lock().take().into_iter().for_each(|read| read());
+    }
 
     fn fire_timers(&self, now: Moment) {
         if self.timer_due.take_if_due(now) {
@@ -61,13 +66,12 @@ pub struct Running {
 
 impl Running {
     pub fn with_threads(threads: usize) -> Self {
-        let pool = Pool::new(
-            Poller::new().unwrap().into(),
-            Arc::default(),
-            threads,
-            0,
-            Counter::default(),
-        );
+        Self::at(Cadence::default(), threads)
+    }
+
+    fn at(cadence: Cadence, threads: usize) -> Self {
+        let poller = Poller::new().unwrap().into();
+        let pool = Pool::new(poller, cadence.into(), threads, 0, Counter::default());
         let running = Self { pool, turns: Arc::default() };
         running.pool.start(&running.turns).unwrap();
         running.await_sleep();
@@ -144,6 +148,41 @@ fn a_long_turn_does_not_hold_back_a_batch() {
     running.turns.batch_due.lower_to(clock::now());
     running.run([long]);
     flushed.recv_timeout(PATIENCE).unwrap();
+}
+
+/// It is busy until the clock has caught up with its last review.
+fn busy_for_an_hour() -> Cadence {
+    let (cadence, mut now) = (Cadence::default(), clock::now() + Duration::from_secs(3600));
+    while !cadence.is_busy() {
+        cadence.note_work(1, now, now + SLICE);
+        now = now + SLICE;
+    }
+    cadence
+}
+
+#[test]
+fn a_busy_node_reads_its_sockets_during_a_long_turn_and_while_all_sleep() {
+    let running = Running::at(busy_for_an_hour(), 2);
+    let ((mut far, near), poller) = (UnixStream::pair().unwrap(), &running.pool.poller);
+    let id = poller.new_socket_id();
+    far.write_all(b"never taken").unwrap();
+    let await_read = |watch: &dyn Fn() -> io::Result<()>| {
+        let (read, was_read) = noticed();
+        *running.turns.on_read.lock() = Some(read);
+        watch().unwrap();
+        was_read.recv_timeout(PATIENCE).unwrap();
+    };
+    await_read(&|| poller.watch(&near, id));
+    for _ in 0..100 {
+        let ((begin, began), (long, end)) = (noticed(), endless());
+        running.run([Box::new(move || (begin(), long()).1) as Turn]);
+        began.recv_timeout(PATIENCE).unwrap();
+        (0..3).for_each(|_| await_read(&|| poller.watch_again(&near, id)));
+        assert!(!poller.is_listening());
+        drop(end);
+        running.await_sleep();
+        await_read(&|| poller.watch_again(&near, id));
+    }
 }
 
 #[test]
