@@ -8,6 +8,7 @@ use std::ops::Deref;
 
 use bytes::Bytes;
 use hopwire_directory::{Catalog, Program};
+use hopwire_model::json::check_shape;
 use hopwire_model::schema::{ArgumentError, Field, Message, Senders};
 use hopwire_model::{
     Call, Caller, ControllerId, Digest, ObjectId, Record, RequestKey, Role, Sent, Time, letter,
@@ -95,6 +96,20 @@ impl NamedCall {
         }
     }
 
+    /// Does as [`Self::encode_ahead`] for a short call that fits its program, without building its
+    /// JSON. Returns false, having done nothing, for any other call.
+    pub fn encode_ahead_from_text(&mut self, catalog: &Catalog) -> bool {
+        let encode = || {
+            let json = self.json.as_ref().filter(|json| json.len() <= SHORT_JSON_BYTES)?;
+            check_shape(json).ok()?;
+            let program = catalog.program_for(self.object.program_kind())?;
+            Some((program.hash, self.allowed_by(program).ok()?.encode_arguments_in(json)?))
+        };
+        let Some((hash, arguments)) = encode() else { return false };
+        (self.call.arguments, self.encoded) = (arguments, Some((hash, Ok(()))));
+        true
+    }
+
     /// For whoever has parsed the JSON already, outside the gateway's turn. The gateway
     /// then parses it again only if a deployment comes between.
     pub fn encode_ahead(&mut self, parsed: &Json, catalog: &Catalog) {
@@ -132,16 +147,19 @@ impl NamedCall {
     }
 
     fn encode_for(&mut self, program: &Program, parsed: &Json) -> Result<(), Misfit> {
-        let arguments = self.declared_by(program).and_then(|message| {
-            // The VM would refuse it too, but only at the price of a transaction.
-            match (message.senders, self.caller.role, self.is_query) {
-                (Senders::Operators, Role::Member, true) => Err(Misfit::ForbiddenQuery),
-                (Senders::Operators, Role::Member | Role::Auditor, false) => Err(Misfit::Forbidden),
-                _ => Ok(message.encode_arguments(parsed)?),
-            }
-        });
+        let arguments = self.allowed_by(program).and_then(|it| Ok(it.encode_arguments(parsed)?));
         self.call.arguments = arguments.clone().unwrap_or_default();
         self.encoded.insert((program.hash, arguments.map(drop))).1.clone()
+    }
+
+    /// The VM would refuse a forbidden sender too, but only at the price of a transaction.
+    fn allowed_by<'a>(&self, program: &'a Program) -> Result<&'a Message, Misfit> {
+        let message = self.declared_by(program)?;
+        match (message.senders, self.caller.role, self.is_query) {
+            (Senders::Operators, Role::Member, true) => Err(Misfit::ForbiddenQuery),
+            (Senders::Operators, Role::Member | Role::Auditor, false) => Err(Misfit::Forbidden),
+            _ => Ok(message),
+        }
     }
 
     fn declared_by<'a>(&self, program: &'a Program) -> Result<&'a Message, Misfit> {

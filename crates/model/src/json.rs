@@ -30,7 +30,8 @@ pub enum Misshapen {
 /// the text has seen.
 struct Literal(Json);
 
-struct Builder;
+/// Builds a value by the rules of [`parse`].
+pub(crate) struct Builder;
 
 /// Readers disagree on which of two members of one name counts, so such text is an error. A byte
 /// order mark is passed over.

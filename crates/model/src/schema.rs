@@ -1,6 +1,7 @@
 //! What a program declares: its kinds of object, their fields, and the messages they take.
 //! It is how JSON from a client becomes a program's arguments, and an object becomes JSON.
 
+mod from_text;
 mod index;
 mod scalars;
 mod shown;

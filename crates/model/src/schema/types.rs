@@ -157,23 +157,34 @@ impl Type {
     }
 
     fn encode_scalar(&self, value: &Json, bytes: &mut Vec<u8>) -> Option<()> {
-        let spelled;
         let token = match (self.required(), value) {
             (_, Json::Null) => Token::Null,
-            (Self::I32 | Self::I64, Json::String(digits)) => Token::Integer(digits.parse().ok()?),
-            (Self::I128, _) => {
-                spelled = exact_text(value)?.parse::<i128>().ok()?.to_string();
-                Token::String(&spelled)
+            (_, Json::String(text)) => return self.encode_string(text, bytes),
+            // A number with a fraction, or a long one, may have been rounded on its way here.
+            (Self::I128 | Self::Decimal, Json::Number(number)) if !number.is_f64() => {
+                return self.encode_string(&number.to_string(), bytes);
             }
-            (Self::Decimal, _) => {
-                spelled = scalars::decimal(&exact_text(value)?)?;
-                Token::String(&spelled)
-            }
-            (Self::Time, _) => Token::Integer(scalars::parse_time(value.as_str()?)?),
+            (Self::Time, _) | (_, Json::Array(_) | Json::Object(_)) => return None,
             (_, Json::Number(number)) => Token::Integer(number.as_i64()?),
-            (_, Json::String(text)) => Token::String(text),
             (_, Json::Bool(truth)) => Token::Bool(*truth),
-            (_, Json::Array(_) | Json::Object(_)) => return None,
+        };
+        self.admits_scalar(token).then(|| token.write(bytes))
+    }
+
+    pub(super) fn encode_string(&self, text: &str, bytes: &mut Vec<u8>) -> Option<()> {
+        let spelled;
+        let token = match self.required() {
+            Self::I32 | Self::I64 => Token::Integer(text.parse().ok()?),
+            Self::I128 => {
+                spelled = text.parse::<i128>().ok()?.to_string();
+                Token::String(&spelled)
+            }
+            Self::Decimal => {
+                spelled = scalars::decimal(text)?;
+                Token::String(&spelled)
+            }
+            Self::Time => Token::Integer(scalars::parse_time(text)?),
+            _ => Token::String(text),
         };
         self.admits_scalar(token).then(|| token.write(bytes))
     }
@@ -212,14 +223,6 @@ impl Type {
             }
             Self::Readers => format!("an array of up to {READERS_MAX} names"),
         }
-    }
-}
-
-/// A number with a fraction, or a long one, may have been rounded on its way here.
-fn exact_text(value: &Json) -> Option<String> {
-    match value {
-        Json::Number(number) if !number.is_f64() => Some(number.to_string()),
-        other => other.as_str().map(Into::into),
     }
 }
 

@@ -242,7 +242,9 @@ impl Sending {
         let mut call =
             NamedCall::new(object.clone(), message, body.clone(), caller.clone(), key.bare.clone());
         (call.token, call.sent) = (Some(*token), terms.sent);
-        call.encode_ahead(&input::parse_any_json(body)?, &api.node.catalog());
+        if !call.encode_ahead_from_text(&api.node.catalog()) {
+            call.encode_ahead(&input::parse_any_json(body)?, &api.node.catalog());
+        }
         loop {
             let Admitted { priority, timeout } = admitted;
             let request = Request::Send { call: call.clone(), priority, timeout, is_traced: false };
