@@ -1,6 +1,7 @@
 //! A gateway's open transactions: whether there is room for another, and which of them a
 //! result or a report is for.
 
+mod alarms;
 mod anticipation;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -13,6 +14,7 @@ use hopwire_lane::{HandOverId, Reply};
 use hopwire_model::{Caller, Moment};
 use hopwire_protocol::{AttemptStatus, Counter, Ending, Failure, Report, RunResult};
 
+use self::alarms::Alarms;
 use crate::ballots::Ballots;
 use crate::commit::{Commit, Plan};
 use crate::commit_wait::Final;
@@ -24,6 +26,7 @@ use crate::{NamedCall, Requester};
 pub struct Transactions {
     /// Each with when it is next due, so that a tick need not fetch it from memory.
     open: BTreeMap<u64, (Moment, Box<Transaction>)>,
+    alarms: Alarms,
     ballots: Ballots,
     /// Each open transaction and leftover has a clone of its caller's, so the count is theirs plus one.
     places: HashMap<Caller, Arc<()>>,
@@ -55,7 +58,9 @@ impl Transactions {
         match transaction.is_answered() {
             true => self.finals.push(transaction.into_final()),
             false => {
-                drop(self.open.insert(transaction.serial(), (transaction.next_due(), transaction)))
+                let (serial, due) = (transaction.serial(), transaction.next_due());
+                self.alarms.set(serial, due);
+                self.open.insert(serial, (due, transaction));
             }
         }
     }
@@ -123,11 +128,8 @@ impl Transactions {
         turn: &mut Turn,
         step: impl FnOnce(&mut Transaction, &mut Turn),
     ) {
-        if self
-            .open
-            .get_mut(&serial)
-            .is_some_and(|open| take_step(open, &mut self.ballots, turn, step))
-        {
+        let Self { open, alarms, ballots, .. } = self;
+        if open.get_mut(&serial).is_some_and(|it| take_step(it, alarms, ballots, turn, step)) {
             self.finals
                 .extend(self.open.remove(&serial).map(|(_, answered)| answered.into_final()));
         }
@@ -137,7 +139,7 @@ impl Transactions {
     pub fn wake(&mut self, serials: Range<u64>, turn: &mut Turn) {
         self.anticipate_dates(serials.clone());
         let answered = self.open.extract_if(serials, |_, open| {
-            take_step(open, &mut self.ballots, turn, Transaction::wake)
+            take_step(open, &mut self.alarms, &mut self.ballots, turn, Transaction::wake)
         });
         self.finals.extend(answered.map(|(_, (_, transaction))| transaction.into_final()));
         while let Some(serial) = turn.memory.witnesses.next_dated_retry() {
@@ -159,10 +161,18 @@ impl Transactions {
                 self.leftovers.adopt(commit, transaction.place(), view);
             }
         };
-        let answered = self.open.extract_if(.., |_, open| {
-            view.now >= open.0 && take_step(open, &mut self.ballots, turn, &mut tick)
-        });
-        self.finals.extend(answered.map(|(_, (_, transaction))| transaction.into_final()));
+        for serials in self.alarms.take_due(view.now) {
+            let (first, mut earliest) = (*serials.start(), Moment::MAX);
+            let answered = self.open.extract_if(serials, |_, open| {
+                let is_answered = view.now >= open.0
+                    && take_step(open, &mut self.alarms, &mut self.ballots, turn, &mut tick);
+                earliest = earliest.min(open.0);
+                is_answered
+            });
+            self.finals.extend(answered.map(|(_, (_, transaction))| transaction.into_final()));
+            self.alarms.set(first, earliest);
+        }
+        debug_assert!(self.open.iter().all(|(&serial, &(due, _))| self.alarms.covers(serial, due)));
         self.places.retain(|_, place| Arc::strong_count(place) > 1);
     }
 
@@ -170,6 +180,7 @@ impl Transactions {
         // An idle gateway gets no tick.
         if self.is_idle() {
             self.places.clear();
+            self.alarms = Alarms::default();
         }
         self.finals.drain(..)
     }
@@ -193,6 +204,7 @@ impl Transactions {
 /// has its answer.
 fn take_step(
     (due, transaction): &mut (Moment, Box<Transaction>),
+    alarms: &mut Alarms,
     ballots: &mut Ballots,
     turn: &mut Turn,
     step: impl FnOnce(&mut Transaction, &mut Turn),
@@ -208,6 +220,9 @@ fn take_step(
     let after = transaction.attempt();
     before.filter(|_| before != after).inspect(|&ended| ballots.close(ended));
     after.inspect(|&attempt| ballots.expect(attempt, transaction.serial(), transaction.round()));
-    *due = transaction.next_due();
+    let was_due = std::mem::replace(due, transaction.next_due());
+    if *due < was_due {
+        alarms.set(transaction.serial(), *due);
+    }
     transaction.is_answered()
 }
