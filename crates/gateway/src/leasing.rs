@@ -32,7 +32,7 @@ impl Barrier {
     pub fn all_before(claims: &[Claim], view: &View) -> Vec<Self> {
         let leased = view.leases.load();
         let barrier = |claim: &Claim| {
-            let held = leased.get(&claim.object).filter(|_| claim.appends())?;
+            let held = leased.get(&claim.object)?;
             let (end, is_recalled) = (held.end(), held.lease.standing != Standing::Renewed);
             (view.attempt_time()? <= end).then(|| Self {
                 object: claim.object.clone(),
@@ -40,7 +40,7 @@ impl Barrier {
                 is_recalled,
             })
         };
-        claims.iter().filter_map(barrier).collect()
+        claims.iter().filter(|claim| claim.appends()).filter_map(barrier).collect()
     }
 
     /// Until it is worth running the program again. Dating the write ahead instead would raise

@@ -1,5 +1,7 @@
 //! Dividing an attempt into each participant's share.
 
+use std::cell::Cell;
+
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{
     AttemptId, Charge, Claim, ControllerId, NodeId, Placement, RecentRead, Record, Sent, Time,
@@ -79,7 +81,7 @@ impl Attempt {
     pub fn push(
         &mut self,
         mut submission: Submission,
-        (claims, owners): (Vec<Claim>, &[ControllerId]),
+        (mut claims, owners): (Vec<Claim>, &[ControllerId]),
         sources: impl IntoIterator<Item = ControllerId>,
     ) -> Vec<Claim> {
         sources.into_iter().for_each(|source| _ = self.part(source, &submission));
@@ -90,19 +92,20 @@ impl Attempt {
         let (key, charge) = (record.call.receipt_key(), submission.charge.clone());
         let receipt = Box::new(NewReceipt { key, record: record.clone(), charge, sent });
         self.part(owners[0], &submission).receipt = Some(receipt);
-        let mut leased = Vec::new();
-        for (claim, &owner) in claims.into_iter().zip(&owners[1..]) {
-            let is_leased =
-                record.leased.binary_search_by(|read| read.object.cmp(&claim.object)).is_ok();
-            match is_leased && !claim.appends() {
-                true => leased.push(claim),
-                false => self.part(owner, &submission).claims.push(claim),
-            }
+        let (mut owners, owner) = (owners[1..].iter(), Cell::new(None));
+        let is_voted_on = |claim: &mut Claim| {
+            owner.set(owners.next().copied());
+            claim.appends()
+                || record.leased.binary_search_by(|read| read.object.cmp(&claim.object)).is_err()
+        };
+        for claim in claims.extract_if(.., is_voted_on) {
+            let Some(owner) = owner.get() else { break };
+            self.part(owner, &submission).claims.push(claim);
         }
         // No voter could notice: each sees only its own share.
         assert_eq!(self.appends_of_the_next(), record.appended.len(), "every append is in a vote");
         self.transactions += 1;
-        leased
+        claims
     }
 
     /// How many are in the shares, of the transaction that is being pushed.
