@@ -1,4 +1,4 @@
-//! Lists each SDK's files, so that `hopwire build` can carry them, and finds the commit for `--version`.
+//! Lists each SDK's files, so that `hopwire build` can carry them, finds the commit for `--version`, and aligns the code.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -8,6 +8,8 @@ const LEFT_OUT: [&str; 6] = ["dist", "example", "node_modules", "target", "test"
 
 fn main() -> io::Result<()> {
     println!("cargo::rustc-env=HOPWIRE_COMMIT={}", commit().as_deref().unwrap_or("unknown"));
+    // Only code that is aligned alike in the file and in memory can be in huge pages. See `huge_code`.
+    println!("cargo::rustc-link-arg-bins=-Wl,-zmax-page-size=0x200000");
     list("assemblyscript", &[])?;
     list("typescript", &[])?;
     // A program is a workspace of its own.

@@ -130,6 +130,7 @@ pub fn serve(
     let node = config.node_named(&args.name)?;
     stderr::stop_waiting()?;
     log_to_stderr(args.log_format);
+    crate::huge_code::ask_for_it();
     if tls::is_exposed(&args.config) {
         let path = args.config.display();
         tracing::warn!("others can read the cluster's secret in {path}; run `chmod 600` on it");
