@@ -18,7 +18,7 @@ const PAUSE: Duration = Duration::from_millis(500);
 /// Returns at once. If the kernel cannot, the node runs as well as ever.
 pub fn ask_for_it() {
     // Such a build has several times as much code, and all of it would be resident.
-    if cfg!(debug_assertions) {
+    if cfg!(debug_assertions) || std::env::var("SMALL_PAGES").is_ok() {
         return;
     }
     let _ = thread::Builder::new().name("huge-code".into()).spawn(|| {
