@@ -118,6 +118,9 @@ impl Cadence {
     }
 
     pub fn interval(&self) -> Interval {
+        if let millis @ 1.. = crate::trial::knob(crate::trial::TICK_MS) {
+            return Interval { nanos: millis * 1_000_000, phase: self.phase };
+        }
         let calm = self.pace().calm.as_nanos() as u64;
         let doublings = self.doublings.load(Relaxed).max(self.doublings_for_writes.load(Relaxed));
         Interval { nanos: calm << doublings, phase: self.phase }
@@ -128,7 +131,7 @@ impl Cadence {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.doublings.load(Relaxed) > 0
+        self.doublings.load(Relaxed) > 0 || crate::trial::knob(crate::trial::TICK_MS) > 1
     }
 
     fn pace(&self) -> &'static Pace {

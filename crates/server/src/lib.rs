@@ -40,6 +40,7 @@ mod renewal;
 mod replica_sizes;
 mod replicas;
 pub mod stderr;
+mod trial;
 mod wire;
 
 pub use api::{error_codes, forbid_caching};

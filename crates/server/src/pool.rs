@@ -63,6 +63,7 @@ pub struct Pool {
     last_seen: AtomicU64,
     announcements: Mutex<Throttle>,
     is_stopping: AtomicBool,
+    help_at: AtomicU64,
     wakeups: Counter,
 }
 
@@ -85,10 +86,12 @@ impl Pool {
             announcements: Mutex::default(),
             is_stopping: AtomicBool::new(false),
             wakeups,
+            help_at: AtomicU64::new(0),
         })
     }
 
     pub fn start(self: &Arc<Self>, job: &Arc<impl Job>) -> io::Result<()> {
+        crate::trial::start();
         (0..self.threads).try_for_each(|_| {
             let (pool, job) = (self.clone(), job.clone());
             let thread = thread::Builder::new().name("worker".into()).stack_size(STACK_BYTES);
@@ -131,7 +134,23 @@ impl Pool {
         let (mut worker, mut ready) = (job.worker(), Vec::new());
         while !self.is_stopping() {
             ready.drain(..).for_each(|socket| job.read(&mut worker, socket));
-            if !self.work_for_a_slice(job, &mut worker) {
+            if crate::trial::knob(crate::trial::POLICY) > 0 {
+                let patience = self.cadence.interval().span() / 8 * crate::trial::knob(crate::trial::PATIENCE_EIGHTHS) as u32;
+                self.wake_by_tick(clock::now());
+                let is_busy = self.work_for_a_slice(job, &mut worker);
+                if !is_busy || crate::trial::knob(crate::trial::POLICY) == 1 || self.awake.load(SeqCst) == self.threads {
+                    self.poller.poll(&mut ready);
+                }
+                let now = clock::now();
+                if !is_busy && ready.is_empty() {
+                    self.sleep(job, &mut ready);
+                    self.help_at.store((clock::now() + patience).0, SeqCst);
+                } else if self.awake.load(SeqCst) == self.threads {
+                    self.poller.wait(Some(Duration::ZERO), &mut ready);
+                } else if job.runnable() > 1 && now.0 >= self.help_at.load(SeqCst) {
+                    self.poller.wake();
+                }
+            } else if !self.work_for_a_slice(job, &mut worker) {
                 self.sleep(job, &mut ready);
             } else if self.awake.load(SeqCst) == self.threads {
                 // Nobody else is looking at the sockets.
@@ -173,12 +192,20 @@ impl Pool {
     }
 
     fn sleep(&self, job: &impl Job, ready: &mut Vec<SocketId>) {
-        self.awake.fetch_sub(1, SeqCst);
+        let is_old = crate::trial::knob(crate::trial::POLICY) == 0;
+        if self.awake.fetch_sub(1, SeqCst) == 1 || is_old {
+            self.poller.listen(true);
+        }
         // What was announced while this thread still counted as awake has woken nobody.
         self.poller.wake_by(job.next_due());
         if job.runnable() == 0 {
             self.poller.wait(None, ready);
             self.wakeups.inc();
+        }
+        if !is_old {
+            self.poller.listen(false);
+        } else {
+            self.poller.listen(true);
         }
         self.awake.fetch_add(1, SeqCst);
     }

@@ -20,6 +20,7 @@ use hopwire_machine::clock::Timer;
 
 const ALARM: u64 = u64::MAX;
 const BELL: u64 = u64::MAX - 1;
+const SOCKETS: u64 = u64::MAX - 2;
 const EVENTS_MAX: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -27,6 +28,7 @@ pub struct SocketId(u64);
 
 pub struct Poller {
     epoll: OwnedFd,
+    sockets: OwnedFd,
     sockets_watched: AtomicU64,
     timer: Mutex<Timer>,
     /// Changed only under the timer's lock.
@@ -43,8 +45,11 @@ impl Poller {
         let edges = EventFlags::IN | EventFlags::ET;
         epoll::add(&epoll, &timer, EventData::new_u64(ALARM), edges)?;
         epoll::add(&epoll, &bell, EventData::new_u64(BELL), edges)?;
+        let sockets = epoll::create(CreateFlags::CLOEXEC)?;
+        epoll::add(&epoll, &sockets, EventData::new_u64(SOCKETS), EventFlags::IN | EventFlags::ONESHOT)?;
         Ok(Self {
             epoll,
+            sockets,
             sockets_watched: AtomicU64::new(0),
             timer: Mutex::new(timer),
             alarm_at: AtomicU64::new(Moment::MAX.0),
@@ -60,13 +65,13 @@ impl Poller {
     /// Reports the socket once, and at once, since its handshake may have read ahead.
     pub fn watch(&self, socket: impl AsFd, id: SocketId) -> io::Result<()> {
         let flags = EventFlags::IN | EventFlags::OUT | EventFlags::ONESHOT;
-        Ok(epoll::add(&self.epoll, socket, EventData::new_u64(id.0), flags)?)
+        Ok(epoll::add(&self.sockets, socket, EventData::new_u64(id.0), flags)?)
     }
 
     /// Reports it once more, when it can be read. So it has one reader at a time.
     pub fn watch_again(&self, socket: impl AsFd, id: SocketId) -> io::Result<()> {
         let flags = EventFlags::IN | EventFlags::ONESHOT;
-        Ok(epoll::modify(&self.epoll, socket, EventData::new_u64(id.0), flags)?)
+        Ok(epoll::modify(&self.sockets, socket, EventData::new_u64(id.0), flags)?)
     }
 
     /// Wakes one waiter, unless one is being woken already.
@@ -87,6 +92,18 @@ impl Poller {
         }
     }
 
+    pub fn listen(&self, is_on: bool) {
+        let flags = if is_on { EventFlags::IN | EventFlags::ONESHOT } else { EventFlags::ONESHOT };
+        epoll::modify(&self.epoll, &self.sockets, EventData::new_u64(SOCKETS), flags).unwrap();
+    }
+
+    pub fn poll(&self, ready: &mut Vec<SocketId>) {
+        let mut space = [MaybeUninit::uninit(); EVENTS_MAX];
+        if let Ok((events, _)) = epoll::wait(&self.sockets, &mut space, Some(&Timespec::default())) {
+            ready.extend(events.iter().map(|it| SocketId(it.data.u64())));
+        }
+    }
+
     /// Adds the sockets that can be read to `ready`, having waited for any event up to `patience`.
     pub fn wait(&self, patience: Option<Duration>, ready: &mut Vec<SocketId>) {
         let patience = patience.map(|span| Timespec::try_from(span).expect("it is short"));
@@ -103,8 +120,9 @@ impl Poller {
                     let _timer = self.timer.lock();
                     self.alarm_at.store(Moment::MAX.0, SeqCst);
                 }
-                socket => ready.push(SocketId(socket)),
+                _ => {}
             }
         }
+        self.poll(ready);
     }
 }
