@@ -20,7 +20,7 @@ use crate::waiting::Cause;
 /// What one turn may apply, so that a backlog does not silence the replica. The size of the log
 /// alone would not do: an add of a few bytes copies its whole object into the history.
 const BYTES_STORED_PER_TURN: u64 = 16 << 20;
-/// A byte of the log is also decoded, and its objects are looked up.
+/// A byte of the log, before compression, is also decoded, and its objects are looked up.
 const LOG_BYTE_WEIGHT: u64 = 16;
 
 impl<S: Store> Replica<S> {

@@ -10,6 +10,7 @@ mod broken_links;
 mod catching_up;
 mod clock;
 mod cold_reads;
+mod compression;
 mod contention;
 mod damage;
 mod dated_adds;
