@@ -13,9 +13,6 @@ use parking_lot::Mutex;
 
 use crate::Node;
 
-/// A replica whose turns take this share of the time is what limits its controller.
-const SATURATED: f32 = 0.8;
-
 /// Added to by any thread, and emptied once a round.
 #[derive(Default)]
 #[repr(align(128))]
@@ -134,7 +131,6 @@ fn measure<S: Store>(node: &Node<S>, span: Duration, has_lagged: bool, view: &Vi
     let cores = node.settings.program_threads as u16;
     let replicas = node.slots.iter().filter_map(|slot| {
         let ((busy, bytes), controller) = (slot.meter.take(span), slot.group.controller()?);
-        slot.is_saturated.store(busy > SATURATED && std::env::var_os("ALWAYS").is_none(), Relaxed);
         (bytes >= 1.0).then_some(ReplicaLoad {
             controller,
             log_bytes_per_second: bytes as u64,
