@@ -23,7 +23,7 @@ const BYTES_STORED_PER_TURN: u64 = 16 << 20;
 /// A follower's is about 10 ms of work, so that one with much to catch up on holds up no other task. A
 /// leader must apply as much as it has voted on, however long its turns are.
 const BYTES_STORED_PER_FOLLOWERS_TURN: u64 = 4 << 20;
-/// A byte of the log is also decoded, and its objects are looked up.
+/// A byte of the log, before compression, is also decoded, and its objects are looked up.
 const LOG_BYTE_WEIGHT: u64 = 16;
 
 impl<S: Store> Replica<S> {

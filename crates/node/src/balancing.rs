@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hopwire_balancer::{Action, Balancer, DiskUse, Findings, ReplicaLoad, Report, Rules};
 use hopwire_directory::{Command, Switch};
-use hopwire_model::{GroupId, Moment, NodeId, Standing, Store};
+use hopwire_model::{EntryKind, GroupId, LogEntry, LogWrite, Moment, NodeId, Standing, Store};
 use hopwire_protocol::{Message, ToNode};
 use hopwire_task::{Outputs, View};
 use parking_lot::Mutex;
@@ -120,6 +120,17 @@ impl Balancing {
         };
         actions.into_iter().map(command).collect()
     }
+}
+
+/// A replica's work is the bytes that it logs, before compression.
+pub(crate) fn work_in(group: GroupId, write: &LogWrite) -> usize {
+    let work = |entry: &LogEntry| match (group, entry.kind) {
+        (GroupId::Controller(_), EntryKind::Command) => {
+            hopwire_controller::plain_bytes(&entry.data)
+        }
+        _ => entry.data.len(),
+    };
+    write.entries.iter().map(work).sum()
 }
 
 fn measure<S: Store>(node: &Node<S>, span: Duration, has_held_back: bool, view: &View) -> Report {

@@ -47,6 +47,7 @@ pub struct Plan {
     pub cluster: Cluster,
     /// Three replicas, where there is room for five.
     pub has_small_directory: bool,
+    pub founding_protocol: u32,
     /// On each node.
     pub gateways: u8,
     pub threads: usize,
@@ -233,6 +234,7 @@ impl Plan {
             seed,
             cluster: Cluster::draw(controllers, regions, &mut random),
             has_small_directory: false,
+            founding_protocol: hopwire_protocol::VERSION,
             gateways: random.pick(&[1, 2, 4]),
             threads: random.pick(&[1, 2, 4]),
             tuning: draw_tuning(&mut random),

@@ -2,11 +2,14 @@
 
 use std::time::Duration;
 
-use hopwire_model::{Checkpoint, Checkpoints, LogPosition, Moment, ReplicaId, StoreResult};
+use hopwire_model::{
+    Checkpoint, Checkpoints, EntryKind, LogEntry, LogPosition, Moment, ReplicaId, StoreResult,
+};
 use rand::Rng;
 
 use super::Group;
 use crate::budget::Share;
+use crate::log::weight;
 use crate::{Event, LogBudget, Tuning};
 
 /// Of the log that is kept for a follower that needs one snapshot after another.
@@ -26,6 +29,8 @@ pub(super) struct CheckpointSchedule {
     saving: Option<(LogPosition, Moment)>,
     due_at: Moment,
     pub is_held: bool,
+    /// How long a command is before its owner compresses it.
+    plain_bytes: fn(&[u8]) -> usize,
     applied_bytes: u64,
     /// No replica needs the entries up to here, as the leader last said.
     unneeded: u64,
@@ -44,6 +49,7 @@ impl CheckpointSchedule {
             saving: None,
             due_at: Moment::MAX,
             is_held: false,
+            plain_bytes: <[u8]>::len,
             applied_bytes: 0,
             unneeded: 0,
             share: None,
@@ -60,6 +66,13 @@ impl CheckpointSchedule {
 
     fn next_begins(&self) -> Moment {
         if self.is_held { Moment::MAX } else { self.due_at }
+    }
+
+    /// What an entry counts for when it is applied.
+    pub fn work_in(&self, entry: &LogEntry) -> u64 {
+        let is_command = entry.kind == EntryKind::Command;
+        let plain_bytes = if is_command { (self.plain_bytes)(&entry.data) } else { 0 };
+        weight(&entry.data) + plain_bytes.saturating_sub(entry.data.len()) as u64
     }
 
     pub fn note_applied(&mut self, bytes: u64, now: Moment) {
@@ -107,6 +120,12 @@ impl Group {
     /// From now on the log in memory counts against `budget`, and is kept within it.
     pub fn share_log_budget(&mut self, budget: &LogBudget) {
         self.checkpoints.share = Some(budget.join());
+    }
+
+    /// For an owner that compresses its commands. Checkpoints then come by their plain length, which
+    /// bounds what a start replays however well they compress. [`Self::apply_next`] returns that too.
+    pub fn measure_commands_by(&mut self, plain_bytes: fn(&[u8]) -> usize) {
+        self.checkpoints.plain_bytes = plain_bytes;
     }
 
     /// While they are held none is begun, so the log grows, and no replica can be brought past what is

@@ -212,7 +212,7 @@ fn what_is_intact_but_does_not_decode_is_not_taken_for_damage() {
 }
 
 fn entry_of(commands: Vec<Command>) -> Bytes {
-    entries::pack(commands, usize::MAX).remove(0).0
+    entries::pack(commands, usize::MAX, false).remove(0).0
 }
 
 fn only_vote_in(entry: &Bytes) -> Option<Vote> {
@@ -231,6 +231,57 @@ fn the_positions_at_the_head_of_an_entry_are_found_without_unpacking_it() {
     let prefaced = entry_of([vec![Command::Witness(vec![WITNESSED])], every_command()].concat());
     assert_eq!(entries::positions_in(&prefaced), Some(vec![WITNESSED]));
     assert_eq!(entries::positions_in(&entry_of(every_command())), None);
+}
+
+fn compressed_entry_of(commands: Vec<Command>) -> Bytes {
+    let entry = entries::pack(commands, usize::MAX, true).remove(0).0;
+    assert!(entries::plain_bytes(&entry) > entry.len());
+    entry
+}
+
+#[test]
+fn a_compressed_entry_gives_back_its_commands_and_shows_its_positions_without_its_frame() {
+    for positions in [None, Some(vec![WITNESSED])] {
+        let commands = positions.clone().map(Command::Witness).into_iter().chain(every_command());
+        let commands = Vec::from_iter(commands);
+        let entry = compressed_entry_of(commands.clone());
+        assert_eq!(encode(&entries::unpack(&entry).unwrap()), encode(&commands));
+        assert_eq!(entries::positions_in(&entry[..16]), positions);
+    }
+}
+
+/// Another version of zstd would write another frame, so this pins only what is read.
+#[test]
+fn a_compressed_entry_of_protocol_27_is_read() {
+    let head = [0, 1, 1, 64, 65, 66, 10];
+    let frame = [0x28, 0xb5, 0x2f, 0xfd, 0x20, 10, 0x51, 0, 0, 1, 5, 20, 0, 0, 0, 0, 0, 0, 0];
+    let commands = entries::unpack(&[&head[..], &frame].concat().into()).unwrap();
+    let due = vec![Command::Witness(vec![WITNESSED]), Command::CloseTimestamp(Time(20))];
+    assert_eq!(encode(&commands), encode(&due));
+}
+
+#[test]
+fn commands_are_divided_by_their_length_before_compression() {
+    let votes = vec![Command::Yes(vote(Origin::Gateway)); 100];
+    let commands = [vec![Command::Witness(vec![WITNESSED])], votes].concat();
+    let packed = entries::pack(commands.clone(), 5_000, true);
+    assert!(packed.iter().all(|(entry, _)| entries::plain_bytes(entry) <= 5_000));
+    assert!(packed.iter().map(|(entry, _)| entry.len()).sum::<usize>() < 5_000);
+    let unpacked = packed.iter().flat_map(|(entry, _)| entries::unpack(entry).unwrap());
+    assert_eq!(encode(&Vec::from_iter(unpacked)), encode(&commands));
+}
+
+#[test]
+fn a_compressed_entry_that_is_cut_short_is_refused_and_no_changed_bit_causes_a_panic() {
+    let entry =
+        compressed_entry_of([vec![Command::Witness(vec![WITNESSED])], every_command()].concat());
+    assert!((2..entry.len()).all(|length| entries::unpack(&entry.slice(..length)).is_err()));
+    for (place, bit) in (0..entry.len()).flat_map(|place| (0..8).map(move |bit| (place, bit))) {
+        let mut changed = entry.to_vec();
+        changed[place] ^= 1 << bit;
+        let unpacked = entries::unpack(&changed.into());
+        assert!(matches!(unpacked, Ok(_) | Err(StoreError::OtherVersion(_))));
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use hopwire_model::encoding::encode_into;
 use hopwire_model::{HistoryStore, KeyRange, Moment, StoreResult};
 use hopwire_protocol::Positions;
 
+use super::compression::{Compressed, compress};
 use super::effects::{take, undecodable};
 use super::{Command, StateMachine, Vote};
 
@@ -17,28 +18,57 @@ const YES: u8 = 0;
 /// And [`Command::Witness`].
 const WITNESS: u8 = 16;
 
-/// Each entry with the commands in it, in their order.
-pub fn pack(mut commands: Vec<Command>, bytes_max: usize) -> Vec<(Bytes, Vec<Command>)> {
+/// Each entry with the commands in it, in their order. `bytes_max` applies before compression.
+pub fn pack(
+    mut commands: Vec<Command>,
+    bytes_max: usize,
+    may_compress: bool,
+) -> Vec<(Bytes, Vec<Command>)> {
     if commands.is_empty() {
         return Vec::new();
     }
-    let mut entry = Vec::with_capacity(256 * commands.len());
-    encode_into(&commands, &mut entry);
-    if entry.len() <= bytes_max || commands.len() == 1 {
-        // The log keeps it for seconds.
-        entry.shrink_to_fit();
-        return vec![(entry.into(), commands)];
+    match entry_of(&commands, bytes_max, may_compress) {
+        Some(mut entry) => {
+            // The log keeps it for seconds.
+            entry.shrink_to_fit();
+            vec![(entry.into(), commands)]
+        }
+        None => {
+            let later = commands.split_off(commands.len() / 2);
+            let halves = [commands, later].into_iter();
+            halves.flat_map(|half| pack(half, bytes_max, may_compress)).collect()
+        }
     }
-    drop(entry);
-    let later = commands.split_off(commands.len() / 2);
-    [commands, later].into_iter().flat_map(|half| pack(half, bytes_max)).collect()
 }
 
-/// Votes share the entry's memory.
+/// `None` if they must be divided.
+fn entry_of(commands: &[Command], bytes_max: usize, may_compress: bool) -> Option<Vec<u8>> {
+    let encode = |part: &[Command]| {
+        let mut entry = Vec::with_capacity(256 * part.len());
+        encode_into(part, &mut entry);
+        (entry.len() <= bytes_max || commands.len() == 1).then_some(entry)
+    };
+    match commands {
+        _ if !may_compress => encode(commands),
+        [Command::Witness(positions), rest @ ..] => {
+            compress(Some(positions), &encode(rest)?).or_else(|| encode(commands))
+        }
+        _ => encode(commands).map(|plain| compress(None, &plain).unwrap_or(plain)),
+    }
+}
+
+/// Votes share the memory of the entry's plain form.
 pub fn unpack(entry: &Bytes) -> StoreResult<Vec<Command>> {
+    let Some(compressed) = Compressed::parse(entry) else { return unpack_plain(None, entry) };
+    let plain = compressed.decompress().ok_or_else(undecodable)?;
+    unpack_plain(compressed.positions.map(Command::Witness), &plain)
+}
+
+fn unpack_plain(first: Option<Command>, entry: &Bytes) -> StoreResult<Vec<Command>> {
     let mut rest = &entry[..];
     let count = take::<usize>(&mut rest).ok_or_else(undecodable)?;
-    let mut commands = Vec::with_capacity(count.min(rest.len()));
+    let mut commands = Vec::with_capacity(count.min(rest.len()) + 1);
+    commands.extend(first);
     for _ in 0..count {
         let command = match rest {
             [YES, vote @ ..] => {
@@ -54,8 +84,16 @@ pub fn unpack(entry: &Bytes) -> StoreResult<Vec<Command>> {
 
 /// Those of an entry's [`Command::Witness`]. The other commands are not read.
 pub fn positions_in(mut entry: &[u8]) -> Option<Positions> {
+    if let Some(compressed) = Compressed::parse(entry) {
+        return compressed.positions;
+    }
     take::<usize>(&mut entry)?;
     take(&mut entry.strip_prefix(&[WITNESS])?)
+}
+
+/// About how long an entry is before compression. The work of applying it follows this.
+pub fn plain_bytes(entry: &[u8]) -> usize {
+    Compressed::parse(entry).map_or(entry.len(), |compressed| compressed.plain_bytes)
 }
 
 /// The checkpoint that a log leads to, with no replica around it. This is for the fuzzer.

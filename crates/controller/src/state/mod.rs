@@ -5,6 +5,7 @@
 mod anticipation;
 mod appends;
 mod command;
+mod compression;
 mod effects;
 #[cfg(test)]
 mod encodings;
@@ -36,6 +37,7 @@ pub use self::anticipation::{ANTICIPATED_AT_ONCE, Batch, Ending};
 use self::appends::Appends;
 pub use self::appends::{Promised, SharedAppends, bytes_of_add};
 pub use self::command::Command;
+pub use self::compression::COMPRESSION_PROTOCOL;
 pub use self::effects::{Append, BodyWriter};
 use self::effects::{Bill, LoggedReceipt};
 pub use self::entries::replay;

@@ -33,7 +33,7 @@ impl World {
             program_threads: self.plan.threads,
             log_memory_bytes: self.plan.log_memory_bytes,
             founded_with: self.plan.placement().into(),
-            founding_protocol: hopwire_protocol::VERSION,
+            founding_protocol: self.plan.founding_protocol,
             balancing: self.plan.balancing,
             compiler: COMPILER.clone(),
             tuning: self.plan.tuning.clone(),
@@ -45,7 +45,9 @@ impl World {
         let now = Moment(self.random.random::<u64>() >> self.random.pick(&[12, 36]));
         machine.clocks.reboot(now, self.now);
         let saved = machine.disk.catalog.as_deref().cloned();
-        let catalog = saved.unwrap_or_else(|| Catalog::new(settings.founded_with.clone()));
+        let catalog = saved.unwrap_or_else(|| {
+            Catalog::new(settings.founded_with.clone()).founded_at(settings.founding_protocol)
+        });
         let wal = machine.disk.open_log(&mut self.random);
         let options = options(&self.plan, self.archive.clone());
         let storage = Storage::new(machine.disk.files.file_system(), options);

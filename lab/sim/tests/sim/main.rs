@@ -11,6 +11,7 @@ mod catching_up;
 mod chains;
 mod clock;
 mod cold_reads;
+mod compression;
 mod contention;
 mod damage;
 mod dated_adds;
