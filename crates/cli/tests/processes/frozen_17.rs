@@ -2,8 +2,10 @@
 //! See `fixtures/format17`.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
 use crate::audits::audit;
 use crate::frozen::{Frozen, assert_has_digest, assert_has_receipts, told_in_format};
@@ -65,13 +67,36 @@ async fn give_a_sweet(cluster: &TestCluster, told: &Value) {
     assert_eq!(given.result, gifts.as_array().unwrap().len() + 1);
 }
 
-#[tokio::test]
-async fn the_crashed_folders_start_in_place_and_still_do_after_the_upgrade_has_finished() {
-    let (dir, told) = (Frozen::of_format(17, "crashed").into_dir(), told());
+fn crashed_folders() -> TempDir {
+    let dir = Frozen::of_format(17, "crashed").into_dir();
     // The delay kept letters waiting for the crash, and would now only make them slow.
     let config = dir.path().join("cluster.toml");
     fs::write(&config, fs::read_to_string(&config).unwrap().replace("\"30ms\"", "\"0s\"")).unwrap();
-    let cluster = TestCluster::start_restored(dir).await;
+    dir
+}
+
+/// The files of every node that lie in a folder whose name begins so.
+fn files_in(cluster: &Path, prefix: &str) -> Vec<PathBuf> {
+    let list = |folder: PathBuf| fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let folders = list(cluster.join("nodes")).flat_map(|node| list(node.join("data")));
+    folders.filter(|it| it.is_dir() && is_named(it, prefix)).flat_map(list).collect()
+}
+
+fn is_named(path: &Path, prefix: &str) -> bool {
+    path.file_name().unwrap().to_str().unwrap().starts_with(prefix)
+}
+
+/// `c4310433` could not read such a log.
+fn has_a_compressed_entry(cluster: &Path) -> bool {
+    // An entry's frame begins with this, and then says that it is one segment of a known size.
+    let is_frame = |bytes: &[u8]| matches!(bytes, [0x28, 0xb5, 0x2f, 0xfd, 0x60]);
+    let logs = files_in(cluster, "log").into_iter().filter_map(|path| fs::read(path).ok());
+    logs.into_iter().any(|log| log.windows(5).any(is_frame))
+}
+
+#[tokio::test]
+async fn the_crashed_folders_start_in_place_and_still_do_after_the_upgrade_has_finished() {
+    let (cluster, told) = (TestCluster::start_restored(crashed_folders()).await, told());
     assert_eq!(cluster.client.placement().await.unwrap().controllers.len(), 4);
     let transactions = assert_goes_on_from_the_crash(&cluster, &told).await;
 
@@ -82,6 +107,41 @@ async fn the_crashed_folders_start_in_place_and_still_do_after_the_upgrade_has_f
     assert_has_digest(&cluster, &told);
     assert_runs_nothing_again(&cluster, &told, transactions + 1).await;
     cluster.assert_no_node_stopped();
+}
+
+#[tokio::test]
+async fn logs_are_compressed_only_after_the_upgrade_has_finished_and_then_still_restore_whole() {
+    let (dir, told) = (crashed_folders(), told());
+    let folder = dir.path().to_owned();
+    let cluster = TestCluster::start_restored(dir).await;
+    let transactions = assert_goes_on_from_the_crash(&cluster, &told).await;
+    let open_a_jar = async |name: &str| {
+        let jar = format!("jar:{name}-{}", "x".repeat(100));
+        cluster.commit(&jar, "open", json!({"firm": "acme", "sweets": 3})).await;
+        jar
+    };
+    let mut jars = vec![open_a_jar("before").await];
+    assert!(!has_a_compressed_entry(&folder));
+
+    run(&mut cluster.hopwire(["upgrade", "finish", "--patience=90s"])).expect_code(0);
+    // A leader may hear of the finish a little later.
+    while !has_a_compressed_entry(&folder) {
+        assert!(jars.len() < 500, "no entry is compressed");
+        jars.push(open_a_jar(&jars.len().to_string()).await);
+    }
+    cluster.kill_all();
+    let restored = restore(&[folder], &["--stopped", "--nodes=3"]);
+    assert_eq!(restored.report["whole"], true, "{}", restored.report);
+    assert_eq!(restored.report["transactions"], transactions + jars.len() as u64);
+}
+
+/// This release makes them with other stored bytes than `c4310433` did.
+#[tokio::test]
+async fn runs_of_heads_that_no_node_has_any_more_are_made_again_from_the_frozen_segments() {
+    let dir = crashed_folders();
+    let runs = files_in(dir.path(), "controller-").into_iter().filter(|it| is_named(it, "heads-"));
+    assert!(runs.map(|run| fs::write(run, "").unwrap()).count() >= 12);
+    assert_goes_on_from_the_crash(&TestCluster::start_restored(dir).await, &told()).await;
 }
 
 #[tokio::test]
