@@ -481,6 +481,7 @@ fn open_storage(
         room,
         seed: rand::random(),
         memory_bytes: memory_bytes as usize,
+        segment_bytes: hopwire_storage::Options::segment_bytes_within(memory_bytes),
         open_files: Shares::current(config.nodes.len()).stores,
         receipt_retention: config.receipt_retention,
         dated_id_window: Some(config.dated_id_window),

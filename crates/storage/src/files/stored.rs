@@ -220,10 +220,11 @@ impl Stored {
         }
     }
 
-    /// For a segment.
-    pub fn uncache_blocks(&self) {
+    /// For a segment. About its last `kept_bytes` stay.
+    pub fn uncache_blocks_but(&self, kept_bytes: u64) {
         let (node, folder, file) = (&self.folder.node, self.folder.serial, self.id());
-        for block in 0..=(self.description.plain_bytes / node.options.block_bytes as u64) as u32 {
+        let bytes = self.description.plain_bytes.saturating_sub(kept_bytes);
+        for block in 0..bytes.div_ceil(node.options.block_bytes as u64) as u32 {
             node.cache.remove(&Key::Block { folder, file, block });
         }
     }

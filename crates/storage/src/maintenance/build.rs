@@ -16,6 +16,8 @@ use crate::room::Promise;
 
 /// So many runs of one size are merged into one.
 pub const FAN_IN: u32 = 4;
+/// So much of the last segment that was indexed stays in the cache.
+const CACHED_END_BYTES: u64 = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Goal {
@@ -112,7 +114,7 @@ impl Build {
             match self.goal {
                 Goal::Runs(segment) => {
                     self.index(segment, &FileKind::RUNS)?;
-                    self.uncache_before(segment);
+                    self.uncache_up_to_end_of(segment);
                 }
                 Goal::Merge(id) => self.merge = Some(self.begin_merge(id)?),
                 Goal::Rebuild(_) | Goal::Splice(_) => self.make_next_part()?,
@@ -138,10 +140,11 @@ impl Build {
     }
 
     /// A full cache drops what is new and unread first, which would be the open segment before it is
-    /// indexed. So the segment before this one makes room: the feed has most likely read it by now.
-    fn uncache_before(&self, segment: u32) {
-        let before = segment.checked_sub(1).and_then(|it| self.catalog.get(FileId::segment(it)));
-        before.into_iter().for_each(|it| it.uncache_blocks());
+    /// indexed. So all but the end of this segment makes room: the feed has most likely read it by now.
+    fn uncache_up_to_end_of(&self, segment: u32) {
+        let get = |number| self.catalog.get(FileId::segment(number));
+        segment.checked_sub(1).and_then(get).inspect(|before| before.uncache_blocks_but(0));
+        get(segment).inspect(|it| it.uncache_blocks_but(CACHED_END_BYTES));
     }
 
     fn begin_merge(&self, id: FileId) -> StoreResult<Merge> {

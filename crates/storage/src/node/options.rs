@@ -5,6 +5,11 @@ use std::time::Duration;
 use super::bucket::Bucket;
 use crate::{Owner, Room};
 
+const SEGMENT_BYTES_MIN: u64 = 16 << 20;
+const SEGMENT_BYTES_MAX: u64 = 64 << 20;
+/// The usual budget of 2 GiB, less the logs' eighth, just allows the largest.
+const MEMORY_PER_SEGMENT_BYTE: u64 = 28;
+
 #[derive(Clone)]
 pub struct Options {
     /// Another's store is refused. `None` is for tools, and takes the owner that a store names.
@@ -67,7 +72,7 @@ impl Default for Options {
             drops_archived: false,
             receipt_retention: Duration::from_secs(24 * 60 * 60),
             dated_id_window: None,
-            segment_bytes: 16 << 20,
+            segment_bytes: SEGMENT_BYTES_MIN,
             seal_every: Duration::from_secs(60),
             close_index_every: Duration::from_secs(60 * 60),
             block_bytes: 64 << 10,
@@ -83,6 +88,12 @@ impl Default for Options {
 }
 
 impl Options {
+    /// For a node's stores, with so much memory in all. Each segment writes the head of every object that
+    /// it touches, so larger ones write less. But a job that indexes one holds all of it, beyond the budget.
+    pub fn segment_bytes_within(memory_bytes: u64) -> u64 {
+        (memory_bytes / MEMORY_PER_SEGMENT_BYTE).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX)
+    }
+
     /// Sizes so small that a few dozen transactions seal, merge and evict. For tests and simulations.
     pub fn tiny() -> Self {
         Self {

@@ -9,8 +9,9 @@ use crate::maintenance::Task;
 
 /// A command that has not come back through the log by then was lost.
 const OFFER_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// Bounds the open index, and what stays on this disk, however busy the controller is.
+/// These bound the open index, and what stays on this disk, however busy the controller is.
 const PERIOD_SEGMENTS_MAX: u32 = 256;
+const PERIOD_BYTES_MAX: u64 = 4 << 30;
 /// An unindexed append pins a head, at the most.
 const PINNED_BYTES: usize = 256;
 /// Less than such a part of a segment is quicker to read again than to seal and index.
@@ -101,17 +102,24 @@ impl FileStore {
     }
 
     fn should_close(&self, timer: Timer, now: Moment) -> bool {
-        self.recent.open_segment() - self.schedule.closed >= PERIOD_SEGMENTS_MAX
+        let segments = self.recent.open_segment() - self.schedule.closed;
+        // This is asked in every turn, so the sizes are added up only once they could be enough.
+        let may_be_full = u64::from(segments) * self.options().segment_bytes >= PERIOD_BYTES_MAX;
+        segments >= PERIOD_SEGMENTS_MAX
+            || (may_be_full && self.period_bytes() >= PERIOD_BYTES_MAX)
             || (timer.has_run(self.options().close_index_every, now) && self.is_worth_closing())
+    }
+
+    fn period_bytes(&self) -> u64 {
+        let period = self.schedule.closed..self.recent.open_segment();
+        let segments = self.catalog.within(FileKind::Segment, period);
+        segments.iter().map(|it| it.description.plain_bytes).sum()
     }
 
     /// Closing writes every living head again, so it waits until the period has added enough.
     pub(super) fn is_worth_closing(&self) -> bool {
-        let period = self.schedule.closed..self.recent.open_segment();
-        let segments = self.catalog.within(FileKind::Segment, period);
-        let added: u64 = segments.iter().map(|it| it.description.plain_bytes).sum();
         let last = self.catalog.of(FileKind::Index).last();
-        last.is_none_or(|it| it.description.plain_bytes <= 2 * added)
+        last.is_none_or(|it| it.description.plain_bytes <= 2 * self.period_bytes())
     }
 
     /// Whether a command counts depends only on the log before it.
