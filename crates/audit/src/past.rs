@@ -64,6 +64,7 @@ impl Past {
             memory_bytes: cache_bytes,
             block_bytes: BLOCK_BYTES,
             segment_bytes: SEGMENT_BYTES,
+            compresses_runs: false,
             reads_block: true,
             is_scratch,
             ..Options::default()

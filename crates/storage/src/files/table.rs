@@ -13,7 +13,7 @@ use crate::format::filter::{Filter, Probe};
 use crate::format::page;
 use crate::fs::File;
 
-/// A run of so many segments stays long enough to be worth compressing.
+/// A run of tombstones of so many segments stays long, and has larger pages, which compress better.
 const LASTING_SEGMENTS: usize = 16;
 /// Runs of used keys grow long, so their pages are so many times the usual size.
 const USED_KEYS_STRETCH: usize = 8;
@@ -38,16 +38,18 @@ pub struct Writer {
 impl Writer {
     pub fn new(description: Description, folder: &Arc<Folder>) -> StoreResult<Self> {
         let name = folder.fresh_name(description.id);
-        // Receipts' keys are hashes, and the other runs are soon merged away.
-        let compresses = match description.id.kind {
-            FileKind::Index => true,
-            FileKind::Tombstones => description.id.segments().len() >= LASTING_SEGMENTS,
-            _ => false,
-        };
-        let stretch = match description.id.kind {
-            FileKind::UsedKeys => USED_KEYS_STRETCH,
-            _ if compresses => 2,
-            _ => 1,
+        // The digest covers the plain pages, so replicas and releases must agree on where those end.
+        // They need not agree on which are compressed. The keys of the last two arms are hashes.
+        let (stretch, compresses) = match description.id.kind {
+            FileKind::Index => (2, true),
+            FileKind::Tombstones if description.id.segments().len() >= LASTING_SEGMENTS => {
+                (2, true)
+            }
+            FileKind::Heads | FileKind::Tombstones | FileKind::DatedTombstones => {
+                (1, folder.node.options.compresses_runs)
+            }
+            FileKind::UsedKeys => (USED_KEYS_STRETCH, false),
+            _ => (1, false),
         };
         Ok(Self {
             description,

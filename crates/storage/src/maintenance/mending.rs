@@ -140,7 +140,11 @@ impl Mending {
         let own = [self.read(extent), remembered.unwrap_or_default()];
         let copies = self.copies(&own, None);
         let decode = |bytes: &[u8]| Contents::decode(bytes, stored.description.digest);
-        if let Some(sound) = mend(extent, &copies, |bytes| decode(bytes).is_some()) {
+        // A table ends with its own CRC, so any sound one of this length fills the extent. One that lists
+        // blocks beyond its own place here is a peer's, and those blocks would be written over it.
+        let fits =
+            |bytes: &[u8]| decode(bytes).is_some_and(|it| it.end_of_blocks() <= extent.offset);
+        if let Some(sound) = mend(extent, &copies, fits) {
             self.contents = decode(&sound);
             self.write(sound, extent.offset, stored)?;
         } else if let Some(foreign) = copies.iter().find_map(|copy| decode(copy)) {

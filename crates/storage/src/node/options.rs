@@ -45,6 +45,9 @@ pub struct Options {
     pub block_bytes: usize,
     /// So do the pages of sorted files, and they must agree on this too.
     pub page_bytes: usize,
+    /// Whether short-lived runs of heads and tombstones are compressed. Replicas may differ in this, and
+    /// either sort reads both forms. An audit, whose limit is the processor, does without.
+    pub compresses_runs: bool,
     /// A checkpoint goes to a peer in pieces of this size.
     pub chunk_bytes: u64,
     /// A job yields after about so many bytes.
@@ -77,6 +80,7 @@ impl Default for Options {
             close_index_every: Duration::from_secs(60 * 60),
             block_bytes: 64 << 10,
             page_bytes: 4 << 10,
+            compresses_runs: true,
             chunk_bytes: 1 << 20,
             step_bytes: 1 << 20,
             scrub_bytes_per_second: None,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use hopwire_disk::Disk;
 use hopwire_model::*;
+use hopwire_storage::Options;
 use rand::Rng;
 
 use crate::reference::{close_index, object, put, seal};
@@ -201,6 +202,75 @@ fn a_block_that_another_version_of_zstd_compressed_repairs_too() {
         |bytes: &[u8]| zstd::bulk::compress(&zstd::bulk::decompress(bytes, 1 << 20).ok()?, 19).ok();
     exchange_copies_through(&mut group, |_, bytes| recompress(&bytes).map_or(bytes, Into::into));
     assert_sound(group, None);
+}
+
+/// As during an upgrade: the first stores its runs as the release `c4310433` did.
+fn group_with_both_forms_of_runs(log: u64) -> Vec<Replica> {
+    let filled = |(luck, compresses_runs)| {
+        let mut replica = Replica::with(Options { compresses_runs, ..tiny() }, log, luck);
+        replica.fill(700);
+        while replica.files_named("heads").len() < 3 {
+            replica.fill(50);
+        }
+        replica
+    };
+    let group = Vec::from_iter((0..).zip([false, true]).map(filled));
+    let bytes_of_heads = |replica: &Replica| -> usize {
+        replica.files_named("heads").iter().map(|it| replica.disk.corrupt(it, |it| it.len())).sum()
+    };
+    assert!(bytes_of_heads(&group[0]) > bytes_of_heads(&group[1]));
+    group
+}
+
+#[test]
+fn a_run_is_mended_from_a_peer_that_stores_it_in_the_other_form_though_its_history_is_lost() {
+    let harms: [fn(&mut Vec<u8>); 3] =
+        [|it| it[5..25].fill(1), |it| it.truncate(it.len() - 9), Vec::clear];
+    for (seat, harm) in [0, 1].into_iter().flat_map(|seat| harms.map(|harm| (seat, harm))) {
+        let mut group = group_with_both_forms_of_runs(1);
+        // Nothing can be made again from its segments.
+        for replica in &group {
+            let open = replica.files_named(&format!("segment-{}.", replica.store.open_segment()));
+            let sealed = replica.files_named("segment").into_iter().filter(|it| !open.contains(it));
+            sealed.for_each(|path| replica.disk.corrupt(&path, |bytes| bytes.fill(0)));
+        }
+        let runs = group[seat].files_named("heads");
+        let spoil = |disk: &Disk| runs.iter().for_each(|path| disk.corrupt(path, harm));
+        let victim = group.remove(seat).restarted_after(spoil);
+        group.push(victim);
+        exchange_copies(&mut group);
+        let is_of_a_run =
+            |it: &Repair| matches!(it.damage.part, Part::File(id) if id.kind == FileKind::Heads);
+        let health = group[1].store.health();
+        assert!(!health.repairs.iter().any(is_of_a_run), "{health:?}");
+        assert!(health.repaired >= runs.len() as u64, "{health:?}");
+        group[1].check_votes().unwrap();
+        group[1].fill(0);
+        group.remove(1).restarted().check_votes().unwrap();
+    }
+}
+
+#[test]
+fn damage_in_every_file_costs_nothing_while_replicas_store_their_runs_in_different_forms() {
+    for seed in 0..6 {
+        let group = group_with_both_forms_of_runs(seed).into_iter().enumerate();
+        let spoil =
+            |(seat, it): (usize, Replica)| it.restarted_after(|it| spoil_every_file(it, seat));
+        let mut group = Vec::from_iter(group.map(spoil));
+        exchange_copies(&mut group);
+        assert_sound(group, None);
+    }
+}
+
+#[test]
+fn a_store_goes_on_and_merges_its_runs_whichever_form_it_wrote_before() {
+    let mut replica = Replica::new(2, 0);
+    for compresses_runs in [false, true, false, true] {
+        replica.options.compresses_runs = compresses_runs;
+        replica = replica.restarted();
+        replica.fill(300);
+        replica.check();
+    }
 }
 
 /// It has not yet heard where they are, and could not apply that command without them.

@@ -66,7 +66,8 @@ impl StoragePlan {
     }
 }
 
-pub fn options(plan: &Plan, archive: Arc<dyn Bucket>) -> Options {
+/// `life` is a random number that differs at each start of a node.
+pub fn options(plan: &Plan, archive: Arc<dyn Bucket>, life: u64) -> Options {
     let storage = plan.storage;
     Options {
         memory_bytes: storage.memory_bytes,
@@ -79,6 +80,8 @@ pub fn options(plan: &Plan, archive: Arc<dyn Bucket>) -> Options {
         close_index_every: storage.close_index_every,
         block_bytes: storage.block_bytes,
         page_bytes: storage.page_bytes,
+        // As while nodes are upgraded, and go back.
+        compresses_runs: !life.is_multiple_of(3),
         chunk_bytes: plan.chunk_bytes as u64,
         step_bytes: storage.step_bytes,
         scrub_bytes_per_second: storage.scrub_bytes_per_second,

@@ -49,7 +49,7 @@ impl World {
             Catalog::new(settings.founded_with.clone()).founded_at(settings.founding_protocol)
         });
         let wal = machine.disk.open_log(&mut self.random);
-        let options = options(&self.plan, self.archive.clone());
+        let options = options(&self.plan, self.archive.clone(), settings.seed);
         let storage = Storage::new(machine.disk.files.file_system(), options);
         let started = Node::start(settings, catalog, machine.disk.find_replicas(), now);
         machine.process = Some(Process::new(started, wal, storage, self.plan.threads));
