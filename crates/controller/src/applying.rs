@@ -14,7 +14,9 @@ use crate::letters::Dispatcher;
 use crate::locks::LockManager;
 use crate::recovery::Recovery;
 use crate::replica::{Leading, Replica};
-use crate::state::{ANTICIPATED_AT_ONCE, Command, StateMachine, entries};
+use crate::state::{
+    ANTICIPATED_AT_ONCE, COMPRESSION_PROTOCOL, Command, StateMachine, compress_checkpoint, entries,
+};
 use crate::waiting::Cause;
 
 /// What one turn may apply, so that a backlog does not silence the replica. The size of the log
@@ -94,6 +96,9 @@ impl<S: Store> Replica<S> {
                 Event::Checkpoint(checkpoint) => {
                     let memory = self.state.save();
                     self.group.note_checkpoint_size(memory.len());
+                    let may_compress = view.catalog().may_use(COMPRESSION_PROTOCOL);
+                    let compressed = may_compress.then(|| compress_checkpoint(&memory)).flatten();
+                    let memory = compressed.map_or(memory, Bytes::from);
                     self.store.begin_checkpoint(Checkpoint { memory, ..checkpoint })?;
                 }
             }

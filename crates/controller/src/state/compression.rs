@@ -1,33 +1,40 @@
-//! The compressed form of an entry of the log.
+//! The compressed forms of an entry of the log, and of a checkpoint. See journal/compressing-the-disk.md.
 //!
 //! A leader compresses an entry once. Every replica sends, stores and compares those same bytes, so
-//! replicas need not have the same version of zstd. See journal/compressing-the-log.md.
+//! replicas need not have the same version of zstd. Each replica has its own checkpoints.
 //!
 //! ```text
-//! 0 | the positions of its Witness, if any | a length | a zstd frame
+//! an entry:      0 | the positions of its Witness, if any | a length | a zstd frame
+//! a checkpoint:  CHECKPOINT_MARK | a length | a zstd frame
 //! ```
 //!
-//! The frame holds a plain entry of that length, which has all the other commands.
+//! The frame holds the plain form, which has that length. An entry's has all its other commands.
 
 use std::cell::RefCell;
+use std::ops::RangeInclusive;
 
 use bytes::Bytes;
-use hopwire_model::encoding::encode_into;
+use hopwire_model::encoding::encode;
 use hopwire_protocol::Positions;
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::effects::take;
 
-/// The protocol that must be in force before a leader compresses an entry.
+/// The protocol that must be in force before an entry or a checkpoint is compressed.
 pub const COMPRESSION_PROTOCOL: u32 = 27;
 
 /// A plain entry begins with the number of its commands, which is never zero.
-const MARK: u8 = 0;
-/// A shorter entry has too little that repeats.
-const PLAIN_BYTES_MIN: usize = 512;
-/// Bounds what unpacking allocates. It is part of the format, so it may rise but never fall. Only a
-/// single command can be longer, and its entry stays plain.
-const PLAIN_BYTES_MAX: usize = 4 << 20;
+const ENTRY_MARK: u8 = 0;
+/// A plain checkpoint begins with two times of eight bytes each, which never reach the end of time.
+const CHECKPOINT_MARK: [u8; 16] = [u8::MAX; 16];
+
+/// The plain lengths that are compressed. What is shorter has too little that repeats.
+///
+/// The upper ends bound what unpacking allocates. They are part of the format, so they may rise but never
+/// fall. An entry can be longer only if it is a single command.
+const ENTRY_BYTES: RangeInclusive<usize> = 512..=4 << 20;
+/// A longer one would also keep its replica silent for as long as a few heartbeats.
+const CHECKPOINT_BYTES: RangeInclusive<usize> = 512..=64 << 20;
 const ZSTD_LEVEL: i32 = 1;
 
 thread_local! {
@@ -36,73 +43,86 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-pub struct Compressed<'a> {
-    pub positions: Option<Positions>,
+pub struct Frame<'a> {
     pub plain_bytes: usize,
-    frame: &'a [u8],
+    bytes: &'a [u8],
 }
 
-impl<'a> Compressed<'a> {
-    /// `None` for a plain entry, and for one whose head does not decode.
-    pub fn parse(entry: &'a [u8]) -> Option<Self> {
-        let mut frame = entry.strip_prefix(&[MARK])?;
-        let (positions, plain_bytes) = take(&mut frame)?;
-        (plain_bytes <= PLAIN_BYTES_MAX).then_some(Self { positions, plain_bytes, frame })
+impl<'a> Frame<'a> {
+    /// With the entry's positions. `None` for a plain entry, and for one whose head does not decode.
+    pub fn of_entry(entry: &'a [u8]) -> Option<(Option<Positions>, Self)> {
+        let mut rest = entry.strip_prefix(&[ENTRY_MARK])?;
+        Some((take(&mut rest)?, Self::after_length(rest, ENTRY_BYTES)?))
     }
 
-    /// `None` unless the frame holds exactly as much as the head says.
+    pub fn of_checkpoint(memory: &'a [u8]) -> Option<Self> {
+        Self::after_length(memory.strip_prefix(&CHECKPOINT_MARK)?, CHECKPOINT_BYTES)
+    }
+
+    fn after_length(mut bytes: &'a [u8], allowed: RangeInclusive<usize>) -> Option<Self> {
+        let plain_bytes = take(&mut bytes).filter(|length| length <= allowed.end())?;
+        Some(Self { plain_bytes, bytes })
+    }
+
+    /// `None` unless it holds exactly as much as its length says.
     pub fn decompress(&self) -> Option<Bytes> {
         let mut plain = Vec::with_capacity(self.plain_bytes);
         let length =
-            DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(self.frame, &mut plain));
+            DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress_to_buffer(self.bytes, &mut plain));
         (length.ok()? == self.plain_bytes).then(|| plain.into())
     }
 }
 
-/// `None` if the entry is better left plain.
-pub fn compress(positions: Option<&Positions>, plain: &[u8]) -> Option<Vec<u8>> {
-    if !(PLAIN_BYTES_MIN..=PLAIN_BYTES_MAX).contains(&plain.len()) {
-        return None;
-    }
+/// `None` if it is better left plain.
+pub fn compress_entry(positions: Option<&Positions>, plain: &[u8]) -> Option<Vec<u8>> {
+    ENTRY_BYTES
+        .contains(&plain.len())
+        .then(|| compress(&encode(&(ENTRY_MARK, positions)), plain))?
+}
+
+/// `None` if it is better left plain.
+pub fn compress_checkpoint(plain: &[u8]) -> Option<Vec<u8>> {
+    CHECKPOINT_BYTES.contains(&plain.len()).then(|| compress(&CHECKPOINT_MARK, plain))?
+}
+
+fn compress(head: &[u8], plain: &[u8]) -> Option<Vec<u8>> {
     let frame = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain)).ok()?;
-    let mut entry = vec![MARK];
-    encode_into(&(positions, plain.len()), &mut entry);
-    entry.reserve_exact(frame.len());
-    entry.extend_from_slice(&frame);
-    (entry.len() < plain.len()).then_some(entry)
+    let compressed = [head, &encode(&plain.len()), &frame].concat();
+    (compressed.len() < plain.len()).then_some(compressed)
 }
 
 #[cfg(test)]
 mod tests {
-    use hopwire_model::encoding::encode;
     use rand::{Rng, SeedableRng};
 
     use super::*;
 
-    fn entry_claiming(plain_bytes: usize, plain: &[u8]) -> Vec<u8> {
-        let head = encode(&(MARK, None::<Positions>, plain_bytes));
-        [head, zstd::bulk::compress(plain, ZSTD_LEVEL).unwrap()].concat()
+    fn assert_bounds(max: usize, head: &[u8], unpack: impl Fn(&[u8]) -> Option<Bytes>) {
+        let unpacks = |claimed: usize, real| {
+            let frame = zstd::bulk::compress(&vec![7; real], ZSTD_LEVEL).unwrap();
+            unpack(&[head, &encode(&claimed), &frame].concat()).is_some()
+        };
+        assert!(unpacks(1_000, 1_000) && unpacks(max, max));
+        assert!(!unpacks(999, 1_000) && !unpacks(1_001, 1_000) && !unpacks(0, 1_000));
+        assert!(!unpacks(1_000, max) && !unpacks(usize::MAX, 1_000) && !unpacks(max + 1, max + 1));
     }
 
     #[test]
-    fn a_frame_is_unpacked_only_to_the_length_in_its_head_and_that_is_bounded() {
-        let unpacks = |claimed, real| {
-            let entry = entry_claiming(claimed, &vec![7; real]);
-            Compressed::parse(&entry).and_then(|it| it.decompress()).is_some()
-        };
-        assert!(unpacks(1_000, 1_000) && unpacks(PLAIN_BYTES_MAX, PLAIN_BYTES_MAX));
-        assert!(!unpacks(999, 1_000) && !unpacks(1_001, 1_000) && !unpacks(0, 1_000));
-        assert!(!unpacks(1_000, 8 * PLAIN_BYTES_MAX) && !unpacks(usize::MAX, 1_000));
-        assert!(!unpacks(PLAIN_BYTES_MAX + 1, PLAIN_BYTES_MAX + 1));
+    fn a_frame_is_unpacked_only_to_the_length_before_it_and_that_is_bounded() {
+        assert_bounds(4 << 20, &[0, 0], |entry| Frame::of_entry(entry)?.1.decompress());
+        assert_bounds(64 << 20, &[0xff; 16], |memory| Frame::of_checkpoint(memory)?.decompress());
     }
 
     #[test]
     fn what_is_short_or_random_or_too_long_to_be_unpacked_stays_plain() {
         let mut random = vec![0; 10_000];
         rand::rngs::StdRng::seed_from_u64(1).fill(&mut random[..]);
-        assert_eq!(compress(None, &random), None);
-        let is_compressed = |bytes| compress(None, &vec![7; bytes]).is_some();
-        assert!(is_compressed(PLAIN_BYTES_MIN) && is_compressed(PLAIN_BYTES_MAX));
-        assert!(!is_compressed(PLAIN_BYTES_MIN - 1) && !is_compressed(PLAIN_BYTES_MAX + 1));
+        assert_eq!((compress_entry(None, &random), compress_checkpoint(&random)), (None, None));
+        let is_compressed = |bytes| compress_entry(None, &vec![7; bytes]).is_some();
+        assert_eq!(
+            [511, 512, 4 << 20, (4 << 20) + 1].map(is_compressed),
+            [false, true, true, false]
+        );
+        assert_eq!(compress_checkpoint(&vec![7; (64 << 20) + 1]), None);
     }
 }

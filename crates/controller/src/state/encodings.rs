@@ -203,6 +203,16 @@ fn commands_and_checkpoints_are_encoded_as_their_format_says() {
 }
 
 #[test]
+fn a_compressed_checkpoint_gives_the_same_state_and_is_refused_if_it_is_cut_short() {
+    let compressed = super::compress_checkpoint(&checkpoint()).unwrap();
+    assert_eq!(StateMachine::restore(&compressed, Moment(0)).unwrap().save(), checkpoint());
+    for length in 0..compressed.len() {
+        let restored = StateMachine::restore(&compressed[..length], Moment(0));
+        assert!(matches!(restored, Err(StoreError::OtherVersion(_))));
+    }
+}
+
+#[test]
 fn what_is_intact_but_does_not_decode_is_not_taken_for_damage() {
     let unknown_command = vec![1, 99].into();
     assert!(matches!(entries::unpack(&unknown_command), Err(StoreError::OtherVersion(_))));

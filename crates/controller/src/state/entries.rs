@@ -9,7 +9,7 @@ use hopwire_model::encoding::encode_into;
 use hopwire_model::{HistoryStore, KeyRange, Moment, StoreResult};
 use hopwire_protocol::Positions;
 
-use super::compression::{Compressed, compress};
+use super::compression::{Frame, compress_entry};
 use super::effects::{take, undecodable};
 use super::{Command, StateMachine, Vote};
 
@@ -51,17 +51,17 @@ fn entry_of(commands: &[Command], bytes_max: usize, may_compress: bool) -> Optio
     match commands {
         _ if !may_compress => encode(commands),
         [Command::Witness(positions), rest @ ..] => {
-            compress(Some(positions), &encode(rest)?).or_else(|| encode(commands))
+            compress_entry(Some(positions), &encode(rest)?).or_else(|| encode(commands))
         }
-        _ => encode(commands).map(|plain| compress(None, &plain).unwrap_or(plain)),
+        _ => encode(commands).map(|plain| compress_entry(None, &plain).unwrap_or(plain)),
     }
 }
 
 /// Votes share the memory of the entry's plain form.
 pub fn unpack(entry: &Bytes) -> StoreResult<Vec<Command>> {
-    let Some(compressed) = Compressed::parse(entry) else { return unpack_plain(None, entry) };
-    let plain = compressed.decompress().ok_or_else(undecodable)?;
-    unpack_plain(compressed.positions.map(Command::Witness), &plain)
+    let Some((positions, frame)) = Frame::of_entry(entry) else { return unpack_plain(None, entry) };
+    let plain = frame.decompress().ok_or_else(undecodable)?;
+    unpack_plain(positions.map(Command::Witness), &plain)
 }
 
 fn unpack_plain(first: Option<Command>, entry: &Bytes) -> StoreResult<Vec<Command>> {
@@ -84,8 +84,8 @@ fn unpack_plain(first: Option<Command>, entry: &Bytes) -> StoreResult<Vec<Comman
 
 /// Those of an entry's [`Command::Witness`]. The other commands are not read.
 pub fn positions_in(mut entry: &[u8]) -> Option<Positions> {
-    if let Some(compressed) = Compressed::parse(entry) {
-        return compressed.positions;
+    if let Some((positions, _)) = Frame::of_entry(entry) {
+        return positions;
     }
     take::<usize>(&mut entry)?;
     take(&mut entry.strip_prefix(&[WITNESS])?)
@@ -93,7 +93,7 @@ pub fn positions_in(mut entry: &[u8]) -> Option<Positions> {
 
 /// About how long an entry is before compression. The work of applying it follows this.
 pub fn plain_bytes(entry: &[u8]) -> usize {
-    Compressed::parse(entry).map_or(entry.len(), |compressed| compressed.plain_bytes)
+    Frame::of_entry(entry).map_or(entry.len(), |(_, frame)| frame.plain_bytes)
 }
 
 /// The checkpoint that a log leads to, with no replica around it. This is for the fuzzer.

@@ -26,7 +26,7 @@ use hopwire_directory::{CatalogVersion, SettledMark};
 use hopwire_model::encoding::encode_into;
 use hopwire_model::{
     AttemptId, Charge, ControllerId, HistoryId, HistoryStore, KeyRange, Moment, ObjectId,
-    ReceiptKey, Record, StoreResult, Subject, Time, Version, decode_stored,
+    ReceiptKey, Record, StoreError, StoreResult, Subject, Time, Version, decode_stored,
 };
 use hopwire_protocol::{AttemptStatus, LeaseTable, Participants};
 use hopwire_slots::Table;
@@ -37,7 +37,8 @@ pub use self::anticipation::{ANTICIPATED_AT_ONCE, Batch, Ending};
 use self::appends::Appends;
 pub use self::appends::{Promised, SharedAppends, bytes_of_add};
 pub use self::command::Command;
-pub use self::compression::COMPRESSION_PROTOCOL;
+use self::compression::Frame;
+pub use self::compression::{COMPRESSION_PROTOCOL, compress_checkpoint};
 pub use self::effects::{Append, BodyWriter};
 use self::effects::{Bill, LoggedReceipt};
 pub use self::entries::replay;
@@ -104,8 +105,12 @@ impl StateMachine {
         bytes.into()
     }
 
+    /// From what [`Self::save`] gave, whether or not that has been compressed.
     pub fn restore(memory: &[u8], now: Moment) -> StoreResult<Self> {
-        let mut state: Self = decode_stored(memory, "the checkpoint")?;
+        let undecodable = || StoreError::OtherVersion("the checkpoint does not decompress".into());
+        let plain = Frame::of_checkpoint(memory).map(|it| it.decompress().ok_or_else(undecodable));
+        let plain = plain.transpose()?;
+        let mut state: Self = decode_stored(plain.as_deref().unwrap_or(memory), "the checkpoint")?;
         for pending in std::mem::take(&mut state.pending).values().cloned() {
             pending.vote.check()?;
             state.add_pending(Pending { since: now, stance_since: now, ..pending })?;
