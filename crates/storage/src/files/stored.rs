@@ -164,8 +164,9 @@ impl Stored {
     }
 
     fn contents_key(&self) -> Key {
-        let crc = self.contents_extent().unwrap_or_default().crc;
-        Key::Contents { folder: self.folder.serial, file: self.id(), crc }
+        let offset = self.contents_extent().unwrap_or_default().offset;
+        let serial = self.local.as_ref().map(|local| local.name.serial);
+        Key::Contents { folder: self.folder.serial, file: self.id(), serial, offset }
     }
 
     pub fn read_contents(&self) -> StoreResult<Contents> {

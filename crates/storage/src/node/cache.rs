@@ -23,11 +23,14 @@ pub enum Key {
         file: FileId,
         block: u32,
     },
-    /// Copies of a file may lie differently, which their CRC tells apart.
+    /// Copies of a file may lie differently, and a repair may move the blocks of one.
     Contents {
         folder: u64,
         file: FileId,
-        crc: u32,
+        /// Of its name on this disk. The copy in the archive has none.
+        serial: Option<u64>,
+        /// Of its table of contents. The CRC of every sound table is the same.
+        offset: u64,
     },
 }
 
