@@ -70,9 +70,19 @@ pub fn zero_a_page_of_logged(text: &str, disk: &Path) {
 }
 
 fn zero_a_page_with(text: &str, paths: Vec<PathBuf>) {
-    let place = |path: PathBuf| Some((find(text, &fs::read(&path).unwrap())?, path));
+    let place = |path: PathBuf| Some((frame_with(text, &fs::read(&path).unwrap())?, path));
     let (start, path) = paths.into_iter().find_map(place).unwrap();
     zero_a_page_at(start, &path);
+}
+
+/// Where the first frame of zstd that holds `text` begins.
+fn frame_with(text: &str, bytes: &[u8]) -> Option<usize> {
+    let holds_it = |rest: &[u8]| {
+        let length = zstd::zstd_safe::find_frame_compressed_size(rest).ok()?;
+        find(text, &zstd::decode_all(&rest[..length]).ok()?)
+    };
+    let magic = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
+    (0..bytes.len()).find(|&at| bytes[at..].starts_with(&magic) && holds_it(&bytes[at..]).is_some())
 }
 
 fn find(text: &str, bytes: &[u8]) -> Option<usize> {

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use hopwire_client::Client;
+use rand::distr::{Alphanumeric, SampleString};
 use serde_json::{Value, json};
 
 use crate::checkpoints::{A, B, C, Library, REPLICAS, start};
@@ -141,7 +142,9 @@ async fn three_logs_that_each_lost_another_entry_lose_nothing_between_them() {
     let cluster = start().await;
     let mut pages = Vec::new();
     for letter in ["w", "x", "y", "z"] {
-        let (id, text) = (cluster.id_on(1, &format!("page:{letter}")).await, letter.repeat(20_000));
+        let id = cluster.id_on(1, &format!("page:{letter}")).await;
+        // Its entry spans several pages, even when compressed.
+        let text = Alphanumeric.sample_string(&mut rand::rng(), 20_000);
         cluster.commit(&id, "open", json!({"text": text})).await;
         // A replica that answers for it has logged it.
         for name in REPLICAS {
