@@ -15,6 +15,8 @@ use crate::Node;
 
 /// A threshold that stands for less than such a part of a round delays no request by much.
 const HICCUPS_PER_ROUND: u32 = 4;
+/// A replica whose turns take this share of the time is what limits its controller.
+const SATURATED: f32 = 0.8;
 
 /// Added to by any thread, and emptied once a round.
 #[derive(Default)]
@@ -138,6 +140,7 @@ fn measure<S: Store>(node: &Node<S>, span: Duration, has_held_back: bool, view: 
     let cores = node.settings.program_threads as u16;
     let replicas = node.slots.iter().filter_map(|slot| {
         let ((busy, bytes), controller) = (slot.meter.take(span), slot.group.controller()?);
+        slot.is_saturated.store(busy > SATURATED, Relaxed);
         (bytes >= 1.0).then_some(ReplicaLoad {
             controller,
             log_bytes_per_second: bytes as u64,

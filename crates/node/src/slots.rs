@@ -55,6 +55,8 @@ pub struct Slot<S> {
     /// It is far behind a leader that it hears.
     pub is_catching_up: AtomicBool,
     pub meter: Meter,
+    /// Its turns took nearly all of the meter's last round.
+    pub is_saturated: AtomicBool,
     /// It has met damage, and has not started again.
     pub has_stopped: AtomicBool,
     /// Nothing else is locked while this is.
@@ -101,6 +103,7 @@ impl<S> Slots<S> {
                 takes_part: false.into(),
                 is_catching_up: false.into(),
                 meter: Meter::default(),
+                is_saturated: AtomicBool::new(false),
                 has_stopped: false.into(),
                 birth: Mutex::default(),
                 is_log_damaged: false.into(),

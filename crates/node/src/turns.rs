@@ -197,6 +197,9 @@ impl<S: Store> Node<S> {
             hosted.group_mut().rewrite_log();
         }
         hosted.directory_mut().into_iter().for_each(|it| self.boot.before_turn_of(it));
+        if let Some(replica) = hosted.controller_mut() {
+            replica.set_saturated(slot.is_saturated.load(Relaxed));
+        }
         let error = match hosted.turn(&mut worker.inputs, &view, &mut worker.out) {
             Ok(wakeup) => {
                 hosted.directory().inspect(|it| self.boot.after_turn_of(it));
