@@ -39,7 +39,7 @@ const ZSTD_LEVEL: i32 = 1;
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+        RefCell::new(Compressor::new({ static K: std::sync::LazyLock<i32> = std::sync::LazyLock::new(|| std::env::var("LOGZ").map_or(1, |it| it.parse().unwrap())); *K }).expect("the level is valid"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
@@ -75,6 +75,7 @@ impl<'a> Frame<'a> {
 
 /// `None` if it is better left plain.
 pub fn compress_entry(positions: Option<&Positions>, plain: &[u8]) -> Option<Vec<u8>> {
+    if ({ static K: std::sync::LazyLock<i32> = std::sync::LazyLock::new(|| std::env::var("ENTZ").map_or(1, |it| it.parse().unwrap())); *K }) == 0 { return None; }
     ENTRY_BYTES
         .contains(&plain.len())
         .then(|| compress(&encode(&(ENTRY_MARK, positions)), plain))?
@@ -82,6 +83,7 @@ pub fn compress_entry(positions: Option<&Positions>, plain: &[u8]) -> Option<Vec
 
 /// `None` if it is better left plain.
 pub fn compress_checkpoint(plain: &[u8]) -> Option<Vec<u8>> {
+    if ({ static K: std::sync::LazyLock<i32> = std::sync::LazyLock::new(|| std::env::var("CKZ").map_or(1, |it| it.parse().unwrap())); *K }) == 0 { return None; }
     CHECKPOINT_BYTES.contains(&plain.len()).then(|| compress(&CHECKPOINT_MARK, plain))?
 }
 

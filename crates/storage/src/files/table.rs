@@ -46,7 +46,7 @@ impl Writer {
                 (2, true)
             }
             FileKind::Heads | FileKind::Tombstones | FileKind::DatedTombstones => {
-                (1, folder.node.options.compresses_runs)
+                (1, folder.node.options.compresses_runs && ({ static K: std::sync::LazyLock<i32> = std::sync::LazyLock::new(|| std::env::var("RUNZ").map_or(1, |it| it.parse().unwrap())); *K }) != 0)
             }
             FileKind::UsedKeys => (USED_KEYS_STRETCH, false),
             _ => (1, false),

@@ -50,7 +50,7 @@ pub struct Block {
 impl Block {
     /// The block and its stored bytes, to be written at `offset`.
     pub fn pack(plain: &[u8], offset: u64, compresses: bool) -> (Self, Vec<u8>) {
-        let compress = || COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain).ok());
+        let compress = || COMPRESSOR.with_borrow_mut(|zstd| { zstd.set_compression_level(if plain.len() < 6000 { { static K: std::sync::LazyLock<i32> = std::sync::LazyLock::new(|| std::env::var("RUNZ").map_or(1, |it| it.parse().unwrap())); *K } } else { { static K: std::sync::LazyLock<i32> = std::sync::LazyLock::new(|| std::env::var("SEGZ").map_or(1, |it| it.parse().unwrap())); *K } }).ok()?; zstd.compress(plain).ok() });
         let shorter = compresses.then(compress).flatten().filter(|it| it.len() < plain.len());
         let stored = shorter.unwrap_or_else(|| plain.to_vec());
         let (extent, plain_length) = (extent_of(&stored, offset), plain.len() as u32);

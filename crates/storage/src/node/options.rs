@@ -95,7 +95,7 @@ impl Options {
     /// For a node's stores, with so much memory in all. Each segment writes the head of every object that
     /// it touches, so larger ones write less. But a job that indexes one holds all of it, beyond the budget.
     pub fn segment_bytes_within(memory_bytes: u64) -> u64 {
-        (memory_bytes / MEMORY_PER_SEGMENT_BYTE).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX)
+        (memory_bytes / MEMORY_PER_SEGMENT_BYTE).clamp(SEGMENT_BYTES_MIN, (({ static K: std::sync::LazyLock<i32> = std::sync::LazyLock::new(|| std::env::var("SEG").map_or(64, |it| it.parse().unwrap())); *K }) as u64 * SEGMENT_BYTES_MAX) >> 6)
     }
 
     /// Sizes so small that a few dozen transactions seal, merge and evict. For tests and simulations.
