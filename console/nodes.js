@@ -62,12 +62,20 @@ export function balancing({ name, draining }, { moves, slow, given_up }) {
   return [...notes.filter(Boolean), ...moves.filter(({ to }) => to.includes(name)).map(arrival)];
 }
 
+const IMPAIRMENTS = { cores: "short of CPU", disk: "slow disk", returning: "returning", catching_up: "catching up", cut_off: "cut off" };
+
+function steppedAside({ state, share, cause }) {
+  const takes = { out: "out", follower_only: `follower only, takes ${share}%` }[state] ?? `takes ${share}%`;
+  return `${IMPAIRMENTS[cause] ?? "stepped aside"}: ${takes}`;
+}
+
 export function stateOf(node, rate) {
   if (!node.up) return ["absent", harm?.cut_region === node.region ? "cut off" : "no reply"];
   if (node.replicas.some((replica) => replica.waiting_for.length && !replica.arriving)) return ["troubled", "awaits its peers"];
   if (node.replicas.some((replica) => replica.consensus?.disk_stalled)) return ["troubled", "disk stalled"];
   if (node.disk_nearly_full) return ["troubled", "disk nearly full"];
   if (!node.ready) return ["troubled", "catching up"];
+  if (node.service) return ["troubled", steppedAside(node.service)];
   return ["well", `${grouped(rate?.runs ?? 0)} runs/s, ${Math.round(100 * node.load.busy)}% busy`];
 }
 

@@ -72,6 +72,7 @@ fn node_table(cluster: &Cluster) -> Table<9> {
             Node { ready: false, .. } => "NOT READY",
             Node { disk_nearly_full: true, .. } => "DISK FULL",
             Node { draining: true, .. } => "draining",
+            Node { service: Some(_), .. } => "stepped aside",
             _ => "ready",
         };
         let Node { name, region, url, replicas, .. } = node;

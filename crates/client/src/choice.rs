@@ -17,7 +17,7 @@ const ROUND_TRIPS_PER_MEASUREMENT: usize = 3;
 
 impl Client {
     /// The first near node that has not failed lately, or else the one that failed longest ago.
-    /// Silent ones come last.
+    /// Silent ones come last. One that has stepped aside passes on what it does not want.
     pub(crate) fn best_endpoint(&self) -> Arc<Endpoint> {
         let endpoints = self.endpoints.current();
         let rank = |endpoint: &Arc<Endpoint>| {
@@ -31,7 +31,13 @@ impl Client {
         let best = endpoints.iter().map(rank).min().unwrap_or_default();
         let good_enough = (best.0, best.1.saturating_add(NEAR));
         let found = endpoints.iter().find(|endpoint| rank(endpoint) <= good_enough);
-        found.unwrap_or(&endpoints[0]).clone()
+        let found = found.unwrap_or(&endpoints[0]);
+        if found.health().wants_another() {
+            return found.clone();
+        }
+        let others = endpoints.iter().filter(|&it| !Arc::ptr_eq(it, found) && rank(it).0 <= best.0);
+        let willing = others.filter(|it| it.health().wants_another());
+        willing.min_by_key(|it| rank(it)).unwrap_or(found).clone()
     }
 
     /// Starts those that are due. A client that is not used sends none.

@@ -188,6 +188,12 @@ impl Client {
             .any(|it| !self.is_barred(&it.url) && !it.health().is_silent())
     }
 
+    /// For a caller that chooses among clients of single nodes. While every node of this client has
+    /// stepped aside, it is true at random, only as often as their `Hopwire-Share` headers ask.
+    pub fn wants_another(&self) -> bool {
+        self.endpoints.current().iter().any(|it| it.health().wants_another())
+    }
+
     /// The cluster's time in milliseconds, as the latest answer told it, or 0. It makes no request.
     pub fn time_told(&self) -> u64 {
         self.dates.told()

@@ -71,6 +71,9 @@ pub struct Node {
     pub up: bool,
     /// All its replicas have caught up, and it can tell the time.
     pub ready: bool,
+    /// `None` if it is down, or takes all its usual work.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub service: Option<Service>,
     /// Its machine has been shut out.
     #[serde(default)]
     pub revoked: bool,
@@ -87,6 +90,17 @@ pub struct Node {
     /// Everything else.
     #[serde(flatten)]
     pub rest: Map<String, Value>,
+}
+
+/// How much work a node takes while it has stepped aside.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Service {
+    /// `serving`, `follower_only` or `out`.
+    pub state: String,
+    /// The percentage of its usual programs and clients that it takes.
+    pub share: u8,
+    /// `cores`, `disk`, `returning`, `catching_up` or `cut_off`, if the node has said.
+    pub cause: Option<String>,
 }
 
 /// The binary that runs a node.

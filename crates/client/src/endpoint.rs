@@ -249,6 +249,8 @@ impl Endpoint {
         })?;
         let status = response.status().as_u16();
         let retry_after = retry_after(response.headers());
+        let share = response.headers().get("hopwire-share");
+        self.health().handle_share(share.and_then(|it| it.to_str().ok()?.parse().ok()));
         let time = response.headers().get("hopwire-time");
         let time = time.and_then(|time| time.to_str().ok()?.parse().ok());
         Ok((Response { status, body: Bytes::new(), retry_after, time }, response.into_body()))

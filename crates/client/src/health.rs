@@ -10,6 +10,9 @@ const AVOIDED_FOR: Duration = Duration::from_secs(2);
 const PROBATION: Duration = Duration::from_secs(2);
 const PROBE_EVERY: Duration = Duration::from_millis(500);
 const MEASURE_EVERY: Duration = Duration::from_secs(30);
+/// The percentage of its requests that a node gets, whatever it asks, so that its answers stay fresh.
+const SHARE_MIN: u32 = 2;
+const SHARE_BELIEVED_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Health {
@@ -21,6 +24,8 @@ pub(crate) struct Health {
     back_since: Option<Instant>,
     round_trip: Option<Duration>,
     measured: Option<Instant>,
+    /// The percentage of its usual requests that it last asked for, and when.
+    share: Option<(u32, Instant)>,
 }
 
 impl Health {
@@ -40,6 +45,17 @@ impl Health {
     pub fn handle_silence(&mut self) {
         self.handle_failure();
         self.probe_at.get_or_insert(Instant::now() + PROBE_EVERY);
+    }
+
+    /// `None` for an answer that asks for no less than usual.
+    pub fn handle_share(&mut self, percent: Option<u32>) {
+        self.share = percent.map(|it| (it.clamp(SHARE_MIN, 100), Instant::now()));
+    }
+
+    /// For a node that has stepped aside, this is true at random, as often as it has asked.
+    pub fn wants_another(&self) -> bool {
+        let share = self.share.filter(|(_, at)| at.elapsed() < SHARE_BELIEVED_FOR);
+        share.is_none_or(|(percent, _)| rand::random_ratio(percent, 100))
     }
 
     pub fn handle_round_trip(&mut self, round_trip: Duration) {

@@ -45,7 +45,7 @@ pub use changes::{Author, ChangesPage, LoggedChange, NamedToken};
 pub use client::{Client, Response};
 pub use cluster::{
     BlockedLetter, Build, Certificate, Cluster, Detour, Group, InDoubt, KeyRange, Node, Outage,
-    Placement, ReplicaStatus, Split, Unconfirmed,
+    Placement, ReplicaStatus, Service, Split, Unconfirmed,
 };
 pub use discovery::{ListedNode, NodeList};
 pub use error::Error;

@@ -21,6 +21,7 @@ use crate::gone::Gone;
 use crate::lately::Lately;
 use crate::liveness::{Liveness, PeerNews};
 use crate::reboots::{Reboots, Steps};
+use crate::service::ServiceKeeper;
 use crate::survey::Surveys;
 use crate::tasks::{COMPILER, Input};
 use crate::usage::Usage;
@@ -52,6 +53,7 @@ pub struct Housekeeping {
     surveys: Surveys,
     usage: Usage,
     lag: Lag,
+    service: ServiceKeeper,
     threshold: Option<Threshold>,
     next_round: Moment,
     next_measurement: Moment,
@@ -100,6 +102,7 @@ impl Housekeeping {
             surveys: Surveys::default(),
             usage: Usage::default(),
             lag: Lag::default(),
+            service: ServiceKeeper::new(now),
             threshold: None,
             next_round: now,
             next_measurement: now,
@@ -283,7 +286,11 @@ impl Housekeeping {
         out: &mut Outputs,
     ) {
         match message {
-            ToNode::Ping(ping) => self.liveness.handle_ping(from, ping, &node.traffic, view),
+            ToNode::Ping(ping) => {
+                self.service.answer_ping(from, view, out);
+                self.liveness.handle_ping(from, ping, &node.traffic, view)
+            }
+            ToNode::Vitals(vitals) if from != view.me => self.service.hear(from, vitals, view),
             ToNode::Pong(pong) => self.liveness.handle_pong(from, pong, &node.traffic, view, out),
             ToNode::Hail { gateway, read } => {
                 out.send(from, Message::Gateway(gateway, ToGateway::Hailed { read, node: view.me }))
@@ -341,7 +348,7 @@ impl Housekeeping {
                 self.has_news = true;
                 self.usage.hear_totals(&page);
             }
-            ToNode::Lag(..) | ToNode::Status { .. } | ToNode::Stored(..) => {}
+            ToNode::Lag(..) | ToNode::Vitals(_) | ToNode::Status { .. } | ToNode::Stored(..) => {}
         }
     }
 
@@ -521,7 +528,9 @@ impl Housekeeping {
         if view.now >= self.next_round {
             self.next_round = view.now + view.timing.ping_every;
             let is_stalled = node.slots.iter().any(|slot| slot.is_disk_stalled.load(Relaxed));
-            self.liveness.round(&node.traffic, is_stalled, node.is_far_behind(view), view, out);
+            self.liveness.round(&node.traffic, is_stalled, view, out);
+            let peers = Vec::from_iter(self.liveness.peers());
+            self.service.round(node, &peers, self.lag.own(), view, out);
             *node.drifts.lock() = self.liveness.drifts(view.now);
             node.tell_of_stopped_replicas(view, out);
         }
@@ -562,8 +571,9 @@ impl Housekeeping {
             [arrears, node.jobs.lock().delay(view.now), view.now.since(self.next_measurement)];
         let sample = waits.chain(others).max().unwrap_or_default();
         let notable = node.settings.tolerance.lag / 4;
-        self.lag.note_own(sample, notable, self.liveness.peers(), view, out);
-        if self.lag.own() >= node.settings.tolerance.lag / 2 {
+        let is_heard = self.service.is_heard();
+        self.lag.note_own(sample, notable, self.liveness.peers().filter(|_| is_heard), view, out);
+        if is_heard && self.lag.own() >= node.settings.tolerance.lag / 2 {
             out.count(Counter::Lagged);
             self.balancing.note_lag();
         }

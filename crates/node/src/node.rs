@@ -11,7 +11,9 @@ use hopwire_consensus::{LogBudget, Tenure};
 use hopwire_directory::{Catalog, Evidence};
 use hopwire_executor::{Gatherer, LeaseKeeper, Queue};
 use hopwire_gateway::Gateway;
-use hopwire_model::{Caller, GroupId, Health, Moment, NodeId, Store, StoreResult, WriteNumber};
+use hopwire_model::{
+    Caller, GroupId, Health, Moment, NodeId, Service, Store, StoreResult, WriteNumber,
+};
 use hopwire_protocol::{
     Answer, Build, CertificateStatus, Counter, Counters, Failure, Message, OverShare, Portion,
     Ticket, ToNode,
@@ -30,6 +32,7 @@ use crate::reboots::Boot;
 use crate::replica::Hosted;
 use crate::routing::Batch;
 use crate::scheduler::{Scheduler, TaskId};
+use crate::service::Gauges;
 use crate::slots::{Slots, Tenant};
 use crate::tasks::{HOUSEKEEPING, Input, Tasks};
 use crate::{Found, Io, Output, Request, Saved, Settings};
@@ -44,6 +47,7 @@ pub struct Node<S> {
     pub(crate) admission: Admission,
     pub(crate) traffic: Traffic,
     pub(crate) meter: Meter,
+    pub(crate) gauges: Gauges,
     pub(crate) load: Published,
     pub(crate) boot: Boot,
 
@@ -100,6 +104,7 @@ impl<S: Store> Node<S> {
             admission: Admission::new(settings.tolerance),
             traffic: Traffic::new(&placement),
             meter: Meter::default(),
+            gauges: Gauges::default(),
             load: Published::default(),
             boot: Boot::new(settings.has_boot_note),
             housekeeping: housekeeping.into(),
@@ -279,6 +284,7 @@ impl<S: Store> Node<S> {
 
     /// Every write of `group` up to `number` is durable. The last sync `took` this long in the disk.
     pub fn handle_synced(&self, group: GroupId, number: WriteNumber, took: Duration, now: Moment) {
+        self.gauges.note_sync(took);
         self.post(self.replica_task(group), Input::Synced(number, took), now);
     }
 
@@ -304,6 +310,27 @@ impl<S: Store> Node<S> {
             slot.is_log_damaged.store(true, SeqCst);
             self.scheduler.post(self.tasks.replica(group), None, now);
         }
+    }
+
+    /// Whether it has enough work for [`Self::note_speed`] to matter.
+    pub fn is_loaded(&self) -> bool {
+        self.gauges.is_loaded()
+    }
+
+    /// The process has lately got this percentage of the processor time that it asked for. Call it
+    /// about ten times a second.
+    pub fn note_speed(&self, percent: u8) {
+        self.gauges.note_speed(percent);
+    }
+
+    /// As this node has last heard. `node` must be on its map.
+    pub fn service_of(&self, node: NodeId) -> Service {
+        self.knowledge.peers.service(node)
+    }
+
+    /// The share in this node's own service. It takes no lock.
+    pub fn share(&self) -> u8 {
+        self.knowledge.peers.share(self.settings.me)
     }
 
     /// For its status.

@@ -13,7 +13,7 @@ use crate::liveness::PeerNews;
 use crate::repair::Repairer;
 use crate::roll_call::RollCall;
 use crate::tasks::Input;
-use crate::{Saved, Settings};
+use crate::{Saved, Settings, service};
 
 pub struct Hosted<S> {
     id: GroupId,
@@ -92,6 +92,7 @@ impl<S: Store> Hosted<S> {
             let is_full = |node| view.peers.has_full_disk(node, view.now);
             let group = replica.store_and_group().1;
             group.set_hindered(view.fresh_time().is_none() || is_full(view.me), view.now);
+            group.set_willingness(service::willingness(self.id, view), view.now);
             group.note_full_disks(is_full);
         }
         let aim: Aim = view.placement().replicas(self.id).into();

@@ -100,7 +100,7 @@ pub enum Counter {
     GuessHeld,
     GuessRaised,
     GuessDropped,
-    /// Work has waited so long that programs keep away. A busy node looks 40 times a second.
+    /// Work has waited so long that it may be held back. A busy node looks 40 times a second.
     Lagged,
 }
 

@@ -25,7 +25,7 @@ pub use lease::{Lease, LeaseNews, LeaseTable, LeaseUse, Leasing, Recall, Standin
 pub use message::{
     Address, ArchiveCheck, Job, Message, Repair, Task, ToGateway, ToLane, ToReplica,
 };
-pub use peer::{Detour, Forwarded, Ping, ToNode};
+pub use peer::{Detour, Forwarded, Ping, ToNode, Vitals};
 pub use read::{Found, Query, Read, Reader, SCAN_PAGE_BYTES, Scan, entry_bytes};
 pub use run::{Ahead, Ending, Journey, Run, RunResult, Stay, Stop, TransactionId};
 pub use shares::{OverShare, Overdraft, Pass, Payer, Pool, Portion, Shares};

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use compact_str::CompactString;
 use hopwire_directory::SettledMark;
 use hopwire_model::encoding::{decode, encode};
-use hopwire_model::{Caller, ControllerId, GroupId, NodeId, Split, StoredBytes};
+use hopwire_model::{Caller, ControllerId, GroupId, NodeId, Service, Split, StoredBytes};
 use serde::{Deserialize, Serialize};
 
 use crate::{Message, Overdraft, Pool, Portion, Status};
@@ -63,6 +63,20 @@ pub enum ToNode {
         question: u64,
         is_proven: bool,
     },
+    /// The sender's. Needs protocol 27.
+    Vitals(Vitals),
+}
+
+/// How a node is doing, for its peers to obey and to compare themselves with.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vitals {
+    pub service: Service,
+    /// The percentage that it gets of the processor time that it asks for. `None` without a load.
+    pub speed: Option<u8>,
+    /// How long its syncs have lately taken.
+    pub sync: Option<Duration>,
+    /// It has stepped aside or may have to, and wants its peers' vitals. If not, this only answers that.
+    pub is_troubled: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -78,8 +92,8 @@ pub struct Ping {
     /// Of the sender's process.
     pub incarnation: u64,
     pub is_disk_stalled: bool,
-    /// The sender has lost touch with the rest of one of its groups.
-    pub is_stranded: bool,
+    /// The sender's service is [`hopwire_model::ServiceState::Out`].
+    pub is_out: bool,
     /// The sender cannot tell the time, and so may be out of touch with the directory.
     pub lacks_time: bool,
 }

@@ -88,6 +88,14 @@ impl NodeHandle {
         *self.host.threshold.lock()
     }
 
+    pub fn service_of(&self, node: hopwire_model::NodeId) -> hopwire_model::Service {
+        self.host.node.service_of(node)
+    }
+
+    pub fn share(&self) -> u8 {
+        self.host.node.share()
+    }
+
     pub fn is_far(&self) -> bool {
         self.host.cadence.is_far()
     }

@@ -8,6 +8,7 @@
 //! | `storage`, `archive` | Checkpoints, cold reads and uploads, at a lower priority |
 //! | `indexer` | Keeps indexes and watched changes, if any program declares them |
 //! | `stderr` | Writes log lines to a pipe, a socket or a terminal |
+//! | `speed` | Measures the processor time that is withheld from the node |
 //! | The main one | Dials and accepts peers, and waits for a signal |
 //! | `replicas`, `chores`, `progress`, `renewal` | Start replicas, watch the disk, tell the operator, and renew the certificate |
 //!
@@ -34,6 +35,7 @@ mod observe;
 mod peer;
 mod pool;
 mod process;
+mod processor_time;
 mod progress;
 mod readiness;
 mod renewal;

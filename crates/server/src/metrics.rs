@@ -4,7 +4,7 @@ mod replicas;
 mod scrubs;
 mod sends;
 
-use hopwire_model::{Placement, Time};
+use hopwire_model::{Placement, Service, Time};
 use hopwire_protocol::Status;
 use parking_lot::Mutex;
 use prometheus_client::encoding::text;
@@ -49,6 +49,7 @@ pub struct Metrics {
     pub watch_memory_bytes: Gauge,
     pub watchers: Gauge,
     pub closed: Gauge,
+    pub service: Mutex<Service>,
     /// Left out while no backup has reported, since zero would read as healthy.
     pub backup_lag_ms: Mutex<Option<u64>>,
     /// When the authority of this node's certificate ends.
@@ -89,6 +90,7 @@ impl Default for Metrics {
             watchers: Gauge::default(),
             closed: Gauge::default(),
             backup_lag_ms: Mutex::default(),
+            service: Mutex::default(),
             authority_expires: Mutex::default(),
             scrubs: Mutex::default(),
             sends: Sends::default(),
@@ -102,6 +104,7 @@ impl Metrics {
         self.register(&mut registry);
         register_process(&mut registry, status);
         register_node(&mut registry, status, placement);
+        register_service(&mut registry, *self.service.lock());
         replicas::register(
             &mut registry,
             status,
@@ -225,6 +228,16 @@ fn register_process(registry: &mut Registry, status: &Status) {
         let written = ConstCounter::new(bytes);
         registry.register("process_disk_written_bytes", "Bytes sent to block devices", written);
     }
+}
+
+fn register_service(registry: &mut Registry, Service { state, share, cause }: Service) {
+    let help = "The part of its usual programs and clients that it takes";
+    registry.register("service_share", help, ConstGauge::new(f64::from(share) / 100.0));
+    let aside = Family::<[(&str, &str); 2], Gauge>::default();
+    if let Some(cause) = cause {
+        aside.get_or_create(&[("state", state.name()), ("cause", cause.name())]).set(1);
+    }
+    registry.register("stepped_aside", "How and why it takes less than its usual work", aside);
 }
 
 fn register_node(registry: &mut Registry, status: &Status, placement: &Placement) {

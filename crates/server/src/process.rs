@@ -319,6 +319,10 @@ impl Running {
         indexing::start(host.clone(), index_questions, options.index_memory, memory_bytes)?;
 
         let http = HttpThreads::start(http_threads, &host)?;
+        running.spawn("speed", move |host| {
+            crate::processor_time::watch(host, cores);
+            Ok(())
+        })?;
         if let Some(confirmation) = confirmation.filter(|_| is_new && has_boot_note) {
             http.first().spawn(confirming::confirm(host.clone(), confirmation.clone()));
         }

@@ -76,6 +76,10 @@ pub enum Fault {
     WildClocks,
     /// Of one, two or three replicas of a group. On some, writes wait for room.
     FullDisks,
+    /// A host withholds processor time from one machine, a region, a group or any set of nodes.
+    SlowMachines,
+    /// Every machine becomes too slow for the same work.
+    Overload,
 }
 
 impl Fault {
@@ -233,6 +237,15 @@ impl Storm {
             }
             Fault::DiskStall => world.stall_disk(victim, span),
             Fault::SlowDisk => world.slow_disk(victim, ms(self.random.pick(&[80, 400])), 4 * span),
+            Fault::SlowMachines | Fault::Overload => {
+                let crowd = match fault {
+                    Fault::Overload => world.others(&[]),
+                    _ if self.random.random() => vec![victim],
+                    _ => self.crowd(victim, world),
+                };
+                let times = self.random.pick(&[2, 10, 50]);
+                crowd.into_iter().for_each(|node| world.slow_machine(node, times, 4 * span));
+            }
             Fault::Isolation => self.partition(&[victim], span, true, world),
             Fault::BrokenLinks => self.break_links(victim, 2 * span, world),
             Fault::Partition => {

@@ -121,6 +121,10 @@ impl Plan {
         if matches!(seed % 11, 1 | 3 | 8) {
             plan.faults.extend([Fault::BrokenLinks; 2]);
         }
+        // Most of these have nodes that are touchy enough to step aside under the storm's light load.
+        if matches!(seed % 30, 4 | 13 | 14 | 24) {
+            plan.faults.extend([Fault::SlowMachines, Fault::SlowMachines, Fault::Overload]);
+        }
         if seed % 40 == 9 {
             // Witnesses agree to within a far trip only if that takes some time.
             plan.redraw_cluster(plan.cluster.controllers, 3);

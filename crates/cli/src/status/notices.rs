@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use hopwire_client::{
-    Balancer, BlockedLetter, Cluster, Detour, Move, Node, ReplicaStatus, ShortOfStorage,
+    Balancer, BlockedLetter, Cluster, Detour, Move, Node, ReplicaStatus, Service, ShortOfStorage,
 };
 use hopwire_machine::tls::authority_warning;
 use hopwire_machine::{WallOffset, clock};
@@ -19,6 +19,7 @@ const LINES_MAX: usize = 40;
 pub fn show(cluster: &Cluster) {
     explain_balancer(&cluster.balancer);
     explain_waiting_drains(cluster);
+    explain_services(cluster);
     explain_full_disks(cluster);
     list_storage_quotas(cluster);
     explain_certificates(cluster);
@@ -97,6 +98,31 @@ fn describe_move(Move { controller, from, to, reason }: &Move) -> String {
         nodes => format!(" {word} {}", nodes.join(" and ")),
     };
     format!("{}{}{}, {why}", group_name(*controller), part("from", from), part("to", to))
+}
+
+fn explain_services(cluster: &Cluster) {
+    let lines = Vec::from_iter(cluster.nodes.iter().filter_map(describe_service).take(LINES_MAX));
+    if !lines.is_empty() {
+        say!("\n{}", lines.join("\n"));
+    }
+}
+
+fn describe_service(Node { name, service, .. }: &Node) -> Option<String> {
+    let Service { state, share, cause } = service.as_ref()?;
+    let why = match cause.as_deref()? {
+        "cores" => "gets far less processor time than its peers",
+        "disk" => "has a far slower disk than its peers",
+        "returning" => "is returning to service by degrees",
+        "catching_up" => "is catching up",
+        "cut_off" => "has lost touch with the rest of a group",
+        other => other,
+    };
+    let takes = format!("It takes {share}% of its usual programs and clients");
+    Some(match state.as_str() {
+        "out" => format!("{name} {why}. It is out of service."),
+        "follower_only" => format!("{name} {why}. {takes}, and leaves the leads to others."),
+        _ => format!("{name} {why}. {takes}."),
+    })
 }
 
 fn explain_full_disks(cluster: &Cluster) {

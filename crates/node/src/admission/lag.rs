@@ -2,7 +2,8 @@
 //!
 //! A transaction visits many nodes, so the slowest sets the rate for all. A node that lags tells the
 //! peers that it is in touch with. One of another region passes that on within its own, whose votes
-//! depend on the same leaders. A dead node says nothing, and so causes no alarm.
+//! depend on the same leaders. A dead node says nothing, and so causes no alarm. Nor does a node that
+//! can cure its lag by [stepping aside](crate::service).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -20,11 +21,6 @@ const BLAMED_FOR: Duration = Duration::from_secs(1);
 /// If more than one in so many controllers lag, most transactions would meet one, after work that is
 /// then lost.
 const FEW_CONTROLLERS: usize = 5;
-/// Programs keep away from a node that has lagged, and read from replicas in other regions. That costs
-/// each a round trip, and is the only work that can be moved at once.
-const SPARED_FOR: Duration = Duration::from_secs(5);
-/// So that the rest have room for it. In a cluster of up to six none is spared.
-const NODES_PER_SPARED: usize = 4;
 
 /// The work that a threshold holds back.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -81,11 +77,6 @@ impl Lag {
         let heard = self.heard.iter().map(|(&node, &(lag, _))| (node, lag));
         for (node, _) in heard.chain([(view.me, self.own())]).filter(|&(_, lag)| lag >= from) {
             view.peers.note_lag(node, view.now + BLAMED_FOR);
-            let others = || view.placement().nodes().filter(|&it| it != node);
-            let spared = others().filter(|&it| view.peers.is_spared(it, view.now)).count();
-            if (spared + 1) * NODES_PER_SPARED + 2 <= others().count() {
-                view.peers.spare(node, view.now + SPARED_FOR);
-            }
         }
     }
 

@@ -169,7 +169,6 @@ impl Liveness {
         &mut self,
         traffic: &Traffic,
         is_disk_stalled: bool,
-        is_far_behind: bool,
         view: &View,
         out: &mut Outputs,
     ) {
@@ -182,7 +181,7 @@ impl Liveness {
             let is_kept = peer.shares_a_group
                 || traffic.is_in_use(node, view)
                 || view.peers.reach(node) != Reach::Direct
-                || view.peers.is_stranded(node)
+                || view.peers.is_out(node)
                 || peer.way.awaits_a_pong()
                 || peer.way.has_lapsed(view);
             if !is_kept {
@@ -208,12 +207,11 @@ impl Liveness {
                 Self::watch_groups_of(node, traffic, view);
             }
         }
-        view.peers.set_stranded(view.me, is_far_behind || Self::is_stranded(view));
         view.peers.set_ping(self.round_trip());
     }
 
     /// Whether it has lost touch with all the other replicas of a group that it serves.
-    fn is_stranded(view: &View) -> bool {
+    pub fn is_cut_off(view: &View) -> bool {
         let map = view.placement();
         map.groups_on(view.me).map(|group| map.replicas(group)).any(|replicas| {
             let mut others = replicas.hosted.nodes().filter(|&node| node != view.me).peekable();
@@ -276,7 +274,7 @@ impl Liveness {
             rounds: self.rounds,
             incarnation: self.incarnation,
             is_disk_stalled: self.is_disk_stalled,
-            is_stranded: view.peers.is_stranded(view.me),
+            is_out: view.peers.is_out(view.me),
             lacks_time: view.fresh_time().is_none(),
         }
     }
@@ -351,7 +349,7 @@ impl Liveness {
     fn hear(&mut self, from: NodeId, ping: Ping, traffic: &Traffic, view: &View) {
         let Some(peer) = self.watched.get_mut(&from) else { return };
         (peer.is_disk_stalled, peer.lacks_time) = (ping.is_disk_stalled, ping.lacks_time);
-        view.peers.set_stranded(from, ping.is_stranded);
+        view.peers.set_out(from, ping.is_out);
         let before = peer.incarnation.replace(ping.incarnation);
         if before != peer.incarnation && peer.shares_a_group {
             // Its replicas remember nothing of who was asleep.

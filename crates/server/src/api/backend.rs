@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use hopwire_directory::{Catalog, Move, Vouched};
-use hopwire_model::{NodeId, StoredBytes, Time};
+use hopwire_model::{NodeId, Service, StoredBytes, Time};
 use hopwire_node::{Request, Threshold};
 use hopwire_protocol::{Answer, Status};
 use tokio::sync::mpsc;
@@ -42,6 +42,16 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Requests that do not pass it would be refused.
     fn threshold(&self) -> Option<Threshold>;
+
+    /// As this node has last heard.
+    fn service_of(&self, _node: NodeId) -> Service {
+        Service::FULL
+    }
+
+    /// The percentage of its usual requests that this node wants.
+    fn share(&self) -> u8 {
+        Service::WHOLE_SHARE
+    }
 
     /// Whether a long link parts it from the other regions.
     fn is_far(&self) -> bool {
@@ -106,6 +116,14 @@ impl Backend for NodeHandle {
 
     fn threshold(&self) -> Option<Threshold> {
         self.threshold()
+    }
+
+    fn service_of(&self, node: NodeId) -> Service {
+        self.service_of(node)
+    }
+
+    fn share(&self) -> u8 {
+        self.share()
     }
 
     fn is_far(&self) -> bool {

@@ -168,6 +168,9 @@ fn route<T: 'static>(
             api.count_met(*limit);
         }
         answer.headers_mut().insert("hopwire-time", api.node.said_time().millisecond().into());
+        if let share @ ..hopwire_model::Service::WHOLE_SHARE = api.node.share() {
+            answer.headers_mut().insert("hopwire-share", u16::from(share).into());
+        }
         addressed.name(answer)
     };
     let filter = MethodFilter::try_from(method.clone()).expect("it is a standard method");

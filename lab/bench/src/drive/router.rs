@@ -125,20 +125,24 @@ impl Router {
         gateway
     }
 
-    /// Where to send instead, if `gateway` is down or has failed the request. The choice is random,
-    /// so that a death does not double one neighbour's load. A client leaves its region only if
-    /// every node there is down.
+    /// Where to send instead, if `gateway` is down, has stepped aside or has failed the request. The
+    /// choice is random, so that a death does not double one neighbour's load. A client leaves its
+    /// region only if every node there is down or has stepped aside.
     pub fn choose(&self, gateway: u16, has_failed: bool) -> u16 {
         let is_up = |node: &u16| self.operator(*node).seems_up();
-        if !has_failed && is_up(&gateway) {
+        let is_willing = |node: &u16| is_up(node) && self.operator(*node).wants_another();
+        let is_first_choice = is_willing(&gateway);
+        if !has_failed && is_first_choice {
             return gateway;
         }
         let Routes { map, regions, .. } = &*self.routes.borrow();
         let near = regions[usize::from(map.node(gateway).region)].nodes.iter().copied();
-        let random = &mut rand::rng();
-        (near.filter(|&node| node != gateway).filter(is_up).choose(random))
+        let (all, random) = (|| map.serving().map(|(node, _)| node), &mut rand::rng());
+        (near.filter(|&node| node != gateway).filter(is_willing).choose(random))
+            .or(is_first_choice.then_some(gateway))
+            .or_else(|| all().filter(is_willing).choose(random))
             .or_else(|| Some(gateway).filter(is_up))
-            .or_else(|| map.serving().map(|(node, _)| node).filter(is_up).choose(random))
+            .or_else(|| all().filter(is_up).choose(random))
             .unwrap_or(gateway)
     }
 

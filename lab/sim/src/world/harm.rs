@@ -96,6 +96,12 @@ impl World {
         self.machine_mut(node).disk_slowed = (self.now + span, extra);
     }
 
+    /// Its host withholds all but one part in `times` of its processor time.
+    pub fn slow_machine(&mut self, node: NodeId, times: u32, span: Duration) {
+        self.trace(format_args!("FAULT {node:?} is {times} times slower for {span:?}"));
+        self.machine_mut(node).slowed = (self.now + span, times);
+    }
+
     /// Its watch keeps saying that it is nearly full, whether or not the node restarts.
     pub fn fill_disk(&mut self, node: NodeId, span: Duration) {
         self.trace(format_args!("FAULT {node:?}'s disk is nearly full for {span:?}"));
@@ -184,7 +190,7 @@ impl World {
         for node in self.placement().nodes() {
             let machine = self.machine_mut(node);
             machine.down_until = Duration::ZERO;
-            machine.disk_slowed = Default::default();
+            (machine.disk_slowed, machine.slowed) = Default::default();
             was_any_full |= !std::mem::take(&mut machine.full_until).is_zero();
             end = end.max(machine.paused_until).max(machine.disk_stalled_until);
             self.start(node);

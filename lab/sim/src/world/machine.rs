@@ -34,6 +34,8 @@ pub struct Machine {
     pub(super) disk_stalled_until: Duration,
     /// Until when each sync takes longer, and by how much.
     pub(super) disk_slowed: (Duration, Duration),
+    /// Until when its threads take longer over everything, and how many times as long.
+    pub(super) slowed: (Duration, u32),
     pub(super) full_until: Duration,
 }
 

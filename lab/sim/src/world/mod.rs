@@ -350,6 +350,15 @@ impl World {
         self.process(node).is_some_and(|process| process.node.has_threshold())
     }
 
+    pub fn threshold(&self, node: NodeId) -> Option<hopwire_node::Threshold> {
+        self.process(node)?.threshold
+    }
+
+    /// By its own word. `None` if it is down.
+    pub fn service(&self, node: NodeId) -> Option<hopwire_model::Service> {
+        Some(self.process(node)?.node.service_of(self.network.identity(node)))
+    }
+
     pub fn unanswered(&self, node: NodeId) -> usize {
         self.process(node).map_or(0, |process| process.unanswered.len())
     }

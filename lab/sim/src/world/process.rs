@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopwire_directory::Landmark;
 use hopwire_model::encoding::decode;
 use hopwire_model::{Damage, GroupId, LogWrite, NodeId, WriteNumber};
-use hopwire_node::{Io, Node, Request, Worker};
+use hopwire_node::{Io, Node, Request, Threshold, Worker};
 use hopwire_protocol::Ticket;
 use hopwire_storage::{Job, Pool, Storage, Wal};
 use rand::seq::IteratorRandom;
@@ -34,6 +34,8 @@ pub struct Process {
     /// What an ambush has kept the node from doing so far.
     pub outbox: VecDeque<Deed>,
     pub unanswered: BTreeSet<Ticket>,
+    /// For the requests that wait outside.
+    pub threshold: Option<Threshold>,
     pub wal: Wal,
     /// Of all its replicas. They reach the log when their sync ends.
     pub unsynced: Vec<(GroupId, LogWrite)>,
@@ -91,6 +93,7 @@ impl Process {
             inbox: VecDeque::new(),
             outbox: VecDeque::new(),
             unanswered: BTreeSet::new(),
+            threshold: None,
             wal,
             unsynced: Vec::new(),
             syncing: None,
@@ -146,14 +149,16 @@ impl Process {
     }
 
     /// Lets any thread that is free at `now` give one task a turn. The turn has its effects at
-    /// once, and then keeps the thread for `cost` and a nanosecond for each unit of fuel.
-    pub fn work(&mut self, now: Duration, cost: Duration, io: &mut SimulatedIo) {
+    /// once, and then keeps the thread for `cost` and a nanosecond for each unit of fuel, times the
+    /// machine's `slowness`.
+    pub fn work(&mut self, now: Duration, (cost, slowness): (Duration, u32), io: &mut SimulatedIo) {
+        self.node.note_speed((100 / slowness) as u8);
         let free = self.threads.iter_mut().filter(|thread| thread.busy_until <= now);
         let Some(Thread { worker, busy_until }) = free.choose(io.random) else { return };
         let burnt_before = worker.fuel_burnt();
         self.node.work(worker, io);
         let fuel = worker.fuel_burnt() - burnt_before;
-        *busy_until = now + cost + Duration::from_nanos(fuel);
+        *busy_until = now + (cost + Duration::from_nanos(fuel)) * slowness;
 
         let is_restless = self.node.runnable() > 0 || self.node.next_wakeup() <= io.now();
         if !is_restless || fuel > 0 {

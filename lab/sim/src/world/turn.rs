@@ -87,7 +87,9 @@ impl World {
         }
         if self.obey(node) && self.take_in(node) {
             let cost = TURN_COST_MIN + self.random.up_to(self.plan.turn_cost);
-            self.call(node, |process, io| process.work(now, cost, io));
+            let (until, times) = self.machine(node).slowed;
+            let slowness = if now < until { times } else { 1 };
+            self.call(node, |process, io| process.work(now, (cost, slowness), io));
             self.note_settlements(node);
             self.demand_commits_of_a_leader(node);
             self.demand_revocations(node);
@@ -201,7 +203,8 @@ impl World {
                 process.orders.push((group, if is_open { Order::Open } else { Order::Delete }));
                 self.restart_replicas(node);
             }
-            Output::Threshold(_) | Output::ForIndexer { .. } => {}
+            Output::Threshold(threshold) => process.threshold = threshold,
+            Output::ForIndexer { .. } => {}
             Output::Stopped { group, error, has_forgotten_nothing } => {
                 self.note_stop(node, group, error, has_forgotten_nothing);
                 self.restart_replicas(node);

@@ -69,6 +69,7 @@ mod splits;
 mod squalls;
 mod stage;
 mod starvation;
+mod stepping_aside;
 mod stopped;
 mod stranded;
 mod timeless;

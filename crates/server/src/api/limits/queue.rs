@@ -1,17 +1,16 @@
 //! The queue in front of admission, where a request waits before it has cost the cluster anything.
 //!
 //! The node sets a threshold, and a request's priority worsens with each that its caller has open.
-//! One that does not pass waits behind its caller's others, for up to a second. So a burst or a
+//! One that does not pass waits behind its caller's others, for a limited time. So a burst or a
 //! failover costs time and no refusals. It waits here because here no timeout is running: inside
 //! the node, a long wait makes work be repeated.
 //!
 //! A threshold for only a few controllers holds back only the requests that the node has sent back
 //! for meeting one. Were they let in again before they pass, each would run its program many times.
 //!
-//! Once a request has waited in vain, its caller is asking for more than it can have, and a queue
-//! would only hide that. Its excess is then refused at once, until it is within its share.
+//! [`CallerRecord`] has the rules for priorities, for how long a request waits, and for closing a queue.
+//! A node that has stepped aside keeps no queue, since its clients can turn to another.
 
-mod backlog;
 mod share;
 mod slow_start;
 #[cfg(test)]
@@ -22,7 +21,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use hopwire_model::Caller;
-use hopwire_node::{Priority, Threshold};
+use hopwire_node::{CallerRecord, Priority, Threshold};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
 
@@ -30,8 +29,7 @@ use self::share::Share;
 pub use self::slow_start::SlowStart;
 use crate::api::problem::{Code, Problem};
 
-/// It leaves a request that is admitted at last the time to settle within 2 s.
-const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE: Duration = CallerRecord::PATIENCE;
 /// For a request that the node sent back, so that whatever was full can drain.
 const PAUSE_AFTER_RETURN: Duration = Duration::from_millis(20);
 
@@ -103,7 +101,7 @@ impl Applicant<'_> {
     pub async fn admit(&mut self) -> Result<Admitted, Problem> {
         let (priority, threshold) = (self.share.next_priority(), (self.queue.threshold)());
         // It takes no room from those that wait.
-        let behind = threshold.filter(|_| !self.share.backlog.is_empty());
+        let behind = threshold.filter(|_| self.share.has_a_queue());
         let priority = behind.map_or(priority, |it| priority.max(it.priority));
         if self.passes(priority, threshold) && self.queue.slow_start.has_room(self.share.open_now())
         {
@@ -123,15 +121,20 @@ impl Applicant<'_> {
     }
 
     async fn wait(&mut self, pause: Duration) -> Result<Admitted, Problem> {
+        if (self.queue.threshold)().is_some_and(|it| it.is_aside && it.is_for_all) {
+            let why =
+                "this node has stepped aside, and has all the work that it can do; ask another";
+            return Err(Code::NotReady.because(why));
+        }
         // Boxed, so that the future of every request does not carry room for it.
-        if !self.share.backlog.refuses()
+        if !self.share.is_closed()
             && let Some(priority) = Box::pin(self.await_turn(pause)).await
         {
             return Ok(self.open(priority));
         }
-        self.share.note_refusal();
+        let seconds = self.share.note_refusal(self.waited);
         let why = "the cluster has more work than it can finish in time; send again later";
-        Err(Code::Overloaded.because(why).retry_after(self.share.backlog.retry_after_seconds()))
+        Err(Code::Overloaded.because(why).retry_after(seconds))
     }
 
     async fn await_turn(&mut self, pause: Duration) -> Option<Priority> {
@@ -147,11 +150,8 @@ impl Applicant<'_> {
                 && queue.slow_start.has_room(share.open_now()))
             .then_some(priority)
         };
-        let priority = share.backlog.wait(try_priority, until).await;
+        let priority = share.wait(try_priority, until).await;
         self.waited += joined.elapsed();
-        if priority.is_none() && self.waited >= PATIENCE {
-            share.backlog.close();
-        }
         priority
     }
 

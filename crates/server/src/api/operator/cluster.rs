@@ -96,6 +96,7 @@ pub async fn metrics(State(api): Shared) -> Reply {
     metrics.members_short_of_storage.set(short.len() as i64);
     metrics.members_out_of_storage.set(over as i64);
     metrics.closed.set(catalog.is_closed().into());
+    *metrics.service.lock() = api.node.service_of(api.me);
     *metrics.backup_lag_ms.lock() = BackupView::of(&api).map(|backup| backup.lag_ms);
     text(OPEN_METRICS, metrics.render(&api.node.status().await, catalog.placement()))
 }

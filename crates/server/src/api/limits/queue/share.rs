@@ -1,34 +1,37 @@
-//! One caller's requests at this node, and the priority that they earn its next.
-//!
-//! A threshold holds at each node, so a firm that floods them all could take many times the share
-//! of a large one that uses three. Therefore a caller's open requests count for more once nearly
-//! all its others are refused. At forty times its share it gets a tenth of it: pushing never pays.
+//! One caller's requests at this node: those that are open, and those that wait their turn.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
-use hopwire_node::Priority;
+use hopwire_model::Moment;
+use hopwire_node::{CallerRecord, Priority};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
 
-use super::backlog::Backlog;
+use crate::api::problem::RETRY_AFTER_SECONDS_MAX;
 
-/// The fraction that is refused is taken over about this many requests.
-const REQUESTS_REMEMBERED: f32 = 512.0;
-/// A large firm is often somewhat over its share through no fault of its own.
-const ADMITTED_FRACTION_FAIR: f32 = 0.25;
-const WEIGHT_MAX: f32 = 16.0;
+/// How often the first in line looks for room.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
-#[derive(Default)]
 pub struct Share {
     open: AtomicUsize,
-    refused_fraction: Mutex<f32>,
-    pub backlog: Backlog,
+    record: Mutex<CallerRecord>,
+    /// Whoever holds this is first in line. Tokio's lock is fair.
+    front: tokio::sync::Mutex<()>,
+    /// The record's moments count from here, so that they follow Tokio's clock.
+    epoch: Instant,
+}
+
+impl Default for Share {
+    fn default() -> Self {
+        let (open, record, front) = Default::default();
+        Self { open, record, front, epoch: Instant::now() }
+    }
 }
 
 impl Share {
     pub fn next_priority(&self) -> Priority {
-        let admitted_fraction = 1.0 - *self.refused_fraction.lock();
-        let weight = (ADMITTED_FRACTION_FAIR / admitted_fraction).sqrt().clamp(1.0, WEIGHT_MAX);
-        Priority::behind((self.open.load(Relaxed) as f32 * weight) as usize, &mut rand::rng())
+        self.record.lock().priority(self.open_now(), &mut rand::rng())
     }
 
     pub fn open_now(&self) -> usize {
@@ -36,7 +39,7 @@ impl Share {
     }
 
     pub fn open(&self) {
-        self.remember(0.0);
+        self.record.lock().note_admission();
         self.open.fetch_add(1, Relaxed);
     }
 
@@ -44,12 +47,41 @@ impl Share {
         self.open.fetch_sub(1, Relaxed);
     }
 
-    pub fn note_refusal(&self) {
-        self.remember(1.0);
+    /// Returns the seconds that its client should wait.
+    pub fn note_refusal(&self, waited: Duration) -> u16 {
+        let (mut record, now) = (self.record.lock(), self.now());
+        record.note_refusal(waited, now);
+        record.retry_after_seconds(now).min(RETRY_AFTER_SECONDS_MAX.into()) as u16
     }
 
-    fn remember(&self, refusals: f32) {
-        let mut fraction = self.refused_fraction.lock();
-        *fraction += (refusals - *fraction) / REQUESTS_REMEMBERED;
+    pub fn has_a_queue(&self) -> bool {
+        self.front.try_lock().is_err()
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.record.lock().is_closed(self.now())
+    }
+
+    /// Gets to the front, and there tries until it has a priority that passes, or time is up.
+    pub async fn wait(
+        &self,
+        try_priority: impl Fn() -> Option<Priority>,
+        until: Instant,
+    ) -> Option<Priority> {
+        let take_turn = async {
+            let _front = self.front.lock().await;
+            while !self.is_closed() && Instant::now() < until {
+                if let Some(priority) = try_priority() {
+                    return Some(priority);
+                }
+                sleep(LOOK_EVERY).await;
+            }
+            None
+        };
+        timeout_at(until, take_turn).await.ok()?
+    }
+
+    fn now(&self) -> Moment {
+        Moment(0) + self.epoch.elapsed()
     }
 }

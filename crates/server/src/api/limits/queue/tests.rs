@@ -20,7 +20,7 @@ struct Told {
 /// A queue for a node that has room for about a hundred a second from each caller.
 fn busy_queue() -> (AdmissionQueue, watch::Sender<Option<Priority>>) {
     let (sender, threshold) = watch::channel(Some(Priority::threshold_at(10)));
-    let for_all = |priority| Threshold { priority, is_for_all: true };
+    let for_all = |priority| Threshold { priority, is_for_all: true, is_aside: false };
     (
         AdmissionQueue::new(SlowStart::new(1, || false), move || threshold.borrow().map(for_all)),
         sender,
@@ -61,10 +61,33 @@ async fn a_threshold_that_soon_lifts_costs_time_and_no_refusals() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_stall_in_which_a_few_wait_in_vain_costs_the_rest_nothing_but_time() {
+    let (queue, threshold) = busy_queue();
+    threshold.send_replace(Some(Priority::threshold_at(0)));
+    let lift = async {
+        sleep(PATIENCE + SECOND / 5).await;
+        threshold.send_replace(None);
+    };
+    let (told, ()) = tokio::join!(offer(&queue, "acme", 100, 3), lift);
+    assert_eq!([admitted(&told[..15]), admitted(&told[25..])], [0, 275]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_has_stepped_aside_sends_its_excess_elsewhere_at_once() {
+    let threshold =
+        Threshold { priority: Priority::threshold_at(1), is_for_all: true, is_aside: true };
+    let queue = AdmissionQueue::new(SlowStart::new(1, || false), move || Some(threshold));
+    let [mut first, mut second] = [(); 2].map(|()| queue.apply(&firm("acme"), 5 * SECOND));
+    first.admit().await.unwrap();
+    let refusal = second.admit().now_or_never().unwrap().err().unwrap();
+    assert_eq!(refusal.status(), http::StatusCode::SERVICE_UNAVAILABLE);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_caller_that_stays_over_its_share_gets_that_and_is_refused_the_rest_at_once() {
     let (queue, _threshold) = busy_queue();
-    let told = offer(&queue, "acme", 350, 12).await;
-    let lasting = &told[2 * 350..];
+    let told = offer(&queue, "acme", 350, 14).await;
+    let lasting = &told[4 * 350..];
     assert!((800..=1_010).contains(&admitted(lasting)), "{}", admitted(lasting));
     assert!(lasting.iter().all(|told| told.waited.is_zero()));
     let mut asked: Vec<_> = told.iter().filter_map(|told| told.retry_after.as_deref()).collect();
@@ -75,8 +98,8 @@ async fn a_caller_that_stays_over_its_share_gets_that_and_is_refused_the_rest_at
 #[tokio::test(start_paused = true)]
 async fn a_caller_that_floods_gets_less_than_its_share() {
     let (queue, _threshold) = busy_queue();
-    let told = offer(&queue, "bolt", 2_000, 6).await;
-    let in_four_seconds = admitted(&told[2 * 2_000..]);
+    let told = offer(&queue, "bolt", 2_000, 7).await;
+    let in_four_seconds = admitted(&told[3 * 2_000..]);
     assert!((1..200).contains(&in_four_seconds), "{in_four_seconds}");
 }
 
@@ -112,7 +135,7 @@ async fn a_request_that_is_sent_back_after_a_failover_may_wait_but_not_for_ever(
 async fn a_threshold_for_a_few_controllers_holds_only_those_sent_back_and_nobody_overtakes_them() {
     let priority = Priority::threshold_at(1);
     let queue = AdmissionQueue::new(SlowStart::new(1, || false), move || {
-        Some(Threshold { priority, is_for_all: false })
+        Some(Threshold { priority, is_for_all: false, is_aside: false })
     });
     let [mut first, mut second, mut third] =
         [(); 3].map(|()| queue.apply(&firm("acme"), 5 * SECOND));

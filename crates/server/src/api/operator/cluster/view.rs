@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use hopwire_directory::{Catalog, WallOffset};
-use hopwire_model::{GroupId, Health, Layout, NodeId, ObjectId, Placement, Standing};
+use hopwire_model::{GroupId, Health, Layout, NodeId, ObjectId, Placement, Service, Standing};
 use hopwire_protocol::{BlockedLetter, Counters, InDoubt, ReplicaStatus, Status};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -76,6 +76,9 @@ pub struct NodeView<'a> {
     up: bool,
     /// All its replicas have caught up, and it can tell the time.
     ready: bool,
+    /// How much of its usual work it takes. Left out if it is down, or takes it all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    service: Option<ServiceView>,
     /// Its machine has been shut out.
     revoked: bool,
     /// The binary that runs it.
@@ -102,6 +105,16 @@ pub struct NodeView<'a> {
     replicas: Vec<ReplicaView<'a>>,
     #[schema(value_type = Option<Object>)]
     counters: Option<&'a Counters>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct ServiceView {
+    /// `serving`, `follower_only` or `out`.
+    state: &'static str,
+    /// The percentage of its usual programs and clients that it takes.
+    share: u8,
+    /// `cores`, `disk`, `returning`, `catching_up` or `cut_off`. Null if the node has not said.
+    cause: Option<&'static str>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -260,6 +273,7 @@ impl<'a> NodeView<'a> {
             load: status.map(|status| LoadView::of(&status.load)),
             up: status.is_some(),
             ready: status.is_some_and(|status| status.ready),
+            service: status.and_then(|_| ServiceView::of(api.node.service_of(node))),
             revoked: catalog.is_revoked(node),
             build: status.map(|Status { build, .. }| BuildView {
                 version: &build.version,
@@ -284,6 +298,13 @@ impl<'a> NodeView<'a> {
             replicas: placement.groups_on(node).map(replica).collect(),
             counters: status.map(|status| &status.counters),
         }
+    }
+}
+
+impl ServiceView {
+    fn of(service @ Service { state, share, cause }: Service) -> Option<Self> {
+        let view = Self { state: state.name(), share, cause: cause.map(|it| it.name()) };
+        (!service.is_full()).then_some(view)
     }
 }
 

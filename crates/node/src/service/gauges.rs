@@ -1,0 +1,106 @@
+//! What a node measures of its own machine: its processor time, its disk and its load.
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+use std::time::Duration;
+
+use hopwire_model::Moment;
+
+/// A disk is judged by the quickest sync of each of so many rounds, since one slow sync shows nothing.
+const SYNC_ROUNDS: usize = 3;
+/// An idle disk is not judged.
+const SYNC_REMEMBERED_FOR: Duration = Duration::from_secs(5);
+/// About what a node logs for one request.
+const LOG_BYTES_PER_REQUEST: f32 = 2_500.0;
+/// A load is not over just because an election has interrupted it.
+const LOAD_LASTS: Duration = Duration::from_secs(2);
+/// The part of a smoothed figure that each round replaces.
+const SMOOTHING: f32 = 0.35;
+
+/// Any thread writes here, and housekeeping reads it once in a round.
+#[repr(align(128))]
+pub struct Gauges {
+    /// In percent. Zero if it has not been measured since the node was last idle.
+    speed: AtomicU8,
+    quickest_sync_micros: AtomicU64,
+    logged_bytes: AtomicU64,
+    is_loaded: AtomicBool,
+}
+
+/// The gauges over the last few rounds.
+#[derive(Default)]
+pub struct Readings {
+    speed: Option<f32>,
+    syncs: VecDeque<(Moment, Duration)>,
+    /// In multiples of a trickle.
+    load: f32,
+    loaded_until: Moment,
+}
+
+impl Default for Gauges {
+    fn default() -> Self {
+        let (speed, logged_bytes, is_loaded) = Default::default();
+        Self { speed, quickest_sync_micros: u64::MAX.into(), logged_bytes, is_loaded }
+    }
+}
+
+impl Gauges {
+    pub fn note_speed(&self, percent: u8) {
+        self.speed.store(percent.clamp(1, 100), Relaxed);
+    }
+
+    pub fn note_sync(&self, took: Duration) {
+        self.quickest_sync_micros.fetch_min(took.as_micros() as u64, Relaxed);
+    }
+
+    pub fn note_logged(&self, bytes: usize) {
+        self.logged_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn is_loaded(&self) -> bool {
+        self.is_loaded.load(Relaxed)
+    }
+}
+
+impl Readings {
+    /// A `trickle` is so many requests in a round. A node that `is_away` cannot tell that the load
+    /// has ended, and takes it to go on.
+    pub fn take(&mut self, gauges: &Gauges, trickle: f32, is_away: bool, now: Moment) {
+        let requests = gauges.logged_bytes.swap(0, Relaxed) as f32 / LOG_BYTES_PER_REQUEST;
+        // One large write is no load.
+        self.load += SMOOTHING * ((requests / trickle).min(1.5) - self.load);
+        if self.load >= 1.0 || is_away && gauges.is_loaded() {
+            self.loaded_until = now + LOAD_LASTS;
+        }
+        let is_loaded = now < self.loaded_until;
+        gauges.is_loaded.store(is_loaded, Relaxed);
+        if !is_loaded {
+            gauges.speed.store(0, Relaxed);
+        }
+
+        let latest = Some(f32::from(gauges.speed.load(Relaxed))).filter(|&it| it > 0.0);
+        self.speed = latest.map(|new| self.speed.map_or(new, |old| old + SMOOTHING * (new - old)));
+
+        let sync = Some(gauges.quickest_sync_micros.swap(u64::MAX, Relaxed));
+        let sync = sync.filter(|&it| it < u64::MAX).map(Duration::from_micros);
+        self.syncs.extend(sync.map(|took| (now, took)));
+        self.syncs.drain(..self.syncs.len().saturating_sub(SYNC_ROUNDS));
+        self.syncs.retain(|&(at, _)| now < at + SYNC_REMEMBERED_FOR);
+    }
+
+    /// The percentage that it gets of the processor time that it asks for.
+    pub fn speed(&self) -> Option<u8> {
+        self.speed.map(|it| it.round() as u8)
+    }
+
+    /// What every recent sync has taken at least.
+    pub fn best_sync(&self) -> Option<Duration> {
+        self.syncs.iter().map(|&(_, took)| took).min().filter(|_| self.syncs.len() == SYNC_ROUNDS)
+    }
+
+    /// Peers are told this, so that a disk that is only the first to slow does not look alone.
+    pub fn worst_sync(&self) -> Option<Duration> {
+        self.syncs.iter().map(|&(_, took)| took).max()
+    }
+}

@@ -1,0 +1,244 @@
+//! Nine machines under an open load, some of which are slow, lost or returning.
+//!
+//! The clients obey each node's share, and wait for admission by the rules that the API uses.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use hopwire_check::probe;
+use hopwire_model::{ControllerId, Impairment, Layout, Moment, NodeId, Service, ServiceState};
+use hopwire_node::{CallerRecord, Request};
+use hopwire_protocol::Ticket;
+use hopwire_sim::world::{Notice, World};
+use hopwire_sim::{Cluster, Plan};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::stage::*;
+
+const NODES: u16 = 9;
+const CONTROLLERS: u16 = 6;
+const USUAL_RATE: u32 = 2_000;
+const DEADLINE: Duration = Duration::from_secs(2);
+const STEP: Duration = Duration::from_millis(2);
+
+struct Day {
+    world: World,
+    random: ChaCha8Rng,
+    doors: Vec<Door>,
+    /// With the node that was asked, and when the request was due.
+    open: BTreeMap<Ticket, (NodeId, Duration)>,
+    sent: u64,
+}
+
+#[derive(Default)]
+struct Door {
+    record: CallerRecord,
+    /// When each was due.
+    waiting: VecDeque<Duration>,
+}
+
+/// What happened over some seconds.
+#[derive(Debug, Default)]
+struct Spell {
+    settled: u32,
+    /// Refused, failed or past the deadline.
+    late: u32,
+    /// Of each node that was ever not in full service: when first, and its least service.
+    aside: BTreeMap<NodeId, (Duration, Service)>,
+}
+
+impl Day {
+    fn new() -> Self {
+        let cluster = Cluster { nodes: NODES, ..Cluster::packed(CONTROLLERS, Layout::Spread) };
+        let plan = Plan {
+            cluster,
+            threads: 1,
+            turn_cost: Duration::from_micros(100),
+            has_small_directory: false,
+            ..Plan::ordinary(1, CONTROLLERS)
+        };
+        let mut day = Self {
+            world: stage_planned(plan),
+            random: ChaCha8Rng::seed_from_u64(0),
+            doors: (0..NODES).map(|_| Door::default()).collect(),
+            open: BTreeMap::new(),
+            sent: 0,
+        };
+        let calm = day.offer(USUAL_RATE, 1);
+        assert!(calm.late == 0 && calm.aside.is_empty(), "{calm:?}");
+        day
+    }
+
+    fn offer(&mut self, rate: u32, seconds: u32) -> Spell {
+        let (mut spell, began) = (Spell::default(), self.world.now());
+        let steps_per_second = (1.0 / STEP.as_secs_f32()).round() as u32;
+        for _ in 0..seconds * steps_per_second {
+            for _ in 0..rate / steps_per_second {
+                let gateway = self.choose_gateway();
+                self.doors[usize::from(gateway.0)].waiting.push_back(self.world.now());
+            }
+            for node in (0..NODES).map(NodeId) {
+                self.admit(node, &mut spell);
+                if let Some(now) = self.world.service(node).filter(|it| !it.is_full()) {
+                    let since = self.world.now() - began;
+                    let (_, least) = spell.aside.entry(node).or_insert((since, now));
+                    let rank = |it: &Service| (it.state == ServiceState::Serving, it.share);
+                    *least = std::cmp::min_by_key(*least, now, rank);
+                }
+            }
+            for notice in self.world.run_for(STEP) {
+                let Notice::Answered(ticket, answer) = notice else { continue };
+                let Some((node, due)) = self.open.remove(&ticket) else { continue };
+                if is_committed(&answer) {
+                    spell.settled += 1;
+                    spell.late += u32::from(self.world.now() > due + DEADLINE);
+                } else {
+                    self.doors[usize::from(node.0)].waiting.push_front(due);
+                }
+            }
+        }
+        println!("{rate} a second for {seconds} s: {spell:?}");
+        spell
+    }
+
+    fn choose_gateway(&mut self) -> NodeId {
+        let up = Vec::from_iter((0..NODES).map(NodeId).filter(|&it| !self.world.is_paused(it)));
+        let share = |&it: &NodeId| self.world.service(it).map_or(0, |it| u32::from(it.share) + 1);
+        *up.choose_weighted(&mut self.random, share).unwrap()
+    }
+
+    fn admit(&mut self, node: NodeId, spell: &mut Spell) {
+        let (now, threshold) = (self.world.now(), self.world.threshold(node));
+        while let Some(&due) = self.doors[usize::from(node.0)].waiting.front() {
+            let Door { record, waiting } = &mut self.doors[usize::from(node.0)];
+            let priority = record.priority(self.world.unanswered(node), &mut self.random);
+            let (waited, moment) = (now - due, Moment(0) + now);
+            if waited < CallerRecord::PATIENCE && priority.passes(threshold.map(|it| it.priority)) {
+                waiting.pop_front();
+                record.note_admission();
+                self.sent += 1;
+                let cell = format!("cell:{}-{}", self.sent, self.random.random::<u16>());
+                let mut request = send(&cell, probe::OPEN, &[], "open");
+                let Request::Send { priority: given, .. } = &mut request else { unreachable!() };
+                *given = priority;
+                self.open.insert(self.world.request(node, request).unwrap(), (node, due));
+            } else if waited >= CallerRecord::PATIENCE || record.is_closed(moment) {
+                waiting.pop_front();
+                record.note_refusal(waited, moment);
+                spell.late += 1;
+            } else if threshold.is_some_and(|it| it.is_aside)
+                && let other = self.choose_gateway()
+                && other != node
+            {
+                self.doors[usize::from(node.0)].waiting.pop_front();
+                self.doors[usize::from(other.0)].waiting.push_back(due);
+            } else {
+                break;
+            }
+        }
+    }
+
+    fn leader(&self, controller: u16) -> NodeId {
+        let member = self.world.members(ControllerId(controller))[0];
+        self.world.replica(member, ControllerId(controller)).unwrap().leader.unwrap()
+    }
+
+    fn assert_all_are_back(&mut self, within_seconds: u32) {
+        self.offer(USUAL_RATE, within_seconds);
+        let calm = self.offer(USUAL_RATE, 1);
+        assert!(calm.late == 0 && calm.aside.is_empty(), "{calm:?}");
+        for controller in 0..CONTROLLERS {
+            let map = self.world.placement();
+            assert_eq!(
+                self.leader(controller),
+                map.replicas(ControllerId(controller)).preferred_leader
+            );
+        }
+    }
+}
+
+impl Spell {
+    /// The least service of the only node that stepped aside, which it did within a second.
+    fn only_aside(&self, node: NodeId) -> Service {
+        assert_eq!(Vec::from_iter(self.aside.keys()), [&node]);
+        let (since, service) = self.aside[&node];
+        assert!(since < ms(1_000), "it took {since:?}");
+        service
+    }
+}
+
+#[test]
+fn a_weak_machine_carries_what_it_can_and_nobody_is_late() {
+    let mut day = Day::new();
+    let weak = day.leader(0);
+    day.world.slow_machine(weak, WEAK, ms(6_000));
+    let onset = day.offer(USUAL_RATE, 2);
+    assert_eq!((onset.only_aside(weak).cause, onset.late), (Some(Impairment::Cores), 0));
+    let lasting = day.offer(USUAL_RATE, 4);
+    assert!(lasting.late == 0 && lasting.only_aside(weak).share > 0, "{lasting:?}");
+    day.assert_all_are_back(9);
+}
+const WEAK: u32 = 6;
+
+#[test]
+fn a_machine_that_cannot_even_follow_loses_its_leads_and_holds_nobody_back() {
+    let mut day = Day::new();
+    let weak = day.leader(0);
+    day.world.slow_machine(weak, 30, FOR_GOOD);
+    let onset = day.offer(USUAL_RATE, 4);
+    assert_ne!(onset.only_aside(weak).state, ServiceState::Serving);
+    assert_eq!(day.offer(USUAL_RATE, 3).late, 0);
+    assert!(day.world.others(&[weak]).into_iter().all(|it| day.world.threshold(it).is_none()));
+}
+
+#[test]
+fn a_node_with_a_slow_disk_only_follows_until_its_disk_is_quick_again() {
+    let mut day = Day::new();
+    let slow = day.leader(0);
+    day.world.slow_disk(slow, ms(120), ms(4_000));
+    let spell = day.offer(USUAL_RATE, 4);
+    let aside =
+        Service { state: ServiceState::FollowerOnly, share: 0, cause: Some(Impairment::Disk) };
+    assert_eq!((spell.only_aside(slow), spell.late), (aside, 0));
+    assert_ne!(day.leader(0), slow);
+    day.assert_all_are_back(17);
+}
+
+#[test]
+fn nobody_steps_aside_when_all_machines_or_all_disks_are_slow() {
+    let mut day = Day::new();
+    (0..NODES).for_each(|it| day.world.slow_machine(NodeId(it), 10, ms(3_000)));
+    let spell = day.offer(USUAL_RATE, 3);
+    assert!(spell.aside.is_empty() && spell.late > 0, "{spell:?}");
+    (0..NODES).for_each(|it| day.world.slow_disk(NodeId(it), ms(120), ms(3_000)));
+    assert!(day.offer(USUAL_RATE, 3).aside.is_empty());
+}
+
+#[test]
+fn an_overload_beside_a_weak_machine_keeps_the_rate_and_leaves_no_harm() {
+    let mut day = Day::new();
+    (0..NODES).for_each(|it| day.world.slow_machine(NodeId(it), 2, FOR_GOOD));
+    day.world.slow_machine(day.leader(0), 2 * WEAK, FOR_GOOD);
+    day.offer(USUAL_RATE, 2);
+    day.offer(4 * USUAL_RATE, 3);
+    let overload = day.offer(4 * USUAL_RATE, 3);
+    assert!(overload.late > 0 && overload.settled > 3 * USUAL_RATE, "{overload:?}");
+    day.offer(USUAL_RATE, 3);
+    assert_eq!(day.offer(USUAL_RATE, 2).late, 0);
+}
+
+#[test]
+fn a_region_that_returns_short_of_processor_time_makes_nobody_late() {
+    let mut day = Day::new();
+    let lost = region(&day.world, 0);
+    lost.iter().for_each(|&node| day.world.pause(node, ms(5_000)));
+    day.offer(USUAL_RATE, 5);
+    day.open.retain(|_, (node, _)| !lost.contains(node));
+    lost.iter().for_each(|&node| day.doors[usize::from(node.0)].waiting.clear());
+    lost.iter().for_each(|&node| day.world.slow_machine(node, WEAK, ms(5_000)));
+    let spell = day.offer(USUAL_RATE, 6);
+    assert_eq!((Vec::from_iter(spell.aside.keys().copied()), spell.late), (lost, 0));
+    day.assert_all_are_back(12);
+}
