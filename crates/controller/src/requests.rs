@@ -42,7 +42,12 @@ impl<S: Store> Replica<S> {
             && self.leading.is_some()
             && let Some((Some(payer), bytes @ LARGE_PREPARE_BYTES..)) = request.weight()
         {
-            self.backlog.push(payer.clone(), Chore::Prepare(from, sender, request), bytes, view);
+            self.backlog.push(
+                payer.clone(),
+                Chore::Prepare { relay: from, sender, request },
+                bytes,
+                view,
+            );
             return Ok(());
         }
         self.route_request(from, sender, request, view, out)

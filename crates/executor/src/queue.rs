@@ -1,6 +1,6 @@
 //! Shares a node's threads out among callers, and keeps each member to its quota of fuel.
 //!
-//! The caller that has burnt least goes next (start-time fair queueing). That is not enough against
+//! The caller that has burnt least goes next, by a [`FairQueue`]. That is not enough against
 //! runs that keep their threads for long. So no member gets more than half of the threads, and
 //! members' long runs get a quarter between them. On any other thread a run is interrupted once it
 //! proves long. Heavy members' shorter runs share another quarter.
@@ -8,12 +8,11 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use hopwire_directory::Catalog;
-use hopwire_model::{Caller, Moment, Role};
+use hopwire_model::{Caller, FairQueue, Moment, Role};
 use hopwire_protocol::Job;
 use hopwire_task::fuel;
 
@@ -27,14 +26,11 @@ pub struct Queue<T = Job> {
     /// For each caller.
     capacity: usize,
     places: HashMap<Caller, usize>,
-    accounts: Vec<Account<T>>,
+    accounts: Vec<Account>,
     /// The places of callers that have gone.
     vacant: Vec<usize>,
-    /// The callers that have something waiting, by their tags.
-    order: BTreeSet<(u64, usize)>,
-    /// The tag at which the last run began. No caller can save up credit from before it.
-    virtual_time: u64,
-    waiting: usize,
+    /// By their callers' places, each with when it came.
+    waiting: FairQueue<usize, (Moment, T)>,
     running: usize,
     running_heavy: usize,
     running_long: usize,
@@ -48,24 +44,20 @@ enum Class {
     Long,
 }
 
-struct Account<T> {
+struct Account {
     caller: Caller,
     /// Auditors' queries and scoped operators' work are held to the same limits as a member's. Only the
     /// catalog knows an operator to be scoped, so that is found out before each run and each charge.
     is_limited: bool,
-    waiting: VecDeque<(Moment, T)>,
-    /// So many of those are known to be long. They come first: they have passed the quota, and no
+    /// So many of its waiting jobs are known to be long. They come first: they have passed the quota, and no
     /// more must do so before their cost is known.
     known_long: usize,
     running: usize,
-    /// The virtual time at which its last run ended.
-    tag: u64,
     /// The cost of its dearest run, halved for each since. A heavy caller has cheap ones too: a
     /// program may do next to nothing before it is suspended.
     weight: u64,
-    /// A leaky bucket, which holds a second's worth. A run's cost is known only afterwards, so the
-    /// last one may overfill it.
-    spent: u64,
+    /// It may hold a second's worth.
+    spent: fuel::Bucket,
     ran_at: Moment,
 }
 
@@ -93,9 +85,7 @@ impl<T> Queue<T> {
             places: HashMap::default(),
             accounts: Vec::new(),
             vacant: Vec::new(),
-            order: BTreeSet::new(),
-            virtual_time: 0,
-            waiting: 0,
+            waiting: FairQueue::default(),
             running: 0,
             running_heavy: 0,
             running_long: 0,
@@ -106,36 +96,25 @@ impl<T> Queue<T> {
     pub fn push(&mut self, payer: &Caller, job: T, is_long: bool, now: Moment) -> Option<T> {
         let place = self.place_of(payer, now);
         let account = &mut self.accounts[place];
-        if account.waiting.is_empty() {
-            account.tag = account.tag.max(self.virtual_time);
-            self.order.insert((account.tag, place));
-        }
-        if account.waiting.len() >= self.capacity {
+        if self.waiting.len_of(&place) >= self.capacity {
             return Some(job);
         }
-        let position = if is_long && account.is_limited {
+        if is_long && account.is_limited {
+            self.waiting.insert(&place, account.known_long, (now, job));
             account.known_long += 1;
-            account.known_long - 1
         } else {
-            account.waiting.len()
-        };
-        account.waiting.insert(position, (now, job));
-        self.waiting += 1;
+            self.waiting.push(&place, (now, job));
+        }
         None
     }
 
     pub fn pop(&mut self, catalog: &Catalog, now: Moment) -> Option<(Turn<T>, Slot)> {
-        let (tag, place) = self.next()?;
+        let place = self.next()?;
         let account = &mut self.accounts[place];
         account.review(catalog);
         let class = account.class();
         account.known_long = account.known_long.saturating_sub(1);
-        let (queued_at, job) = account.waiting.pop_front().expect("it is in the order");
-        if account.waiting.is_empty() {
-            self.order.remove(&(tag, place));
-        }
-        self.virtual_time = self.virtual_time.max(tag);
-        self.waiting -= 1;
+        let (queued_at, job) = self.waiting.pop(&place).expect("it is in the order");
         self.running += 1;
         self.running_heavy += usize::from(class == Class::Heavy);
         self.running_long += usize::from(class == Class::Long);
@@ -151,15 +130,12 @@ impl<T> Queue<T> {
         self.running_long -= usize::from(class == Class::Long);
         let account = &mut self.accounts[place];
         account.running -= 1;
-        account.spent = account.spent.saturating_add(cost);
+        account.spent.fill(cost, 0, account.ran_at);
         // A job that was dropped, or must wait, was no run.
         if cost > 0 {
             account.weight = cost.max(account.weight / 2);
         }
-        if self.order.remove(&(account.tag, place)) {
-            self.order.insert((account.tag + cost, place));
-        }
-        account.tag += cost;
+        self.waiting.charge(&place, cost);
     }
 
     /// For fuel that was burnt on another thread than these.
@@ -168,29 +144,25 @@ impl<T> Queue<T> {
         let account = &mut self.accounts[place];
         account.review(catalog);
         account.drain(catalog, now);
-        account.spent = account.spent.saturating_add(cost);
+        account.spent.fill(cost, 0, account.ran_at);
     }
 
     /// How many more threads it could keep busy.
     pub fn threads_wanted(&self) -> usize {
-        self.next().map_or(0, |_| self.waiting.div_ceil(JOBS_PER_THREAD).min(self.free_threads()))
+        self.next().map_or(0, |_| self.waiting().div_ceil(JOBS_PER_THREAD).min(self.free_threads()))
     }
 
     /// The longest wait. Admission counts requests, so it would answer a heavy caller's queue by
     /// refusing whoever sends many light ones. Therefore that queue does not count.
     pub fn delay(&self, now: Moment) -> Duration {
-        let light = self
-            .order
-            .iter()
-            .map(|&(_, at)| &self.accounts[at])
-            .filter(|it| it.class() == Class::Light);
-        let oldest = light.filter_map(|account| Some(account.waiting.front()?.0)).min();
+        let light = self.waiting.payers().filter(|&&it| self.accounts[it].class() == Class::Light);
+        let oldest = light.filter_map(|place| Some(self.waiting.front(place)?.0)).min();
         oldest.map_or(Duration::ZERO, |since| now.since(since))
     }
 
     pub fn forget_idle_callers(&mut self, catalog: &Catalog, now: Moment) {
         for (place, account) in self.accounts.iter_mut().enumerate() {
-            let is_idle = account.waiting.is_empty()
+            let is_idle = self.waiting.len_of(&place) == 0
                 && account.running == 0
                 && now >= account.ran_at + ACTIVE_FOR;
             if is_idle
@@ -198,22 +170,22 @@ impl<T> Queue<T> {
                 && self.places.get(&account.caller) == Some(&place)
             {
                 self.places.remove(&account.caller);
-                account.waiting.shrink_to_fit();
+                self.waiting.forget(&place);
                 self.vacant.push(place);
             }
         }
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting
+        self.waiting.len()
     }
 
     pub fn is_idle(&self) -> bool {
-        self.waiting + self.running == 0
+        self.waiting() + self.running == 0
     }
 
     pub fn footprint(&self) -> [(&'static str, usize); 2] {
-        [("backlogged programs", self.waiting), ("callers with turns", self.places.len())]
+        [("backlogged programs", self.waiting()), ("callers with turns", self.places.len())]
     }
 
     /// A long run never has the only thread. A second then shares the core with it.
@@ -221,8 +193,8 @@ impl<T> Queue<T> {
         self.threads.max(self.running_long + 1).saturating_sub(self.running)
     }
 
-    fn next(&self) -> Option<(u64, usize)> {
-        let has_room = |account: &Account<T>| {
+    fn next(&self) -> Option<usize> {
+        let has_room = |account: &Account| {
             !account.is_limited
                 || account.running < self.threads.div_ceil(2)
                     && match account.class() {
@@ -231,22 +203,20 @@ impl<T> Queue<T> {
                         Class::Long => self.running_long < self.threads.div_ceil(4),
                     }
         };
-        let mut order = self.order.iter().copied().take_while(|_| self.free_threads() > 0);
-        order.find(|&(_, place)| has_room(&self.accounts[place]))
+        let mut order = self.waiting.payers().copied().take_while(|_| self.free_threads() > 0);
+        order.find(|&place| has_room(&self.accounts[place]))
     }
 
     fn place_of(&mut self, caller: &Caller, now: Moment) -> usize {
         if let Some(&place) = self.places.get(caller) {
             return place;
         }
-        let (waiting, known_long, running, tag, weight, spent) = Default::default();
+        let (known_long, running, weight, spent) = Default::default();
         let account = Account {
             caller: caller.clone(),
             is_limited: caller.role != Role::Operator,
-            waiting,
             known_long,
             running,
-            tag,
             weight,
             spent,
             ran_at: now,
@@ -261,7 +231,7 @@ impl<T> Queue<T> {
     }
 }
 
-impl<T> Account<T> {
+impl Account {
     fn review(&mut self, catalog: &Catalog) {
         self.is_limited |= !catalog.is_exempt_from_shares(&self.caller);
     }
@@ -281,13 +251,14 @@ impl<T> Account<T> {
     }
 
     fn left(&self, catalog: &Catalog, now: Moment) -> u64 {
-        let drained = |quota| (quota as f64 * now.since(self.ran_at).as_secs_f64()) as u64;
-        self.quota(catalog).map_or(0, |quota| self.spent.saturating_sub(drained(quota)))
+        self.quota(catalog).map_or(0, |quota| self.spent.left(quota, now))
     }
 
     /// Returns the seconds until a member is within its quota again.
     fn drain(&mut self, catalog: &Catalog, now: Moment) -> Option<u64> {
-        (self.spent, self.ran_at) = (self.left(catalog, now), self.ran_at.max(now));
-        Some(self.spent / self.quota(catalog)?)
+        let quota = self.quota(catalog);
+        self.ran_at = self.ran_at.max(now);
+        self.spent.fill(0, quota.unwrap_or(u64::MAX), self.ran_at);
+        Some(self.left(catalog, now) / quota?)
     }
 }

@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hopwire_model::{Call, Caller, HistoryId, Moment, NodeId};
+use hopwire_model::{Call, Caller, HistoryId, Moment, NodeId, Shares};
 use hopwire_protocol::{
     Answer, Ending, Failure, Job, Journey, LeaderRequest, LeaseUse, Leasing, Message, Run,
-    RunResult, Shares, TransactionId,
+    RunResult, TransactionId,
 };
 use hopwire_task::{Outputs, View};
 use hopwire_vm::Invocation;

@@ -8,11 +8,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use hopwire_model::{
-    Caller, ControllerId, HistoryId, Key, KeyRange, Moment, NodeId, REPLICAS, Time,
+    Caller, ControllerId, HistoryId, Key, KeyRange, Moment, NodeId, REPLICAS, Shares, Time,
 };
 use hopwire_protocol::{
-    Answer, Failure, Found, LeaderRequest, Message, Query, Read, Reader, SCAN_PAGE_BYTES, Shares,
-    ToNode, ToReplica,
+    Answer, Failure, Found, LeaderRequest, Message, Query, Read, Reader, SCAN_PAGE_BYTES, ToNode,
+    ToReplica,
 };
 use hopwire_task::timing::{CLOSE_TIMESTAMP_EVERY, FUTURE_SLACK, TICK};
 use hopwire_task::{Outputs, View};

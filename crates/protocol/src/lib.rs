@@ -28,7 +28,7 @@ pub use message::{
 pub use peer::{Detour, Forwarded, Ping, ToNode, Vitals};
 pub use read::{Found, Query, Read, Reader, SCAN_PAGE_BYTES, Scan, entry_bytes};
 pub use run::{Ahead, Ending, Journey, Run, RunResult, Stay, Stop, TransactionId};
-pub use shares::{OverShare, Overdraft, Pass, Payer, Pool, Portion, Shares};
+pub use shares::{OverShare, Overdraft, Pass, Payer, Pool, Portion};
 pub use status::{
     ArchiveStatus, BlockedLetter, Build, CertificateStatus, Holdup, InDoubt, Letters,
     ReplicaStatus, Requests, Status,

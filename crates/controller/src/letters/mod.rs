@@ -17,8 +17,8 @@ use std::iter::successors;
 use std::time::Duration;
 
 use hopwire_model::letter::Line;
-use hopwire_model::{Caller, ControllerId, HistoryId, Moment, ObjectId, StoreResult, Time};
-use hopwire_protocol::{BlockedLetter, Counter, Failure, Shares};
+use hopwire_model::{Caller, ControllerId, HistoryId, Moment, ObjectId, Shares, StoreResult, Time};
+use hopwire_protocol::{BlockedLetter, Counter, Failure};
 use hopwire_task::timing::TICK;
 use hopwire_task::{Delivery, Footprint, Local, Outputs, View};
 

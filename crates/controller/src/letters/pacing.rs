@@ -9,8 +9,7 @@ use std::time::Duration;
 use compact_str::CompactString;
 use foldhash::HashMap;
 use hopwire_directory::CatalogVersion;
-use hopwire_model::{Caller, Moment, Role, Time};
-use hopwire_protocol::Shares;
+use hopwire_model::{Caller, Moment, Role, Shares, Time};
 use hopwire_task::fuel::Bucket;
 use hopwire_task::{Footprint, View};
 

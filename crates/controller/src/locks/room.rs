@@ -8,8 +8,8 @@
 
 use foldhash::HashMap;
 use hopwire_model::letter::Letter;
-use hopwire_model::{AttemptId, Claim, ObjectId, Write};
-use hopwire_protocol::{Part, Shares};
+use hopwire_model::{AttemptId, Claim, ObjectId, Shares, Write};
+use hopwire_protocol::Part;
 use hopwire_task::Footprint;
 
 use crate::state::outbox::{Outbox, Poster, sends};

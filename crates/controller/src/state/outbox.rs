@@ -6,9 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hopwire_model::letter::{Letter, Line};
 use hopwire_model::{
-    Caller, Claim, Digest, HistoryId, Key, KeyRange, ObjectId, Revision, Time, Write,
+    Caller, Claim, Digest, HistoryId, Key, KeyRange, ObjectId, Revision, Shares, Time, Write,
 };
-use hopwire_protocol::Shares;
 use hopwire_task::Footprint;
 use serde::{Deserialize, Serialize};
 

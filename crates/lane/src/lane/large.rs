@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_model::Caller;
+use hopwire_model::{Caller, Shares};
 
 use super::Ticket;
 use crate::HandOver;
@@ -15,9 +15,12 @@ const SMALL_OBJECTS_MAX: usize = 500;
 /// Of this many, a payer may hold no more than it leaves free.
 const OBJECTS_MAX: usize = 32_768;
 
-/// The payer and the number of objects of each, from its hand-over to its reply.
 #[derive(Default)]
-pub struct Large(BTreeMap<Ticket, (Caller, usize)>);
+pub struct Large {
+    /// The payer and the number of objects of each, from its hand-over to its reply.
+    open: BTreeMap<Ticket, (Caller, usize)>,
+    objects: Shares<Caller>,
+}
 
 impl Large {
     /// Counts `request` in, unless its payer has too much. A payer's first always fits, and so does
@@ -27,21 +30,21 @@ impl Large {
         if objects <= SMALL_OBJECTS_MAX {
             return true;
         }
-        let (mut earlier, mut own, mut all) = (0, objects, objects);
-        for (payer, objects) in self.0.values() {
-            all += objects;
-            if *payer == request.payer {
-                (earlier, own) = (earlier + 1, own + objects);
-            }
-        }
-        let fits = earlier == 0 || earlier == in_lane || own <= OBJECTS_MAX.saturating_sub(all);
+        let payer = &request.payer;
+        let earlier = self.open.values().filter(|(it, _)| it == payer).count();
+        let fits = earlier == 0
+            || earlier == in_lane
+            || self.objects.has_room_for(payer, objects, OBJECTS_MAX);
         if fits {
-            self.0.insert(ticket, (request.payer.clone(), objects));
+            self.open.insert(ticket, (payer.clone(), objects));
+            self.objects.add(payer, objects);
         }
         fits
     }
 
     pub fn remove(&mut self, ticket: Ticket) {
-        self.0.remove(&ticket);
+        if let Some((payer, objects)) = self.open.remove(&ticket) {
+            self.objects.remove(&payer, objects);
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use hopwire_directory::Catalog;
-use hopwire_model::Caller;
+use hopwire_model::{Caller, Shares};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
@@ -27,7 +27,7 @@ pub struct Scans {
 
 #[derive(Default)]
 struct Permits {
-    holders: Mutex<Vec<Caller>>,
+    holders: Mutex<Shares<Caller>>,
     given_back: Notify,
 }
 
@@ -62,10 +62,12 @@ impl Scans {
 
     fn take(&self, caller: &Caller, is_exempt: bool) -> Option<ScanPermit> {
         let mut holders = self.permits.holders.lock();
-        let left_free = PERMITS.checked_sub(holders.len() + 1)?;
-        let most = if is_exempt { PERMITS_OF_OPERATOR } else { left_free };
-        (holders.iter().filter(|holder| *holder == caller).count() < most).then(|| {
-            holders.push(caller.clone());
+        let has_room = match is_exempt {
+            true => holders.total() < PERMITS && holders.of(caller) < PERMITS_OF_OPERATOR,
+            false => holders.has_room_for(caller, 1, PERMITS),
+        };
+        has_room.then(|| {
+            holders.add(caller, 1);
             ScanPermit { permits: self.permits.clone(), holder: caller.clone() }
         })
     }
@@ -73,10 +75,7 @@ impl Scans {
 
 impl Drop for ScanPermit {
     fn drop(&mut self) {
-        let mut holders = self.permits.holders.lock();
-        if let Some(own) = holders.iter().position(|holder| *holder == self.holder) {
-            holders.swap_remove(own);
-        }
+        self.permits.holders.lock().remove(&self.holder, 1);
         self.permits.given_back.notify_waiters();
     }
 }
