@@ -208,6 +208,10 @@ pub struct Args {
     /// Resend such a request after 0.2 to 0.6 s, with no regard for Retry-After or for a budget
     #[arg(long, conflicts_with = "accept_overloaded", help_heading = TUNING)]
     pub impolite: bool,
+    /// Offer so many times the rate during the middle third of the measured seconds
+    #[arg(long, value_name = "TIMES", default_value = "1", value_parser = between(1.0, 100.0))]
+    #[arg(conflicts_with = "find_rate", help_heading = TUNING)]
+    pub surge: f64,
     /// Beside the traffic, one more firm sends this many resends and status queries a second
     #[arg(long, value_name = "RATE", value_parser = between(1.0, 1e7), help_heading = TUNING)]
     pub flood: Option<f64>,

@@ -360,6 +360,7 @@ impl<'a> Bench<'a> {
             window: Duration::from_secs(warm_up)..Duration::from_secs(warm_up + seconds),
             patience: Duration::from_secs(patience_seconds),
             manners: self.args.manners(),
+            surge: self.args.surge,
             watches_servers: share.index == 0,
         })
     }

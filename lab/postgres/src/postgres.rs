@@ -124,6 +124,7 @@ impl<'a> Postgres<'a> {
             window: WARM_UP..WARM_UP + Duration::from_secs(seconds),
             patience: PATIENCE,
             manners: Default::default(),
+            surge: 1.0,
             watches_servers: true,
         }
     }

@@ -34,6 +34,8 @@ pub struct Plan {
     pub seed: u64,
     /// Arrivals a second from this process.
     pub rate: f64,
+    /// What that is multiplied by during the middle third of the window.
+    pub surge: f64,
     pub threads: u16,
     pub start: Instant,
     /// The measured part, counted from `start`. What comes before is the warm-up.
@@ -47,6 +49,11 @@ impl Plan {
     /// Halfway through the window, counted from `start`. It is when a fault strikes.
     pub fn middle(&self) -> Duration {
         (self.window.start + self.window.end) / 2
+    }
+
+    fn surge_at(&self, time: Duration) -> f64 {
+        let length = self.window.end - self.window.start;
+        if time.abs_diff(self.middle()) < length / 6 { self.surge } else { 1.0 }
     }
 }
 
@@ -203,13 +210,14 @@ impl<S: Source, T: Target<S::Transaction>> Clients<S, T> {
     async fn arrive(self: &Rc<Self>, random: &mut StdRng) {
         let rate = self.plan.rate / f64::from(self.plan.threads);
         // Moving a long run's records to a larger home would stall the arrivals.
-        let expected = rate * self.plan.window.end.as_secs_f64();
+        let expected = rate * (self.plan.surge + 2.0) / 3.0 * self.plan.window.end.as_secs_f64();
         self.done.borrow_mut().records.reserve((expected + 8.0 * expected.sqrt()) as usize);
         let mut due = Duration::ZERO;
         let together = self.traffic.borrow().arriving_together();
         for index in 0..u32::MAX {
             if index % together == 0 {
                 let gaps = -(1.0 - random.random::<f64>()).ln() * f64::from(together);
+                let rate = rate * self.plan.surge_at(due);
                 due += Duration::try_from_secs_f64(gaps / rate).unwrap_or(self.plan.window.end);
             }
             if due >= self.plan.window.end {
