@@ -12,7 +12,7 @@ const SYNC_ROUNDS: usize = 3;
 /// An idle disk is not judged.
 const SYNC_REMEMBERED_FOR: Duration = Duration::from_secs(5);
 /// About what a node logs for one request.
-const LOG_BYTES_PER_REQUEST: f32 = 2_500.0;
+const LOG_BYTES_PER_REQUEST: f32 = 1_000.0;
 /// A load is not over just because an election has interrupted it.
 const LOAD_LASTS: Duration = Duration::from_secs(2);
 /// The part of a smoothed figure that each round replaces.

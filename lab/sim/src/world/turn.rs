@@ -14,7 +14,7 @@ use hopwire_protocol::Message;
 
 use super::io::{Deed, SimulatedIo};
 use super::process::Order;
-use super::process::{Input, Process};
+use super::process::{Costs, Input, Process};
 use super::{Event, Notice, Sign, World};
 use crate::chance::{Chance, us};
 
@@ -86,10 +86,11 @@ impl World {
             return self.wake(node, now);
         }
         if self.obey(node) && self.take_in(node) {
-            let cost = TURN_COST_MIN + self.random.up_to(self.plan.turn_cost);
+            let turn = TURN_COST_MIN + self.random.up_to(self.plan.turn_cost);
             let (until, times) = self.machine(node).slowed;
             let slowness = if now < until { times } else { 1 };
-            self.call(node, |process, io| process.work(now, (cost, slowness), io));
+            let costs = Costs { turn, input: self.plan.input_cost, slowness };
+            self.call(node, |process, io| process.work(now, costs, io));
             self.note_settlements(node);
             self.demand_commits_of_a_leader(node);
             self.demand_revocations(node);

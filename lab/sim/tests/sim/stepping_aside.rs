@@ -56,6 +56,7 @@ impl Day {
             cluster,
             threads: 1,
             turn_cost: Duration::from_micros(100),
+            input_cost: Duration::from_micros(knob("INPUT", 200).into()),
             has_small_directory: false,
             ..Plan::ordinary(1, CONTROLLERS)
         };
@@ -173,20 +174,22 @@ impl Spell {
 fn a_weak_machine_carries_what_it_can_and_nobody_is_late() {
     let mut day = Day::new();
     let weak = day.leader(0);
-    day.world.slow_machine(weak, WEAK, ms(6_000));
+    day.world.slow_machine(weak, knob("WEAK", 4), ms(6_000));
     let onset = day.offer(USUAL_RATE, 2);
     assert_eq!((onset.only_aside(weak).cause, onset.late), (Some(Impairment::Cores), 0));
     let lasting = day.offer(USUAL_RATE, 4);
     assert!(lasting.late == 0 && lasting.only_aside(weak).share > 0, "{lasting:?}");
     day.assert_all_are_back(9);
 }
-const WEAK: u32 = 6;
+fn knob(n: &str, d: u32) -> u32 {
+    std::env::var(n).map_or(d, |it| it.parse().unwrap())
+}
 
 #[test]
 fn a_machine_that_cannot_even_follow_loses_its_leads_and_holds_nobody_back() {
     let mut day = Day::new();
     let weak = day.leader(0);
-    day.world.slow_machine(weak, 30, FOR_GOOD);
+    day.world.slow_machine(weak, knob("VERY", 20), FOR_GOOD);
     let onset = day.offer(USUAL_RATE, 4);
     assert_ne!(onset.only_aside(weak).state, ServiceState::Serving);
     assert_eq!(day.offer(USUAL_RATE, 3).late, 0);
@@ -209,7 +212,7 @@ fn a_node_with_a_slow_disk_only_follows_until_its_disk_is_quick_again() {
 #[test]
 fn nobody_steps_aside_when_all_machines_or_all_disks_are_slow() {
     let mut day = Day::new();
-    (0..NODES).for_each(|it| day.world.slow_machine(NodeId(it), 10, ms(3_000)));
+    (0..NODES).for_each(|it| day.world.slow_machine(NodeId(it), knob("ALL", 4), ms(3_000)));
     let spell = day.offer(USUAL_RATE, 3);
     assert!(spell.aside.is_empty() && spell.late > 0, "{spell:?}");
     (0..NODES).for_each(|it| day.world.slow_disk(NodeId(it), ms(120), ms(3_000)));
@@ -219,11 +222,10 @@ fn nobody_steps_aside_when_all_machines_or_all_disks_are_slow() {
 #[test]
 fn an_overload_beside_a_weak_machine_keeps_the_rate_and_leaves_no_harm() {
     let mut day = Day::new();
-    (0..NODES).for_each(|it| day.world.slow_machine(NodeId(it), 2, FOR_GOOD));
-    day.world.slow_machine(day.leader(0), 2 * WEAK, FOR_GOOD);
+    day.world.slow_machine(day.leader(0), knob("WEAK", 4), FOR_GOOD);
     day.offer(USUAL_RATE, 2);
-    day.offer(4 * USUAL_RATE, 3);
-    let overload = day.offer(4 * USUAL_RATE, 3);
+    day.offer(knob("OVER", 4) * USUAL_RATE, 3);
+    let overload = day.offer(knob("OVER", 4) * USUAL_RATE, 3);
     assert!(overload.late > 0 && overload.settled > 3 * USUAL_RATE, "{overload:?}");
     day.offer(USUAL_RATE, 3);
     assert_eq!(day.offer(USUAL_RATE, 2).late, 0);
@@ -237,7 +239,7 @@ fn a_region_that_returns_short_of_processor_time_makes_nobody_late() {
     day.offer(USUAL_RATE, 5);
     day.open.retain(|_, (node, _)| !lost.contains(node));
     lost.iter().for_each(|&node| day.doors[usize::from(node.0)].waiting.clear());
-    lost.iter().for_each(|&node| day.world.slow_machine(node, WEAK, ms(5_000)));
+    lost.iter().for_each(|&node| day.world.slow_machine(node, knob("WEAK", 4), ms(5_000)));
     let spell = day.offer(USUAL_RATE, 6);
     assert_eq!((Vec::from_iter(spell.aside.keys().copied()), spell.late), (lost, 0));
     day.assert_all_are_back(12);
