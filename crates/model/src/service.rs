@@ -27,7 +27,7 @@ pub enum Impairment {
     Cores,
     /// Its syncs take far longer than its peers' do.
     Disk,
-    /// It was paused or out a moment ago, and is taking its work back by degrees.
+    /// It was paused, out or weak a moment ago, and is taking its work back by degrees.
     Returning,
     CatchingUp,
     /// It has lost touch with the rest of one of its groups.

@@ -306,6 +306,7 @@ impl Housekeeping {
             ToNode::Lag(at, lag) if view.placement().has_node(at) => {
                 self.lag.hear(from, (at, lag), view, out)
             }
+            ToNode::ProgramWait(wait) => view.peers.note_program_wait(from, wait, view.now),
             ToNode::DiskHasRoom(overdrafts) => {
                 view.peers.overdrafts.note(from, overdrafts, view.now + view.timing.full_disk_lasts)
             }
@@ -530,7 +531,7 @@ impl Housekeeping {
             let is_stalled = node.slots.iter().any(|slot| slot.is_disk_stalled.load(Relaxed));
             self.liveness.round(&node.traffic, is_stalled, view, out);
             let peers = Vec::from_iter(self.liveness.peers());
-            self.service.round(node, &peers, self.lag.own(), view, out);
+            self.service.round(node, &peers, self.lag.own_or_latest(), view, out);
             *node.drifts.lock() = self.liveness.drifts(view.now);
             node.tell_of_stopped_replicas(view, out);
         }
@@ -567,8 +568,12 @@ impl Housekeeping {
         // No mailbox shows what waits for a disk, or for room on a link.
         let arrears = Duration::from_nanos(commit_waits.max().unwrap_or(0))
             .saturating_sub(self.liveness.round_trip() + view.timing.commit_slack);
+        let program_wait = node.jobs.lock().delay(view.now);
+        // Under a light load a wait is a hiccup, and is over before anybody has heard of it.
+        let peers = self.liveness.peers();
+        self.lag.note_program_wait(program_wait * u32::from(node.is_loaded()), peers, view, out);
         let others =
-            [arrears, node.jobs.lock().delay(view.now), view.now.since(self.next_measurement)];
+            [arrears, program_wait, view.now.since(self.next_measurement)];
         let sample = waits.chain(others).max().unwrap_or_default();
         let notable = node.settings.tolerance.lag / 4;
         let is_heard = self.service.is_heard();
@@ -579,6 +584,9 @@ impl Housekeeping {
         }
         self.lag.note_laggards(node.settings.tolerance.lag / 2, view);
         let (threshold, is_busy) = node.admission.steer(&self.lag, view);
+        if crate::admission::governor::K[3] > 0.0 && is_busy {
+            eprintln!("GOV {:.3} s {} own {} worst {} arr/job/tick {:?} thr {:?} {:?} {:?} speed {:?}", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64(), sample.as_millis(), self.lag.own().as_millis(), self.lag.worst().as_millis(), others.map(|it| it.as_millis()), threshold.map(|it| (it.priority, it.is_for_all)), view.peers.service(view.me), is_heard, (self.service.readings.speed(), self.service.readings.worst_speed()));
+        }
         if std::mem::replace(&mut self.threshold, threshold) != threshold {
             io.obey(Output::Threshold(threshold));
         }

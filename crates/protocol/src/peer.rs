@@ -65,6 +65,8 @@ pub enum ToNode {
     },
     /// The sender's. Needs protocol 27.
     Vitals(Vitals),
+    /// Programs wait this long for a thread at the sender. Needs protocol 27.
+    ProgramWait(Duration),
 }
 
 /// How a node is doing, for its peers to obey and to compare themselves with.

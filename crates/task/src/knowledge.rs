@@ -1,6 +1,5 @@
 //! What a node knows of the cluster. One task keeps it up to date, and all read it without a lock.
 
-use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,7 +8,7 @@ use arc_swap::{ArcSwap, Guard};
 use hopwire_clock::Clock;
 use hopwire_directory::{Catalog, CatalogVersion, Freshness, SettledMark, Vouched};
 use hopwire_model::{
-    ControllerId, Moment, NodeId, Placement, Revision, Service, StoredBytes, Time,
+    ControllerId, Moment, NodeId, Placement, Revision, StoredBytes, Time,
 };
 use hopwire_protocol::Pool;
 
@@ -268,36 +267,6 @@ impl View<'_> {
     /// The next node of `controller` that is not suspect, which may be `node` again.
     pub fn alive_after(&self, controller: ControllerId, node: NodeId) -> Option<NodeId> {
         self.alive_from(controller, self.placement().replicas(controller).other_than(node).next()?)
-    }
-
-    /// The nearest node of `controller` that is not suspect, and if possible not out. One that has
-    /// stepped aside is chosen only as often as its share says.
-    pub fn nearest_alive(&self, controller: ControllerId) -> Option<NodeId> {
-        let nearest = self.nearest(controller);
-        let mut ring = self.placement().replicas(controller).starting_at(nearest);
-        match ring.find(|&node| !self.peers.is_suspect(node) && !self.peers.is_out(node)) {
-            Some(node) if self.takes_one_more(node) => Some(node),
-            Some(node) => self.stand_in(controller, node).or(Some(node)),
-            None => self.alive_from(controller, nearest),
-        }
-    }
-
-    /// The other replicas are tried from a random one, so that none gets twice its load.
-    fn stand_in(&self, controller: ControllerId, node: NodeId) -> Option<NodeId> {
-        let others = || self.placement().replicas(controller).other_than(node);
-        let first = self.draw(others().count().max(1) as u64) as usize;
-        let mut tried = others().skip(first).chain(others().take(first));
-        tried.find(|&it| !self.peers.is_suspect(it) && self.takes_one_more(it))
-    }
-
-    fn takes_one_more(&self, node: NodeId) -> bool {
-        let (share, whole) = (self.peers.share(node), Service::WHOLE_SHARE);
-        share >= whole || self.draw(whole.into()) < share.into()
-    }
-
-    /// A number below `bound` that is as good as random, and that a simulation can repeat.
-    fn draw(&self, bound: u64) -> u64 {
-        foldhash::quality::FixedState::default().hash_one(self.serial()) % bound
     }
 
     /// Its leader, or if that seems dead a node that can name the next.

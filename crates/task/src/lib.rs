@@ -7,6 +7,7 @@
 //! The simulator replays tasks from a seed, so nothing in one may depend on the order of a hash map.
 //! Hash maps are for lookups; whatever is walked is ordered.
 
+mod choice;
 mod dates;
 pub mod fuel;
 mod knowledge;
@@ -21,6 +22,7 @@ mod reported;
 mod room;
 pub mod timing;
 
+pub use choice::DETOUR_FROM;
 pub use dates::{Dates, Wants};
 pub use knowledge::{Knowledge, Snapshot, View};
 pub use leases::{HeldLease, Leased, Leases, RenewedTo};

@@ -60,8 +60,8 @@ pub struct Plan {
     pub wake_delay: Duration,
     /// The longest that a turn keeps its thread, besides what its programs burn.
     pub turn_cost: Duration,
-    /// What each message or request adds to the next turn. Without it, batching absorbs any load.
-    pub input_cost: Duration,
+    /// What each message, write or answer adds to its turn. Without it, batching absorbs any load.
+    pub output_cost: Duration,
     /// The share of turns that go to any waiting task, and not to the first.
     pub overtaking: f64,
     pub chunk_bytes: usize,
@@ -126,7 +126,7 @@ impl Plan {
         // Most of these have nodes that are touchy enough to step aside under the storm's light load.
         if matches!(seed % 30, 4 | 13 | 14 | 24) {
             plan.faults.extend([Fault::SlowMachines, Fault::SlowMachines, Fault::Overload]);
-            plan.input_cost = us(10);
+            plan.output_cost = us(10);
         }
         if seed % 40 == 9 {
             // Witnesses agree to within a far trip only if that takes some time.
@@ -239,7 +239,7 @@ impl Plan {
             sync_delay: us(random.pick(&[50, 1_000, 5_000, 20_000])),
             wake_delay: us(random.pick(&[0, 100, 2_000])),
             turn_cost: us(random.pick(&[0, 20, 300])),
-            input_cost: Duration::ZERO,
+            output_cost: Duration::ZERO,
             overtaking: random.pick(&[0.0, 0.1, 1.0]),
             chunk_bytes: random.pick(&[1 << 9, 1 << 12, 1 << 20]),
             log_memory_bytes: 256 << 20,

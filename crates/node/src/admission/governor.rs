@@ -46,7 +46,13 @@ pub struct Tolerance {
 
 impl Default for Tolerance {
     fn default() -> Self {
-        Self { lag: Duration::from_millis(80), trickle: 10.0 }
+        Self { lag: Duration::from_millis(knob("GOV_LAG", 80.0) as u64), trickle: 10.0 }
+    }
+}
+
+impl Tolerance {
+    pub fn trickle_per_second(self) -> f32 {
+        self.trickle / PERIOD.as_secs_f32()
     }
 }
 
@@ -134,7 +140,7 @@ impl Governor {
         let rise = strain.max(0.5) - self.last_strain.max(0.5);
         // A node that is far behind takes long turns, and so gets few chances to act.
         let excess = (strain - 1.0).min(4.0) * periods.min(4.0);
-        let exponent = PER_CALM_PERIOD * self.calm_for - PER_EXCESS * excess - PER_RISE * rise;
+        let exponent = PER_CALM_PERIOD * K[0] * self.calm_for - PER_EXCESS * K[1] * excess - PER_RISE * K[2] * rise;
         exponent.exp().clamp(1.0 / STEP_MAX, STEP_MAX)
     }
 
@@ -174,3 +180,5 @@ impl Governor {
         footprint.insert("admitted priorities", self.admitted.len());
     }
 }
+pub fn knob(n: &str, d: f32) -> f32 { std::env::var(n).map_or(d, |it| it.parse().unwrap()) }
+pub static K: std::sync::LazyLock<[f32; 6]> = std::sync::LazyLock::new(|| [knob("GOV_CALM", 1.0), knob("GOV_EXCESS", 1.0), knob("GOV_RISE", 1.0), knob("GOV_SAY", 0.0), knob("GOV_SAMPLES", 4.0), knob("GOV_DETOUR", 1.0)]);

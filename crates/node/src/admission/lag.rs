@@ -11,9 +11,11 @@ use std::time::Duration;
 use hopwire_model::{ControllerId, GroupId, Moment, NodeId, Placement};
 use hopwire_protocol::{Message, ToNode};
 use hopwire_task::timing::MEASURE_LAG_EVERY;
-use hopwire_task::{Outputs, View};
+use hopwire_task::{DETOUR_FROM, Outputs, View};
 
-const SAMPLES: usize = 4;
+use crate::service::SERVICE_PROTOCOL;
+
+const SAMPLES: usize = 16;
 /// Nobody is told that a lag has gone.
 const BELIEVED_FOR: Duration = MEASURE_LAG_EVERY.saturating_mul(4);
 /// A threshold brings a lag down, and should go on being for the nodes that had it.
@@ -35,6 +37,7 @@ pub struct Lag {
     /// The latest samples. Only the least of them counts, as in CoDel: a queue that has just been
     /// short is from a hiccup, and will go by itself.
     own: [Duration; SAMPLES],
+    last_program_wait: Duration,
     /// Each with when it was heard.
     heard: BTreeMap<NodeId, (Duration, Moment)>,
 }
@@ -54,6 +57,23 @@ impl Lag {
         self.heard.retain(|_, (_, at)| view.now < *at + BELIEVED_FOR);
         if self.own() >= notable {
             peers.for_each(|peer| out.send(peer, Message::Node(ToNode::Lag(view.me, self.own()))));
+        }
+    }
+
+    /// Tells whoever may send programs here that they wait, unless only this one sample says so.
+    pub fn note_program_wait(
+        &mut self,
+        sample: Duration,
+        peers: impl Iterator<Item = NodeId>,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        let wait = std::mem::replace(&mut self.last_program_wait, sample).min(sample);
+        if wait >= DETOUR_FROM / 2 && view.catalog().may_use(SERVICE_PROTOCOL) && super::governor::K[5] > 0.0 {
+            view.peers.note_program_wait(view.me, wait, view.now);
+            let near = view.placement().nodes_in(view.placement().region(view.me));
+            let told = near.filter(|&it| it != view.me).chain(peers.filter(|&it| !view.is_near(it)));
+            told.for_each(|to| out.send(to, Message::Node(ToNode::ProgramWait(wait))));
         }
     }
 
@@ -105,8 +125,14 @@ impl Lag {
         self.own[0]
     }
 
+    /// Errs long on a node that is too slow even to take its samples on time.
+    pub fn own_or_latest(&self) -> Duration {
+        let latest = self.last_sample();
+        if latest >= BELIEVED_FOR { latest } else { self.own() }
+    }
+
     pub fn own(&self) -> Duration {
-        self.own.into_iter().min().unwrap_or_default()
+        self.own.into_iter().take(super::governor::K[4] as usize).min().unwrap_or_default()
     }
 }
 

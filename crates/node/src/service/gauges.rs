@@ -11,12 +11,14 @@ use hopwire_model::Moment;
 const SYNC_ROUNDS: usize = 3;
 /// An idle disk is not judged.
 const SYNC_REMEMBERED_FOR: Duration = Duration::from_secs(5);
-/// About what a node logs for one request.
-const LOG_BYTES_PER_REQUEST: f32 = 1_000.0;
+/// About what a node logs for a small request.
+const LOG_BYTES_PER_REQUEST: f32 = 500.0;
 /// A load is not over just because an election has interrupted it.
 const LOAD_LASTS: Duration = Duration::from_secs(2);
-/// The part of a smoothed figure that each round replaces.
-const SMOOTHING: f32 = 0.35;
+/// A node that has been relieved measures better than it is.
+const SPEED_REMEMBERED_FOR: Duration = Duration::from_secs(3);
+/// A smoothed figure is of about this long.
+const SMOOTHED_OVER: Duration = Duration::from_millis(250);
 
 /// Any thread writes here, and housekeeping reads it once in a round.
 #[repr(align(128))]
@@ -31,7 +33,10 @@ pub struct Gauges {
 /// The gauges over the last few rounds.
 #[derive(Default)]
 pub struct Readings {
-    speed: Option<f32>,
+    /// The latest and the smoothed.
+    speed: Option<(f32, f32)>,
+    /// The least that the smoothed speed has lately been, and when.
+    least_speed: Option<(f32, Moment)>,
     syncs: VecDeque<(Moment, Duration)>,
     /// In multiples of a trickle.
     load: f32,
@@ -64,12 +69,14 @@ impl Gauges {
 }
 
 impl Readings {
-    /// A `trickle` is so many requests in a round. A node that `is_away` cannot tell that the load
-    /// has ended, and takes it to go on.
-    pub fn take(&mut self, gauges: &Gauges, trickle: f32, is_away: bool, now: Moment) {
+    /// It is `span` since the last, and a `trickle` is so many requests a second. A node that `is_away`
+    /// cannot tell that the load has ended, and takes it to go on.
+    pub fn take(&mut self, gauges: &Gauges, (span, trickle): (Duration, f32), is_away: bool, now: Moment) {
+        let smoothed =
+            |old: f32, new: f32| new + (old - new) * (-span.div_duration_f32(SMOOTHED_OVER)).exp();
         let requests = gauges.logged_bytes.swap(0, Relaxed) as f32 / LOG_BYTES_PER_REQUEST;
         // One large write is no load.
-        self.load += SMOOTHING * ((requests / trickle).min(1.5) - self.load);
+        self.load = smoothed(self.load, (requests / (trickle * span.as_secs_f32())).min(1.5));
         if self.load >= 1.0 || is_away && gauges.is_loaded() {
             self.loaded_until = now + LOAD_LASTS;
         }
@@ -80,7 +87,11 @@ impl Readings {
         }
 
         let latest = Some(f32::from(gauges.speed.load(Relaxed))).filter(|&it| it > 0.0);
-        self.speed = latest.map(|new| self.speed.map_or(new, |old| old + SMOOTHING * (new - old)));
+        self.speed = latest.map(|new| (new, self.speed.map_or(new, |(_, old)| smoothed(old, new))));
+        self.least_speed = self.speed.map(|(_, speed)| {
+            let stands = |&(least, at): &_| least < speed && now < at + SPEED_REMEMBERED_FOR;
+            self.least_speed.filter(stands).unwrap_or((speed, now))
+        });
 
         let sync = Some(gauges.quickest_sync_micros.swap(u64::MAX, Relaxed));
         let sync = sync.filter(|&it| it < u64::MAX).map(Duration::from_micros);
@@ -91,7 +102,12 @@ impl Readings {
 
     /// The percentage that it gets of the processor time that it asks for.
     pub fn speed(&self) -> Option<u8> {
-        self.speed.map(|it| it.round() as u8)
+        self.least_speed.map(|(least, _)| least.round() as u8)
+    }
+
+    /// Peers are told this, so that a machine that is only the first to slow does not look alone.
+    pub fn worst_speed(&self) -> Option<u8> {
+        self.speed.map(|(latest, _)| latest as u8).min(self.speed())
     }
 
     /// What every recent sync has taken at least.
@@ -99,7 +115,7 @@ impl Readings {
         self.syncs.iter().map(|&(_, took)| took).min().filter(|_| self.syncs.len() == SYNC_ROUNDS)
     }
 
-    /// Peers are told this, so that a disk that is only the first to slow does not look alone.
+    /// Peers are told this, for the same reason.
     pub fn worst_sync(&self) -> Option<Duration> {
         self.syncs.iter().map(|&(_, took)| took).max()
     }

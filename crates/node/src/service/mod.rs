@@ -25,8 +25,8 @@ use self::regulator::{Regulator, Signs, Weakness};
 use crate::Node;
 use crate::liveness::Liveness;
 
-/// The protocol from which nodes tell each other their vitals.
-const VITALS_PROTOCOL: u32 = 27;
+/// The protocol from which nodes tell each other their vitals, and how long programs wait.
+pub const SERVICE_PROTOCOL: u32 = 27;
 /// How often a node that is not in full service tells the whole cluster.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 const BELIEVED_FOR: Duration = Duration::from_millis(2_500);
@@ -43,7 +43,7 @@ const WEAK_SPEED_GAP: u8 = 20;
 const SLOW_DISK_TIMES: u32 = 3;
 
 pub struct ServiceKeeper {
-    readings: Readings,
+    pub readings: Readings,
     regulator: Regulator,
     /// Each with when it was heard.
     heard: BTreeMap<NodeId, (Vitals, Moment)>,
@@ -114,7 +114,7 @@ impl ServiceKeeper {
             node.slots.iter().for_each(|slot| node.review_slot(slot.group, view.now));
         }
 
-        let is_in_doubt = self.readings.speed().is_some_and(|it| it < SPEED_IN_DOUBT)
+        let is_in_doubt = self.readings.worst_speed().is_some_and(|it| it < SPEED_IN_DOUBT)
             || self.readings.worst_sync() >= Some(node.settings.tuning.slow_sync);
         if signs.is_loaded && (is_in_doubt || !service.is_full()) {
             self.troubled_until = view.now + BELIEVED_FOR;
@@ -142,14 +142,15 @@ impl ServiceKeeper {
         let (is_cut_off, is_far_behind) = (Liveness::is_cut_off(view), node.is_far_behind(view));
         let (is_away, tolerance) =
             (was_paused || is_cut_off || is_far_behind, node.settings.tolerance);
-        self.readings.take(&node.gauges, tolerance.trickle, is_away, view.now);
+        let span = since_last.max(Duration::from_millis(1));
+        self.readings.take(&node.gauges, (span, tolerance.trickle_per_second()), is_away, view.now);
         let is_loaded = node.gauges.is_loaded();
         if view.now < self.starting_until && node.serves_all(view) {
             self.starting_until = view.now;
         }
         let is_starting = is_loaded && view.now < self.starting_until;
         // Without the new messages, peers would go on sending it all their programs.
-        let is_loaded = is_loaded && view.catalog().may_use(VITALS_PROTOCOL);
+        let is_loaded = is_loaded && view.catalog().may_use(SERVICE_PROTOCOL);
         let in_full_service =
             |&&it: &&NodeId| !view.peers.is_suspect(it) && view.peers.service(it).is_full();
         Signs {
@@ -186,12 +187,12 @@ impl ServiceKeeper {
     }
 
     fn tell(&self, nodes: impl IntoIterator<Item = NodeId>, view: &View, out: &mut Outputs) {
-        if !view.catalog().may_use(VITALS_PROTOCOL) {
+        if !view.catalog().may_use(SERVICE_PROTOCOL) {
             return;
         }
         let vitals = Vitals {
             service: self.regulator.service(),
-            speed: self.readings.speed(),
+            speed: self.readings.worst_speed(),
             sync: self.readings.worst_sync(),
             is_troubled: view.now < self.troubled_until,
         };

@@ -23,8 +23,6 @@ const YIELD_LEADS_BELOW: f32 = 25.0;
 /// The points that a calm round adds to the share of a node that is well, and of one that is still weak.
 const GAIN: f32 = 3.0;
 const WEAK_GAIN: f32 = 1.0;
-/// A node that has been relieved measures better than it is.
-const WEAKNESS_LASTS: Duration = Duration::from_secs(3);
 /// After this a return no longer explains a lag.
 const RETURN_LASTS: Duration = Duration::from_secs(30);
 const LEAD_EVERY: Duration = Duration::from_millis(500);
@@ -64,7 +62,6 @@ pub struct Regulator {
     cause: Option<Impairment>,
     /// Whether its lag is its own to cure.
     is_excused: bool,
-    weakness: Option<(Weakness, Moment)>,
     returning_until: Moment,
     last_strain: f32,
     /// When the share was last cut or made whole, or the leads last changed.
@@ -79,7 +76,6 @@ impl Default for Regulator {
             is_out: false,
             cause: None,
             is_excused: false,
-            weakness: None,
             returning_until: Moment(0),
             last_strain: 0.0,
             changed_at: Moment(0),
@@ -101,9 +97,7 @@ impl Regulator {
             self.returning_until = now + RETURN_LASTS;
             return;
         }
-        let found = signs.weakness.map(|it| (it, now + WEAKNESS_LASTS));
-        self.weakness = found.or(self.weakness).filter(|&(_, until)| now < until);
-        let weakness = self.weakness.map(|(it, _)| it).filter(|_| signs.has_cover);
+        let weakness = signs.weakness.filter(|_| signs.has_cover);
         self.is_excused = weakness.is_some() || signs.has_cover && now < self.returning_until;
         match weakness {
             // Votes and reads wait for a slow disk however little else the node does.

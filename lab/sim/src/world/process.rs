@@ -44,14 +44,12 @@ pub struct Process {
     /// The directory's landmark that is on its way to the disk, and when it gets there.
     pub remembering: Option<(Duration, Landmark)>,
     pub next_turn: Duration,
-    /// How many inputs it has taken in since its last turn.
-    inputs_taken: u32,
     restlessness: Restlessness,
 }
 
 pub struct Costs {
     pub turn: Duration,
-    pub input: Duration,
+    pub output: Duration,
     /// Everything takes so many times as long.
     pub slowness: u32,
 }
@@ -108,7 +106,6 @@ impl Process {
             syncing: None,
             remembering: None,
             next_turn: Duration::MAX,
-            inputs_taken: 0,
             restlessness: Restlessness::default(),
         }
     }
@@ -129,7 +126,6 @@ impl Process {
 
     /// Hands over all that has arrived, as the threads at a real node's sockets and disk do.
     pub fn take_in(&mut self, io: &mut SimulatedIo) {
-        self.inputs_taken += self.inbox.len() as u32;
         for input in self.inbox.drain(..) {
             self.restlessness = Restlessness::default();
             let now = io.now();
@@ -162,18 +158,19 @@ impl Process {
     /// Lets any thread that is free at `now` give one task a turn. The turn has its effects at
     /// once, and then keeps the thread for its `costs` and a nanosecond for each unit of fuel.
     pub fn work(&mut self, now: Duration, costs: Costs, io: &mut SimulatedIo) {
-        let Costs { turn, input, slowness } = costs;
+        let Costs { turn, output, slowness } = costs;
         self.node.note_speed((100 / slowness) as u8);
         let free = self.threads.iter_mut().filter(|thread| thread.busy_until <= now);
         let Some(Thread { worker, busy_until }) = free.choose(io.random) else { return };
         let burnt_before = worker.fuel_burnt();
         self.node.work(worker, io);
         let fuel = worker.fuel_burnt() - burnt_before;
-        let cost = turn + input * std::mem::take(&mut self.inputs_taken);
-        *busy_until = now + (cost + Duration::from_nanos(fuel)) * slowness;
+        let for_outputs = output * io.deeds.len() as u32;
+        *busy_until = now + (turn + for_outputs + Duration::from_nanos(fuel)) * slowness;
 
         let is_restless = self.node.runnable() > 0 || self.node.next_wakeup() <= io.now();
-        if !is_restless || fuel > 0 {
+        // On a machine that cannot keep up, some timer is always due.
+        if !is_restless || fuel > 0 || slowness > 1 || !for_outputs.is_zero() {
             self.restlessness = Restlessness::default();
         } else if !self.restlessness.note_turn(|| self.node.footprint()["backlogged programs"]) {
             panic!("{:?} spins", io.me);

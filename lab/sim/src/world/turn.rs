@@ -89,7 +89,7 @@ impl World {
             let turn = TURN_COST_MIN + self.random.up_to(self.plan.turn_cost);
             let (until, times) = self.machine(node).slowed;
             let slowness = if now < until { times } else { 1 };
-            let costs = Costs { turn, input: self.plan.input_cost, slowness };
+            let costs = Costs { turn, output: self.plan.output_cost, slowness };
             self.call(node, |process, io| process.work(now, costs, io));
             self.note_settlements(node);
             self.demand_commits_of_a_leader(node);

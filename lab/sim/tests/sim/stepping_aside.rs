@@ -56,7 +56,7 @@ impl Day {
             cluster,
             threads: 1,
             turn_cost: Duration::from_micros(100),
-            input_cost: Duration::from_micros(knob("INPUT", 200).into()),
+            output_cost: Duration::from_micros(knob("INPUT", 200).into()),
             has_small_directory: false,
             ..Plan::ordinary(1, CONTROLLERS)
         };
