@@ -572,8 +572,7 @@ impl Housekeeping {
         // Under a light load a wait is a hiccup, and is over before anybody has heard of it.
         let peers = self.liveness.peers();
         self.lag.note_program_wait(program_wait * u32::from(node.is_loaded()), peers, view, out);
-        let others =
-            [arrears, program_wait, view.now.since(self.next_measurement)];
+        let others = [arrears, program_wait, view.now.since(self.next_measurement)];
         let sample = waits.chain(others).max().unwrap_or_default();
         let notable = node.settings.tolerance.lag / 4;
         let is_heard = self.service.is_heard();
@@ -584,9 +583,6 @@ impl Housekeeping {
         }
         self.lag.note_laggards(node.settings.tolerance.lag / 2, view);
         let (threshold, is_busy) = node.admission.steer(&self.lag, view);
-        if crate::admission::governor::K[3] > 0.0 && is_busy {
-            eprintln!("GOV {:.3} s {} own {} worst {} arr/job/tick {:?} thr {:?} {:?} {:?} speed {:?}", std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64(), sample.as_millis(), self.lag.own().as_millis(), self.lag.worst().as_millis(), others.map(|it| it.as_millis()), threshold.map(|it| (it.priority, it.is_for_all)), view.peers.service(view.me), is_heard, (self.service.readings.speed(), self.service.readings.worst_speed()));
-        }
         if std::mem::replace(&mut self.threshold, threshold) != threshold {
             io.obey(Output::Threshold(threshold));
         }

@@ -21,10 +21,12 @@ impl View<'_> {
     pub fn nearest_alive(&self, controller: ControllerId) -> Option<NodeId> {
         let nearest = self.nearest(controller);
         let mut ring = self.placement().replicas(controller).starting_at(nearest);
-        let Some(usual) = ring.find(|&it| !self.peers.is_suspect(it) && !self.peers.is_out(it)) else {
+        let Some(usual) = ring.find(|&it| !self.peers.is_suspect(it) && !self.peers.is_out(it))
+        else {
             return self.alive_from(controller, nearest);
         };
-        let (is_taken, wait) = (self.takes_one_more(usual), self.peers.program_wait(usual, self.now));
+        let (is_taken, wait) =
+            (self.takes_one_more(usual), self.peers.program_wait(usual, self.now));
         if is_taken && wait <= DETOUR_FROM {
             return Some(usual);
         }

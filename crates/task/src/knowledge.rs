@@ -7,9 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use arc_swap::{ArcSwap, Guard};
 use hopwire_clock::Clock;
 use hopwire_directory::{Catalog, CatalogVersion, Freshness, SettledMark, Vouched};
-use hopwire_model::{
-    ControllerId, Moment, NodeId, Placement, Revision, StoredBytes, Time,
-};
+use hopwire_model::{ControllerId, Moment, NodeId, Placement, Revision, StoredBytes, Time};
 use hopwire_protocol::Pool;
 
 use crate::timing::FUTURE_SLACK;

@@ -30,11 +30,12 @@ const ORDINARY_HOPS: f32 = 6.0;
 const TARGET_PARTS_MAX: f32 = 2.0;
 
 /// The share of the admitted to drop in a period for each target's worth of lag above the target,
-/// and for each by which the lag has risen. Both are small, because the window does the quick part.
-const PER_EXCESS: f32 = 0.04;
-const PER_RISE: f32 = 0.1;
+/// and for each by which the lag has risen. Both are small, because the window does the quick part,
+/// and because a move shows in the lag only some five periods later.
+const PER_EXCESS: f32 = 0.012;
+const PER_RISE: f32 = 0.07;
 /// The share to add in a period for each period of calm before it.
-const PER_CALM_PERIOD: f32 = 0.01;
+const PER_CALM_PERIOD: f32 = 0.0025;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tolerance {
@@ -46,7 +47,7 @@ pub struct Tolerance {
 
 impl Default for Tolerance {
     fn default() -> Self {
-        Self { lag: Duration::from_millis(knob("GOV_LAG", 80.0) as u64), trickle: 10.0 }
+        Self { lag: Duration::from_millis(80), trickle: 10.0 }
     }
 }
 
@@ -140,7 +141,7 @@ impl Governor {
         let rise = strain.max(0.5) - self.last_strain.max(0.5);
         // A node that is far behind takes long turns, and so gets few chances to act.
         let excess = (strain - 1.0).min(4.0) * periods.min(4.0);
-        let exponent = PER_CALM_PERIOD * K[0] * self.calm_for - PER_EXCESS * K[1] * excess - PER_RISE * K[2] * rise;
+        let exponent = PER_CALM_PERIOD * self.calm_for - PER_EXCESS * excess - PER_RISE * rise;
         exponent.exp().clamp(1.0 / STEP_MAX, STEP_MAX)
     }
 
@@ -180,5 +181,3 @@ impl Governor {
         footprint.insert("admitted priorities", self.admitted.len());
     }
 }
-pub fn knob(n: &str, d: f32) -> f32 { std::env::var(n).map_or(d, |it| it.parse().unwrap()) }
-pub static K: std::sync::LazyLock<[f32; 6]> = std::sync::LazyLock::new(|| [knob("GOV_CALM", 1.0), knob("GOV_EXCESS", 1.0), knob("GOV_RISE", 1.0), knob("GOV_SAY", 0.0), knob("GOV_SAMPLES", 4.0), knob("GOV_DETOUR", 1.0)]);

@@ -15,7 +15,7 @@ use hopwire_task::{DETOUR_FROM, Outputs, View};
 
 use crate::service::SERVICE_PROTOCOL;
 
-const SAMPLES: usize = 16;
+const SAMPLES: usize = 4;
 /// Nobody is told that a lag has gone.
 const BELIEVED_FOR: Duration = MEASURE_LAG_EVERY.saturating_mul(4);
 /// A threshold brings a lag down, and should go on being for the nodes that had it.
@@ -69,10 +69,11 @@ impl Lag {
         out: &mut Outputs,
     ) {
         let wait = std::mem::replace(&mut self.last_program_wait, sample).min(sample);
-        if wait >= DETOUR_FROM / 2 && view.catalog().may_use(SERVICE_PROTOCOL) && super::governor::K[5] > 0.0 {
+        if wait >= DETOUR_FROM / 2 && view.catalog().may_use(SERVICE_PROTOCOL) {
             view.peers.note_program_wait(view.me, wait, view.now);
             let near = view.placement().nodes_in(view.placement().region(view.me));
-            let told = near.filter(|&it| it != view.me).chain(peers.filter(|&it| !view.is_near(it)));
+            let told =
+                near.filter(|&it| it != view.me).chain(peers.filter(|&it| !view.is_near(it)));
             told.for_each(|to| out.send(to, Message::Node(ToNode::ProgramWait(wait))));
         }
     }
@@ -132,7 +133,7 @@ impl Lag {
     }
 
     pub fn own(&self) -> Duration {
-        self.own.into_iter().take(super::governor::K[4] as usize).min().unwrap_or_default()
+        self.own.into_iter().min().unwrap_or_default()
     }
 }
 

@@ -71,7 +71,13 @@ impl Gauges {
 impl Readings {
     /// It is `span` since the last, and a `trickle` is so many requests a second. A node that `is_away`
     /// cannot tell that the load has ended, and takes it to go on.
-    pub fn take(&mut self, gauges: &Gauges, (span, trickle): (Duration, f32), is_away: bool, now: Moment) {
+    pub fn take(
+        &mut self,
+        gauges: &Gauges,
+        (span, trickle): (Duration, f32),
+        is_away: bool,
+        now: Moment,
+    ) {
         let smoothed =
             |old: f32, new: f32| new + (old - new) * (-span.div_duration_f32(SMOOTHED_OVER)).exp();
         let requests = gauges.logged_bytes.swap(0, Relaxed) as f32 / LOG_BYTES_PER_REQUEST;

@@ -43,7 +43,7 @@ const WEAK_SPEED_GAP: u8 = 20;
 const SLOW_DISK_TIMES: u32 = 3;
 
 pub struct ServiceKeeper {
-    pub readings: Readings,
+    readings: Readings,
     regulator: Regulator,
     /// Each with when it was heard.
     heard: BTreeMap<NodeId, (Vitals, Moment)>,

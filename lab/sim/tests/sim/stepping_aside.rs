@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hopwire_check::probe;
 use hopwire_model::{ControllerId, Impairment, Layout, Moment, NodeId, Service, ServiceState};
-use hopwire_node::{CallerRecord, Request};
+use hopwire_node::{CallerRecord, Request, Tolerance};
 use hopwire_protocol::Ticket;
 use hopwire_sim::world::{Notice, World};
 use hopwire_sim::{Cluster, Plan};
@@ -19,7 +19,7 @@ use crate::stage::*;
 
 const NODES: u16 = 9;
 const CONTROLLERS: u16 = 6;
-const USUAL_RATE: u32 = 2_000;
+const USUAL_RATE: u32 = 500;
 const DEADLINE: Duration = Duration::from_secs(2);
 const STEP: Duration = Duration::from_millis(2);
 
@@ -57,6 +57,7 @@ impl Day {
             threads: 1,
             turn_cost: Duration::from_micros(100),
             output_cost: Duration::from_micros(knob("INPUT", 200).into()),
+            tolerance: Tolerance { trickle: 1.0, ..Tolerance::default() },
             has_small_directory: false,
             ..Plan::ordinary(1, CONTROLLERS)
         };
