@@ -290,7 +290,7 @@ impl Housekeeping {
                 self.service.answer_ping(from, view, out);
                 self.liveness.handle_ping(from, ping, &node.traffic, view)
             }
-            ToNode::Vitals(vitals) if from != view.me => self.service.hear(from, vitals, view),
+            ToNode::Vitals(vitals) if from != view.me => self.service.hear(from, vitals, view, out),
             ToNode::Pong(pong) => self.liveness.handle_pong(from, pong, &node.traffic, view, out),
             ToNode::Hail { gateway, read } => {
                 out.send(from, Message::Gateway(gateway, ToGateway::Hailed { read, node: view.me }))

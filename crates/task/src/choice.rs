@@ -12,7 +12,7 @@ use hopwire_model::{ControllerId, NodeId, Service};
 use crate::View;
 
 /// Programs begin to go elsewhere once they would wait this much less there,
-pub const DETOUR_FROM: Duration = Duration::from_millis(30);
+pub const DETOUR_FROM: Duration = Duration::from_millis(20);
 /// and all do at this much more. Moving them all at once would only move the queue.
 const DETOUR_RAMP: Duration = Duration::from_millis(100);
 

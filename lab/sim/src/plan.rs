@@ -60,7 +60,7 @@ pub struct Plan {
     pub wake_delay: Duration,
     /// The longest that a turn keeps its thread, besides what its programs burn.
     pub turn_cost: Duration,
-    /// What each message, write or answer adds to its turn. Without it, batching absorbs any load.
+    /// What each step of a transaction adds to its turn. Without it, batching absorbs any load.
     pub output_cost: Duration,
     /// The share of turns that go to any waiting task, and not to the first.
     pub overtaking: f64,

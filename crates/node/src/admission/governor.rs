@@ -29,13 +29,18 @@ const ORDINARY_HOPS: f32 = 6.0;
 /// Nodes tell each other of no lag much below such a part of the target.
 const TARGET_PARTS_MAX: f32 = 2.0;
 
-/// The share of the admitted to drop in a period for each target's worth of lag above the target,
-/// and for each by which the lag has risen. Both are small, because the window does the quick part,
-/// and because a move shows in the lag only some five periods later.
-const PER_EXCESS: f32 = 0.012;
+/// The share of the admitted to drop in a period for each target's worth of lag above the target, for
+/// the square of that, and for each by which the lag has risen. A move shows in the lag only some five
+/// periods later, so near the target larger ones would make the threshold swing.
+const PER_EXCESS: f32 = 0.01;
+const PER_EXCESS_SQUARED: f32 = 0.0075;
 const PER_RISE: f32 = 0.07;
-/// The share to add in a period for each period of calm before it.
-const PER_CALM_PERIOD: f32 = 0.0025;
+/// The share to add in a period for each period of calm before it. As in TCP, it is larger while the
+/// flow is well below what the cluster has lately carried.
+const PER_CALM_PERIOD: f32 = 0.002;
+const PER_CALM_PERIOD_AFTER_A_CUT: f32 = 0.01;
+const WELL_BELOW: f32 = 0.8;
+const PERIODS_OF_USUAL_FLOW: f32 = 60.0;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Tolerance {
@@ -47,7 +52,7 @@ pub struct Tolerance {
 
 impl Default for Tolerance {
     fn default() -> Self {
-        Self { lag: Duration::from_millis(80), trickle: 10.0 }
+        Self { lag: Duration::from_millis(K[6] as u64), trickle: 10.0 }
     }
 }
 
@@ -66,6 +71,8 @@ pub struct Governor {
     admitted: Vec<Priority>,
     /// Admitted in a period, over the last few. One alone says little: a window fills in bursts.
     flow: f32,
+    /// The same over some seconds.
+    usual_flow: f32,
     /// The last period's lag, in multiples of the target.
     last_strain: f32,
     /// For how many periods there has been no queue to speak of.
@@ -81,6 +88,7 @@ impl Governor {
             weight: 1.0,
             admitted: Vec::new(),
             flow: 0.0,
+            usual_flow: 0.0,
             last_strain: 0.0,
             calm_for: 0.0,
             period_began: Moment(0),
@@ -124,6 +132,7 @@ impl Governor {
         }
         let strain = lag.div_duration_f32(self.tolerance.lag) * self.weight.min(TARGET_PARTS_MAX);
         self.flow += (self.admitted.len() as f32 - self.flow) / PERIODS_OF_FLOW;
+        self.usual_flow += (self.flow - self.usual_flow) / PERIODS_OF_USUAL_FLOW;
         self.calm_for = if strain < 0.5 { self.calm_for + 1.0 } else { 0.0 };
         let factor = self.factor(strain, periods);
         self.threshold = match self.threshold {
@@ -139,9 +148,14 @@ impl Governor {
     /// What to multiply the admitted work by.
     fn factor(&self, strain: f32, periods: f32) -> f32 {
         let rise = strain.max(0.5) - self.last_strain.max(0.5);
+        let excess = (strain - 1.0).min(4.0);
+        // A queue that is already shrinking has had its cut.
+        let far = if rise < 0.0 { 0.0 } else { excess.max(0.0) };
         // A node that is far behind takes long turns, and so gets few chances to act.
-        let excess = (strain - 1.0).min(4.0) * periods.min(4.0);
-        let exponent = PER_CALM_PERIOD * self.calm_for - PER_EXCESS * excess - PER_RISE * rise;
+        let for_excess = (K[0] * PER_EXCESS * excess + K[1] * PER_EXCESS_SQUARED * far * far) * periods.min(4.0);
+        let is_after_a_cut = self.flow < K[2] * WELL_BELOW * self.usual_flow;
+        let per_calm = if is_after_a_cut { PER_CALM_PERIOD_AFTER_A_CUT } else { K[3] * PER_CALM_PERIOD };
+        let exponent = per_calm * self.calm_for - for_excess - K[4] * PER_RISE * rise;
         exponent.exp().clamp(1.0 / STEP_MAX, STEP_MAX)
     }
 
@@ -181,3 +195,4 @@ impl Governor {
         footprint.insert("admitted priorities", self.admitted.len());
     }
 }
+pub static K: std::sync::LazyLock<Vec<f32>> = std::sync::LazyLock::new(|| std::env::var("GOV").unwrap_or("1/0.6/1/1/1/1/80".into()).split('/').map(|it| it.parse().unwrap()).collect());

@@ -69,7 +69,7 @@ impl Lag {
         out: &mut Outputs,
     ) {
         let wait = std::mem::replace(&mut self.last_program_wait, sample).min(sample);
-        if wait >= DETOUR_FROM / 2 && view.catalog().may_use(SERVICE_PROTOCOL) {
+        if wait >= DETOUR_FROM && super::governor::K[5] > 0.0 && view.catalog().may_use(SERVICE_PROTOCOL) {
             view.peers.note_program_wait(view.me, wait, view.now);
             let near = view.placement().nodes_in(view.placement().region(view.me));
             let told =

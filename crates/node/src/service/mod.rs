@@ -75,10 +75,13 @@ impl ServiceKeeper {
         self.is_heard
     }
 
-    pub fn hear(&mut self, from: NodeId, vitals: Vitals, view: &View) {
+    pub fn hear(&mut self, from: NodeId, vitals: Vitals, view: &View, out: &mut Outputs) {
         view.peers
             .set_service(from, if vitals.is_troubled { vitals.service } else { Service::FULL });
-        self.heard.insert(from, (vitals, view.now));
+        let before = self.heard.insert(from, (vitals, view.now));
+        if vitals.is_troubled && before.is_none_or(|(it, _)| !it.is_troubled) {
+            self.tell([from], view, out);
+        }
     }
 
     /// Whoever sends a node work also pings it, and so learns its share.
@@ -116,6 +119,7 @@ impl ServiceKeeper {
 
         let is_in_doubt = self.readings.worst_speed().is_some_and(|it| it < SPEED_IN_DOUBT)
             || self.readings.worst_sync() >= Some(node.settings.tuning.slow_sync);
+        let was_troubled = view.now < self.troubled_until;
         if signs.is_loaded && (is_in_doubt || !service.is_full()) {
             self.troubled_until = view.now + BELIEVED_FOR;
         }
@@ -124,7 +128,7 @@ impl ServiceKeeper {
             if is_news || !service.is_full() && view.now >= self.announce_at {
                 self.announce_at = view.now + ANNOUNCE_EVERY;
                 self.tell(view.placement().nodes(), view, out);
-            } else if service.share < before.share {
+            } else if service.share < before.share || !was_troubled {
                 self.tell(peers.iter().copied(), view, out);
             }
         }

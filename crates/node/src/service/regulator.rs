@@ -14,6 +14,9 @@ use hopwire_model::{Impairment, Moment, Service, ServiceState};
 const WHOLE: f32 = Service::WHOLE_SHARE as f32;
 /// What a cut leaves.
 const KEPT: f32 = 0.7;
+/// At this lag, in multiples of the governor's target, timeouts are near. A cut then counts twice, the leads go, and
+/// a node that transactions must pass through asks the governor for help.
+const DIRE_STRAIN: f32 = 3.0;
 /// Peers and clients take about this long to obey a cut.
 const CUT_EVERY: Duration = Duration::from_millis(150);
 /// A smaller share is not worth the hops.
@@ -119,17 +122,19 @@ impl Regulator {
     }
 
     fn cut(&mut self, weakness: Option<Weakness>, strain: f32, now: Moment) {
-        let is_draining = strain < 0.9 * self.last_strain;
+        let is_draining = strain < (0.9 * self.last_strain).min(DIRE_STRAIN);
+        let kept = if strain < DIRE_STRAIN { KEPT } else { KEPT * KEPT };
         if is_draining || self.share < WHOLE && now < self.changed_at + CUT_EVERY {
             return;
         }
-        if self.share < YIELD_LEADS_BELOW {
+        // Later its turns would be too long for a handover.
+        if self.share < YIELD_LEADS_BELOW || strain >= DIRE_STRAIN {
             self.leads = Some(0);
         }
         self.share = match weakness {
-            Some(Weakness::Cores(speed)) if self.share == WHOLE => WHOLE * speed.clamp(0.3, KEPT),
-            _ if self.share * KEPT < SHARE_MIN => 0.0,
-            _ => self.share * KEPT,
+            Some(Weakness::Cores(speed)) if self.share == WHOLE => WHOLE * speed.clamp(0.3, kept),
+            _ if self.share * kept < SHARE_MIN => 0.0,
+            _ => self.share * kept,
         };
         self.changed_at = now;
     }
@@ -164,6 +169,6 @@ impl Regulator {
     /// Whether only admitting less would cure its lag. A node that `is_needed` has work that no other
     /// can take. One that is not may lag and fall behind, and nothing waits for it.
     pub fn is_heard(&self, is_needed: bool) -> bool {
-        !self.is_excused || self.share == 0.0 && is_needed
+        !self.is_excused || is_needed && (self.share == 0.0 || self.last_strain >= DIRE_STRAIN)
     }
 }

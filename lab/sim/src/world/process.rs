@@ -165,7 +165,7 @@ impl Process {
         let burnt_before = worker.fuel_burnt();
         self.node.work(worker, io);
         let fuel = worker.fuel_burnt() - burnt_before;
-        let for_outputs = output * io.deeds.len() as u32;
+        let for_outputs = output * io.deeds.iter().filter(|it| it.sign.is_some()).count() as u32;
         *busy_until = now + (turn + for_outputs + Duration::from_nanos(fuel)) * slowness;
 
         let is_restless = self.node.runnable() > 0 || self.node.next_wakeup() <= io.now();

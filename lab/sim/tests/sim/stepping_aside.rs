@@ -12,7 +12,7 @@ use hopwire_protocol::Ticket;
 use hopwire_sim::world::{Notice, World};
 use hopwire_sim::{Cluster, Plan};
 use rand::seq::IndexedRandom;
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::stage::*;
@@ -23,18 +23,25 @@ const USUAL_RATE: u32 = 500;
 const DEADLINE: Duration = Duration::from_secs(2);
 const STEP: Duration = Duration::from_millis(2);
 
+/// Firm n sends in proportion to 1/n.
+type Firm = u8;
+const FIRMS: [Firm; 8] = [1, 2, 3, 4, 5, 6, 7, 8];
+
 struct Day {
     world: World,
     random: ChaCha8Rng,
-    doors: Vec<Door>,
-    /// With the node that was asked, and when the request was due.
-    open: BTreeMap<Ticket, (NodeId, Duration)>,
+    doors: BTreeMap<(NodeId, Firm), Door>,
+    /// With the door that each came through, and when it was due.
+    open: BTreeMap<Ticket, ((NodeId, Firm), Duration)>,
     sent: u64,
+    /// The nodes that clients have found silent.
+    avoided: Vec<NodeId>,
 }
 
 #[derive(Default)]
 struct Door {
     record: CallerRecord,
+    open: usize,
     /// When each was due.
     waiting: VecDeque<Duration>,
 }
@@ -54,7 +61,7 @@ impl Day {
         let cluster = Cluster { nodes: NODES, ..Cluster::packed(CONTROLLERS, Layout::Spread) };
         let plan = Plan {
             cluster,
-            threads: 1,
+            threads: 2,
             turn_cost: Duration::from_micros(100),
             output_cost: Duration::from_micros(knob("INPUT", 200).into()),
             tolerance: Tolerance { trickle: 1.0, ..Tolerance::default() },
@@ -64,9 +71,10 @@ impl Day {
         let mut day = Self {
             world: stage_planned(plan),
             random: ChaCha8Rng::seed_from_u64(0),
-            doors: (0..NODES).map(|_| Door::default()).collect(),
+            doors: BTreeMap::new(),
             open: BTreeMap::new(),
             sent: 0,
+            avoided: Vec::new(),
         };
         let calm = day.offer(USUAL_RATE, 1);
         assert!(calm.late == 0 && calm.aside.is_empty(), "{calm:?}");
@@ -78,11 +86,13 @@ impl Day {
         let steps_per_second = (1.0 / STEP.as_secs_f32()).round() as u32;
         for _ in 0..seconds * steps_per_second {
             for _ in 0..rate / steps_per_second {
-                let gateway = self.choose_gateway();
-                self.doors[usize::from(gateway.0)].waiting.push_back(self.world.now());
+                let firm = FIRMS.choose_weighted(&mut self.random, |&it| 1.0 / f32::from(it));
+                self.arrive(*firm.unwrap(), self.world.now());
+            }
+            for door in Vec::from_iter(self.doors.keys().copied()) {
+                self.admit(door, &mut spell);
             }
             for node in (0..NODES).map(NodeId) {
-                self.admit(node, &mut spell);
                 if let Some(now) = self.world.service(node).filter(|it| !it.is_full()) {
                     let since = self.world.now() - began;
                     let (_, least) = spell.aside.entry(node).or_insert((since, now));
@@ -90,14 +100,21 @@ impl Day {
                     *least = std::cmp::min_by_key(*least, now, rank);
                 }
             }
+            if knob("SAY", 0) > 0 && self.world.now().as_millis() % 250 < 2 { // DEBUG
+                let st = Vec::from_iter((0..NODES).map(|n| self.world.status(NodeId(n)).unwrap())); // DEBUG
+                let c = |k| Vec::from_iter(st.iter().map(|s| s.counters.get(&k).copied().unwrap_or(0))); use hopwire_protocol::Counter as C; // DEBUG
+                println!("{:.2} a second thr {:?} w {:?} lagged {:?} started {} relaunched {} commit {} leads {:?} jobs {:?}", self.world.now().as_secs_f32(), self.world.threshold(NodeId(1)).map(|it| (it.priority, it.is_for_all)), self.world.service(NodeId(3)).map(|it| (it.state, it.share)).unwrap(), c(C::Lagged), c(C::ProgramStarted).iter().sum::<u64>(), c(C::RunRelaunched).iter().sum::<u64>(), c(C::Committed).iter().sum::<u64>(), Vec::from_iter(st[3].replicas.iter().map(|r| r.leader.map_or(99, |it| it.0))), Vec::from_iter((0..NODES).map(|n| self.world.footprint(NodeId(n)).unwrap()["backlogged programs"]))); // DEBUG
+            } // DEBUG
             for notice in self.world.run_for(STEP) {
                 let Notice::Answered(ticket, answer) = notice else { continue };
-                let Some((node, due)) = self.open.remove(&ticket) else { continue };
+                let Some((door, due)) = self.open.remove(&ticket) else { continue };
+                let door = self.doors.get_mut(&door).unwrap();
+                door.open -= 1;
                 if is_committed(&answer) {
                     spell.settled += 1;
                     spell.late += u32::from(self.world.now() > due + DEADLINE);
                 } else {
-                    self.doors[usize::from(node.0)].waiting.push_front(due);
+                    door.waiting.push_front(due);
                 }
             }
         }
@@ -105,41 +122,38 @@ impl Day {
         spell
     }
 
-    fn choose_gateway(&mut self) -> NodeId {
-        let up = Vec::from_iter((0..NODES).map(NodeId).filter(|&it| !self.world.is_paused(it)));
+    fn arrive(&mut self, firm: Firm, due: Duration) {
+        let up = Vec::from_iter((0..NODES).map(NodeId).filter(|it| !self.avoided.contains(it)));
         let share = |&it: &NodeId| self.world.service(it).map_or(0, |it| u32::from(it.share) + 1);
-        *up.choose_weighted(&mut self.random, share).unwrap()
+        let node = *up.choose_weighted(&mut self.random, share).unwrap();
+        self.doors.entry((node, firm)).or_default().waiting.push_back(due);
     }
 
-    fn admit(&mut self, node: NodeId, spell: &mut Spell) {
+    fn admit(&mut self, (node, firm): (NodeId, Firm), spell: &mut Spell) {
         let (now, threshold) = (self.world.now(), self.world.threshold(node));
-        while let Some(&due) = self.doors[usize::from(node.0)].waiting.front() {
-            let Door { record, waiting } = &mut self.doors[usize::from(node.0)];
-            let priority = record.priority(self.world.unanswered(node), &mut self.random);
+        let Door { record, open, waiting } = self.doors.get_mut(&(node, firm)).unwrap();
+        let mut sent_elsewhere = Vec::new();
+        while let Some(due) = waiting.pop_front() {
+            let priority = record.priority(*open, &mut self.random);
             let (waited, moment) = (now - due, Moment(0) + now);
             if waited < CallerRecord::PATIENCE && priority.passes(threshold.map(|it| it.priority)) {
-                waiting.pop_front();
                 record.note_admission();
-                self.sent += 1;
-                let cell = format!("cell:{}-{}", self.sent, self.random.random::<u16>());
-                let mut request = send(&cell, probe::OPEN, &[], "open");
+                (*open, self.sent) = (*open + 1, self.sent + 1);
+                let mut request = send(&format!("cell:{}", self.sent), probe::OPEN, &[], "open");
                 let Request::Send { priority: given, .. } = &mut request else { unreachable!() };
                 *given = priority;
-                self.open.insert(self.world.request(node, request).unwrap(), (node, due));
+                self.open.insert(self.world.request(node, request).unwrap(), ((node, firm), due));
             } else if waited >= CallerRecord::PATIENCE || record.is_closed(moment) {
-                waiting.pop_front();
                 record.note_refusal(waited, moment);
                 spell.late += 1;
-            } else if threshold.is_some_and(|it| it.is_aside)
-                && let other = self.choose_gateway()
-                && other != node
-            {
-                self.doors[usize::from(node.0)].waiting.pop_front();
-                self.doors[usize::from(other.0)].waiting.push_back(due);
+            } else if threshold.is_some_and(|it| it.is_aside) {
+                sent_elsewhere.push(due);
             } else {
+                waiting.push_front(due);
                 break;
             }
         }
+        sent_elsewhere.into_iter().for_each(|due| self.arrive(firm, due));
     }
 
     fn leader(&self, controller: u16) -> NodeId {
@@ -225,7 +239,7 @@ fn an_overload_beside_a_weak_machine_keeps_the_rate_and_leaves_no_harm() {
     let mut day = Day::new();
     day.world.slow_machine(day.leader(0), knob("WEAK", 4), FOR_GOOD);
     day.offer(USUAL_RATE, 2);
-    day.offer(knob("OVER", 4) * USUAL_RATE, 3);
+    for _ in 0..knob("SECS", 3) { day.offer(knob("OVER", 4) * USUAL_RATE, 1); }
     let overload = day.offer(knob("OVER", 4) * USUAL_RATE, 3);
     assert!(overload.late > 0 && overload.settled > 3 * USUAL_RATE, "{overload:?}");
     day.offer(USUAL_RATE, 3);
@@ -236,12 +250,16 @@ fn an_overload_beside_a_weak_machine_keeps_the_rate_and_leaves_no_harm() {
 fn a_region_that_returns_short_of_processor_time_makes_nobody_late() {
     let mut day = Day::new();
     let lost = region(&day.world, 0);
+    day.avoided.clone_from(&lost);
+    // What its clients had open would be sent again elsewhere.
+    day.offer(USUAL_RATE, 1);
     lost.iter().for_each(|&node| day.world.pause(node, ms(5_000)));
-    day.offer(USUAL_RATE, 5);
-    day.open.retain(|_, (node, _)| !lost.contains(node));
-    lost.iter().for_each(|&node| day.doors[usize::from(node.0)].waiting.clear());
-    lost.iter().for_each(|&node| day.world.slow_machine(node, knob("WEAK", 4), ms(5_000)));
-    let spell = day.offer(USUAL_RATE, 6);
-    assert_eq!((Vec::from_iter(spell.aside.keys().copied()), spell.late), (lost, 0));
+    day.offer(USUAL_RATE, 3);
+    assert_eq!(day.offer(USUAL_RATE, 2).late, 0);
+    lost.iter().for_each(|&node| day.world.slow_machine(node, knob("WEAK", 4), ms(6_000)));
+    let back = day.offer(USUAL_RATE, 2);
+    assert_eq!((Vec::from_iter(back.aside.keys().copied()), back.late), (lost, 0));
+    day.avoided.clear();
+    assert_eq!(day.offer(USUAL_RATE, 4).late, 0);
     day.assert_all_are_back(12);
 }
