@@ -16,6 +16,11 @@ use parking_lot::Mutex;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TaskId(pub usize);
 
+impl TaskId {
+    /// It goes ahead of the others, so that a node with long queues still says so, and answers pings.
+    pub const URGENT: Self = Self(0);
+}
+
 pub struct Scheduler<I> {
     /// Each is made when it is first needed.
     mailboxes: Box<[OnceLock<Box<Mailbox<I>>>]>,
@@ -80,7 +85,11 @@ impl<I> Scheduler<I> {
 
     pub fn make_ready(&self, tasks: &[TaskId]) {
         if !tasks.is_empty() {
-            self.change_agenda(|agenda| agenda.ready.extend(tasks));
+            self.change_agenda(|Agenda { ready, .. }| {
+                for &task in tasks {
+                    if task == TaskId::URGENT { ready.push_front(task) } else { ready.push_back(task) }
+                }
+            });
         }
     }
 

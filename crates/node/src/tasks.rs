@@ -10,7 +10,7 @@ use crate::Request;
 use crate::liveness::PeerNews;
 use crate::scheduler::TaskId;
 
-pub const HOUSEKEEPING: TaskId = TaskId(0);
+pub const HOUSEKEEPING: TaskId = TaskId::URGENT;
 pub const GATHERER: TaskId = TaskId(1);
 pub const COMPILER: TaskId = TaskId(2);
 pub const LEASE_KEEPER: TaskId = TaskId(3);

@@ -16,7 +16,8 @@ use hopwire_task::{DETOUR_FROM, Outputs, View};
 use crate::service::SERVICE_PROTOCOL;
 
 const SAMPLES: usize = 4;
-/// Nobody is told that a lag has gone.
+/// Nobody is told that a lag has gone. A long one is believed for as long as it is, up to [`BLAMED_FOR`],
+/// since a node with long turns speaks seldom.
 const BELIEVED_FOR: Duration = MEASURE_LAG_EVERY.saturating_mul(4);
 /// A threshold brings a lag down, and should go on being for the nodes that had it.
 const BLAMED_FOR: Duration = Duration::from_secs(1);
@@ -54,7 +55,7 @@ impl Lag {
     ) {
         self.own.rotate_right(1);
         self.own[0] = sample;
-        self.heard.retain(|_, (_, at)| view.now < *at + BELIEVED_FOR);
+        self.heard.retain(|_, (lag, at)| view.now < *at + (*lag).clamp(BELIEVED_FOR, BLAMED_FOR));
         if self.own() >= notable {
             peers.for_each(|peer| out.send(peer, Message::Node(ToNode::Lag(view.me, self.own()))));
         }

@@ -81,9 +81,10 @@ impl Readings {
         let smoothed =
             |old: f32, new: f32| new + (old - new) * (-span.div_duration_f32(SMOOTHED_OVER)).exp();
         let requests = gauges.logged_bytes.swap(0, Relaxed) as f32 / LOG_BYTES_PER_REQUEST;
-        // One large write is no load.
-        self.load = smoothed(self.load, (requests / (trickle * span.as_secs_f32())).min(1.5));
-        if self.load >= 1.0 || is_away && gauges.is_loaded() {
+        let load = requests / (trickle * span.as_secs_f32());
+        // One large write is no load. But a load that has begun may come in bursts.
+        self.load = smoothed(self.load, load.min(1.5));
+        if self.load >= 1.0 || gauges.is_loaded() && (is_away || load >= 1.0) {
             self.loaded_until = now + LOAD_LASTS;
         }
         let is_loaded = now < self.loaded_until;
