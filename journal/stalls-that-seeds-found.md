@@ -52,7 +52,7 @@ A learner counts none, since a replica that starts does not ask it. The `quorum`
 
 The last has no short group. Which of the two votes first at one controller is a matter of microseconds. If one wins, both settle in 493 ms. If both lose, each takes a batch, which comes to 584 ms:
 three of eight seeds failed at 520. The released tree [measured 494](tests-changed-with-the-fixes.md), so its one seed was of the first kind. An idle lane could wait for a grant that is on its way, and
-put both in one batch. That would delay the first, and was not tried.
+put both in one batch. That would delay the first, and was not tried. The second batch [now follows the first](batches-in-flight.md) into the vote, and all 58 seeds are in time.
 
 ## `overloaded` for `unreachable`
 

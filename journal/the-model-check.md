@@ -70,6 +70,9 @@ under a minute together.
 | | Two readers and two writers of one object | 39,330 | 4 runs | 2,035,611 |
 | | Two creations and a destruction | 8,345 | 4 runs | 275,655 |
 | | A letter sent, cancelled and delivered | 74,858 | 4 runs | 2,751,892 |
+| | Batches of up to 2 that follow undecided ones: rewrites; letters | 645,902; 627,140 | | |
+| `chains` | 3 batches in the vote, on the same 2 controllers; on 3 that differ | 184,333; 496,920 | | |
+| | 2 batches, and a restore from an old copy of one controller | 177,432 | | |
 | `adds` | 3 attempts, one a batch of 2; 6 kinds of claim; a cut inside a batch | 187,913 | 3 batches | 1,295,054 |
 | `dating` | 3 requests, 3 ticks, a lane's clock that says anything | 230,400 | 6 ticks | 6,681,805 |
 | `seats` | 5 seats on 3 to 5 machines and a newcomer, 1 pause, 3 restarts or moves | 120,653 | 6 of those | 8,463,868 |
