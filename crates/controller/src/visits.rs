@@ -217,7 +217,8 @@ impl<S: Store> Replica<S> {
                 leading.locks.is_creating_receipt(*key)
             }
             (Obstacle::Pending(subject, time), _) => self.state.may_change(subject, *time),
-            (Obstacle::Writer(object), _) => self.has_writer(object),
+            // A busy lane always has a batch pending on a hot object.
+            (Obstacle::Writer(object), _) => self.has_writer(object) && !self.marks.is_hot(object),
             (Obstacle::Deployment(deployment), _) => !self.requires(*deployment),
             (Obstacle::NotReady | Obstacle::Damage, _) => true,
         }

@@ -38,7 +38,6 @@ struct Vote {
     coordinator: Coordinator,
     records: Vec<Record>,
     began: Moment,
-    is_follower: bool,
     /// It may not be sealed yet.
     is_held: bool,
     /// The round that will date its guesses, and then that date.
@@ -173,8 +172,7 @@ impl Votes {
         }
         coordinator.ask(|_| true, view, out);
         let (began, date, decision) = (view.now, Time(0), None);
-        let mut vote =
-            Vote { coordinator, records, began, is_follower, is_held, round, date, decision };
+        let mut vote = Vote { coordinator, records, began, is_held, round, date, decision };
         vote.take_date(dated);
         self.flights.push_back(vote);
     }
@@ -195,21 +193,21 @@ impl Votes {
         view: &View,
         out: &mut Outputs,
     ) {
-        let is_open =
-            |vote: &&mut Vote| vote.coordinator.attempt() == *attempt && vote.decision.is_none();
-        let Some(vote) = self.flights.iter_mut().find(is_open) else { return };
-        vote.decision = vote.coordinator.count(*from, status.clone(), view, out);
+        let is_open = |it: &Vote| it.coordinator.attempt() == *attempt && it.decision.is_none();
+        let Some(place) = self.flights.iter().position(is_open) else { return };
+        let vote = &mut self.flights[place];
+        let mut decision = vote.coordinator.count(*from, status.clone(), view, out);
         // A No that names nobody may come again and again, so the next batch does without its voter.
-        // But a follower gets one whenever its voter has missed the batch ahead, and one that waits for
-        // a date may have been withdrawn for that.
-        if let Some(Decision::Aborted { objections, silent }) = &mut vote.decision
+        // But the voter may have missed a batch ahead, or the lane may have withdrawn one that it held.
+        if let Some(Decision::Aborted { objections, silent }) = &mut decision
             && objections.is_empty()
             && silent.is_empty()
-            && !vote.is_follower
-            && vote.round.is_none()
+            && !(vote.is_held && view.now >= vote.began + view.timing.withdraw_after)
+            && !self.flights.range(..place).any(|it| it.coordinator.without_a_vote().contains(from))
         {
             silent.push(*from);
         }
+        self.flights[place].decision = decision;
     }
 
     /// Tells `lane` how its batches have fared, as far as that is known.

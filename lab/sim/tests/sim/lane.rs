@@ -66,9 +66,8 @@ fn two_that_each_need_what_the_other_changes_settle_at_once() {
     cross_two(stage);
 }
 
-/// Open: see journal/stalls-that-seeds-found.md. About a third of all seeds show it.
+/// In about a third of them both lose their votes, and each gets a batch of its own.
 #[test]
-#[should_panic(expected = "one is late")]
 fn so_they_do_on_any_seed() {
     (2..60).for_each(|seed| cross_two(|| stage_planned(Plan::ordinary(seed, 3))));
 }
