@@ -131,7 +131,7 @@ pub struct Reserve {
     /// as it hands over, to save half a round trip.
     pub number: Option<u64>,
     pub asks: Vec<Ask>,
-    /// Objects that several transactions each need for themselves.
+    /// Objects that several transactions each need for themselves, once for each time that two met.
     pub hot: Vec<ObjectId>,
 }
 

@@ -81,7 +81,7 @@ pub struct Timing {
     pub lane_timeout: Duration,
     /// How long a controller is passed over after it had no lane.
     pub avoid_lane_for: Duration,
-    /// How long an object counts as hot after a lane has found it so.
+    /// The longest that an object counts as hot after a lane has last found it so.
     pub mark_life: Duration,
     pub lane: hopwire_lane::Timing,
     pub lease: LeaseTiming,

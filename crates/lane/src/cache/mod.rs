@@ -27,8 +27,10 @@ use self::versions::Versions;
 use crate::lane::{FLIGHTS_MAX, Ticket};
 use crate::{Ask, Grant, LaneId, Reservation, Reserve, Timing};
 
-/// A leader keeps a mark for several times as long.
-const MARK_EVERY: Duration = Duration::from_secs(1);
+/// Each meeting of two rivals keeps their object marked for so much longer, and the replicas add a
+/// little. So one that is only warm is soon left alone again, and its next writer has a vote of its own.
+const MARK_PER_MEETING: Duration = Duration::from_secs(1);
+const MARKED_AHEAD_MAX: Duration = Duration::from_secs(8);
 const COPY_BYTES_MAX: usize = 64 << 20;
 /// A grant can be overtaken by the outcomes of so many batches, and still be understood.
 const COMMITS_REMEMBERED: usize = 8 * FLIGHTS_MAX;
@@ -61,6 +63,7 @@ pub struct Pin {
     pub need: Reservation,
     /// The transaction waits for it: its latest run touched it, and not only an earlier one.
     pub is_awaited: bool,
+    has_met_a_rival: bool,
     slot: SlotId,
 }
 
@@ -160,8 +163,8 @@ impl Cache {
         let slot = self.slot(&subject, home);
         self.slots[slot].users.add(ticket, &need);
         self.slots[slot].note_new_user(ticket);
-        let pin = Pin { subject, need, is_awaited: true, slot };
-        self.want(&pin, now);
+        let mut pin = Pin { subject, need, is_awaited: true, has_met_a_rival: false, slot };
+        self.want(&mut pin, now);
         pin
     }
 
@@ -176,16 +179,18 @@ impl Cache {
         self.want(pin, now);
     }
 
-    fn want(&mut self, pin: &Pin, now: Moment) {
+    fn want(&mut self, pin: &mut Pin, now: Moment) {
         let slot = &mut self.slots[pin.slot];
         if let Subject::Object(object) = &pin.subject
             && pin.need != Reservation::READ
             && slot.users.count() > 1
-            && now >= slot.next_mark
+            && !pin.has_met_a_rival
+            && slot.marked_until + MARK_PER_MEETING <= now + MARKED_AHEAD_MAX
             && slot.is_possessive(&pin.need)
             && slot.is_hot()
         {
-            slot.next_mark = now + MARK_EVERY;
+            slot.marked_until = slot.marked_until.max(now) + MARK_PER_MEETING;
+            pin.has_met_a_rival = true;
             self.hot.push(object.clone());
         }
         if !slot.covers(&pin.need) {

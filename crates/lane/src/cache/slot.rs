@@ -34,7 +34,8 @@ pub struct Slot {
     pub alarm: u64,
     /// Until then a replica's copy is probably older than what is here.
     pub trusted_until: Moment,
-    pub next_mark: Moment,
+    /// As far as the lane has asked for that.
+    pub marked_until: Moment,
     /// How many users it has had, and since when it has had none.
     uses: u32,
     idle_since: Option<Moment>,
@@ -80,7 +81,7 @@ impl Slot {
             due: Moment::default(),
             alarm: 0,
             trusted_until: Moment::default(),
-            next_mark: Moment::default(),
+            marked_until: Moment::default(),
             uses: 0,
             idle_since: None,
             newest_user: 0,
