@@ -16,6 +16,7 @@
 pub mod adds;
 pub mod admission;
 pub mod batches;
+pub mod chains;
 pub mod commit;
 pub mod dating;
 pub mod explore;

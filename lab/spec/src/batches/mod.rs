@@ -10,7 +10,8 @@
 //! nothing, so all the runs are made first.
 //!
 //! A step is then a ruling in a log. That an attempt commits just when every participant has voted
-//! Yes is taken from [`crate::commit`]. Tallies are in [`crate::adds`].
+//! Yes is taken from [`crate::commit`]. Tallies are in [`crate::adds`]. A batch may also follow another
+//! that is undecided. That it then commits only if that one does is taken from [`crate::chains`].
 
 mod owner;
 mod programs;
@@ -40,6 +41,10 @@ pub enum Rule {
     KeysDifferWithinABatch,
     EachTransactionAppends,
     TheMailbagSeesEveryWrite,
+    AFollowerIsDatedAbove,
+    AFollowerIsValidatedOnTop,
+    AFollowerPassesOnlyThoseAhead,
+    AFollowerIsAppliedAfter,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -49,6 +54,7 @@ pub struct Batches {
     pub requests: &'static [Program],
     pub runs: usize,
     pub batch_max: usize,
+    pub has_chains: bool,
     pub without: Option<Rule>,
 }
 
@@ -74,6 +80,8 @@ enum Share {
 pub struct State {
     runs: Vec<Run>,
     attempts: BTreeMap<Batch, [Share; 2]>,
+    /// The batch that each was put to the vote behind.
+    follows: BTreeMap<Batch, Batch>,
     floors: [Time; 2],
     histories: [Vec<(Id, Version)>; 2],
     is_in_mailbag: bool,
@@ -83,6 +91,8 @@ pub struct State {
 pub enum Step {
     /// A request, and the versions that it is shown.
     Run(usize, [Option<Version>; 2]),
+    /// The first is put to the vote behind the second.
+    Follow(Batch, Batch),
     VoteYes(Batch, Object),
     Apply(Batch, Object),
     /// A hold that outlasted it could only cause a No, so all go at once.
@@ -92,6 +102,11 @@ pub enum Step {
 impl State {
     fn runs_of(&self, batch: &Batch) -> impl Iterator<Item = &Run> {
         batch.iter().map(|&number| &self.runs[number])
+    }
+
+    /// Latest first.
+    fn ahead_of(&self, batch: &Batch) -> impl Iterator<Item = &Batch> {
+        std::iter::successors(self.follows.get(batch), |&ahead| self.follows.get(ahead))
     }
 
     fn identified(&self, batch: &Batch, time: Time) -> impl Iterator<Item = (Id, &Run)> {
@@ -146,7 +161,9 @@ impl Batches {
     /// The highest proposal, if every participant has voted Yes.
     fn committed_at(&self, state: &State, batch: &Batch) -> Option<Time> {
         let shares = state.attempts.get(batch)?;
-        OBJECTS.into_iter().try_fold(0, |highest, me| match shares[me] {
+        let ahead = state.follows.get(batch).map_or(Some(0), |it| self.committed_at(state, it))?;
+        let least = if self.keeps(Rule::AFollowerIsDatedAbove) { ahead + 1 } else { 0 };
+        OBJECTS.into_iter().try_fold(least, |highest, me| match shares[me] {
             Share::Yes(time) | Share::Applied(time) => Some(time.max(highest)),
             Share::Unvoted => (!self.takes_part(state, batch, me)).then_some(highest),
         })
@@ -172,12 +189,19 @@ impl Model for Batches {
         for batch in self.possible_batches() {
             let fresh = (undecided.len() < UNDECIDED_MAX).then_some([Share::Unvoted; 2]);
             let Some(shares) = state.attempts.get(&batch).copied().or(fresh) else { continue };
+            if self.has_chains && !state.attempts.contains_key(&batch) {
+                let is_last = |it: &&&Batch| !state.follows.values().any(|ahead| ahead == **it);
+                let lasts = undecided.iter().filter(is_last);
+                steps.extend(lasts.map(|&ahead| Step::Follow(batch.clone(), ahead.clone())));
+            }
             for me in OBJECTS.into_iter().filter(|&me| self.takes_part(state, &batch, me)) {
                 match shares[me] {
                     Share::Unvoted if self.admits(state, &batch, me) => {
                         steps.push(Step::VoteYes(batch.clone(), me));
                     }
-                    Share::Yes(_) if !undecided.contains(&&batch) => {
+                    Share::Yes(_)
+                        if !undecided.contains(&&batch) && self.is_next(state, &batch, me) =>
+                    {
                         steps.push(Step::Apply(batch.clone(), me));
                     }
                     _ => {}
@@ -190,6 +214,10 @@ impl Model for Batches {
         let mut next = state.clone();
         match step {
             Step::Run(request, read) => next.runs.push(self.run(state, request, read)),
+            Step::Follow(batch, ahead) => {
+                next.attempts.insert(batch.clone(), Default::default());
+                next.follows.insert(batch, ahead);
+            }
             // As if the coordinator's clock had stopped, so that only the floors give any order.
             Step::VoteYes(batch, me) => {
                 next.attempts.entry(batch).or_default()[me] = Share::Yes(state.floors[me] + 1);
@@ -199,7 +227,11 @@ impl Model for Batches {
                 self.apply(&mut next, &batch, me, time);
                 next.attempts.get_mut(&batch)?[me] = Share::Applied(time);
             }
-            Step::Fall(batch) => _ = next.attempts.remove(&batch),
+            Step::Fall(batch) => {
+                let stands = |it: &Batch| *it != batch && state.ahead_of(it).all(|it| *it != batch);
+                next.attempts.retain(|it, _| stands(it));
+                next.follows.retain(|it, _| stands(it));
+            }
         }
         Some(next)
     }

@@ -18,13 +18,23 @@ impl Batches {
 
     /// Reservations can only turn a Yes into a No, and any vote may be No, so they are not here.
     pub(super) fn admits(&self, state: &State, batch: &Batch, me: Object) -> bool {
-        self.is_valid(state, batch, me)
+        let has_voted = |it: &Batch| state.attempts[it][me] != Share::Unvoted;
+        state.ahead_of(batch).all(|it| has_voted(it) || !self.takes_part(state, it, me))
+            && self.is_valid(state, batch, me)
             && self.may_hold(state, batch, me)
             && self.has_free_keys(state, batch, me)
     }
 
+    pub(super) fn is_next(&self, state: &State, batch: &Batch, me: Object) -> bool {
+        pending_ahead(state, batch, me).next().is_none()
+            || !self.keeps(Rule::AFollowerIsAppliedAfter)
+    }
+
     fn is_valid(&self, state: &State, batch: &Batch, me: Object) -> bool {
-        let stored = self.latest(state, me);
+        let left = pending_ahead(state, batch, me)
+            .find_map(|ahead| state.runs_of(ahead).filter_map(|run| run.written[me]).last())
+            .filter(|_| self.keeps(Rule::AFollowerIsValidatedOnTop));
+        let stored = left.unwrap_or(self.latest(state, me));
         let mut version = stored;
         let mut claims = state.runs_of(batch).filter_map(|run| Some((run, run.read[me]?)));
         claims.all(|(run, read)| {
@@ -44,7 +54,12 @@ impl Batches {
             claims.take(heeded).any(|run| run.written[me].is_some())
         };
         let mut holders = state.attempts.iter().filter(|(other, shares)| {
+            let is_passed = match self.keeps(Rule::AFollowerPassesOnlyThoseAhead) {
+                true => state.ahead_of(batch).any(|ahead| ahead == *other),
+                false => state.follows.contains_key(batch),
+            };
             matches!(shares[me], Share::Yes(_))
+                && !is_passed
                 && (is_exclusive(other) || self.keeps(Rule::ReadsAreHeld))
         });
         holders.all(|(other, _)| !is_exclusive(other) && !is_exclusive(batch))
@@ -86,6 +101,16 @@ impl Batches {
     fn home(&self, run: &Run) -> Object {
         self.requests[run.request].reads()[0]
     }
+}
+
+/// Latest first.
+fn pending_ahead<'a>(
+    state: &'a State,
+    batch: &Batch,
+    me: Object,
+) -> impl Iterator<Item = &'a Batch> {
+    let ahead = std::iter::successors(state.follows.get(batch), |&it| state.follows.get(it));
+    ahead.filter(move |&it| matches!(state.attempts[it][me], Share::Yes(_)))
 }
 
 fn writes(

@@ -7,6 +7,7 @@ const REWRITES: Batches = Batches {
     requests: &[AddOtherTo(0), AddOtherTo(1), Increment(1)],
     runs: 3,
     batch_max: 3,
+    has_chains: false,
     without: None,
 };
 /// Here the creation is refused, and so is one more reader.
@@ -18,6 +19,8 @@ const LIVES: Batches = Batches {
     ..REWRITES
 };
 const LETTERS: Batches = Batches { requests: &[Send, Destroy(1), Deliver], ..LIVES };
+
+const CHAINED: Batches = Batches { batch_max: 2, has_chains: true, ..REWRITES };
 
 #[test]
 fn rewrites_are_serial_whatever_they_were_run_on() {
@@ -33,6 +36,12 @@ fn so_are_two_creations_and_a_destruction() {
 #[test]
 fn so_are_a_letters_sending_cancellation_and_delivery() {
     assert_sound(LETTERS);
+}
+
+#[test]
+fn so_are_batches_that_follow_undecided_ones() {
+    assert_sound(CHAINED);
+    assert_sound(Batches { batch_max: 2, has_chains: true, ..LETTERS });
 }
 
 #[test]
@@ -58,6 +67,10 @@ fn every_rule_is_needed() {
         (Rule::KeysDifferWithinABatch, REWRITES, ONCE),
         (Rule::EachTransactionAppends, LIVES, TRUE_CUTS),
         (Rule::TheMailbagSeesEveryWrite, LETTERS, MAILBAG),
+        (Rule::AFollowerIsDatedAbove, CHAINED, SERIAL),
+        (Rule::AFollowerIsValidatedOnTop, CHAINED, SERIAL),
+        (Rule::AFollowerPassesOnlyThoseAhead, CHAINED, SERIAL),
+        (Rule::AFollowerIsAppliedAfter, CHAINED, TRUE_CUTS),
     ] {
         assert_breaks(Batches { without: Some(rule), ..model }, promise);
     }

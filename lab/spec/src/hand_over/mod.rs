@@ -5,7 +5,8 @@
 //!
 //! Nothing ever leaves the network, so a hand-over or a reply may come late, often or never. A node
 //! may lead or not at any step, so both may have lanes. A clock may be frozen: it can give any time
-//! since its process started. That a batch has one fate is taken from [`crate::commit`].
+//! since its process started. That a batch has one fate is taken from [`crate::commit`]. So is that nothing
+//! is sealed without a date, which for a guess the lane gets as a gateway would.
 
 mod node;
 #[cfg(test)]
@@ -22,6 +23,8 @@ pub const AT_MOST_ONCE: &str = "it commits at most once, though its receipt expi
 pub enum Rule {
     SilenceLeavesDoubt,
     UnknownLeavesDoubt,
+    /// The lane dates a guess by itself, and may yet commit it.
+    AWrongGuessStillAwaitsItsReply,
     AReplyNamesItsHandOver,
     SentIsATimeThatHasPassed,
     IgnoreWhatWasSeen,
@@ -98,6 +101,8 @@ pub enum Step {
     /// The gateway hears a reply to this hand-over.
     Hear(usize, Reply),
     TimeOut,
+    /// The gateway's own date does not bear out the guess on which it handed over.
+    DropGuess,
     AnswerAborted,
     /// Recovery commits the batch that has this hand-over.
     Recover(usize),
@@ -120,7 +125,7 @@ impl HandOvers {
 
     fn gateway_steps(&self, state: &State, steps: &mut Vec<Step>) {
         if state.is_in_lane {
-            steps.push(Step::TimeOut);
+            steps.extend([Step::TimeOut, Step::DropGuess]);
             let last = state.hand_overs.len() - 1;
             let first = if self.keeps(Rule::AReplyNamesItsHandOver) { last } else { 0 };
             for (number, it) in state.hand_overs.iter().enumerate().skip(first) {
@@ -157,6 +162,7 @@ impl HandOvers {
                 state.may_have_committed |= self.keeps(Rule::SilenceLeavesDoubt);
                 state.is_in_lane = false;
             }
+            Step::DropGuess => state.is_in_lane = self.keeps(Rule::AWrongGuessStillAwaitsItsReply),
             Step::AnswerAborted => state.is_answered_aborted = true,
             Step::Recover(it) => {
                 all[it].orphan.take().filter(|&date| may_commit(date, *now, *commits))?;

@@ -19,6 +19,7 @@ fn every_rule_is_needed() {
     for (rule, promise) in [
         (Rule::SilenceLeavesDoubt, TRUE_ABORT),
         (Rule::UnknownLeavesDoubt, TRUE_ABORT),
+        (Rule::AWrongGuessStillAwaitsItsReply, TRUE_ABORT),
         (Rule::AReplyNamesItsHandOver, TRUE_ABORT),
         (Rule::SentIsATimeThatHasPassed, TRUE_ABORT),
         (Rule::IgnoreWhatWasSeen, TRUE_ABORT),
