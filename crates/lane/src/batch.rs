@@ -6,7 +6,7 @@ use hopwire_model::{
 };
 use hopwire_vm::Invocation;
 
-use crate::Limits;
+use crate::speed::Amount;
 
 /// An add is small in the log, but its entry in the history holds the whole object, and a replica
 /// cannot pause in the middle of a batch. So that counts too, at this discount.
@@ -22,7 +22,7 @@ pub struct Batch {
     pub not_after: Option<Time>,
     /// The latest time of its requests. It must be dated above.
     pub requested: Time,
-    bytes: usize,
+    pub(crate) amount: Amount,
 }
 
 /// A transaction, run on what those before it left.
@@ -46,16 +46,11 @@ pub struct Executed {
 }
 
 impl Batch {
-    /// Its last transaction may take it over the limits, so that any one can be voted on.
-    pub(crate) fn is_full(&self, limits: &Limits) -> bool {
-        self.transactions.len() >= limits.batch_transactions.into()
-            || self.bytes >= limits.batch_bytes
-    }
-
     /// It adds to objects of `copied` bytes in all.
-    pub(crate) fn push(&mut self, transaction: Executed, copied: usize) {
+    pub(crate) fn push(&mut self, transaction: Executed, copied: usize, work: u64) {
         self.requested = self.requested.max(transaction.invocation.time);
-        self.bytes += transaction.bytes() + copied / COPIED_BYTES_PER_BYTE;
+        let bytes = transaction.bytes() + copied / COPIED_BYTES_PER_BYTE;
+        self.amount = self.amount.plus(Amount { transactions: 1, bytes, work });
         self.transactions.push(transaction);
     }
 }

@@ -26,6 +26,7 @@ mod load;
 mod message;
 mod reservation;
 mod settings;
+mod speed;
 
 pub use batch::{Batch, Executed};
 pub use intake::Intake;

@@ -17,10 +17,6 @@ pub struct Timing {
     pub grant_patience: Duration,
 }
 
-/// The most by which a quick lane exceeds its [`Limits`].
-const BATCH_GROWTH_MAX: f64 = 4.0;
-const CAPACITY_GROWTH_MAX: u64 = 16;
-
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
     /// The work that may wait, in fuel. One object gets half.
@@ -28,20 +24,6 @@ pub struct Limits {
     /// A batch is closed once it has this many transactions, or this many bytes.
     pub batch_transactions: u16,
     pub batch_bytes: usize,
-}
-
-impl Limits {
-    /// For a lane that has shown that it can commit so many `transactions`, and so much `work`, in the
-    /// longest time that a vote should take.
-    pub(crate) fn grown_for(self, transactions: f64, work: f64) -> Self {
-        let growth =
-            (transactions / f64::from(self.batch_transactions)).clamp(1.0, BATCH_GROWTH_MAX);
-        Self {
-            capacity: (work as u64).clamp(self.capacity, CAPACITY_GROWTH_MAX * self.capacity),
-            batch_transactions: (growth * f64::from(self.batch_transactions)) as u16,
-            batch_bytes: (growth * self.batch_bytes as f64) as usize,
-        }
-    }
 }
 
 impl Default for Timing {

@@ -37,6 +37,7 @@ pub use self::voting::Setback;
 use self::voting::Votes;
 use crate::cache::{Cache, Pin};
 use crate::load::Load;
+use crate::speed::Speed;
 use crate::{
     Grants, HandOver, HandOverId, LaneId, Limits, Reply, Reservation, Reserve, Return, Timing,
 };
@@ -74,6 +75,7 @@ pub struct Lane {
     usual_limits: Limits,
     /// A vote takes about as long however large its batch, so they grow while votes are quick.
     limits: Limits,
+    speed: Speed,
     cache: Cache,
     queues: Queues,
     load: Load,
@@ -152,6 +154,7 @@ impl Lane {
             timing,
             usual_limits: limits,
             limits,
+            speed: Speed::default(),
             cache: Cache::new(id, placement, timing, time.0),
             queues: Queues::default(),
             load: Load::new(limits.capacity),
