@@ -6,7 +6,8 @@
 //!
 //! 1. It **reserves** what the transaction touched, at the owners' leaders, and is sent the values.
 //! 2. It **runs** its transactions one at a time, each on what the last one left.
-//! 3. It puts many to the **vote** at once, as one attempt, while it runs the next batch.
+//! 3. It puts many to the **vote** at once, as one attempt, while it runs the next batch. That may
+//!    follow before the first is decided.
 //!
 //! A transaction that touches something new is run speculatively, to find out what to reserve, and
 //! those that depend on it speculate behind it. So they all wait for their grants together.

@@ -160,6 +160,6 @@ pub struct Grant {
     pub subject: Subject,
     pub reservation: Reservation,
     pub version: Version,
-    /// If one of the lane's own batches is pending on the object: the version should that commit.
+    /// The last of the lane's own pending batches that changes the object, and the version should it commit.
     pub after: Option<Box<(AttemptId, Version)>>,
 }

@@ -164,6 +164,14 @@ impl Version {
     pub fn tally(&self, index: u8) -> i64 {
         self.state.as_ref().map_or(0, |state| state.tally(index))
     }
+
+    /// Adds the sum of many adds to a living object's tally, as far as a tally can hold it.
+    pub fn shift_tally(&mut self, index: u8, by: i128) {
+        let Some(state) = self.state.as_mut().filter(|_| by != 0) else { return };
+        let shifted = (i128::from(state.tally(index)) + by).clamp(i64::MIN.into(), i64::MAX.into());
+        state.tallies.resize(state.tallies.len().max(usize::from(index) + 1), 0);
+        state.tallies[usize::from(index)] = shifted as i64;
+    }
 }
 
 #[cfg(test)]

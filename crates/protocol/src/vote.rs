@@ -82,6 +82,9 @@ pub enum Origin {
     /// this much longer than an outcome does.
     Snapshot(Duration),
     Lane(ProgramId),
+    /// A lane's batch that follows this undecided one, and commits only after it. Each participant is
+    /// told the last such batch in which it takes part. Since protocol 27.
+    LaneBehind(ProgramId, AttemptId),
 }
 
 /// What one transaction asks of one participant.
@@ -119,8 +122,15 @@ impl Part {
 impl Origin {
     /// Of an attempt whose coordinator has this address.
     pub fn lane(self, Address { node, task }: Address) -> Option<LaneId> {
-        let (Self::Lane(program), Task::Lanes(host)) = (self, task) else { return None };
+        let (Self::Lane(program) | Self::LaneBehind(program, _)) = self else { return None };
+        let Task::Lanes(host) = task else { return None };
         Some(LaneId { program, host, node })
+    }
+
+    /// The batch that it follows.
+    pub fn ahead(self) -> Option<AttemptId> {
+        let Self::LaneBehind(_, ahead) = self else { return None };
+        Some(ahead)
     }
 }
 

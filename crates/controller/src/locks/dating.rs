@@ -59,7 +59,7 @@ impl LockManager {
     ) -> StoreResult<()> {
         while let Some(&(id, attempt)) = self.early.first().filter(|(id, _)| id.time <= passed) {
             self.early.pop_first();
-            self.commit(attempt, id, None, committed)?;
+            self.commit_in_order(attempt, id, committed)?;
         }
         Ok(())
     }

@@ -27,7 +27,8 @@ impl Mode {
 /// It does not say who holds: each vote remembers its own modes.
 #[derive(Default)]
 pub struct Holds {
-    has_writer: bool,
+    /// More than one only if they are of one lane's chain.
+    writers: u32,
     sharers: u32,
     tallies: SmallVec<[Holders; 1]>,
 }
@@ -36,7 +37,7 @@ impl Holds {
     /// Whether an attempt may hold the object beside all these. What is `reserved` for a lane counts
     /// as one more holder.
     pub fn admit(&mut self, mode: &Mode, reserved: Option<&Mode>, latest: &Version) -> bool {
-        if self.has_writer || reserved == Some(&Mode::Exclusive) {
+        if self.has_writer() || reserved == Some(&Mode::Exclusive) {
             return false;
         }
         let Mode::Shared(escrows) = mode else { return reserved.is_none() && self.sharers == 0 };
@@ -51,31 +52,39 @@ impl Holds {
         })
     }
 
-    /// The same, as if the holder that has the mode `gone` had let go.
-    pub fn admit_without(&self, gone: Option<&Mode>, mode: &Mode, latest: &Version) -> bool {
-        let sharers = self.sharers - u32::from(matches!(gone, Some(Mode::Shared(_))));
-        let fits = |it: &Escrow| it.fits(latest.tally(it.index), self.on_tally(it.index, gone));
-        (!self.has_writer || gone == Some(&Mode::Exclusive))
-            && (*mode != Mode::Exclusive || sharers == 0)
+    /// The same, for one that comes after the holders that have the modes `gone`, and commits only if
+    /// they do. `latest` is what they leave.
+    pub fn admit_without(&self, gone: &[&Mode], mode: &Mode, latest: &Version) -> bool {
+        let writers_gone = gone.iter().filter(|mode| ***mode == Mode::Exclusive).count();
+        let fits = |it: &Escrow| {
+            it.fits(latest.tally(it.index), self.on_tally(it.index, gone).into_iter())
+        };
+        self.writers as usize == writers_gone
+            && (*mode != Mode::Exclusive || self.count() == gone.len())
             && mode.escrows().iter().all(fits)
     }
 
-    /// The lowest and highest values that a tally may take, as all its holders but `gone` end.
-    pub fn spread_without(&self, gone: Option<&Mode>, index: u8, latest: &Version) -> (i128, i128) {
-        spread(latest.tally(index), self.on_tally(index, gone))
+    /// The lowest and highest values that a tally may take, as all its holders but those `gone` end.
+    pub fn spread_without(&self, gone: &[&Mode], index: u8, latest: &Version) -> (i128, i128) {
+        spread(latest.tally(index), self.on_tally(index, gone).into_iter())
     }
 
-    fn on_tally(&self, index: u8, gone: Option<&Mode>) -> impl Iterator<Item = Escrow> + Clone {
-        let all = self.tallies.iter().filter(move |it| it.index() == index).flat_map(Holders::iter);
-        let mut gone =
-            gone.and_then(|mode| mode.escrows().iter().find(|it| it.index == index)).copied();
-        all.filter(move |escrow| gone.take_if(|gone| gone == escrow).is_none())
+    fn on_tally(&self, index: u8, gone: &[&Mode]) -> SmallVec<[Escrow; 4]> {
+        let all = self.tallies.iter().filter(|it| it.index() == index).flat_map(Holders::iter);
+        let mut left = SmallVec::<[_; 4]>::from_iter(all);
+        for escrow in gone.iter().flat_map(|mode| mode.escrows()).filter(|it| it.index == index) {
+            let place = left.iter().position(|other| other == escrow);
+            left.swap_remove(place.expect("only a holder is passed"));
+        }
+        left
     }
 
-    pub fn take(&mut self, mode: &Mode) {
+    /// Only a batch that `follows` another can write while that one does.
+    pub fn take(&mut self, mode: &Mode, follows: bool) {
         match mode {
             Mode::Exclusive => {
-                assert!(!std::mem::replace(&mut self.has_writer, true), "one writer at a time")
+                assert!(follows || self.writers == 0, "one writer at a time");
+                self.writers += 1;
             }
             Mode::Shared(_) => self.sharers += 1,
         }
@@ -89,7 +98,7 @@ impl Holds {
 
     pub fn release(&mut self, mode: &Mode) {
         match mode {
-            Mode::Exclusive => self.has_writer = false,
+            Mode::Exclusive => self.writers -= 1,
             Mode::Shared(_) => self.sharers -= 1,
         }
         for &escrow in mode.escrows() {
@@ -99,10 +108,14 @@ impl Holds {
     }
 
     pub fn is_empty(&self) -> bool {
-        !self.has_writer && self.sharers == 0
+        self.count() == 0
+    }
+
+    pub fn count(&self) -> usize {
+        (self.writers + self.sharers) as usize
     }
 
     pub fn has_writer(&self) -> bool {
-        self.has_writer
+        self.writers > 0
     }
 }

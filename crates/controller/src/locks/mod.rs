@@ -5,6 +5,7 @@
 //! and is reported from the state machine if it commits. So a deposed leader's lock manager does no harm.
 
 mod anticipation;
+mod chains;
 mod closed_timestamp;
 mod dating;
 mod demand;
@@ -29,12 +30,15 @@ use hopwire_model::{
     AttemptId, ControllerId, HistoryId, HistoryStore, Moment, ObjectId, ReceiptKey, Record,
     StoreResult, Time, Upkeep,
 };
-use hopwire_protocol::{Counter, NewReceipt, Objection, Outcome, Part, Prepare, Reason, ReplyTo};
+use hopwire_protocol::{
+    Counter, NewReceipt, Objection, Origin, Outcome, Part, Prepare, Reason, ReplyTo,
+};
 use hopwire_slots::Table as Slots;
 use hopwire_task::timing::FUTURE_SLACK;
 use hopwire_task::{Footprint, Outputs, View};
 use smallvec::SmallVec;
 
+use self::chains::{Chains, Overlay, Written};
 use self::closed_timestamp::WantedClosings;
 use self::holds::Mode;
 use self::leases::Leases;
@@ -44,7 +48,7 @@ use self::room::Room;
 use self::table::{RowId, Table};
 use self::uses::{AppendRows, Use, Uses};
 use crate::state::{
-    Aging, Append, BodyWriter, Command, Committed, Pending, Stance, StateMachine, Vote,
+    Aging, Append, BodyWriter, Command, Committed, Pending, Promised, Stance, StateMachine, Vote,
 };
 
 pub struct LockManager {
@@ -59,6 +63,7 @@ pub struct LockManager {
     vote_cutoff: Time,
     deployment: CatalogVersion,
     pending: Slots<AttemptId, Held>,
+    chains: Chains,
     /// Attempts decided in the log, but not yet in the state machine. A commit keeps the rows
     /// that it has changed.
     deciding: Slots<AttemptId, AppendRows>,
@@ -105,6 +110,7 @@ impl LockManager {
             vote_cutoff: state.vote_cutoff(),
             deployment: state.deployment(),
             pending: Slots::default(),
+            chains: Chains::default(),
             deciding: Slots::default(),
             freed: Vec::new(),
             receipts: Slots::default(),
@@ -124,7 +130,8 @@ impl LockManager {
             }
             let (uses, append_rows) =
                 Uses::pin(claims.iter().map(|(place, claim)| (*place, claim)), &mut locks.table);
-            let holds = locks.take_holds(uses, &append_rows, vote.lane().is_some());
+            let holds = locks.take_holds(uses, &append_rows, vote.origin);
+            locks.note_if_batch(vote, None);
             let (vote, stance, recent_rows) = (vote.clone(), *stance, Box::default());
             locks.keep(Held {
                 vote,
@@ -184,6 +191,11 @@ impl LockManager {
         if self.has_ruled(attempt) || self.vote_if_misrouted(prepare, out) {
             return Ok(());
         }
+        if !self.may_follow(prepare, committed.state) {
+            out.count(Counter::VotedNo);
+            self.abort(attempt, Some(prepare.coordinator), Vec::new());
+            return Ok(());
+        }
         self.require_deployment(prepare.deployment().max(view.deployment_in_force()));
         let claims =
             prepare.parts.iter().flat_map(|part| part.claims.iter().map(|it| (part.place, it)));
@@ -208,8 +220,11 @@ impl LockManager {
         } else {
             out.count(Counter::VotedYes);
             self.leases.note_reads(prepare, view);
-            let holds = self.take_holds(uses, &append_rows, prepare.lane().is_some());
+            let written = prepare.lane().map(|_| self.written_by(prepare, &uses, committed));
+            let written = written.transpose()?;
+            let holds = self.take_holds(uses, &append_rows, prepare.origin);
             let vote = Vote::new(prepare, proposal, &mut self.writer);
+            self.note_if_batch(&vote, written);
             self.commands.push(Command::Yes(vote.clone()));
             let recent_rows = self.hold_recent_reads(prepare);
             self.keep(Held {
@@ -273,13 +288,30 @@ impl LockManager {
         let promised = self.table.promised(used.row());
         let (object, row) = (self.table.object(used.row()), &self.table[used.row()]);
         let reserved = self.reservations.barring(object, prepare.lane());
-        let has_room = !used.appends()
-            || committed.state.appends().has_room(object, promised, view.limits.backlog_bytes);
+        let has_room_with = |promised| {
+            !used.appends()
+                || committed.state.appends().has_room(object, promised, view.limits.backlog_bytes)
+        };
+        let has_room = has_room_with(promised);
+        let ahead = prepare.origin.ahead().filter(|_| !row.holds.is_empty());
+        // The batches ahead commit first, so their appends wait for none of its own.
+        let has_room_alone =
+            ahead.is_some() && has_room_with(Promised { to_object: 0, ..promised });
         let is_too_early = used.appends()
             && row.recent_readers.bar_append_at(self.proposal(prepare), used.writes());
-        let is_open = has_room && row.superseded == 0 && !is_too_early;
+        let is_open = row.superseded == 0 && !is_too_early;
         let (holds, latest) = self.table.load(used.row(), committed)?;
-        Ok(is_open && used.is_valid(latest) && holds.admit(&used.mode(), reserved.as_ref(), latest))
+        // What another lane has reserved is shared only with a batch that needs nothing of those ahead.
+        if ahead.is_none() || reserved.is_some() {
+            let is_valid = is_open && has_room && used.is_valid(latest);
+            return Ok(is_valid && holds.admit(&used.mode(), reserved.as_ref(), latest));
+        }
+        let Overlay { modes, version, .. } =
+            self.chains.overlay(ahead, &self.pending, (used.row(), latest));
+        Ok(is_open
+            && (has_room || has_room_alone && modes.len() == holds.count())
+            && used.is_valid(&version)
+            && holds.admit_without(&modes, &used.mode(), &version))
     }
 
     /// What speaks against the request itself. It is settled once, and not by a version of its
@@ -346,14 +378,14 @@ impl LockManager {
         &mut self,
         uses: Uses,
         append_rows: &AppendRows,
-        is_batch: bool,
+        origin: Origin,
     ) -> SmallVec<[(RowId, Mode); 3]> {
         let mut holds = SmallVec::with_capacity(uses.iter().count());
         for used in uses.iter() {
             let (id, mode) = (used.row(), used.mode());
             self.table.pin_again(id);
-            self.table[id].holds.take(&mode);
-            if is_batch {
+            self.table[id].holds.take(&mode, origin.ahead().is_some());
+            if let Origin::Lane(_) | Origin::LaneBehind(..) = origin {
                 self.reservations.spend(self.table.object(id), &mode);
             }
             holds.push((id, mode));
@@ -363,9 +395,15 @@ impl LockManager {
         holds
     }
 
+    fn note_if_batch(&mut self, vote: &Vote, written: Option<Written>) {
+        if let Origin::Lane(_) | Origin::LaneBehind(..) = vote.origin {
+            vote.lane().inspect(|&lane| self.reservations.note_batch(lane, vote.attempt));
+            self.chains.add(vote, written);
+        }
+    }
+
     fn keep(&mut self, held: Held) {
         let vote = &held.vote;
-        vote.lane().inspect(|&lane| self.reservations.note_batch(lane, vote.attempt));
         vote.receipt_keys().for_each(|key| _ = self.receipts.insert(key, ()));
         self.pending.insert(vote.attempt, held);
     }
@@ -426,6 +464,7 @@ impl LockManager {
     }
 
     fn abort(&mut self, attempt: AttemptId, asker: Option<ReplyTo>, objections: Vec<Objection>) {
+        self.abort_followers(attempt);
         if let Some(held) = self.pending.remove(&attempt) {
             self.release(&held);
             held.append_rows.iter().for_each(|&row| self.table.unpin_append(row));
@@ -460,7 +499,7 @@ impl LockManager {
                 out.count(Counter::CommitAwaitedItsTime);
                 self.early.insert((id, attempt));
             }
-            Outcome::Committed(id) => self.commit(attempt, id, None, committed)?,
+            Outcome::Committed(id) => self.commit_in_order(attempt, id, committed)?,
         }
         Ok(())
     }
@@ -542,6 +581,7 @@ impl LockManager {
     pub fn measure(&self, footprint: &mut Footprint) {
         footprint.extend([
             ("leader's votes", self.pending.len()),
+            ("leader's batches", self.chains.len()),
             ("leader's outcomes", self.deciding.len()),
             ("leader's receipts", self.receipts.len()),
             ("objects in play", self.table.len()),

@@ -10,16 +10,15 @@ use std::collections::{BTreeMap, VecDeque};
 use foldhash::HashMap;
 use hopwire_lane::{Allowance, Ask, Grant, Grants, LaneId, Reservation, Reserve};
 use hopwire_model::{
-    AttemptId, Claim, HistoryStore, Moment, ObjectId, ReceiptKey, StoreResult, Subject, Version,
+    AttemptId, HistoryStore, Moment, ObjectId, ReceiptKey, StoreResult, Subject, Version,
 };
 use hopwire_protocol::{Counter, Message, ToLane};
 use hopwire_task::{Footprint, Outputs, View};
-use smallvec::SmallVec;
 
 use super::LockManager;
 use super::escrow::Escrow;
 use super::holds::{Holds, Mode};
-use crate::state::{Command, Committed, Vote};
+use crate::state::{Command, Committed};
 
 /// Keeps a message of grants within what a peer takes.
 const GRANT_BYTES_MAX: usize = 1 << 20;
@@ -48,9 +47,6 @@ struct Entry {
     expires: Moment,
 }
 
-/// What a batch appends to each object, in order.
-type Appends = HashMap<ObjectId, SmallVec<[Claim; 1]>>;
-
 #[derive(Default)]
 struct Contact {
     /// The number of its last message.
@@ -59,8 +55,6 @@ struct Contact {
     heard_lapses: Moment,
     /// Its last batch that got a Yes.
     batch: Option<AttemptId>,
-    /// That batch's claims that append, by object. Sorted out when a grant first needs them.
-    appends: Option<Appends>,
     expires: Moment,
 }
 
@@ -93,8 +87,7 @@ impl Reservations {
 
     /// A lane's batch has had a Yes.
     pub fn note_batch(&mut self, lane: LaneId, attempt: AttemptId) {
-        let contact = self.lanes.entry(lane).or_default();
-        (contact.batch, contact.appends) = (Some(attempt), None);
+        self.lanes.entry(lane).or_default().batch = Some(attempt);
     }
 
     /// What that batch adds is now a hold, and no longer an allowance.
@@ -303,7 +296,7 @@ impl LockManager {
         Ok(())
     }
 
-    /// The lane's own batch is not in its way, since all that the lane runs next comes after that.
+    /// The lane's own batches are not in its way, since all that the lane runs next comes after them.
     fn grant_object(
         &mut self,
         lane: LaneId,
@@ -313,17 +306,16 @@ impl LockManager {
         let version = self.table.latest(&object, committed)?;
         let (row, nobody) = (self.table.find(&object), Holds::default());
         let holds = row.map_or(&nobody, |row| &self.table[row].holds);
-        let contact = self.reservations.lanes.get_mut(&lane);
-        let own = contact.as_ref().and_then(|contact| self.pending.get(&contact.batch?));
-        let own_mode = own.zip(row).and_then(|(own, row)| {
-            Some(&own.holds[own.holds.binary_search_by_key(&row, |hold| hold.0).ok()?].1)
-        });
-        let after = (own.filter(|_| own_mode.is_some()).zip(contact))
-            .map_or(Ok(None), |(own, contact)| contact.after(&own.vote, &object, &version))?;
-        let expected = after.as_ref().map_or(&version, |after| &after.1);
+        let last = self.reservations.lanes.get(&lane).and_then(|contact| contact.batch);
+        let overlay = row.map(|row| self.chains.overlay(last, &self.pending, (row, &version)));
+        let (own_modes, expected) =
+            overlay.as_ref().map_or((&[][..], &version), |it| (&it.modes[..], &it.version));
+        let changed_by = overlay.as_ref().and_then(|it| it.changed_by);
+        let after = changed_by.map(|batch| Box::new((batch, expected.clone())));
+        let own = last.and_then(|last| self.pending.get(&last));
         let entry = self.reservations.objects.get_mut(&object).expect("it was just seen");
         entry.set_aside =
-            entry.wanted.with_room(|index| holds.spread_without(own_mode, index, expected));
+            entry.wanted.with_room(|index| holds.spread_without(own_modes, index, expected));
         let own_reads =
             own.zip(row).is_some_and(|(own, row)| own.recent_rows.binary_search(&row).is_ok());
         let is_read = row.map(|row| &self.table[row].recent_readers).is_some_and(|readers| {
@@ -331,37 +323,10 @@ impl LockManager {
                 && readers.bar_append_at(self.closed_timestamp.next(), entry.wanted.may_write())
         });
         let is_free = !(is_read && entry.wanted.may_append())
-            && holds.admit_without(own_mode, &as_hold(&entry.set_aside), expected);
+            && holds.admit_without(own_modes, &as_hold(&entry.set_aside), expected);
         let reservation = entry.set_aside.clone();
         Ok(is_free.then(|| Grant { subject: Subject::Object(object), reservation, version, after }))
     }
-}
-
-impl Contact {
-    /// The object if the lane's pending `batch` commits, unless that would leave it alone.
-    fn after(
-        &mut self,
-        batch: &Vote,
-        object: &ObjectId,
-        version: &Version,
-    ) -> StoreResult<Option<Box<(AttemptId, Version)>>> {
-        let appends = match &mut self.appends {
-            Some(appends) => appends,
-            unknown => unknown.insert(appends_of(batch)?),
-        };
-        let Some(claims) = appends.get(object) else { return Ok(None) };
-        let after =
-            claims.iter().fold(version.clone(), |version, claim| claim.applied_to(&version));
-        Ok(Some(Box::new((batch.attempt, after))))
-    }
-}
-
-fn appends_of(batch: &Vote) -> StoreResult<Appends> {
-    let mut appends = Appends::default();
-    for append in batch.appends() {
-        appends.entry(append.object()).or_default().push(append.claim()?);
-    }
-    Ok(appends)
 }
 
 /// An allowance bounds the value throughout, and an escrow only at its start.

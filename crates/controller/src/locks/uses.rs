@@ -76,6 +76,12 @@ impl<'a> Use<'a> {
             && self.0.is_sorted_by(|(_, one, _), (_, next, _)| one < next)
     }
 
+    /// For a use that is valid of `version`.
+    pub fn applied_to(self, version: Version) -> Version {
+        let appends = self.claims().filter(|claim| claim.appends());
+        appends.fold(version, |version, claim| claim.applied_to(&version))
+    }
+
     /// For a valid use.
     pub fn mode(self) -> Mode {
         if self.writes() {

@@ -44,8 +44,8 @@ pub struct SharedAppends {
 #[derive(Default)]
 pub(super) struct Proposals {
     ascending: SmallVec<[Time; 2]>,
-    /// A write is pending, and so no other attempt is.
-    is_write: bool,
+    /// While a write is pending, no other attempt is, but for batches of the same lane.
+    writes: u32,
     /// How many appends have its slot.
     users: u32,
 }
@@ -86,7 +86,7 @@ impl SharedAppends {
     /// As [`Appends::latest`], unless a write is pending. Only an object with proposals has a backlog, and
     /// the heads have all of that before it goes.
     pub fn unless_written(&self, object: &ObjectId, heads: &dyn SharedHeads) -> Option<Version> {
-        let backlogged = match self.proposals.read(|all| all.get(object).map(|it| it.is_write))? {
+        let backlogged = match self.proposals.read(|all| all.get(object).map(|it| it.writes > 0))? {
             Some(true) => return None,
             Some(false) => self.backlogs.read(|all| all.get(object).map(|it| it.latest.clone()))?,
             None => None,
@@ -113,14 +113,15 @@ impl Appends {
         let proposals = &mut all[slot];
         let place = proposals.ascending.partition_point(|&other| other <= proposal);
         proposals.ascending.insert(place, proposal);
-        proposals.is_write |= append.is_write;
+        proposals.writes += u32::from(append.is_write);
         proposals.users += 1;
         slot
     }
 
     /// Forgets a proposal, whatever its outcome. Follow with [`Self::sequence`].
-    pub fn resolve(&mut self, slot: Slot, proposal: Time) {
-        let ascending = &mut self.proposals.change()[slot].ascending;
+    pub fn resolve(&mut self, slot: Slot, append: Append, proposal: Time) {
+        let Proposals { ascending, writes, .. } = &mut self.proposals.change()[slot];
+        *writes -= u32::from(append.is_write);
         ascending.remove(ascending.binary_search(&proposal).expect("it was proposed"));
     }
 
@@ -210,7 +211,7 @@ impl Appends {
     }
 
     pub fn has_writer(&self, object: &ObjectId) -> bool {
-        self.proposals.get(object).is_some_and(|proposals| proposals.is_write)
+        self.proposals.get(object).is_some_and(|proposals| proposals.writes > 0)
     }
 
     /// An object's backlog may take no more than it leaves free. So the objects behind a doubt are
@@ -256,7 +257,7 @@ mod tests {
         let backlog = Backlog { adds: BTreeMap::new(), latest: latest.clone() };
         appends.backlogs.change().insert(object.clone(), backlog);
         assert_eq!(seen(), Some(latest));
-        appends.proposals.change()[slot].is_write = true;
+        appends.proposals.change()[slot].writes = 1;
         assert_eq!(seen(), None);
     }
 }

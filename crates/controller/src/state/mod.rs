@@ -298,7 +298,7 @@ impl StateMachine {
         let (proposal, mut objects) = (pending.vote.proposal, pending.objects.iter());
         for part in pending.vote.parts() {
             for (append, &slot) in part.appends().zip(&mut objects) {
-                self.appends.resolve(slot, proposal);
+                self.appends.resolve(slot, append, proposal);
                 if self.appends.proposals.key(slot).is_letter() {
                     self.outbox.resolve(&append.claim()?, proposal);
                 }

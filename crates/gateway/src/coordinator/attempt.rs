@@ -61,6 +61,10 @@ impl Attempt {
         self.sample = if let LeaseUse::Sample(one_in) = leasing.lease_use { one_in } else { 0 };
     }
 
+    pub fn participants(&self) -> impl Iterator<Item = ControllerId> {
+        self.shares.iter().map(|(controller, _)| *controller)
+    }
+
     /// Makes `controller` take part, even if nothing of its is claimed.
     pub fn enlist(&mut self, controller: ControllerId) -> &mut SmallVec<[Part; 1]> {
         let known = self.shares.iter().position(|(other, _)| *other == controller);

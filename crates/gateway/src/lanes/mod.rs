@@ -125,6 +125,7 @@ impl Lanes {
                 view.least_lead(),
             );
             votes.advance(lane, &mut self.reminders, view, out);
+            lane.allow_followers(votes.take_followers(view));
             if let Some(time) = time {
                 lane.run(
                     &mut Ration { machine, burnt: 0, pause: &mut self.pause, view, out },
@@ -156,7 +157,11 @@ impl Lanes {
         }
         let wakeups = self.hosted.values().map(|Hosted { lane, votes, .. }| match time {
             Some(_) if lane.backlog() > 0 => view.now,
-            _ => lane.next_wakeup().min(votes.next_wakeup(view)).min(view.now + TICK),
+            _ => {
+                let batch_at = lane.next_batch_at(view.now).filter(|&due| view.now < due);
+                let due = lane.next_wakeup().min(votes.next_wakeup(view)).min(view.now + TICK);
+                batch_at.map_or(due, |batch_at| due.min(batch_at))
+            }
         });
         let forget_at = (self.intake.remembered() > 0).then(|| view.now + view.timing.forget_every);
         wakeups.chain(forget_at).min().unwrap_or(Moment::MAX)

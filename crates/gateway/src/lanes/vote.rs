@@ -1,4 +1,12 @@
-//! Putting a lane's batches to the vote, one at a time.
+//! Putting a lane's batches to the vote. Several may be in it at once, and they end in order.
+//!
+//! A batch that follows others is sealed after them, at a later time. Its participants commit it only
+//! after those, and so must know how they end. Invariant: a batch is sealed only when each of its
+//! participants takes part in every earlier batch that has yet to commit. So that this seldom delays it,
+//! a follower enlists every controller that the lane has lately used.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use hopwire_lane::{Batch, Executed, Lane, LaneId, Setback};
 use hopwire_model::{AttemptId, Claim, ControllerId, Moment, Record, Time};
@@ -10,25 +18,66 @@ use crate::coordinator::{
     Attempt, Coordinator, Decision, Reminders, Submission, owners, with_owners,
 };
 
+const FOLLOWERS_PROTOCOL: u32 = 27;
+/// How long after its last use a controller takes part in the batches that follow others.
+const ENLISTED_FOR: Duration = Duration::from_secs(1);
+
 pub struct Votes {
     lane: LaneId,
-    current: Option<Vote>,
-    /// The last batch. Its outcome is sent again if the next falls, in case it was lost.
-    previous: Option<(Coordinator, Decision)>,
+    /// Oldest first.
+    flights: VecDeque<Vote>,
+    /// The last to end. Their outcomes are sent again if the next falls, in case they were lost.
+    previous: Vec<(Coordinator, Decision)>,
+    /// The identifier's time, of the last batch that committed.
+    committed_at: Time,
+    enlisted_until: BTreeMap<ControllerId, Moment>,
 }
 
 struct Vote {
     coordinator: Coordinator,
     records: Vec<Record>,
     began: Moment,
-    /// A commit that is dated ahead is announced only once the clock has got there. It raises the
-    /// closed timestamps, and would push every later identifier into the future.
+    is_follower: bool,
+    /// It may not be sealed yet.
+    is_held: bool,
+    /// A follower's commit counts only once those ahead have committed. A commit that is dated ahead
+    /// is announced only once the clock has got there. It raises the closed timestamps, and would push
+    /// every later identifier into the future.
     decision: Option<Decision>,
+}
+
+impl Vote {
+    fn has_failed(&self) -> bool {
+        self.decision.as_ref().is_some_and(|it| !matches!(it, Decision::Committed(_)))
+    }
+
+    fn has(&self, controller: ControllerId) -> bool {
+        self.coordinator.participants().any(|it| it == controller)
+    }
+
+    /// Its identifier's, once that is fixed.
+    fn time(&self) -> Option<Time> {
+        match &self.decision {
+            None => self.coordinator.sealed_at(),
+            Some(Decision::Committed(id)) => Some(id.time),
+            Some(_) => None,
+        }
+    }
 }
 
 impl Votes {
     pub fn new(lane: LaneId) -> Self {
-        Self { lane, current: None, previous: None }
+        let (flights, previous, committed_at, enlisted_until) = Default::default();
+        Self { lane, flights, previous, committed_at, enlisted_until }
+    }
+
+    /// Whether a batch that began now could follow those in the vote. One with a sole participant
+    /// could not, and needs no seal, so a lane that uses only its own controller is better off without.
+    pub fn take_followers(&mut self, view: &View) -> bool {
+        self.enlisted_until.retain(|_, until| view.now < *until);
+        self.enlisted_until.keys().any(|&it| it != self.lane.host)
+            && !self.flights.iter().any(Vote::has_failed)
+            && view.catalog().may_use(FOLLOWERS_PROTOCOL)
     }
 
     pub fn begin(&mut self, batch: Batch, time: Time, view: &View, out: &mut Outputs) {
@@ -84,12 +133,23 @@ impl Votes {
             attempt.push(submission, (claims, &owners), sources);
             records.push(record);
         }
+        let (is_follower, until) = (!self.flights.is_empty(), view.now + ENLISTED_FOR);
+        self.enlisted_until.extend(attempt.participants().map(|it| (it, until)));
+        if is_follower {
+            self.enlisted_until.keys().for_each(|&controller| _ = attempt.enlist(controller));
+        }
         // The leaders report as well, so a follower that does not costs little.
         let reporter = |controller| Some(view.nearest(controller)).filter(|&it| view.is_near(it));
-        let coordinator =
+        let mut coordinator =
             attempt.coordinate(Address { node, task: Task::Lanes(host) }, reporter, view);
+        if is_follower {
+            let ahead = |controller| self.flights.iter().rfind(|vote| vote.has(controller));
+            coordinator.follow(|controller| Some(ahead(controller)?.coordinator.attempt()));
+        }
         coordinator.ask(|_| true, view, out);
-        self.current = Some(Vote { coordinator, records, began: view.now, decision: None });
+        let (began, is_held) = (view.now, is_follower);
+        let vote = Vote { coordinator, records, began, is_follower, is_held, decision: None };
+        self.flights.push_back(vote);
     }
 
     pub fn handle_report(
@@ -100,18 +160,20 @@ impl Votes {
     ) {
         let is_open =
             |vote: &&mut Vote| vote.coordinator.attempt() == *attempt && vote.decision.is_none();
-        let Some(vote) = self.current.as_mut().filter(is_open) else { return };
+        let Some(vote) = self.flights.iter_mut().find(is_open) else { return };
         vote.decision = vote.coordinator.count(*from, status.clone(), view, out);
         // A No that names nobody may come again and again, so the next batch does without its voter.
+        // But a follower gets one whenever its voter has missed the batch ahead.
         if let Some(Decision::Aborted { objections, silent }) = &mut vote.decision
             && objections.is_empty()
             && silent.is_empty()
+            && !vote.is_follower
         {
             silent.push(*from);
         }
     }
 
-    /// Tells `lane` how its batch has fared, once that is known.
+    /// Tells `lane` how its batches have fared, as far as that is known.
     pub fn advance(
         &mut self,
         lane: &mut Lane,
@@ -119,15 +181,47 @@ impl Votes {
         view: &View,
         out: &mut Outputs,
     ) {
-        if let Some(Vote { coordinator, began, decision: None, .. }) = &mut self.current {
-            // A whole lane waits for it.
-            coordinator.mind_silence(*began, view, out);
-            coordinator.tick(reminders, view, out);
+        self.release_seals(view, out);
+        for Vote { coordinator, began, decision, .. } in &mut self.flights {
+            if decision.is_none() {
+                // A whole lane waits for it.
+                coordinator.mind_silence(*began, view, out);
+                coordinator.tick(reminders, view, out);
+            }
         }
-        if view.now < self.next_wakeup(view) {
-            return;
+        while view.now >= self.next_wakeup(view) {
+            self.end_first(lane, view, out);
         }
-        let Some(Vote { coordinator, records, decision: Some(decision), .. }) = self.current.take()
+    }
+
+    /// Lets each batch be sealed that has no more to wait for than its own votes.
+    fn release_seals(&mut self, view: &View, out: &mut Outputs) {
+        let is_committed = |vote: &&Vote| matches!(vote.decision, Some(Decision::Committed(_)));
+        let committed = self.flights.iter().take_while(is_committed).count();
+        let mut above = self.committed_at;
+        for place in 0..self.flights.len() {
+            let vote = &self.flights[place];
+            let is_covered = |ahead: &Vote| vote.coordinator.participants().all(|it| ahead.has(it));
+            if vote.is_held
+                && vote.decision.is_none()
+                && self.flights.range(committed.min(place)..place).all(is_covered)
+            {
+                let vote = &mut self.flights[place];
+                if vote.coordinator.may_commit_at(above.next()) {
+                    vote.is_held = false;
+                    vote.coordinator.take_date(above, view, out);
+                } else {
+                    vote.decision = Some(Decision::Mistimed(self.lane.host, above));
+                }
+            }
+            let Some(time) = self.flights[place].time() else { return };
+            above = time;
+        }
+    }
+
+    fn end_first(&mut self, lane: &mut Lane, view: &View, out: &mut Outputs) {
+        let Some(Vote { coordinator, records, decision: Some(decision), .. }) =
+            self.flights.pop_front()
         else {
             unreachable!("only a decision is ever due");
         };
@@ -137,11 +231,19 @@ impl Votes {
                 out.count(Counter::BatchCommitted);
                 let receipts = (0..).map(|place| id.of_place(place)).zip(records);
                 lane.handle_commit(coordinator.attempt(), receipts, view.now);
-                lane.handle_silence(coordinator.silent_after_commit(view));
-                self.previous = Some((coordinator, decision));
+                let silent = coordinator.silent_after_commit(view);
+                self.enlisted_until.retain(|controller, _| !silent.contains(controller));
+                lane.handle_silence(silent);
+                self.committed_at = id.time;
+                self.previous = vec![(coordinator, decision)];
                 return;
             }
-            Decision::Forgotten => return lane.handle_unknown(),
+            Decision::Forgotten => {
+                // Those that may have seals may commit.
+                self.flights.retain(|vote| vote.is_held);
+                self.abort_the_rest(view, out);
+                return lane.handle_unknown();
+            }
             Decision::Overruled => Setback::default(),
             Decision::Mistimed(..) => Setback { was_late: true, ..Setback::default() },
             Decision::Misrouted(at, places) => {
@@ -152,19 +254,28 @@ impl Votes {
         };
         out.count(Counter::BatchFell);
         lane.handle_abort(setback);
-        if let Some((previous, decision)) = self.previous.replace((coordinator, decision)) {
+        let mut fallen = self.abort_the_rest(view, out);
+        fallen.push((coordinator, decision));
+        for (previous, decision) in std::mem::replace(&mut self.previous, fallen) {
             previous.announce(&decision, view, out);
         }
     }
 
-    /// When the batch that is being voted on was sent.
-    pub fn began(&self) -> Option<Moment> {
-        self.current.as_ref().map(|vote| vote.began)
+    /// For batches that can never commit, since they have no seal, or follow one that has fallen.
+    fn abort_the_rest(&mut self, view: &View, out: &mut Outputs) -> Vec<(Coordinator, Decision)> {
+        self.enlisted_until.clear();
+        let rest = self.flights.drain(..).map(|vote| (vote.coordinator, Decision::Overruled));
+        rest.inspect(|(coordinator, decision)| coordinator.announce(decision, view, out)).collect()
     }
 
-    /// When its decision may be announced.
+    /// When the last batch that is being voted on was sent.
+    pub fn began(&self) -> Option<Moment> {
+        self.flights.back().map(|vote| vote.began)
+    }
+
+    /// When the first one's decision may be announced.
     pub fn next_wakeup(&self, view: &View) -> Moment {
-        match (self.current.as_ref().and_then(|vote| vote.decision.as_ref()), view.fresh_time()) {
+        match (self.flights.front().and_then(|vote| vote.decision.as_ref()), view.fresh_time()) {
             (None, _) => Moment::MAX,
             (Some(Decision::Committed(id)), Some(upper)) => view.now + id.time.since(upper),
             (Some(_), _) => view.now,

@@ -18,17 +18,17 @@ use hopwire_model::{
 };
 use hopwire_slots::{Slot as SlotId, Table};
 
-use self::slot::{News, Slot};
+use self::slot::{Basis, News, Slot};
 use self::timeline::Timeline;
 use self::versions::Versions;
-use crate::lane::Ticket;
+use crate::lane::{FLIGHTS_MAX, Ticket};
 use crate::{Ask, Grant, LaneId, Reservation, Reserve, Timing};
 
 /// A leader keeps a mark for several times as long.
 const MARK_EVERY: Duration = Duration::from_secs(1);
 const COPY_BYTES_MAX: usize = 64 << 20;
 /// A grant can be overtaken by the outcomes of so many batches, and still be understood.
-const COMMITS_REMEMBERED: usize = 8;
+const COMMITS_REMEMBERED: usize = 8 * FLIGHTS_MAX;
 
 pub struct Cache {
     lane: LaneId,
@@ -46,8 +46,10 @@ pub struct Cache {
     alarms_set: u64,
     copy_bytes: usize,
     commits: VecDeque<AttemptId>,
-    /// The time of the last batch that was put to the vote. Its identifier may be later.
-    voting_from: Time,
+    /// The dates of the batches in the vote.
+    voting: VecDeque<Time>,
+    /// And of the last few that followed another, however they ended.
+    followers: VecDeque<Time>,
 }
 
 /// One transaction's need of one object or key. It keeps the slot, and so finds it with no search.
@@ -84,7 +86,8 @@ impl Cache {
             alarms_set: 0,
             copy_bytes,
             commits,
-            voting_from: Time(0),
+            voting: VecDeque::new(),
+            followers: VecDeque::new(),
         }
     }
 
@@ -108,7 +111,7 @@ impl Cache {
         let Some(Slot { held: Some(_), versions: Some(versions), timeline, .. }) = slot else {
             return Some(self.latest(object).cloned().unwrap_or_default());
         };
-        let last = if cut < self.voting_from { &versions.committed } else { &versions.voting };
+        let last = versions.through(cut);
         timeline.as_deref().unwrap_or(&Timeline::new(time)).at(cut, last).cloned()
     }
 
@@ -211,11 +214,18 @@ impl Cache {
         if subject.object().is_some_and(|object| self.placement.owner(object) != from) {
             return Vec::new();
         }
-        let committed = after.filter(|after| self.commits.contains(&after.0));
+        let basis = match after.map(|after| *after) {
+            Some((batch, left)) if self.commits.contains(&batch) => Basis::Committed(left),
+            Some((batch, left)) if self.voting.contains(&batch.time) => {
+                Basis::Voting(batch.time, left, version)
+            }
+            Some((batch, _)) if self.followers.contains(&batch.time) => Basis::Lagging(version),
+            _ => Basis::Committed(version),
+        };
         let id = self.slots.find_or_insert(&subject, || Slot::new(from));
         let slot = &mut self.slots[id];
         let was_unused = slot.is_unused();
-        if !slot.take_grant(reservation, committed.map_or(version, |after| after.1), heard) {
+        if !slot.take_grant(reservation, basis, heard) {
             return Vec::new();
         }
         let waiters = std::mem::take(&mut slot.waiters);
@@ -242,11 +252,20 @@ impl Cache {
 
     /// The open batch, which has `pins`, is put to the vote with this `time`.
     pub fn begin_vote<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>, time: Time) {
-        self.voting_from = time;
-        self.update(pins.filter(|pin| pin.need.may_append()), |it| it.voting = it.latest.clone());
+        if !self.voting.is_empty() {
+            self.followers.push_front(time);
+            self.followers.truncate(COMMITS_REMEMBERED);
+        }
+        self.voting.push_back(time);
+        self.update(pins.filter(|pin| pin.need.may_append()), |it| it.begin_vote(time));
     }
 
-    /// No client waits for the batch in the vote. Its prepares have gone ahead, so what only it needs
+    /// The first batch in the vote is about to commit or fall.
+    pub fn end_vote(&mut self) {
+        self.voting.pop_front();
+    }
+
+    /// No client waits for a batch in the vote. Its prepares have gone ahead, so what only it needs
     /// is released.
     pub fn abandon_vote<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
         for pin in pins {
@@ -257,7 +276,7 @@ impl Cache {
 
     /// That vote has ended.
     pub fn end_abandoned_vote<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
-        pins.for_each(|pin| self.slots[pin.slot].abandoned = 0);
+        pins.for_each(|pin| self.slots[pin.slot].abandoned -= 1);
     }
 
     pub fn commit<'a>(
@@ -272,7 +291,7 @@ impl Cache {
             let Slot { versions: Some(it), timeline, .. } = &mut self.slots[pin.slot] else {
                 continue;
             };
-            let replaced = std::mem::replace(&mut it.committed, it.voting.clone());
+            let Some(replaced) = it.commit(attempt.time) else { continue };
             if let Some(timeline) = timeline.as_mut().filter(|_| replaced != it.committed) {
                 timeline.note_commit(time, replaced);
             }
@@ -281,12 +300,12 @@ impl Cache {
 
     /// Drops every undecided change to what is pinned.
     pub fn roll_back<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
-        self.update(pins, |versions| *versions = Versions::new(versions.committed.clone()));
+        self.update(pins, Versions::roll_back);
     }
 
     /// Drops the open batch's changes to what is pinned.
     pub fn roll_back_open<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
-        self.update(pins, |versions| versions.latest = versions.voting.clone());
+        self.update(pins, Versions::roll_back_open);
     }
 
     fn update<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>, update: impl Fn(&mut Versions)) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use hopwire_model::{ControllerId, Moment, Version};
+use hopwire_model::{ControllerId, Moment, Time, Version};
 
 use super::timeline::Timeline;
 use super::users::Users;
@@ -44,6 +44,15 @@ struct Asked {
     wanted: Reservation,
     number: u64,
     is_answered: bool,
+}
+
+/// What a grant says of an object, in the light of how the lane's batches have fared since.
+pub enum Basis {
+    Committed(Version),
+    /// The version that the batch of this date will leave, and the one that the leader had committed.
+    Voting(Time, Version, Version),
+    /// The leader may have lacked the outcomes of batches that have committed.
+    Lagging(Version),
 }
 
 /// What the leader must be told.
@@ -141,22 +150,30 @@ impl Slot {
     }
 
     /// Returns whether the grant counts.
-    pub fn take_grant(&mut self, mut granted: Reservation, version: Version, heard: u64) -> bool {
+    pub fn take_grant(&mut self, mut granted: Reservation, basis: Basis, heard: u64) -> bool {
         if heard < self.lowered_in {
             return false;
         }
         if let Some(asked) = &mut self.asked {
             asked.is_answered |= heard >= asked.number || granted.covers(&asked.wanted);
         }
-        match &mut self.versions {
-            Some(versions) => {
-                // Somebody else has changed it, and the grant does not say when.
+        // If somebody else has changed it, the grant does not say when, and the timeline ends.
+        match (&mut self.versions, basis) {
+            (Some(versions), Basis::Committed(version)) => {
                 self.timeline.take_if(|_| version != versions.committed);
                 versions.rebase(version);
-                versions.undecided_adds().for_each(|(index, delta)| granted.spend(index, delta));
             }
-            None => self.versions = Some(Versions::new(version)),
+            (Some(versions), Basis::Voting(date, left, _)) => {
+                self.timeline.take_if(|_| left != *versions.through(date));
+                versions.take_adds_of_others(date, &left);
+            }
+            (Some(_), Basis::Lagging(_)) => {}
+            (None, Basis::Committed(it) | Basis::Voting(.., it) | Basis::Lagging(it)) => {
+                self.versions = Some(Versions::new(it));
+            }
         }
+        let undecided = self.versions.iter().flat_map(Versions::undecided_adds);
+        undecided.for_each(|(index, delta)| granted.spend(index, delta));
         self.held = Some(granted);
         true
     }

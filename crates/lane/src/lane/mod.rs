@@ -1,6 +1,7 @@
 //! A lane's transactions, from their hand-over to their reply.
 
 mod appointments;
+mod flights;
 mod large;
 mod postponed;
 mod queues;
@@ -24,6 +25,7 @@ use hopwire_model::{
 use hopwire_vm::Need;
 
 use self::appointments::Appointment;
+pub(crate) use self::flights::FLIGHTS_MAX;
 use self::large::Large;
 use self::postponed::Postponed;
 use self::queues::Queues;
@@ -178,6 +180,11 @@ impl Lane {
     pub fn suit_links(&mut self, round_trip: Duration, patience: Duration, least_lead: Duration) {
         (self.votes.round_trip, self.timing.patience) = (round_trip, patience);
         self.votes.least_lead = least_lead;
+    }
+
+    /// Whether a batch may be put to the vote behind those that are in it.
+    pub fn allow_followers(&mut self, is_allowed: bool) {
+        self.votes.flights.are_open = is_allowed;
     }
 
     /// For a hand-over that the node's [`Intake`](crate::Intake) has admitted.

@@ -63,7 +63,7 @@ impl Lane {
                 self.note(Note::Deferred);
                 continue;
             }
-            let dates = self.votes.dates(member.request.invocation.time, time, now);
+            let dates = self.votes.dates(member.request.invocation.time, &self.limits, time, now);
             let wanted = member.appointment.map_or(dates.soonest, |it| it.date);
             let Some(told) = dates.for_appointment(wanted) else {
                 self.votes.defer_until(ticket, wanted);
@@ -123,6 +123,7 @@ impl Lane {
         if need.at.is_none() || !run.called_now() {
             return (need, run);
         }
+        self.votes.flights.note_recent_read(now);
         if need.recent_cut(requested).is_some() {
             // Their grants may have ended the timelines of those that it has yet to read, too.
             member
@@ -142,8 +143,8 @@ impl Lane {
             return (need, run);
         }
         let (mut later, back) = (member.request.clone(), time + member.scout_took * 3 / 2);
-        later.invocation.now =
-            self.votes.appoint(self.votes.dates(requested, time, now), back, missed);
+        let dates = self.votes.dates(requested, &self.limits, time, now);
+        later.invocation.now = self.votes.appoint(dates, back, missed);
         let view = &mut View::new(&self.cache, Some(&self.queues), member, time);
         let (date, scout) = match runner.run(&later, view) {
             Step::Suspended { need: moved, continuation } if moved != need => {
@@ -228,7 +229,10 @@ impl Lane {
         let requested = self.waiting[&ticket].request.invocation.time;
         let key = (self.waiting[&ticket].key.clone(), Reservation::Exclusive);
         self.need(ticket, Reservation::all_for(run, requested).chain([key]), now);
-        run.recent_reads(requested).for_each(|read| self.cache.keep_timeline(&read.object, time));
+        for read in run.recent_reads(requested) {
+            self.cache.keep_timeline(&read.object, time);
+            self.votes.flights.note_recent_read(now);
+        }
         // An id made from the time is another in every run, so its grant would always come too late.
         if run.called_now {
             let waived: HashSet<_> = run.tried_to_create().chain(sought_by_time).collect();

@@ -16,7 +16,7 @@ use hopwire_model::{
     AttemptId, ControllerId, EntryKind, GroupId, HistoryId, LogWrite, ObjectId, Plain, Revision,
     Time,
 };
-use hopwire_protocol::{AttemptStatus, LeaderRequest, Message, Prepare, Report, ToGateway};
+use hopwire_protocol::{AttemptStatus, LeaderRequest, Message, Origin, Prepare, Report, ToGateway};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::sign::{report_in, request_in};
@@ -100,14 +100,15 @@ impl Assumptions {
 
     fn hear_prepare(&mut self, participant: ControllerId, prepare: &Prepare) {
         let (attempt, coordinator) = (prepare.attempt, prepare.coordinator.address);
-        let whose =
-            format!("{coordinator:?} as {:?} at {:?}", prepare.origin, prepare.participants);
+        // Which batch it follows is part of each participant's own share.
+        let origin = prepare.lane().map_or(prepare.origin, |lane| Origin::Lane(lane.program));
+        let whose = format!("{coordinator:?} as {origin:?} at {:?}", prepare.participants);
         hold(&mut self.attempts, attempt, whose, "no two attempts share an id");
         for part in &prepare.parts {
             let serial = attempt.serial + u64::from(part.place);
             hold(&mut self.serials, serial, attempt, "a batch has a block of serials to itself");
         }
-        let claims = xxh3_128(&encode(&prepare.parts));
+        let claims = xxh3_128(&encode(&(prepare.origin, &prepare.parts)));
         hold(&mut self.shares, (attempt, participant), claims, "an attempt never changes");
         for claim in prepare.claims() {
             if let Some(write) = &claim.write {

@@ -53,6 +53,8 @@ enum Standing {
 struct Judging<'a> {
     all: &'a Controllers,
     whole: BTreeSet<ControllerId>,
+    /// The batches that seem to commit, but follow one that does not, each with its outcome.
+    held_back: BTreeMap<AttemptId, Outcome>,
 }
 
 impl Votes for Controllers {
@@ -113,7 +115,9 @@ impl Controllers {
         for (_, id) in self.owned().filter(|(share, _)| short.contains(share)) {
             whole.remove(&id);
         }
-        Judging { all: self, whole }
+        let mut judging = Judging { all: self, whole, held_back: BTreeMap::new() };
+        judging.hold_back_followers();
+        judging
     }
 }
 
@@ -140,7 +144,27 @@ impl<'a> Judging<'a> {
         Ok((ended, end, open))
     }
 
+    /// A lane's batch commits only after those that it follows, which are earlier attempts.
+    fn hold_back_followers(&mut self) {
+        let mut pairs = Vec::new();
+        for pending in self.all.by_id.keys().filter_map(|&id| self.state(id)).map(|it| it.pending())
+        {
+            let with_ahead =
+                |vote: &'a Vote| Some((vote, &pending.get(&vote.origin.ahead()?)?.vote));
+            pairs.extend(pending.values().filter_map(|it| with_ahead(&it.vote)));
+        }
+        pairs.sort_by_key(|(follower, _)| follower.attempt);
+        for (follower, ahead) in pairs {
+            if let Some(outcome) = held_back(self.outcome(follower), self.outcome(ahead)) {
+                self.held_back.insert(follower.attempt, outcome);
+            }
+        }
+    }
+
     fn outcome(&self, vote: &Vote) -> Outcome {
+        if let Some(&outcome) = self.held_back.get(&vote.attempt) {
+            return outcome;
+        }
         let standings = vote.participants.iter().map(|&id| {
             self.state(id).map_or(Standing::NoVote, |state| standing(state, vote.attempt))
         });
@@ -173,6 +197,14 @@ fn records(
         }
     }
     Ok(records)
+}
+
+/// What becomes of a batch that by itself would have the outcome `own`, unless that stands.
+fn held_back(own: Outcome, ahead: Outcome) -> Option<Outcome> {
+    match (own, ahead) {
+        (Outcome::Abort, _) | (_, Outcome::Commit(_)) => None,
+        (_, ahead) => Some(ahead),
+    }
 }
 
 fn standing(state: &StateMachine, attempt: AttemptId) -> Standing {
@@ -238,5 +270,12 @@ mod tests {
             assert_eq!(decided, outcomes, "{standings:?}");
         }
         assert_eq!(decide(LEAST, true, &[OPEN], true), Abort, "a snapshot has no record yet");
+    }
+
+    #[test]
+    fn a_sealed_batch_commits_only_behind_a_commit() {
+        let outcomes = [DONE, Abort, Unknown].map(|ahead| held_back(DONE, ahead));
+        assert_eq!(outcomes, [None, Some(Abort), Some(Unknown)]);
+        assert_eq!(held_back(Abort, Unknown), None);
     }
 }
