@@ -200,7 +200,8 @@ impl Gateway {
         commit_wait.release(said, view, out);
         let is_idle = self.is_idle();
         self.memory.pauses.end_turn(is_idle, view);
-        let next_question = self.memory.witnesses.end_turn(self.memory.index, is_idle, view, out);
+        let next_question =
+            self.memory.witnesses.end_turn(Some(self.memory.index), is_idle, view, out);
         if is_idle { Moment::MAX } else { self.next_tick.min(next_question) }
     }
 

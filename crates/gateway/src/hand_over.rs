@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopwire_lane::{Ask, HandOver, HandOverId, LaneId, ProgramId, Reservation, Reserve};
-use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Subject};
+use hopwire_model::{ControllerId, Digest, Moment, NodeId, ObjectId, Subject};
 use hopwire_protocol::{Address, Counter, Failure, LeaderRequest, Message, ToLane};
 use hopwire_task::{Outputs, View};
 
@@ -13,6 +13,7 @@ use crate::throttle::Throttle;
 use crate::transaction::Turn;
 
 const RESERVED_AHEAD_MAX: usize = 500;
+const GUESSES_PROTOCOL: u32 = 27;
 
 /// What a gateway has heard of lanes. A wrong hint costs only time.
 #[derive(Default)]
@@ -60,11 +61,21 @@ impl LaneHints {
     }
 }
 
-/// Returns the hand-over, and the lane that it was sent to.
+/// Whether a run whose time is a guess may go to a lane as it is. One that needs only the lane's own
+/// controller waits for its date, since its batch may then do without a seal.
+pub fn may_be_a_guess(Plan { invocation, finished, .. }: &Plan, view: &View) -> bool {
+    let (catalog, placement) = (view.catalog(), view.placement());
+    let program = catalog.program(invocation.program).map(|it| ProgramId::named(&it.schema.name));
+    let Some(host) = program.and_then(|it| it.hosts(placement).next()) else { return false };
+    catalog.may_use(GUESSES_PROTOCOL)
+        && finished.claims.iter().any(|claim| placement.owner(&claim.object) != host)
+}
+
+/// Returns the hand-over, and the lane that it was sent to. A `guess` comes with its token, if any.
 pub fn hand_over(
     plan: Plan,
     cause: ObjectId,
-    attempts: u16,
+    (attempts, guess): (u16, Option<Option<Digest>>),
     passed_over: &[ControllerId],
     Turn { memory, view, out }: &mut Turn,
 ) -> Result<(HandOverId, LaneId), Failure> {
@@ -117,7 +128,11 @@ pub fn hand_over(
         hops: journey.hops(),
     };
     out.count(Counter::HandedOver);
-    out.send(lane.node, Message::Lane(lane.host, ToLane::HandOver(Box::new(hand_over))));
+    let message = match guess {
+        Some(token) => ToLane::Guess(hand_over.into(), token),
+        None => ToLane::HandOver(hand_over.into()),
+    };
+    out.send(lane.node, Message::Lane(lane.host, message));
     Ok((id, lane))
 }
 

@@ -48,6 +48,11 @@ impl Throttle {
         Some(self.companies.entry(object.clone()).or_default().clone())
     }
 
+    /// Whether [`Self::pass`] is sure to let one by.
+    pub fn has_room(&self, object: &ObjectId) -> bool {
+        self.windows.get(object).is_none_or(|window| self.awaited(object) < window.size)
+    }
+
     pub fn note_commit(&mut self, object: &ObjectId) {
         if let Some(window) = self.windows.get_mut(object) {
             window.size += SURPLUS;

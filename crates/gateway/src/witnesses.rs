@@ -113,7 +113,7 @@ impl Witnesses {
     /// Returns when the gateway should have its next turn.
     pub fn end_turn(
         &mut self,
-        gateway: u8,
+        gateway: Option<u8>,
         is_idle: bool,
         view: &View,
         out: &mut Outputs,

@@ -6,6 +6,7 @@ use hopwire_model::{
 };
 use hopwire_vm::Invocation;
 
+use crate::Round;
 use crate::speed::Amount;
 
 /// An add is small in the log, but its entry in the history holds the whole object, and a replica
@@ -22,6 +23,8 @@ pub struct Batch {
     pub not_after: Option<Time>,
     /// The latest time of its requests. It must be dated above.
     pub requested: Time,
+    /// The last round of questions that any of its guesses is dated by.
+    pub round: Option<Round>,
     pub(crate) amount: Amount,
 }
 
@@ -48,7 +51,6 @@ pub struct Executed {
 impl Batch {
     /// It adds to objects of `copied` bytes in all.
     pub(crate) fn push(&mut self, transaction: Executed, copied: usize, work: u64) {
-        self.requested = self.requested.max(transaction.invocation.time);
         let bytes = transaction.bytes() + copied / COPIED_BYTES_PER_BYTE;
         self.amount = self.amount.plus(Amount { transactions: 1, bytes, work });
         self.transactions.push(transaction);

@@ -31,7 +31,7 @@ mod speed;
 
 pub use batch::{Batch, Executed};
 pub use intake::Intake;
-pub use lane::{Lane, Note, Output, Runner, Scout, Setback, Ticket};
+pub use lane::{Lane, Note, Output, Round, Runner, Scout, Setback, Ticket};
 pub use message::{
     Ask, Grant, Grants, HandOver, HandOverId, LaneId, ProgramId, Reply, Reserve, Return,
 };

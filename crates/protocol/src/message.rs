@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use hopwire_lane::{Grants, HandOver, HandOverId, Reply};
-use hopwire_model::{Archived, Caller, ControllerId, FileId, GroupId, NodeId, Piece};
+use hopwire_model::{Archived, Caller, ControllerId, Digest, FileId, GroupId, NodeId, Piece};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -85,6 +85,9 @@ pub enum ToLane {
     Report(Report),
     /// A program that went to fetch copies is back.
     RunResult(Box<RunResult>),
+    /// A hand-over whose time, version and token are guesses, with that token's hash. The lane must get
+    /// a date for it. Since protocol 27.
+    Guess(Box<HandOver>, Option<Digest>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -62,10 +62,10 @@ impl Dates {
     }
 
     /// Ends the turn of a gateway that has `seen` this progress, and sends the questions that are
-    /// due. Returns when the gateway should have its next.
+    /// due. Returns when the gateway should have its next. A lane names no gateway, and is not woken.
     pub fn ask(
         &self,
-        (gateway, seen): (u8, Progress),
+        (gateway, seen): (Option<u8>, Progress),
         wants: &mut Wants,
         view: &View,
         out: &mut Outputs,
@@ -92,9 +92,7 @@ impl Dates {
         if register.progress() != seen {
             return now;
         }
-        if !waiting.contains(&gateway) {
-            waiting.push(gateway);
-        }
+        waiting.extend(gateway.filter(|it| !waiting.contains(it)));
         register.next_question(clock, now)
     }
 

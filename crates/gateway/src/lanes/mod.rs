@@ -1,17 +1,18 @@
 //! Hosting lanes beside a leader: running their programs, carrying their messages, and putting their
 //! batches to the vote. They are a task of their own, so no program of theirs delays that leader.
 
+mod guesses;
 mod pause;
 mod vote;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use hopwire_lane::{
     HandOver, HandOverId, Intake, Lane, LaneId, Note, Output, ProgramId, Reply, Return, Runner,
     Scout,
 };
-use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, RequestKey};
+use hopwire_model::{ControllerId, Digest, Moment, NodeId, ObjectId, RequestKey};
 use hopwire_protocol::{
     Address, Counter, Ending, Failure, Job, Journey, LeaderRequest, Message, Portion, Run,
     RunResult, Task, ToGateway, ToLane, TransactionId, hand_over_bytes,
@@ -20,6 +21,7 @@ use hopwire_task::timing::TICK;
 use hopwire_task::{Footprint, Local, Outputs, View, fuel};
 use hopwire_vm::{Machine, Step, World};
 
+use self::guesses::Guesses;
 use self::pause::Pause;
 use self::vote::Votes;
 use crate::coordinator::Reminders;
@@ -29,6 +31,7 @@ pub struct Lanes {
     /// It outlives the lanes, and this node's spells as leader.
     intake: Intake,
     hosted: BTreeMap<ProgramId, Hosted>,
+    guesses: Guesses,
     reminders: Reminders,
     pause: Pause,
 }
@@ -42,13 +45,16 @@ struct Hosted {
 
 impl Lanes {
     pub fn new(host: ControllerId) -> Self {
-        let (intake, hosted, reminders, pause) = Default::default();
-        Self { host, intake, hosted, reminders, pause }
+        let (intake, hosted, guesses, reminders, pause) = Default::default();
+        Self { host, intake, hosted, guesses, reminders, pause }
     }
 
     pub fn handle_message(&mut self, message: ToLane, view: &View, out: &mut Outputs) {
         match message {
-            ToLane::HandOver(request) => self.handle_hand_over(*request, view, out),
+            ToLane::HandOver(request) => self.handle_hand_over(*request, None, view, out),
+            ToLane::Guess(request, token) => {
+                self.handle_hand_over(*request, Some(token), view, out)
+            }
             ToLane::Grants(from, grants) if view.placement().has_controller(from) => {
                 if let Some(Hosted { lane, .. }) = self.open(grants.program, view) {
                     lane.handle_grants(from, grants, view.now);
@@ -67,14 +73,27 @@ impl Lanes {
         }
     }
 
-    fn handle_hand_over(&mut self, request: HandOver, view: &View, out: &mut Outputs) {
+    /// A `guess` comes with its token, if it has one.
+    fn handle_hand_over(
+        &mut self,
+        request: HandOver,
+        guess: Option<Option<Digest>>,
+        view: &View,
+        out: &mut Outputs,
+    ) {
         self.intake.tell_time(view.directory().started, view.passed_time(), view.now);
         if !self.intake.admits(&request, view.now) {
             return out.count(Counter::HandOverIgnored);
         }
+        // This node has yet to hear of the split that gave the guess a second participant.
+        if guess.is_some() && request.program.hosts(view.placement()).nth(1).is_none() {
+            return reply(request.id, Reply::Returned(Return::Refused), out);
+        }
         if !view.programs.has(request.invocation.program) {
             out.tell(Local::Compile(request.invocation.program));
-        } else if let Some(Hosted { lane, portions, .. }) = self.open(request.program, view) {
+        } else if self.open(request.program, view).is_some() {
+            let Hosted { lane, portions, .. } =
+                self.hosted.get_mut(&request.program).expect("it is open");
             let Ok(portion) =
                 view.results().take_if_large(&request.payer, hand_over_bytes(&request))
             else {
@@ -82,7 +101,10 @@ impl Lanes {
                 return reply(request.id, Reply::Returned(Return::OverMemoryShare), out);
             };
             portions.extend(portion.map(|it| (request.id, it)));
-            return lane.handle_hand_over(request, view.now);
+            let Some(token) = guess else { return lane.handle_hand_over(request, view.now) };
+            let likely = view.attempt_time().unwrap_or_default() + view.crossing() / 2;
+            let round = self.guesses.add(&request, token);
+            return lane.handle_guess(request, round, likely, view.now);
         }
         reply(request.id, Reply::Returned(Return::NoLane(known_leader(self.host, view))), out);
     }
@@ -117,14 +139,20 @@ impl Lanes {
         let is_leading = view.peers.leads_here(self.host);
         let time = view.attempt_time().filter(|_| is_leading);
         let me = Address { node: view.me, task: Task::Lanes(self.host) };
+        let wrong = self.guesses.take_wrong(view);
         for (&program, Hosted { lane, votes, portions }) in &mut self.hosted {
+            let wrong =
+                BTreeSet::from_iter(wrong.iter().filter(|it| it.0 == program).map(|it| it.1));
+            if !wrong.is_empty() {
+                votes.give_up(&lane.handle_wrong_guesses(&wrong));
+            }
             lane.follow(view.placement());
             lane.suit_links(
                 view.round_trip(),
                 view.stretched(view.timing.lane.patience),
                 view.least_lead(),
             );
-            votes.advance(lane, &mut self.reminders, view, out);
+            votes.advance(lane, self.guesses.dated(), &mut self.reminders, view, out);
             lane.allow_followers(votes.take_followers(view));
             if let Some(time) = time {
                 lane.run(
@@ -133,7 +161,7 @@ impl Lanes {
                     view.now,
                 );
                 if let Some((batch, date)) = lane.next_batch(time, view.now) {
-                    votes.begin(batch, date, view, out);
+                    votes.begin(batch, date, self.guesses.dated(), view, out);
                 }
             }
             if view.now >= lane.next_wakeup() {
@@ -164,7 +192,7 @@ impl Lanes {
             }
         });
         let forget_at = (self.intake.remembered() > 0).then(|| view.now + view.timing.forget_every);
-        wakeups.chain(forget_at).min().unwrap_or(Moment::MAX)
+        wakeups.chain(forget_at).fold(self.guesses.end_turn(view, out), Moment::min)
     }
 
     pub fn is_idle(&self) -> bool {
@@ -177,7 +205,10 @@ impl Lanes {
     }
 
     pub fn footprint(&self) -> Footprint {
-        let mut footprint = Footprint::from([("hand-overs", self.intake.remembered())]);
+        let mut footprint = Footprint::from([
+            ("hand-overs", self.intake.remembered()),
+            ("guesses", self.guesses.count()),
+        ]);
         for (table, entries) in self.hosted.values().flat_map(|hosted| hosted.lane.footprint()) {
             *footprint.entry(table).or_default() += entries;
         }

@@ -8,12 +8,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use hopwire_lane::{Batch, Executed, Lane, LaneId, Setback};
+use hopwire_lane::{Batch, Executed, Lane, LaneId, Round, Setback};
 use hopwire_model::{AttemptId, Claim, ControllerId, Moment, Record, Time};
 use hopwire_protocol::{Address, Counter, Objection, Origin, Payer, Reason, Report, Task};
 use hopwire_task::{Outputs, View};
 use hopwire_vm::Invocation;
 
+use super::guesses::Dated;
 use crate::coordinator::{
     Attempt, Coordinator, Decision, Reminders, Submission, owners, with_owners,
 };
@@ -40,6 +41,9 @@ struct Vote {
     is_follower: bool,
     /// It may not be sealed yet.
     is_held: bool,
+    /// The round that will date its guesses, and then that date.
+    round: Option<Round>,
+    date: Time,
     /// A follower's commit counts only once those ahead have committed. A commit that is dated ahead
     /// is announced only once the clock has got there. It raises the closed timestamps, and would push
     /// every later identifier into the future.
@@ -53,6 +57,12 @@ impl Vote {
 
     fn has(&self, controller: ControllerId) -> bool {
         self.coordinator.participants().any(|it| it == controller)
+    }
+
+    fn take_date(&mut self, dated: Dated) {
+        if let Some(date) = self.round.and_then(|round| dated.date_of(round)) {
+            (self.round, self.date) = (None, date);
+        }
     }
 
     /// Its identifier's, once that is fixed.
@@ -80,8 +90,15 @@ impl Votes {
             && view.catalog().may_use(FOLLOWERS_PROTOCOL)
     }
 
-    pub fn begin(&mut self, batch: Batch, time: Time, view: &View, out: &mut Outputs) {
-        let (Batch { transactions, now, not_after, .. }, LaneId { program, host, node }) =
+    pub fn begin(
+        &mut self,
+        batch: Batch,
+        time: Time,
+        dated: Dated,
+        view: &View,
+        out: &mut Outputs,
+    ) {
+        let (Batch { transactions, now, not_after, round, .. }, LaneId { program, host, node }) =
             (batch, self.lane);
         let id = AttemptId { time, serial: view.serials(transactions.len() as u64) };
         let now_ms = now.map(Time::millisecond);
@@ -138,18 +155,37 @@ impl Votes {
         if is_follower {
             self.enlisted_until.keys().for_each(|&controller| _ = attempt.enlist(controller));
         }
+        // Alone it would commit without a seal, and so without its date. Its guesses' first runs all
+        // needed another controller, so this is rare.
+        if round.is_some() && attempt.participants().count() == 1 {
+            let other = program.hosts(view.placement()).find(|&other| other != host);
+            attempt.enlist(other.expect("a lane takes no guess in a cluster of one controller"));
+        }
         // The leaders report as well, so a follower that does not costs little.
         let reporter = |controller| Some(view.nearest(controller)).filter(|&it| view.is_near(it));
         let mut coordinator =
             attempt.coordinate(Address { node, task: Task::Lanes(host) }, reporter, view);
-        if is_follower {
+        let is_held = is_follower || round.is_some();
+        if is_held {
             let ahead = |controller| self.flights.iter().rfind(|vote| vote.has(controller));
             coordinator.follow(|controller| Some(ahead(controller)?.coordinator.attempt()));
         }
         coordinator.ask(|_| true, view, out);
-        let (began, is_held) = (view.now, is_follower);
-        let vote = Vote { coordinator, records, began, is_follower, is_held, decision: None };
+        let (began, date, decision) = (view.now, Time(0), None);
+        let mut vote =
+            Vote { coordinator, records, began, is_follower, is_held, round, date, decision };
+        vote.take_date(dated);
         self.flights.push_back(vote);
+    }
+
+    /// The batches of these dates have guesses that were wrong.
+    pub fn give_up(&mut self, dates: &[Time]) {
+        for vote in
+            self.flights.iter_mut().filter(|it| dates.contains(&it.coordinator.attempt().time))
+        {
+            assert!(vote.is_held, "a guess is not sealed before its date");
+            vote.decision.get_or_insert(Decision::Overruled);
+        }
     }
 
     pub fn handle_report(
@@ -163,11 +199,13 @@ impl Votes {
         let Some(vote) = self.flights.iter_mut().find(is_open) else { return };
         vote.decision = vote.coordinator.count(*from, status.clone(), view, out);
         // A No that names nobody may come again and again, so the next batch does without its voter.
-        // But a follower gets one whenever its voter has missed the batch ahead.
+        // But a follower gets one whenever its voter has missed the batch ahead, and one that waits for
+        // a date may have been withdrawn for that.
         if let Some(Decision::Aborted { objections, silent }) = &mut vote.decision
             && objections.is_empty()
             && silent.is_empty()
             && !vote.is_follower
+            && vote.round.is_none()
         {
             silent.push(*from);
         }
@@ -177,10 +215,12 @@ impl Votes {
     pub fn advance(
         &mut self,
         lane: &mut Lane,
+        dated: Dated,
         reminders: &mut Reminders,
         view: &View,
         out: &mut Outputs,
     ) {
+        self.flights.iter_mut().for_each(|vote| vote.take_date(dated));
         self.release_seals(view, out);
         for Vote { coordinator, began, decision, .. } in &mut self.flights {
             if decision.is_none() {
@@ -204,9 +244,11 @@ impl Votes {
             let is_covered = |ahead: &Vote| vote.coordinator.participants().all(|it| ahead.has(it));
             if vote.is_held
                 && vote.decision.is_none()
+                && vote.round.is_none()
                 && self.flights.range(committed.min(place)..place).all(is_covered)
             {
                 let vote = &mut self.flights[place];
+                let above = above.max(vote.date);
                 if vote.coordinator.may_commit_at(above.next()) {
                     vote.is_held = false;
                     vote.coordinator.take_date(above, view, out);

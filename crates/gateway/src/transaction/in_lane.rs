@@ -8,10 +8,11 @@ use hopwire_model::{Claim, ControllerId, Moment, ObjectId};
 use hopwire_protocol::trace::Event;
 use hopwire_protocol::{Counter, Failure};
 use hopwire_task::View;
+use hopwire_task::timing::FUTURE_SLACK;
 
-use super::{Phase, Request, Turn, Voting};
+use super::{Phase, Request, Turn, Undated, Voting};
 use crate::commit::{Commit, Plan};
-use crate::hand_over::hand_over;
+use crate::hand_over::{hand_over, may_be_a_guess};
 use crate::leasing::Barrier;
 
 pub struct InLane {
@@ -110,12 +111,20 @@ impl InLane {
             Reply::Unknown => request.look_for_receipt(turn),
             Reply::Returned(reason) => {
                 turn.out.count(Counter::HandOverReturned);
-                self.handle_return(reason, request, turn)
+                match request.times.is_guessing() {
+                    true => Phase::Undated(Undated::Returned(self, reason)),
+                    false => self.handle_return(reason, request, turn),
+                }
             }
         }
     }
 
-    fn handle_return(self, reason: Return, request: &mut Request, turn: &mut Turn) -> Phase {
+    pub(super) fn handle_return(
+        self,
+        reason: Return,
+        request: &mut Request,
+        turn: &mut Turn,
+    ) -> Phase {
         let view = turn.view;
         let addressed = Failure::Contended(request.call.object.clone());
         match reason {
@@ -178,7 +187,6 @@ fn obstacle_at(object: ObjectId, view: &View) -> Failure {
 impl Request {
     /// It has met a conflict over `object`. The program is run again, at a cut or in the lane.
     pub(super) fn contend(&mut self, plan: Plan, object: ObjectId, turn: &mut Turn) -> Phase {
-        debug_assert!(!self.times.is_guessing(), "neither a cut nor a lane waits for a date");
         self.dating.note_run(&plan.invocation, &plan.journey, false, turn.view);
         self.contention.object = Some(object.clone());
         // A snapshot transaction is kept for only so long. In a lane a program does not travel, however
@@ -191,7 +199,18 @@ impl Request {
         }
     }
 
+    /// A query would go to a cut, and what the throttle refuses would be answered. Both need the date.
+    /// And a token that is about to expire could fell a batch.
+    pub(super) fn may_hand_over_a_guess(&self, plan: &Plan, cause: &ObjectId, turn: &Turn) -> bool {
+        let (view, soon) = (turn.view, plan.invocation.time + FUTURE_SLACK);
+        !plan.is_query()
+            && turn.memory.lanes.throttle.has_room(cause)
+            && !self.call.token.is_some_and(|token| view.catalog().has_ended(&token, soon))
+            && may_be_a_guess(plan, view)
+    }
+
     fn run_at_a_cut(&mut self, plan: Plan, turn: &mut Turn) -> Phase {
+        debug_assert!(!self.times.is_guessing(), "a cut does not wait for a date");
         let (view, me) = (turn.view, turn.memory.address(turn.view));
         let Some(attempt) = Plan::name_attempt((&plan.invocation, &plan.journey), false, view)
         else {
@@ -209,7 +228,8 @@ impl Request {
         };
         let changes = self.requester.is_traced().then(|| Claim::appended(&plan.finished.claims));
         let (deployment, passed_over) = (plan.journey.deployment, &self.contention.take_shunned());
-        match hand_over(plan, cause.clone(), self.attempts, passed_over, turn) {
+        let guess = self.times.is_guessing().then_some(self.call.token);
+        match hand_over(plan, cause.clone(), (self.attempts, guess), passed_over, turn) {
             Ok((hand_over, lane)) => {
                 self.contention.was_handed_over = true;
                 let changes = changes.unwrap_or_default();

@@ -2,12 +2,14 @@
 //!
 //! Its time, its version and its token's standing are guesses until then. Invariant: all that it does
 //! meanwhile is to run, and to ask several participants for their votes, which bind nobody without a
-//! seal. Whatever else it comes to waits here. journal/the-wait.md has the reasons.
+//! seal, or to go to a lane, which gets a date of its own. Whatever else it comes to waits here.
+//! journal/the-wait.md has the reasons.
 
+use hopwire_lane::Return;
 use hopwire_protocol::{Ahead, Counter, RunResult};
 
 use super::times::Guessed;
-use super::{Phase, Request, Running, Turn, Voting};
+use super::{InLane, Phase, Request, Running, Turn, Voting};
 use crate::commit::Plan;
 use crate::coordinator::Decision;
 
@@ -15,10 +17,12 @@ use crate::coordinator::Decision;
 pub enum Undated {
     /// The program has found a receipt, or was stopped.
     Home(Running, Box<RunResult>),
-    /// It is for a sole participant or for a lane, or must have a lease recalled.
+    /// It is for a sole participant or for a cut, or must have a lease recalled.
     Planned(Box<Plan>, Option<Box<Ahead>>),
     /// Its vote has failed.
     Lost(Voting, Box<Decision>),
+    /// Its lane has sent it back.
+    Returned(InLane, Return),
 }
 
 impl Phase {
@@ -37,8 +41,14 @@ impl Phase {
                 Undated::Home(running, result) => running.handle_result(*result, request, turn),
                 Undated::Planned(plan, ahead) => request.commit(*plan, ahead, turn),
                 Undated::Lost(voting, decision) => voting.conclude(*decision, request, turn),
+                Undated::Returned(in_lane, reason) => in_lane.handle_return(reason, request, turn),
             },
             (Guessed::Right(_), phase) => phase,
+            // The lane judges the guess for itself, and may yet commit it.
+            (_, phase @ Phase::InLane(_)) => {
+                request.times.drop_date();
+                phase
+            }
             (Guessed::Low(date), Phase::Voting(Voting { mut commit, .. }))
                 if commit.may_be_raised_above(date) =>
             {

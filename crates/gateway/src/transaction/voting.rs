@@ -172,9 +172,11 @@ impl Request {
             if ahead.is_none() { Barrier::all_before(&finished.claims, view) } else { Vec::new() };
         let lately_lost = || turn.memory.lanes.lost_votes.doom(&journey.hot, view.now);
         let doomed_by = journey.doomed_by.clone().or_else(lately_lost);
-        if self.times.is_guessing()
-            && !(plan.has_several_voters() && barriers.is_empty() && doomed_by.is_none())
-        {
+        let needs_no_date = || match &doomed_by {
+            Some(object) => ahead.is_none() && self.may_hand_over_a_guess(&plan, object, turn),
+            None => plan.has_several_voters(),
+        };
+        if self.times.is_guessing() && !(barriers.is_empty() && needs_no_date()) {
             return Phase::Undated(Undated::Planned(plan.into(), ahead));
         }
         self.dating.note_run(invocation, journey, finished.called_now, view);

@@ -46,6 +46,8 @@ use crate::{
 
 /// Names a transaction in its lane. Older ones have lower tickets.
 pub type Ticket = u64;
+/// Numbers the times that a lane's node asks the witnesses for a date.
+pub type Round = u64;
 
 #[derive(Debug)]
 pub enum Output {
@@ -108,6 +110,12 @@ struct Member {
     request: HandOver,
     key: Subject,
     joined: Moment,
+    /// Its batch must be dated above. For a guess, that leaves room for the date that will come.
+    requested: Time,
+    /// If it was handed over on a guess.
+    round: Option<Round>,
+    /// Its date has not borne the guess out, so it must never be sealed.
+    is_wrong: bool,
     /// What it adds to the load.
     work: u64,
     /// What any of its runs touched. All of it stays reserved until one counts.
@@ -188,7 +196,16 @@ impl Lane {
     }
 
     /// For a hand-over that the node's [`Intake`](crate::Intake) has admitted.
-    pub fn handle_hand_over(&mut self, mut request: HandOver, now: Moment) {
+    pub fn handle_hand_over(&mut self, request: HandOver, now: Moment) {
+        self.take(request, None, now);
+    }
+
+    /// The same for one that has no date yet. That will come in this `round`, and be about `likely`.
+    pub fn handle_guess(&mut self, request: HandOver, round: Round, likely: Time, now: Moment) {
+        self.take(request, Some((round, likely)), now);
+    }
+
+    fn take(&mut self, mut request: HandOver, guess: Option<(Round, Time)>, now: Moment) {
         self.handle_deployment(request.deployment);
         if request.deployment < self.deployment {
             return self.reply(request.id, Reply::Returned(Return::Refused));
@@ -211,7 +228,11 @@ impl Lane {
         let must_speculate = copies.iter().any(|(need, _)| self.queues.has_queue(&need.object));
         let needs = std::mem::take(&mut request.needs);
         let (pins, past, speculation, scouting, behind) = Default::default();
+        let (round, likely) = guess.unzip();
         let member = Member {
+            requested: request.invocation.time.max(likely.unwrap_or_default()),
+            round,
+            is_wrong: false,
             request,
             key,
             joined: now,

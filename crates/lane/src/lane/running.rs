@@ -57,13 +57,13 @@ impl Lane {
                 self.postponed.push(&member.request.payer, ticket);
                 continue;
             }
-            if self.votes.is_too_early_for(member.request.invocation.time) {
+            if self.votes.is_too_early_for(member.requested) {
                 member.has_run = true;
                 self.votes.defer(ticket);
                 self.note(Note::Deferred);
                 continue;
             }
-            let dates = self.votes.dates(member.request.invocation.time, &self.limits, time, now);
+            let dates = self.votes.dates(member.requested, &self.limits, time, now);
             let wanted = member.appointment.map_or(dates.soonest, |it| it.date);
             let Some(told) = dates.for_appointment(wanted) else {
                 self.votes.defer_until(ticket, wanted);
@@ -143,7 +143,7 @@ impl Lane {
             return (need, run);
         }
         let (mut later, back) = (member.request.clone(), time + member.scout_took * 3 / 2);
-        let dates = self.votes.dates(requested, &self.limits, time, now);
+        let dates = self.votes.dates(member.requested, &self.limits, time, now);
         later.invocation.now = self.votes.appoint(dates, back, missed);
         let view = &mut View::new(&self.cache, Some(&self.queues), member, time);
         let (date, scout) = match runner.run(&later, view) {

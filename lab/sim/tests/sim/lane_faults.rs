@@ -279,7 +279,10 @@ fn transactions_that_a_cut_held_back_for_seconds_hold_up_no_hot_cell() {
 fn next_hand_over(world: &mut World) -> (NodeId, HandOver) {
     run_until_shown(world, Sign::HandOver, 1);
     let (_, lane, message) = in_flight(world, |message| Sign::of(message) == Some(Sign::HandOver));
-    let Message::Lane(_, ToLane::HandOver(hand_over)) = message else { unreachable!() };
+    let Message::Lane(_, ToLane::HandOver(hand_over) | ToLane::Guess(hand_over, _)) = message
+    else {
+        unreachable!()
+    };
     (lane, *hand_over)
 }
 

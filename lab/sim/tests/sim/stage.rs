@@ -296,7 +296,10 @@ pub fn set_closed(world: &mut World, is_closed: bool) {
 pub fn lose_next_hand_over(world: &mut World) -> (NodeId, HandOverId) {
     run_until_sent(world, Sign::HandOver);
     let (_, lane, message) = in_flight(world, |it| Sign::of(it) == Some(Sign::HandOver));
-    let Message::Lane(_, ToLane::HandOver(hand_over)) = message else { panic!("{message:?}") };
+    let Message::Lane(_, ToLane::HandOver(hand_over) | ToLane::Guess(hand_over, _)) = message
+    else {
+        panic!("{message:?}")
+    };
     world.drop_in_flight();
     (lane, hand_over.id)
 }
