@@ -3,13 +3,14 @@
 //! Reading a hand-over costs a lane a good part of running it, and clients send again when they are
 //! told `contended`. So an object whose hand-overs are being shed gets a window: only so many of them
 //! may be with the lane at once. It begins at what the lane has taken, shrinks with each that is shed,
-//! and grows with each that commits.
+//! and grows with each that commits. What is addressed to that very object is refused before its program runs.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
-use hopwire_model::{Moment, ObjectId};
+use compact_str::CompactString;
+use foldhash::{HashMap, HashSet};
+use hopwire_model::{Call, Moment, ObjectId};
 
 /// How many more are passed on for each that commits, so that room is noticed when it comes.
 const SURPLUS: f64 = 0.3;
@@ -32,6 +33,14 @@ struct Window {
     /// When those that it has let by would all have come, had they come slowly.
     spared_until: Moment,
     shed_at: Moment,
+    /// The object's own messages that have been refused. Others may need no lane.
+    refused: HashSet<CompactString>,
+}
+
+impl Window {
+    fn refuses(&self, awaited: f64, now: Moment) -> bool {
+        awaited >= self.size && self.spared_until >= now + BURST * LULL
+    }
 }
 
 impl Throttle {
@@ -40,7 +49,7 @@ impl Throttle {
     pub fn pass(&mut self, object: &ObjectId, now: Moment) -> Option<Arc<()>> {
         let awaited = self.awaited(object);
         if let Some(window) = self.windows.get_mut(object).filter(|it| awaited >= it.size) {
-            if window.spared_until >= now + BURST * LULL {
+            if window.refuses(awaited, now) {
                 return None;
             }
             window.spared_until = window.spared_until.max(now) + LULL;
@@ -53,6 +62,21 @@ impl Throttle {
         self.windows.get(object).is_none_or(|window| self.awaited(object) < window.size)
     }
 
+    /// [`Self::pass`] has not let `call` by.
+    pub fn note_refusal(&mut self, call: &Call, cause: &ObjectId) {
+        if let Some(window) = self.windows.get_mut(cause).filter(|_| call.object == *cause) {
+            window.refused.insert(call.message.as_str().into());
+        }
+    }
+
+    /// Whether `call` would only be run to be refused.
+    pub fn forestalls(&self, call: &Call, now: Moment) -> bool {
+        self.windows.get(&call.object).is_some_and(|window| {
+            window.refused.contains(call.message.as_str())
+                && window.refuses(self.awaited(&call.object), now)
+        })
+    }
+
     pub fn note_commit(&mut self, object: &ObjectId) {
         if let Some(window) = self.windows.get_mut(object) {
             window.size += SURPLUS;
@@ -61,7 +85,8 @@ impl Throttle {
 
     pub fn note_shed(&mut self, object: &ObjectId, now: Moment) {
         let awaited = self.awaited(object);
-        let new = Window { size: awaited, spared_until: now, shed_at: now };
+        let new =
+            Window { size: awaited, spared_until: now, shed_at: now, refused: HashSet::default() };
         let window = self.windows.entry(object.clone()).or_insert(new);
         // Half of a full window may have been answered a moment ago, by one batch.
         (window.size, window.shed_at) = ((window.size.min(2.0 * awaited) - 1.0).max(1.0), now);

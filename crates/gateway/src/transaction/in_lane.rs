@@ -209,6 +209,19 @@ impl Request {
             && may_be_a_guess(plan, view)
     }
 
+    /// Launches a request that has just come, unless its object's lane is known to have no room for it.
+    pub(super) fn begin(&mut self, turn: &mut Turn) -> Phase {
+        match turn.memory.lanes.throttle.forestalls(&self.call, turn.view.now) {
+            true => self.throttle(self.call.object.clone(), turn),
+            false => self.launch(None, turn),
+        }
+    }
+
+    fn throttle(&self, cause: ObjectId, turn: &mut Turn) -> Phase {
+        turn.out.count(Counter::Throttled);
+        self.fail(Failure::Contended(cause))
+    }
+
     fn run_at_a_cut(&mut self, plan: Plan, turn: &mut Turn) -> Phase {
         debug_assert!(!self.times.is_guessing(), "a cut does not wait for a date");
         let (view, me) = (turn.view, turn.memory.address(turn.view));
@@ -223,8 +236,8 @@ impl Request {
     fn hand_over(&mut self, plan: Plan, cause: ObjectId, turn: &mut Turn) -> Phase {
         let view = turn.view;
         let Some(_company) = turn.memory.lanes.throttle.pass(&cause, view.now) else {
-            turn.out.count(Counter::Throttled);
-            return self.fail(Failure::Contended(cause));
+            turn.memory.lanes.throttle.note_refusal(&self.call, &cause);
+            return self.throttle(cause, turn);
         };
         let changes = self.requester.is_traced().then(|| Claim::appended(&plan.finished.claims));
         let (deployment, passed_over) = (plan.journey.deployment, &self.contention.take_shunned());

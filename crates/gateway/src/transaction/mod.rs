@@ -81,7 +81,7 @@ impl Transaction {
         turn: &mut Turn,
     ) -> Self {
         let mut request = Request::new(requester, call, place, timeout, turn.view);
-        let phase = request.launch(None, turn);
+        let phase = request.begin(turn);
         let mut transaction = Self { request, phase };
         transaction.step(turn, |phase, _, _| phase);
         transaction

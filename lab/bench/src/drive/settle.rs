@@ -95,7 +95,11 @@ impl<A: Serialize> Request<A> {
             match (problem.status, problem.code.as_str()) {
                 // The router keeps away from a silent node by itself.
                 (None, _) => {}
-                (_, "contended") => self.note_contended(record),
+                (_, "contended") => {
+                    self.note_contended(record);
+                    let asked = problem.retry_after.filter(|_| self.manners != Manners::Impolite);
+                    sleep(asked.unwrap_or_default().mul_f64(rand::random_range(1.0..1.5))).await;
+                }
                 (_, "overloaded") if self.manners == Manners::Accepting => {
                     record.overloaded = true;
                     return None;
