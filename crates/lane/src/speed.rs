@@ -25,7 +25,7 @@ pub struct Speed {
 }
 
 /// What is being voted on at one moment.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Amount {
     pub transactions: usize,
     pub bytes: usize,
