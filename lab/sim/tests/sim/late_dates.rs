@@ -325,3 +325,45 @@ fn recovery_aborts_what_has_every_yes_and_no_date() {
     stop(&mut world, [FAR]);
     assert_eq!([&one, &other].map(|cell| history(&mut world, cell)), [["open"]; 2]);
 }
+
+/// Returns two cells that are marked as hot, and on which nothing is pending.
+fn heat_cells(world: &mut World) -> [String; 2] {
+    let [one, other, _] = open_cells(world);
+    for key in 0..50 {
+        world.request(GATEWAY, append(&[&one, &other], &key.to_string()));
+        world.run_for(ms(20));
+    }
+    world.run_for(ms(600));
+    [one, other]
+}
+
+#[test]
+fn a_lane_seals_no_guess_without_a_date_of_its_own() {
+    let mut world = stage();
+    let [one, other] = heat_cells(&mut world);
+    let has_lane =
+        |it: &NodeId| world.status(*it).unwrap().counters.contains_key(&Counter::BatchCommitted);
+    let lane = world.placement().nodes().find(has_lane).unwrap();
+    let (votes, seals) = (times(&world, Counter::VotedYes), times(&world, Counter::Sealed));
+    world.sever(&[lane], &DIRECTORY, Cut { until: world.now() + ms(300), holds_messages: true });
+    let (came, ticket) =
+        (world.cluster_time(), world.request(FAR, append(&[&one, &other], "late")));
+    world.run_for(ms(300));
+    assert!(times(&world, Counter::VotedYes) > votes && times(&world, Counter::Sealed) == seals);
+    let answer = world.run_for(ms(1_000)).into_iter().find_map(|notice| match notice {
+        Notice::Answered(it, answer) if Some(it) == ticket => Some(answer),
+        _ => None,
+    });
+    assert!(settled(answer.unwrap()).time > came + ms(250), "it is not above its date");
+}
+
+#[test]
+fn a_lane_commits_no_guess_of_a_version_that_its_date_shows_replaced() {
+    let mut world = stage();
+    let [one, other] = heat_cells(&mut world);
+    withhold_news(&mut world);
+    world.ask(FAR, get(&one));
+    world.deploy_through(GATEWAY, probe::NEXT_MODULE);
+    let Receipt { record, .. } = receipt(ask_unaware(&mut world, append(&[&one, &other], "late")));
+    assert_eq!(record.program, Digest::of(probe::NEXT_MODULE));
+}

@@ -8,6 +8,7 @@ mod balancing;
 mod batches;
 mod broken_links;
 mod catching_up;
+mod chains;
 mod clock;
 mod cold_reads;
 mod contention;
