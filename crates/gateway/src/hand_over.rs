@@ -67,8 +67,9 @@ pub fn may_be_a_guess(Plan { invocation, finished, .. }: &Plan, view: &View) -> 
     let (catalog, placement) = (view.catalog(), view.placement());
     let program = catalog.program(invocation.program).map(|it| ProgramId::named(&it.schema.name));
     let Some(host) = program.and_then(|it| it.hosts(placement).next()) else { return false };
-    catalog.may_use(GUESSES_PROTOCOL)
-        && finished.claims.iter().any(|claim| placement.owner(&claim.object) != host)
+    // The next run may give what it creates another name.
+    let mut lasting = finished.claims.iter().filter(|claim| !claim.creates());
+    catalog.may_use(GUESSES_PROTOCOL) && lasting.any(|claim| placement.owner(&claim.object) != host)
 }
 
 /// Returns the hand-over, and the lane that it was sent to. A `guess` comes with its token, if any.

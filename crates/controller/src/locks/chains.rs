@@ -5,7 +5,7 @@
 //!
 //! Invariant: a follower's commit is logged after that of the batch ahead, and its abort before that
 //! one's. So in any part of the log, a follower that is pending alone follows a commit. Until then its
-//! seal proves nothing, and `recovery` refers no commit for it.
+//! seals, and the arbiter's word on it, mean only that it commits if those ahead do.
 
 use std::collections::BTreeMap;
 
@@ -146,10 +146,10 @@ impl LockManager {
 
     /// Before `attempt` is aborted.
     pub(super) fn abort_followers(&mut self, attempt: AttemptId) {
-        if self.chains.0.remove(&attempt).is_some() {
-            for (follower, _) in self.chains.behind(attempt) {
-                self.abort(follower, None, Vec::new());
-            }
+        let Some(Link { ahead, .. }) = self.chains.0.remove(&attempt) else { return };
+        for (follower, _) in self.chains.behind(attempt) {
+            self.abort(follower, None, Vec::new());
         }
+        self.reservations.note_fall(attempt, ahead);
     }
 }

@@ -90,7 +90,13 @@ impl Reservations {
         self.lanes.entry(lane).or_default().batch = Some(attempt);
     }
 
-    /// What that batch adds is now a hold, and no longer an allowance.
+    /// Its lane goes on from the batch `ahead`.
+    pub fn note_fall(&mut self, batch: AttemptId, ahead: Option<AttemptId>) {
+        let contacts = self.lanes.values_mut().filter(|contact| contact.batch == Some(batch));
+        contacts.for_each(|contact| contact.batch = ahead);
+    }
+
+    /// What a batch adds is now a hold, and no longer an allowance.
     pub fn spend(&mut self, object: &ObjectId, mode: &Mode) {
         if let Some(entry) = self.objects.get_mut(object) {
             mode.escrows()

@@ -1,4 +1,4 @@
-//! Putting a lane's batches to the vote. Several may be in it at once, and they end in order.
+//! Putting a lane's batches to the vote. Several may be in it at once, and they commit in order.
 //!
 //! A batch that follows others is sealed after them, at a later time. Its participants commit it only
 //! after those, and so must know how they end. Invariant: a batch is sealed only when each of its
@@ -158,7 +158,8 @@ impl Votes {
         // Alone it would commit without a seal, and so without its date. Its guesses' first runs all
         // needed another controller, so this is rare.
         if round.is_some() && attempt.participants().count() == 1 {
-            let other = program.hosts(view.placement()).find(|&other| other != host);
+            let others = program.hosts(view.placement()).filter(|&other| other != host);
+            let other = others.min_by_key(|&other| view.suspects_of(other));
             attempt.enlist(other.expect("a lane takes no guess in a cluster of one controller"));
         }
         // The leaders report as well, so a follower that does not costs little.
@@ -222,6 +223,7 @@ impl Votes {
     ) {
         self.flights.iter_mut().for_each(|vote| vote.take_date(dated));
         self.release_seals(view, out);
+        self.end_fallen(lane, view, out);
         for Vote { coordinator, began, decision, .. } in &mut self.flights {
             if decision.is_none() {
                 // A whole lane waits for it.
@@ -261,53 +263,49 @@ impl Votes {
         }
     }
 
+    /// For a decision that is no abort.
     fn end_first(&mut self, lane: &mut Lane, view: &View, out: &mut Outputs) {
         let Some(Vote { coordinator, records, decision: Some(decision), .. }) =
             self.flights.pop_front()
         else {
             unreachable!("only a decision is ever due");
         };
-        coordinator.announce(&decision, view, out);
-        let setback = match &decision {
-            Decision::Committed(id) => {
-                out.count(Counter::BatchCommitted);
-                let receipts = (0..).map(|place| id.of_place(place)).zip(records);
-                lane.handle_commit(coordinator.attempt(), receipts, view.now);
-                let silent = coordinator.silent_after_commit(view);
-                self.enlisted_until.retain(|controller, _| !silent.contains(controller));
-                lane.handle_silence(silent);
-                self.committed_at = id.time;
-                self.previous = vec![(coordinator, decision)];
-                return;
+        let Decision::Committed(id) = decision else {
+            // Those that may have seals may commit.
+            for vote in self.flights.drain(..).filter(|vote| vote.is_held) {
+                vote.coordinator.announce(&Decision::Overruled, view, out);
             }
-            Decision::Forgotten => {
-                // Those that may have seals may commit.
-                self.flights.retain(|vote| vote.is_held);
-                self.abort_the_rest(view, out);
-                return lane.handle_unknown();
-            }
-            Decision::Overruled => Setback::default(),
-            Decision::Mistimed(..) => Setback { was_late: true, ..Setback::default() },
-            Decision::Misrouted(at, places) => {
-                let places = places.iter().map(|&place| place.into()).collect();
-                Setback { misrouted: Some((*at, places)), ..Setback::default() }
-            }
-            Decision::Aborted { objections, silent } => setback(objections, silent),
+            return lane.handle_unknown();
         };
-        out.count(Counter::BatchFell);
-        lane.handle_abort(setback);
-        let mut fallen = self.abort_the_rest(view, out);
-        fallen.push((coordinator, decision));
-        for (previous, decision) in std::mem::replace(&mut self.previous, fallen) {
-            previous.announce(&decision, view, out);
-        }
+        coordinator.announce(&decision, view, out);
+        out.count(Counter::BatchCommitted);
+        let receipts = (0..).map(|place| id.of_place(place)).zip(records);
+        lane.handle_commit(coordinator.attempt(), receipts, view.now);
+        let silent = coordinator.silent_after_commit(view);
+        self.enlisted_until.retain(|controller, _| !silent.contains(controller));
+        lane.handle_silence(silent);
+        (self.committed_at, self.previous) = (id.time, vec![(coordinator, decision)]);
     }
 
-    /// For batches that can never commit, since they have no seal, or follow one that has fallen.
-    fn abort_the_rest(&mut self, view: &View, out: &mut Outputs) -> Vec<(Coordinator, Decision)> {
-        self.enlisted_until.clear();
-        let rest = self.flights.drain(..).map(|vote| (vote.coordinator, Decision::Overruled));
-        rest.inspect(|(coordinator, decision)| coordinator.announce(decision, view, out)).collect()
+    /// Ends the first batch that is aborted, and all behind it. Those ahead need not be waited for.
+    fn end_fallen(&mut self, lane: &mut Lane, view: &View, out: &mut Outputs) {
+        let first =
+            self.flights.iter().enumerate().find_map(|(ahead, vote)| {
+                Some(Setback { ahead, ..setback(vote.decision.as_ref()?)? })
+            });
+        let Some(setback) = first else { return };
+        let fallen = self.flights.drain(setback.ahead..).map(|vote| vote.coordinator);
+        let fallen = Vec::from_iter(fallen.map(|coordinator| (coordinator, Decision::Overruled)));
+        let previous = std::mem::replace(&mut self.previous, fallen);
+        for (coordinator, decision) in self.previous.iter().chain(&previous) {
+            coordinator.announce(decision, view, out);
+        }
+        // The fault may lie with a controller that nobody needs.
+        if setback.losers.is_empty() {
+            self.enlisted_until.clear();
+        }
+        out.count(Counter::BatchFell);
+        lane.handle_abort(setback);
     }
 
     /// When the last batch that is being voted on was sent.
@@ -325,7 +323,21 @@ impl Votes {
     }
 }
 
-fn setback(objections: &[Objection], silent: &[ControllerId]) -> Setback {
+/// `None` unless it is an abort.
+fn setback(decision: &Decision) -> Option<Setback> {
+    Some(match decision {
+        Decision::Committed(_) | Decision::Forgotten => return None,
+        Decision::Overruled => Setback::default(),
+        Decision::Mistimed(..) => Setback { was_late: true, ..Setback::default() },
+        Decision::Misrouted(at, places) => {
+            let places = places.iter().map(|&place| place.into()).collect();
+            Setback { misrouted: Some((*at, places)), ..Setback::default() }
+        }
+        Decision::Aborted { objections, silent } => objected(objections, silent),
+    })
+}
+
+fn objected(objections: &[Objection], silent: &[ControllerId]) -> Setback {
     let mut setback = Setback { silent: silent.to_vec(), ..Setback::default() };
     for objection in objections {
         let place = usize::from(objection.place);

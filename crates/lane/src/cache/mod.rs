@@ -260,9 +260,9 @@ impl Cache {
         self.update(pins.filter(|pin| pin.need.may_append()), |it| it.begin_vote(time));
     }
 
-    /// The first batch in the vote is about to commit or fall.
-    pub fn end_vote(&mut self) {
-        self.voting.pop_front();
+    /// The batch of this date is about to commit or fall.
+    pub fn end_vote(&mut self, date: Time) {
+        self.voting.retain(|&other| other != date);
     }
 
     /// No client waits for a batch in the vote. Its prepares have gone ahead, so what only it needs
@@ -298,14 +298,10 @@ impl Cache {
         }
     }
 
-    /// Drops every undecided change to what is pinned.
+    /// Drops the changes to what is pinned, but for those of batches that are still in the vote.
     pub fn roll_back<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
-        self.update(pins, Versions::roll_back);
-    }
-
-    /// Drops the open batch's changes to what is pinned.
-    pub fn roll_back_open<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
-        self.update(pins, Versions::roll_back_open);
+        let kept = self.voting.back().copied().unwrap_or_default();
+        self.update(pins, |versions| versions.roll_back(kept));
     }
 
     fn update<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>, update: impl Fn(&mut Versions)) {

@@ -36,12 +36,9 @@ impl Versions {
         Some(std::mem::replace(&mut self.committed, self.voting.remove(0).1))
     }
 
-    pub fn roll_back(&mut self) {
-        self.voting.clear();
-        self.roll_back_open();
-    }
-
-    pub fn roll_back_open(&mut self) {
+    /// Undoes the open batch, and those in the vote that are dated after `kept`.
+    pub fn roll_back(&mut self, kept: Time) {
+        self.voting.retain(|(date, _)| *date <= kept);
         self.latest = self.through(Time::MAX).clone();
     }
 

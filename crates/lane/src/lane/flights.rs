@@ -2,7 +2,7 @@
 //!
 //! A vote and its seal take three round trips, so a lane that waited for each would add half of that
 //! to every transaction. A batch therefore follows those ahead at a fraction of a vote's time. If one
-//! falls, so do all behind it, and the lane then goes one at a time until it has a commit again.
+//! falls, so do all behind it. If its retry falls too, the lane goes one at a time until it has a commit.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -41,8 +41,12 @@ pub struct Flights {
     pub duration: Duration,
     /// Whoever coordinates the votes can put another behind these.
     pub are_open: bool,
-    /// The last to end has committed.
-    pub are_going_well: bool,
+    /// How many have fallen since a commit of a batch that left after the last fall.
+    falls: u32,
+    /// How many of these left before that fall.
+    older: usize,
+    /// To the farthest leader, as far as the node can tell.
+    pub round_trip: Duration,
     alone_until: Moment,
 }
 
@@ -50,6 +54,16 @@ impl Flights {
     /// No voter can vouch for the recent past of an object that a pending batch changes.
     pub fn note_recent_read(&mut self, now: Moment) {
         self.alone_until = now + ALONE_FOR;
+    }
+
+    /// After those that fell have been taken out.
+    pub fn note_fall(&mut self) {
+        (self.falls, self.older) = (self.falls.saturating_add(1), self.all.len());
+    }
+
+    pub fn note_commit(&mut self) {
+        self.falls = if self.older == 0 { 0 } else { self.falls };
+        self.older = self.older.saturating_sub(1);
     }
 
     pub fn amount(&self) -> Amount {
@@ -77,10 +91,10 @@ impl Flights {
     }
 
     fn may_overlap(&self, now: Moment) -> bool {
-        self.are_open && self.are_going_well && now >= self.alone_until
+        self.are_open && self.falls < 2 && now >= self.alone_until
     }
 
     fn gap(&self) -> Duration {
-        GAP_MIN.max(self.duration / FLIGHTS_USUALLY)
+        GAP_MIN.max(self.duration.max(3 * self.round_trip) / FLIGHTS_USUALLY)
     }
 }

@@ -186,7 +186,7 @@ impl Lane {
 
     /// The links have turned out longer or shorter.
     pub fn suit_links(&mut self, round_trip: Duration, patience: Duration, least_lead: Duration) {
-        (self.votes.round_trip, self.timing.patience) = (round_trip, patience);
+        (self.votes.flights.round_trip, self.timing.patience) = (round_trip, patience);
         self.votes.least_lead = least_lead;
     }
 

@@ -71,7 +71,7 @@ impl Stream {
         self.settled.sort();
         let keys = Vec::from_iter(self.settled.into_iter().map(|(_, key, _)| key));
         for cell in &self.cells {
-            assert_eq!(history(&mut self.world, cell)[1..], keys);
+            assert_eq!(history_up_to(1_000, &mut self.world, cell)[1..], keys);
         }
         await_drained(&mut self.world);
     }

@@ -162,9 +162,8 @@ fn a_flood_on_one_cell_is_shed_and_another_hot_cell_is_not() {
     assert!(longest < ms(700), "a send waited for {longest:?}");
 }
 
-/// Open: see journal/bugs/lane-drains-late.md. It depends on where among the batches the flood ends.
+/// Wherever among the batches the flood ends.
 #[test]
-#[should_panic(expected = "after the flood")]
 fn a_lane_has_answered_all_within_half_a_second_of_a_floods_end() {
     for sends in (2_000..3_000).step_by(25) {
         let last = flood_one_cell(sends).into_iter().map(|(_, after)| after).max().unwrap();

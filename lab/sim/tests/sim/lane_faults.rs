@@ -261,7 +261,6 @@ fn transactions_that_a_cut_held_back_for_seconds_hold_up_no_hot_cell() {
     for number in 0..5 {
         world.request(gateway, append(&cells.each_ref(), &format!("held {number}")));
     }
-    world.run_for(DATING / 2);
     let released = world.now() + ms(4_000);
     world.sever(&[gateway], &far, Cut { until: released, holds_messages: true });
     run_until_shown(&mut world, Sign::HandOver, 5);

@@ -132,7 +132,11 @@ pub fn get(object: &str) -> Request {
 
 /// The keys of the requests that appended to `object`, in order.
 pub fn history(world: &mut World, object: &str) -> Vec<String> {
-    let call = Call::History { object: object.into(), after: 0, limit: 100, at: None };
+    history_up_to(100, world, object)
+}
+
+pub fn history_up_to(limit: u64, world: &mut World, object: &str) -> Vec<String> {
+    let call = Call::History { object: object.into(), after: 0, limit, at: None };
     match world.ask(OTHER_GATEWAY, interface::request(&call, Priority::FIRST, ms(5_000))) {
         Answer::Found { found: Found::History(entries), .. } => {
             entries.iter().map(|entry| entry.request.to_string()).collect()

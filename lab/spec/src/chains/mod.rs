@@ -16,7 +16,6 @@ use stateright::{Model, Property};
 
 pub const ONE_OUTCOME: &str = "a batch has one outcome, which is what its clients are told";
 pub const IN_ORDER: &str = "a batch commits only after those ahead of it";
-pub const ALONE: &str = "a participant can finish with the directory alone";
 pub const RESTORED: &str = "a restore keeps what was told, and no batch without those ahead";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,7 +24,7 @@ pub enum Rule {
     AnAbortTakesThoseBehind,
     OutsidersAreSealedLate,
     TheLaneEndsThemInOrder,
-    ACommitIsReferredInOrder,
+    TheArbitersCommitWaitsItsTurn,
     AgreedSealsWaitTheirTurn,
     ARestoreGoesInOrder,
 }
@@ -83,13 +82,19 @@ pub enum Step {
     Seal(usize, usize),
     Doubt(usize, usize),
     Refer(usize, usize),
-    /// From the lane, the arbiter or another participant.
+    /// From the lane, or another participant.
     Learn(usize, usize),
+    /// From the arbiter, which knows nothing of the order.
+    Heed(usize, usize),
     /// All report the same stance.
     Agree(usize, usize),
 }
 
 impl Standing {
+    fn referral(self) -> Option<bool> {
+        [Self::Sealed, Self::Doubting].contains(&self).then_some(self == Self::Sealed)
+    }
+
     fn is_pending(self) -> bool {
         matches!(self, Self::Open | Self::Sealed | Self::Doubting)
     }
@@ -195,12 +200,19 @@ impl Chains {
                 (state.logs[me][batch] == Open).then(|| state.logs[me][batch] = Doubting)?
             }
             Step::Refer(batch, me) => {
-                _ = state.arbiter[batch].get_or_insert(self.referral(state, batch, me)?)
+                _ = state.arbiter[batch].get_or_insert(state.logs[me][batch].referral()?)
             }
             Step::Learn(batch, me) => {
-                let commits = self.outcomes(state, batch).pop().or(state.arbiter[batch])?;
+                let commits = self.outcomes(state, batch).pop()?;
                 let may = !commits || self.is_first(state, batch, me);
                 (state.logs[me][batch].is_pending() && may)
+                    .then(|| self.end(state, (batch, me), commits))?
+            }
+            Step::Heed(batch, me) => {
+                let commits = state.arbiter[batch]?;
+                let is_next = self.is_first(state, batch, me)
+                    || !self.keeps(Rule::TheArbitersCommitWaitsItsTurn);
+                (state.logs[me][batch].is_pending() && (!commits || is_next))
                     .then(|| self.end(state, (batch, me), commits))?
             }
             Step::Agree(batch, me) => {
@@ -213,21 +225,6 @@ impl Chains {
             }
         }
         Some(())
-    }
-
-    fn referral(&self, state: &State, batch: usize, me: usize) -> Option<bool> {
-        let is_next =
-            self.is_first(state, batch, me) || !self.keeps(Rule::ACommitIsReferredInOrder);
-        match state.logs[me][batch] {
-            Standing::Sealed if is_next => Some(true),
-            Standing::Doubting => Some(false),
-            _ => None,
-        }
-    }
-
-    /// What the arbiter has decided counts, since any participant in doubt would obey it.
-    fn fates(&self, state: &State, batch: usize) -> Vec<bool> {
-        self.outcomes(state, batch).into_iter().chain(state.arbiter[batch]).collect()
     }
 }
 
@@ -246,7 +243,8 @@ impl Model for Chains {
             steps.extend([AskForSeals, TellCommit, TellAbort].map(|step| step(batch)));
             for &me in self.participants[batch] {
                 steps.extend(
-                    [VoteYes, VoteNo, Seal, Doubt, Refer, Learn, Agree].map(|step| step(batch, me)),
+                    [VoteYes, VoteNo, Seal, Doubt, Refer, Learn, Heed, Agree]
+                        .map(|step| step(batch, me)),
                 );
             }
         }
@@ -261,19 +259,13 @@ impl Model for Chains {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(ONE_OUTCOME, |model: &Self, state: &State| {
-                model.batches().all(|it| model.fates(state, it).windows(2).all(|it| it[0] == it[1]))
+                model
+                    .batches()
+                    .all(|it| model.outcomes(state, it).windows(2).all(|it| it[0] == it[1]))
             }),
             Property::always(IN_ORDER, |model: &Self, state: &State| {
-                let last = model.batches().rfind(|&it| model.fates(state, it).contains(&true));
-                (0..last.unwrap_or(0)).all(|ahead| model.fates(state, ahead).contains(&true))
-            }),
-            Property::always(ALONE, |model: &Self, state: &State| {
-                state.logs.iter().enumerate().all(|(me, log)| {
-                    let first = model.batches().find(|&it| log[it].is_pending());
-                    first.is_none_or(|it| {
-                        log[it] == Standing::Open || model.referral(state, it, me).is_some()
-                    })
-                })
+                let last = model.batches().rfind(|&it| model.outcomes(state, it).contains(&true));
+                (0..last.unwrap_or(0)).all(|ahead| model.outcomes(state, ahead).contains(&true))
             }),
             Property::always(RESTORED, Self::is_restored_truly),
             Property::sometimes(

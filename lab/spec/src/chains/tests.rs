@@ -31,7 +31,7 @@ fn every_rule_is_needed() {
         (Rule::AnAbortTakesThoseBehind, ALIKE, IN_ORDER),
         (Rule::OutsidersAreSealedLate, UNLIKE, IN_ORDER),
         (Rule::TheLaneEndsThemInOrder, ALIKE, IN_ORDER),
-        (Rule::ACommitIsReferredInOrder, ALIKE, IN_ORDER),
+        (Rule::TheArbitersCommitWaitsItsTurn, ALIKE, IN_ORDER),
         (Rule::AgreedSealsWaitTheirTurn, ALIKE, IN_ORDER),
         (Rule::ARestoreGoesInOrder, ALIKE, RESTORED),
     ] {
