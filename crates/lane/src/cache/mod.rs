@@ -5,6 +5,7 @@
 //! longer, as a copy that is good enough to speculate on.
 
 mod slot;
+mod slots;
 mod timeline;
 mod users;
 mod versions;
@@ -16,9 +17,11 @@ use std::time::Duration;
 use hopwire_model::{
     AttemptId, Claim, ControllerId, Moment, ObjectId, Placement, Subject, Time, Version,
 };
-use hopwire_slots::{Slot as SlotId, Table};
+use hopwire_slots::Slot as SlotId;
 
 use self::slot::{Basis, News, Slot};
+pub use self::slots::FETCHED_AT_ONCE;
+use self::slots::Slots;
 use self::timeline::Timeline;
 use self::versions::Versions;
 use crate::lane::{FLIGHTS_MAX, Ticket};
@@ -34,7 +37,7 @@ pub struct Cache {
     lane: LaneId,
     placement: Arc<Placement>,
     timing: Timing,
-    slots: Table<Subject, Slot>,
+    slots: Slots,
     /// To be looked at before the next message.
     changed: Vec<SlotId>,
     hot: Vec<ObjectId>,
@@ -93,12 +96,12 @@ impl Cache {
 
     /// The version on which the next transaction would run, if there is even a copy.
     pub fn latest(&self, object: &ObjectId) -> Option<&Version> {
-        Some(&self.slots.get(&Subject::Object(object.clone()))?.versions.as_ref()?.latest)
+        Some(&self.slots[self.slots.find_object(object)?].versions.as_ref()?.latest)
     }
 
     /// Keeps the past of what is pinned from `time` on, unless it is kept already.
     pub fn keep_timeline(&mut self, object: &ObjectId, time: Time) {
-        let slot = self.slots.get_mut(&Subject::Object(object.clone()));
+        let slot = self.slots.find_object(object).map(|id| &mut self.slots[id]);
         if let Some(slot) = slot.filter(|slot| !slot.is_unused()) {
             slot.timeline.get_or_insert_with(|| Timeline::new(time).into());
         }
@@ -107,12 +110,20 @@ impl Cache {
     /// The object at a `cut` before the open batch, as it seems at `time`. `None` if the lane came too late
     /// to know. For what is not reserved any guess will do, since the run is repeated after the grant.
     pub fn at(&self, object: &ObjectId, cut: Time, time: Time) -> Option<Version> {
-        let slot = self.slots.get(&Subject::Object(object.clone()));
+        let slot = self.slots.find_object(object).map(|id| &self.slots[id]);
         let Some(Slot { held: Some(_), versions: Some(versions), timeline, .. }) = slot else {
             return Some(self.latest(object).cloned().unwrap_or_default());
         };
         let last = versions.through(cut);
         timeline.as_deref().unwrap_or(&Timeline::new(time)).at(cut, last).cloned()
+    }
+
+    pub fn anticipate<'a>(&self, subjects: impl Iterator<Item = &'a Subject>) {
+        self.slots.anticipate(subjects);
+    }
+
+    pub fn anticipate_pins(&self, pins: &[Pin]) {
+        pins.iter().take(FETCHED_AT_ONCE).for_each(|pin| self.slots.prefetch_slot(pin.slot));
     }
 
     pub fn covers(&self, pin: &Pin) -> bool {
@@ -148,7 +159,7 @@ impl Cache {
     ) -> Pin {
         let slot = self.slot(&subject, home);
         self.slots[slot].users.add(ticket, &need);
-        self.slots[slot].note_new_user();
+        self.slots[slot].note_new_user(ticket);
         let pin = Pin { subject, need, is_awaited: true, slot };
         self.want(&pin, now);
         pin
@@ -241,8 +252,8 @@ impl Cache {
         if !claim.appends() {
             return;
         }
-        let slot =
-            self.slots.get_mut(&Subject::Object(claim.object.clone())).expect("it was pinned");
+        let id = self.slots.find_object(&claim.object).expect("it was pinned");
+        let slot = &mut self.slots[id];
         let versions = slot.versions.get_or_insert_with(|| Versions::new(read.clone()));
         versions.latest = claim.applied_to(read);
         if let Some(held) = &mut slot.held {
@@ -251,7 +262,7 @@ impl Cache {
     }
 
     /// The open batch, which has `pins`, is put to the vote with this `time`.
-    pub fn begin_vote<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>, time: Time) {
+    pub fn begin_vote<'a>(&mut self, pins: impl Iterator<Item = &'a Pin> + Clone, time: Time) {
         if !self.voting.is_empty() {
             self.followers.push_front(time);
             self.followers.truncate(COMMITS_REMEMBERED);
@@ -283,34 +294,36 @@ impl Cache {
         &mut self,
         attempt: AttemptId,
         time: Time,
-        pins: impl Iterator<Item = &'a Pin>,
+        pins: impl Iterator<Item = &'a Pin> + Clone,
     ) {
         self.commits.push_front(attempt);
         self.commits.truncate(COMMITS_REMEMBERED);
-        for pin in pins.filter(|pin| pin.need.may_append()) {
-            let Slot { versions: Some(it), timeline, .. } = &mut self.slots[pin.slot] else {
-                continue;
-            };
-            let Some(replaced) = it.commit(attempt.time) else { continue };
+        self.slots.visit(pins.filter(|pin| pin.need.may_append()), |slot| {
+            let Slot { versions: Some(it), timeline, .. } = slot else { return };
+            let Some(replaced) = it.commit(attempt.time) else { return };
             if let Some(timeline) = timeline.as_mut().filter(|_| replaced != it.committed) {
                 timeline.note_commit(time, replaced);
             }
-        }
+        });
     }
 
     /// Drops the changes to what is pinned, but for those of batches that are still in the vote.
-    pub fn roll_back<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>) {
+    pub fn roll_back<'a>(&mut self, pins: impl Iterator<Item = &'a Pin> + Clone) {
         let kept = self.voting.back().copied().unwrap_or_default();
         self.update(pins, |versions| versions.roll_back(kept));
     }
 
-    fn update<'a>(&mut self, pins: impl Iterator<Item = &'a Pin>, update: impl Fn(&mut Versions)) {
-        pins.for_each(|pin| self.slots[pin.slot].versions.iter_mut().for_each(&update));
+    fn update<'a>(
+        &mut self,
+        pins: impl Iterator<Item = &'a Pin> + Clone,
+        update: impl Fn(&mut Versions),
+    ) {
+        self.slots.visit(pins, |slot| slot.versions.iter_mut().for_each(&update));
     }
 
     /// A vote has shown that the grant of `subject` no longer holds.
     pub fn void(&mut self, subject: &Subject) {
-        self.slots.get_mut(subject).map(Slot::void);
+        self.slots.find(subject).inspect(|&id| self.slots[id].void());
     }
 
     pub fn void_all_from(&mut self, controller: ControllerId) {
@@ -331,18 +344,25 @@ impl Cache {
         self.placement = placement;
     }
 
-    /// What each leader must be told now.
-    pub fn take_news(&mut self, now: Moment) -> BTreeMap<ControllerId, Reserve> {
+    /// What each leader must be told now. All transactions before `unvoted` are in the vote, or gone.
+    pub fn take_news(&mut self, unvoted: Ticket, now: Moment) -> BTreeMap<ControllerId, Reserve> {
         self.evict(now);
         while let Some(alarm) = self.renewals.pop_front_if(|alarm| alarm.due <= now) {
-            if self.woken_by(&alarm).is_some() {
-                self.note_change(alarm.slot);
+            self.renewals.get(FETCHED_AT_ONCE / 2).inspect(|it| self.slots.prefetch_slot(it.slot));
+            if self.woken_by(&alarm).is_none() {
+                continue;
+            }
+            match self.slots[alarm.slot].skips_renewal(unvoted) {
+                true => self.renew_later(alarm.slot, now),
+                false => self.note_change(alarm.slot),
             }
         }
         let (lane, number) = (self.lane, Some(self.number));
         let empty = || Reserve { lane, number, asks: Vec::new(), hot: Vec::new() };
         let mut messages = BTreeMap::new();
-        for id in std::mem::take(&mut self.changed) {
+        let changed = std::mem::take(&mut self.changed);
+        for (place, &id) in changed.iter().enumerate() {
+            changed.get(place + FETCHED_AT_ONCE / 2).inspect(|&&it| self.slots.prefetch_slot(it));
             if let Some(ask) = self.review(id, now) {
                 messages.entry(self.slots[id].owner).or_insert_with(empty).asks.push(ask);
             }
@@ -420,6 +440,9 @@ impl Cache {
             self.evictions.pop_front_if(|(it, _)| it.due <= now || self.copy_bytes > COPY_BYTES_MAX)
         {
             self.copy_bytes -= bytes;
+            self.evictions
+                .get(FETCHED_AT_ONCE / 2)
+                .inspect(|it| self.slots.prefetch_slot(it.0.slot));
             if self.woken_by(&alarm).is_some_and(|slot| slot.is_unused() && !slot.is_changed) {
                 self.slots.vacate(alarm.slot);
             }
@@ -461,6 +484,6 @@ mod tests {
             Grant { subject: subject.clone(), reservation: Reservation::READ, version, after };
         cache.take_grant(parent, grant, 0, now);
         cache.pin(0, (subject, Reservation::Exclusive), parent, now);
-        assert_eq!(Vec::from_iter(cache.take_news(now).into_keys()), [child]);
+        assert_eq!(Vec::from_iter(cache.take_news(0, now).into_keys()), [child]);
     }
 }

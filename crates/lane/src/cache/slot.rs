@@ -38,6 +38,8 @@ pub struct Slot {
     /// How many users it has had, and since when it has had none.
     uses: u32,
     idle_since: Option<Moment>,
+    newest_user: Ticket,
+    has_skipped_renewal: bool,
 }
 
 struct Asked {
@@ -81,6 +83,8 @@ impl Slot {
             next_mark: Moment::default(),
             uses: 0,
             idle_since: None,
+            newest_user: 0,
+            has_skipped_renewal: false,
         }
     }
 
@@ -92,8 +96,17 @@ impl Slot {
         self.users.count() == 0 && self.held.is_none() && self.asked.is_none()
     }
 
-    pub fn note_new_user(&mut self) {
+    pub fn note_new_user(&mut self, ticket: Ticket) {
         (self.uses, self.idle_since) = (self.uses.saturating_add(1), None);
+        self.newest_user = self.newest_user.max(ticket);
+    }
+
+    /// What only batches in the vote need is held for them, and will most likely be released before
+    /// its reservation lapses. So it does without one renewal. Those from `unvoted` on may be in no vote.
+    pub fn skips_renewal(&mut self, unvoted: Ticket) -> bool {
+        let is_voting = self.users.count() > 0 && self.newest_user < unvoted;
+        self.has_skipped_renewal = is_voting && self.held.is_some() && !self.has_skipped_renewal;
+        self.has_skipped_renewal
     }
 
     pub fn is_possessive(&self, need: &Reservation) -> bool {

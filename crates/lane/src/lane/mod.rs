@@ -37,12 +37,17 @@ use self::silence::Silence;
 use self::speculating::Speculation;
 pub use self::voting::Setback;
 use self::voting::Votes;
-use crate::cache::{Cache, Pin};
+use crate::cache::{Cache, FETCHED_AT_ONCE, Pin};
 use crate::load::Load;
 use crate::speed::Speed;
 use crate::{
     Grants, HandOver, HandOverId, LaneId, Limits, Reply, Reservation, Reserve, Return, Timing,
 };
+
+/// Each message to the leaders sums up the needs of every busy object anew. So with this many
+/// transactions in the lane, messages are this far apart.
+const CROWD: usize = 2_048;
+const QUIET_MAX: Duration = Duration::from_millis(4);
 
 /// Names a transaction in its lane. Older ones have lower tickets.
 pub type Ticket = u64;
@@ -102,6 +107,8 @@ pub struct Lane {
     /// The latest that it has heard of. A transaction from before it would fell its batch.
     deployment: CatalogVersion,
     next_ticket: Ticket,
+    /// Until then the leaders are told nothing more.
+    quiet_until: Moment,
     outputs: VecDeque<Output>,
 }
 
@@ -180,6 +187,7 @@ impl Lane {
             roomless: Roomless::default(),
             deployment: CatalogVersion::default(),
             next_ticket: time.0,
+            quiet_until: Moment::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -219,6 +227,7 @@ impl Lane {
         if !self.load.admits(&request) || !self.large.admit(ticket, &request, self.keys.len()) {
             return self.reply(request.id, Reply::Returned(Return::Shed(request.cause)));
         }
+        self.cache.anticipate(request.needs.iter().map(|(subject, _)| subject));
         let mut copies = std::mem::take(&mut request.copies);
         copies.retain(|(need, _)| need.recent_cut(request.invocation.time).is_none());
         self.next_ticket += 1;
@@ -267,9 +276,14 @@ impl Lane {
         now: Moment,
     ) {
         self.hear_from(from);
-        let granted =
-            grants.into_iter().flat_map(|grant| self.cache.take_grant(from, grant, heard, now));
-        granted.collect::<Vec<_>>().into_iter().for_each(|ticket| self.consider(ticket));
+        let (mut grants, mut granted) = (grants.into_iter(), Vec::new());
+        while grants.len() > 0 {
+            self.cache.anticipate(grants.as_slice().iter().map(|grant| &grant.subject));
+            for grant in grants.by_ref().take(FETCHED_AT_ONCE) {
+                granted.extend(self.cache.take_grant(from, grant, heard, now));
+            }
+        }
+        granted.into_iter().for_each(|ticket| self.consider(ticket));
         for key in settled {
             if let Some(&ticket) = self.keys.get(&Subject::Receipt(key))
                 && let Some(member) = self.waiting.get(&ticket)
@@ -286,7 +300,11 @@ impl Lane {
         self.send_back_overdue(now);
         self.release_the_unwanted(now);
         self.ask_the_silent(now);
-        let news = self.cache.take_news(now);
+        let unvoted =
+            self.waiting.keys().next().copied().into_iter().chain(self.votes.first_open());
+        let news = self.cache.take_news(unvoted.min().unwrap_or(self.next_ticket), now);
+        let crowd = self.keys.len().min(CROWD) as u32;
+        self.quiet_until = now + QUIET_MAX * (crowd / (CROWD as u32 / 8)) / 8;
         self.outputs.extend(news.into_iter().map(|(to, reserve)| Output::Reserve(to, reserve)));
     }
 
@@ -297,7 +315,7 @@ impl Lane {
     /// When [`Self::advance`] is next wanted. While a transaction waits, its objects are renewed, so
     /// that is never far off.
     pub fn next_wakeup(&self) -> Moment {
-        self.cache.next_news().min(self.votes.next_wakeup())
+        self.cache.next_news().max(self.quiet_until).min(self.votes.next_wakeup())
     }
 
     /// Whether it has nothing at all, and so may be dropped.

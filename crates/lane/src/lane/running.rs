@@ -43,6 +43,7 @@ impl Lane {
         while self.backlog() > 0 && runner.has_time() {
             let ticket = self.ready.pop_front().expect("there is work");
             let Some(member) = self.waiting.get_mut(&ticket) else { continue };
+            self.cache.anticipate_pins(&member.pins);
             // One that has run is let finish. Others have built on it.
             if !member.has_run && member.request.wanted_until < time {
                 let cause = member.request.cause.clone();
