@@ -176,7 +176,7 @@ impl Default for Timing {
             reservation_life: ms(500),
             lane_timeout: ms(1_800),
             avoid_lane_for: ms(300),
-            mark_life: ms(10_000),
+            mark_life: ms(3_000),
             lane: hopwire_lane::Timing::default(),
             lease: LeaseTiming {
                 term: ms(1_000),

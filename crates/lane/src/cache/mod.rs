@@ -27,7 +27,7 @@ use self::versions::Versions;
 use crate::lane::{FLIGHTS_MAX, Ticket};
 use crate::{Ask, Grant, LaneId, Reservation, Reserve, Timing};
 
-/// A leader keeps a mark for several times as long.
+/// A leader keeps a mark for three times as long.
 const MARK_EVERY: Duration = Duration::from_secs(1);
 const COPY_BYTES_MAX: usize = 64 << 20;
 /// A grant can be overtaken by the outcomes of so many batches, and still be understood.

@@ -114,7 +114,7 @@ impl Slot {
         self.versions.as_ref().map_or(*need == Reservation::Exclusive, is_possessive)
     }
 
-    /// Whether two users each need it for themselves.
+    /// Whether several users each need it for themselves.
     pub fn is_hot(&self) -> bool {
         self.users.are_rivals(self.versions.as_ref().map(|versions| &versions.latest))
     }

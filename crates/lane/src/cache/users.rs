@@ -9,6 +9,10 @@ use hopwire_model::Version;
 use crate::Reservation;
 use crate::lane::Ticket;
 
+/// A mark pays only where about half of all votes would be lost, which takes some four writers a
+/// second. Two meet now and then at a quarter of that.
+const RIVALS: usize = 3;
+
 #[derive(Default)]
 pub struct Users {
     readers: usize,
@@ -54,11 +58,11 @@ impl Users {
         }
     }
 
-    /// Whether two each need the object for themselves, if it is as in `version`.
+    /// Whether enough each need the object for themselves, if it is as in `version`.
     pub fn are_rivals(&self, version: Option<&Version>) -> bool {
         let is_possessive =
             |(_, need): &&(_, Reservation)| version.is_some_and(|it| need.is_possessive(it));
-        let lacking = 2_usize.saturating_sub(self.writers);
+        let lacking = RIVALS.saturating_sub(self.writers);
         self.adders.iter().filter(is_possessive).take(lacking).count() == lacking
     }
 
