@@ -125,7 +125,7 @@ impl<S: Store> Replica<S> {
             vote.changes().for_each(|subject| self.waiting.rouse(&Cause::Subject(subject)));
         }
         if let Command::Hot(objects) = command {
-            self.marks.change().mark(objects, view.now + view.timing.mark_life);
+            self.marks.change().mark(objects, view.now + if hopwire_lane::off(4) { view.timing.mark_life * 10 / 3 } else { view.timing.mark_life });
         }
         if let Command::RequireDeployment(_) = command {
             self.waiting.rouse_all();

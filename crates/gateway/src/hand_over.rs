@@ -69,7 +69,7 @@ pub fn may_be_a_guess(Plan { invocation, finished, .. }: &Plan, view: &View) -> 
     let Some(host) = program.and_then(|it| it.hosts(placement).next()) else { return false };
     // The next run may give what it creates another name.
     let mut lasting = finished.claims.iter().filter(|claim| !claim.creates());
-    catalog.may_use(GUESSES_PROTOCOL) && lasting.any(|claim| placement.owner(&claim.object) != host)
+    !hopwire_lane::off(2) && catalog.may_use(GUESSES_PROTOCOL) && lasting.any(|claim| placement.owner(&claim.object) != host)
 }
 
 /// Returns the hand-over, and the lane that it was sent to. A `guess` comes with its token, if any.

@@ -37,3 +37,5 @@ pub use message::{
 };
 pub use reservation::{Allowance, Reservation};
 pub use settings::{Limits, Timing};
+
+pub fn off(bit: u32) -> bool { static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("OFF").map_or(0, |it| it.parse().unwrap())); *V & bit != 0 }

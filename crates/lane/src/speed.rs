@@ -53,7 +53,7 @@ impl Speed {
         let took = now.since(since);
         let votes = longest.div_duration_f64(took.max(longest / 8));
         let age = now.since(self.at).div_duration_f64(FADES_IN);
-        let kept = if took > longest { 0.0 } else { 1.0 / (1.0 + age) };
+        let kept = if took > longest || crate::off(1) { 0.0 } else { 1.0 / (1.0 + age) };
         *self = Self {
             transactions: (kept * self.transactions).max(votes * amount.transactions as f64),
             work: (kept * self.work).max(votes * amount.work as f64),

@@ -87,7 +87,7 @@ impl Votes {
         self.enlisted_until.retain(|_, until| view.now < *until);
         self.enlisted_until.keys().any(|&it| it != self.lane.host)
             && !self.flights.iter().any(Vote::has_failed)
-            && view.catalog().may_use(FOLLOWERS_PROTOCOL)
+            && !hopwire_lane::off(8) && view.catalog().may_use(FOLLOWERS_PROTOCOL)
     }
 
     pub fn begin(

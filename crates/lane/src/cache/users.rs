@@ -62,7 +62,7 @@ impl Users {
     pub fn are_rivals(&self, version: Option<&Version>) -> bool {
         let is_possessive =
             |(_, need): &&(_, Reservation)| version.is_some_and(|it| need.is_possessive(it));
-        let lacking = RIVALS.saturating_sub(self.writers);
+        let lacking = (if crate::off(4) {2} else {RIVALS}).saturating_sub(self.writers);
         self.adders.iter().filter(is_possessive).take(lacking).count() == lacking
     }
 
