@@ -1,0 +1,20 @@
+# The checker took a node that had stepped aside for a broken one
+
+**Fixed, in the checker.** `hopwire chaos` now accepts 503 `not_ready` as an answer that applied nothing, as [the manual](../../docs/errors.md#not_ready) and both checks from outside do.
+
+## How it showed
+
+`replicas_move_while_nodes_and_disks_fail` failed once in CI, after 34 s. Only the end of that log was kept, so neither its seed nor its verdict is known.
+We ran the same storm 42 times, six at once on eight cores of a busy machine. One failed, after 35 s, with seed 514056246. That CI's failure had the same cause is likely, but not shown.
+
+The verdict had 12 answers outside the interface, and an audit that lacked seven histories. While the histories were read back, one node had [stepped aside](../stepping-aside.md), and answered `not_ready`.
+The checker's list of codes was older than stepping aside. It called the answer illegal, and so did not ask for those histories again. No promise about data was broken.
+
+## The fix
+
+| Option | Verdict |
+|---|---|
+| Accept the code, with status 503 only | **Chosen.** The send is still held to having applied nothing, and the audit must still get every history |
+| Have the node answer `overloaded` | No. Clients wait and stay after a 429, and leave after a 503, which is the point of stepping aside |
+
+`a_node_that_has_stepped_aside_may_say_so_but_only_as_the_interface_does` is the test. The scripts of CI now also repeat the cause of each failure at the end of their output.
