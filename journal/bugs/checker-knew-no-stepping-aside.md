@@ -18,3 +18,9 @@ The checker's list of codes was older than stepping aside. It called the answer 
 | Have the node answer `overloaded` | No. Clients wait and stay after a 429, and leave after a 503, which is the point of stepping aside |
 
 `a_node_that_has_stepped_aside_may_say_so_but_only_as_the_interface_does` is the test. The scripts of CI now also repeat the cause of each failure at the end of their output.
+
+## A storm that leaves nothing to judge
+
+One of ten runs of the storm with leases, on about one busy core, failed with 123 commits where 150 are needed (seed 366021824). Its faults left no majority from second 1.3 to second 10 of 15, and again from second 12 to 14.
+Nothing promises a commit then, and no promise was broken. So such a storm is now followed by another, up to three in all, and each adds as many commits to what is needed.
+The floor of ten commits for each second of storm stays, but it now holds for the whole run and not for its first storm alone. Counting commits from a calm ending was rejected, since those meet no fault.
