@@ -493,4 +493,4 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Restores from S3 gave up on a sound store](restores-from-s3-give-up.md) | Fixed |
 | [A time in the year 0 stopped a generated Python client](year-0-in-python.md) | Fixed |
 | [Several members' long runs take every thread](long-runs-take-every-thread.md) | Fixed |
-| [The checker took a node that had stepped aside for a broken one](checker-knew-no-stepping-aside.md) | Fixed |
+| [The checkers knew nothing of stepping aside, or of the balancer's splits](checker-knew-no-stepping-aside.md) | Fixed |

@@ -1,4 +1,4 @@
-# The checker took a node that had stepped aside for a broken one
+# The checkers knew nothing of stepping aside, or of the balancer's splits
 
 **Fixed, in the checker.** `hopwire chaos` now accepts 503 `not_ready` as an answer that applied nothing, as [the manual](../../docs/errors.md#not_ready) and both checks from outside do.
 
@@ -24,3 +24,10 @@ The checker's list of codes was older than stepping aside. It called the answer 
 One of ten runs of the storm with leases, on about one busy core, failed with 123 commits where 150 are needed (seed 366021824). Its faults left no majority from second 1.3 to second 10 of 15, and again from second 12 to 14.
 Nothing promises a commit then, and no promise was broken. So such a storm is now followed by another, up to three in all, and each adds as many commits to what is needed.
 The floor of ten commits for each second of storm stays, but it now holds for the whole run and not for its first storm alone. Counting commits from a calm ending was rejected, since those meet no fault.
+
+## The witness knew only of splits that it had ordered
+
+The upgrade from `c4310433` to `6361fd28`, with seed 425396, broke only the rows about limits: four sends were told that controller 1 was being split. It was, by the old build's balancer, in that very second.
+The judge learned of splits from placements, which only runs with `--reshape` recorded. Every run now notes when each child first shows, and the judge allows that answer within 5 s of it, from the child's parent alone.
+The same seed then passed, from `c4310433` to `d66c905a`. Its record was not kept, so it is not known whether the balancer split again in that run.
+An earlier run had seemed to stall while it read the histories back. It does not: with 140,000 transactions on six busy cores, the reading and the audits take over two minutes.
