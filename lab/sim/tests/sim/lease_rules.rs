@@ -75,7 +75,10 @@ pub fn id_of(play: &mut Play, gateway: NodeId, home: usize, steps: &[&str]) -> H
 
 #[test]
 fn a_writer_waits_outside_and_delays_nobody_else() {
-    let (mut play, gateway) = with_deaf_writer(eager(usual()));
+    // The lease lasts a second, so that two others can commit before the writer returns.
+    let mut plan = eager(usual());
+    (plan.timing.lease.term, plan.timing.lease.renew_every) = (ms(1_000) * 5 / 3, ms(250));
+    let (mut play, gateway) = with_deaf_writer(plan);
     let neighbour = cells(&play.world, 0).nth(1).unwrap();
     settled(play.world.ask(GATEWAY, send(&neighbour, hopwire_check::probe::OPEN, &[], "open")));
     await_lease(&mut play);
