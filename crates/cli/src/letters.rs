@@ -1,9 +1,11 @@
 //! `hopwire letters`: the messages that programs have sent, and that have not arrived.
 
+mod pages;
+
 use std::process::ExitCode;
 
 use anyhow::Result;
-use hopwire_client::{Cursor, Listed, Outcome};
+use hopwire_client::{Listed, Outcome};
 use hopwire_model::letter::{DISCARD, RETRY};
 use hopwire_model::schema::spell_time;
 use serde_json::json;
@@ -13,6 +15,8 @@ use crate::exit;
 use crate::output::{Table, say_json};
 use crate::send::{describe, with_key};
 
+const SHOWN_MAX: usize = 1_000;
+
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
@@ -21,6 +25,9 @@ pub struct Args {
     /// Only those that were refused, and are not tried again
     #[arg(long)]
     refused: bool,
+    /// Show them all, and not only the first 1,000. So do --refused and --json
+    #[arg(long)]
+    all: bool,
     #[command(flatten)]
     reporting: Reporting,
 }
@@ -59,7 +66,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
                 .await
         }
         Some(Action::Discard(decision)) => decide(decision, DISCARD, "It is discarded.").await,
-        None => list(args.refused, &args.reporting).await,
+        None => list(args).await,
     }
 }
 
@@ -78,20 +85,16 @@ async fn decide(
     Ok(exit::for_outcome(&outcome))
 }
 
-async fn list(only_refused: bool, reporting: &Reporting) -> Result<ExitCode> {
+async fn list(Args { refused, all, reporting, .. }: Args) -> Result<ExitCode> {
     let client = reporting.client()?;
-    let (at, mut letters, mut after) = (client.now().await?, Vec::new(), None::<String>);
-    loop {
-        let cursor = Cursor { after: after.as_deref(), limit: Some(1000), at: Some(&at) };
-        let page = match only_refused {
-            true => client.refused_letters(cursor).await?,
-            false => client.list("letter", cursor).await?,
-        };
-        letters.extend(page.objects);
-        after = page.next;
-        if after.is_none() {
-            break;
-        }
+    let wanted = if all || refused || reporting.json { usize::MAX } else { SHOWN_MAX + 1 };
+    let at = client.now().await?;
+    let mut letters = pages::fetch(&client, &at, refused, wanted).await?;
+    if letters.len() >= wanted {
+        letters.truncate(SHOWN_MAX);
+        eprintln!(
+            "These are the first {SHOWN_MAX} that were sent. Add --all for the rest, or --refused for those that were refused."
+        );
     }
     if reporting.json {
         say_json(&json!({"letters": letters, "at": at}))?;
