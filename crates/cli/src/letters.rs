@@ -1,11 +1,9 @@
 //! `hopwire letters`: the messages that programs have sent, and that have not arrived.
 
-mod pages;
-
 use std::process::ExitCode;
 
 use anyhow::Result;
-use hopwire_client::{Listed, Outcome};
+use hopwire_client::{Cursor, Listed, Outcome};
 use hopwire_model::letter::{DISCARD, RETRY};
 use hopwire_model::schema::spell_time;
 use serde_json::json;
@@ -88,8 +86,19 @@ async fn decide(
 async fn list(Args { refused, all, reporting, .. }: Args) -> Result<ExitCode> {
     let client = reporting.client()?;
     let wanted = if all || refused || reporting.json { usize::MAX } else { SHOWN_MAX + 1 };
-    let at = client.now().await?;
-    let mut letters = pages::fetch(&client, &at, refused, wanted).await?;
+    let (at, mut letters, mut after) = (client.now().await?, Vec::new(), None::<String>);
+    loop {
+        let cursor = Cursor { after: after.as_deref(), limit: Some(1000), at: Some(&at) };
+        let page = match refused {
+            true => client.refused_letters(cursor).await?,
+            false => client.list("letter", cursor).await?,
+        };
+        letters.extend(page.objects);
+        after = page.next;
+        if after.is_none() || letters.len() >= wanted {
+            break;
+        }
+    }
     if letters.len() >= wanted {
         letters.truncate(SHOWN_MAX);
         eprintln!(

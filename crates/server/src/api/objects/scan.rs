@@ -27,6 +27,7 @@ pub const OBJECTS_DEFAULT: u32 = 100;
 pub const OBJECTS_MAX: u32 = 1000;
 /// Ids do not fall on controllers quite evenly, so each looks a little beyond its share of a page.
 const SHARE_SLACK: u32 = 16;
+const REFUSED_LETTERS_PROTOCOL: u32 = 27;
 /// What a page counts for until it has been written. It is the permits that bound how much is loaded.
 pub const PAGE_BYTES: usize = 512 << 10;
 
@@ -110,7 +111,10 @@ pub async fn kind(
     let after = wanted.after.as_deref().map(input::object_id).transpose()?;
     let limit = wanted.limit.unwrap_or(OBJECTS_DEFAULT).clamp(1, OBJECTS_MAX);
     let share = limit / controller_count(&api) + SHARE_SLACK;
-    let scan = Scan::Kind { kind, after, limit: share };
+    let scan = match wanted.refused && api.node.catalog().may_use(REFUSED_LETTERS_PROTOCOL) {
+        true => Scan::RefusedLetters { after, limit: share },
+        false => Scan::Kind { kind, after, limit: share },
+    };
     let at = begin(&mut reading, HistoryId::default(), wanted.at.as_deref()).await?;
     let (mut living, next) = merge(everywhere(&reading, scan, at).await?, limit as usize);
     let refusal = |entry: &Entry| Letter::decode(&entry.version.state.as_ref()?.plain)?.refusal;

@@ -157,7 +157,7 @@ pub fn succeed(asked: Asked) -> Answer {
             Query::Object(_) | Query::Living(_) => Found::Object(Some(entry(1, "member"))),
             Query::History { .. } => Found::History(vec![entry(1, "member")]),
             Query::Receipt { .. } => Found::Receipt(Some(receipt(call_of(reader.caller), ""))),
-            Query::Scan(keys, Scan::Kind { .. }) => {
+            Query::Scan(keys, Scan::Kind { .. } | Scan::RefusedLetters { .. }) => {
                 Found::Kind { keys, living: vec![], stopped_at: None }
             }
             Query::Scan(keys, Scan::Stretch { after, .. } | Scan::Entries { after, .. }) => {
