@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_lane::{Ask, HandOver, HandOverId, LaneId, ProgramId, Reservation, Reserve};
+use hopwire_lane::{Ask, HandOver, HandOverId, InLine, LaneId, ProgramId, Reservation, Reserve};
 use hopwire_model::{ControllerId, Digest, Moment, NodeId, ObjectId, Subject};
 use hopwire_protocol::{Address, Counter, Failure, LeaderRequest, Message, ToLane};
 use hopwire_task::{Outputs, View};
@@ -14,6 +14,15 @@ use crate::transaction::Turn;
 
 const RESERVED_AHEAD_MAX: usize = 500;
 const GUESSES_PROTOCOL: u32 = 27;
+
+/// How a transaction comes to its lane.
+#[derive(Clone, Copy)]
+pub enum Arrives {
+    Dated,
+    /// With its token, if it has one.
+    OnAGuess(Option<Digest>),
+    InLine(InLine),
+}
 
 /// What a gateway has heard of lanes. A wrong hint costs only time.
 #[derive(Default)]
@@ -78,11 +87,11 @@ pub fn may_be_a_guess(
     catalog.may_use(GUESSES_PROTOCOL) && lasting.any(|claim| placement.owner(&claim.object) != host)
 }
 
-/// Returns the hand-over, and the lane that it was sent to. A `guess` comes with its token, if any.
+/// Returns the hand-over, and the lane that it was sent to.
 pub fn hand_over(
     plan: Plan,
     cause: ObjectId,
-    (attempts, guess): (u16, Option<Option<Digest>>),
+    (attempts, arrives): (u16, Arrives),
     passed_over: &[ControllerId],
     Turn { memory, view, out }: &mut Turn,
 ) -> Result<(HandOverId, LaneId), Failure> {
@@ -135,9 +144,10 @@ pub fn hand_over(
         hops: journey.hops(),
     };
     out.count(Counter::HandedOver);
-    let message = match guess {
-        Some(token) => ToLane::Guess(hand_over.into(), token),
-        None => ToLane::HandOver(hand_over.into()),
+    let message = match arrives {
+        Arrives::Dated => ToLane::HandOver(hand_over.into()),
+        Arrives::OnAGuess(token) => ToLane::Guess(hand_over.into(), token),
+        Arrives::InLine(in_line) => ToLane::Letter(hand_over.into(), in_line),
     };
     out.send(lane.node, Message::Lane(lane.host, message));
     Ok((id, lane))

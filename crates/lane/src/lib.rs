@@ -13,9 +13,9 @@
 //! those that depend on it speculate behind it. So they all wait for their grants together.
 //!
 //! A lane has no log and decides nothing. Reservations and copies are hints that make a No rare,
-//! and the vote validates a batch like any attempt. Only three things here bear on safety: a
-//! request is taken once ([`Intake`]), it is never in a batch after it was returned, and a batch is
-//! dated as its requests demand.
+//! and the vote validates a batch like any attempt. Only four things here bear on safety: a
+//! request is taken once ([`Intake`]), it is never in a batch after it was returned, a batch is
+//! dated as its requests demand, and letters that are [`InLine`] keep their order.
 //!
 //! There is no I/O, and no ambient time. Nothing may depend on the order of a hash map.
 
@@ -33,7 +33,7 @@ pub use batch::{Batch, Executed};
 pub use intake::Intake;
 pub use lane::{Lane, Note, Output, Round, Runner, Scout, Setback, Ticket};
 pub use message::{
-    Ask, Grant, Grants, HandOver, HandOverId, LaneId, ProgramId, Reply, Reserve, Return,
+    Ask, Grant, Grants, HandOver, HandOverId, InLine, LaneId, ProgramId, Reply, Reserve, Return,
 };
 pub use reservation::{Allowance, Reservation};
 pub use settings::{Limits, Timing};

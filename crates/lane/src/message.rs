@@ -90,6 +90,13 @@ pub struct HandOver {
     pub hops: u16,
 }
 
+/// A delivery that goes together with others of its line. Only a lane may commit it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InLine {
+    /// The delivery of the letter before it, unless it is the first that waits.
+    pub ahead: Option<ReceiptKey>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Committed(HistoryId, Box<Record>),

@@ -88,6 +88,8 @@ pub enum ToLane {
     /// A hand-over whose time, version and token are guesses, with that token's hash. The lane must get
     /// a date for it. Since protocol 27.
     Guess(Box<HandOver>, Option<Digest>),
+    /// Since protocol 27.
+    Letter(Box<HandOver>, hopwire_lane::InLine),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

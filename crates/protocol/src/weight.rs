@@ -119,9 +119,12 @@ impl Message {
             Self::Gateway(_, ToGateway::LaneReply(_, Reply::Committed(_, record))) => {
                 Some(&record.call.caller)
             }
-            Self::Lane(_, ToLane::HandOver(hand_over) | ToLane::Guess(hand_over, _)) => {
-                Some(&hand_over.payer)
-            }
+            Self::Lane(
+                _,
+                ToLane::HandOver(hand_over)
+                | ToLane::Guess(hand_over, _)
+                | ToLane::Letter(hand_over, _),
+            ) => Some(&hand_over.payer),
             Self::Replica(_, ToReplica::ForLeader { request, .. }) => request.payer(),
             Self::Forwarded(forwarded) => forwarded.payer.as_ref(),
             _ => None,

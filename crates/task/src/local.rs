@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hopwire_consensus::{GroupReply, GroupRequest};
 use hopwire_directory::{CatalogVersion, Decisions, Referral, SettledMark};
+use hopwire_lane::InLine;
 use hopwire_model::{
     Caller, ControllerId, Digest, GroupId, ObjectId, Step, StoredBytes, Subject, Time,
 };
@@ -91,6 +92,7 @@ pub struct Delivery {
     pub not_before: Time,
     /// Another poster's letters wait behind this one.
     pub holds_up_others: bool,
+    pub in_line: Option<InLine>,
 }
 
 /// What keeps a replica from serving a program or a read just now.

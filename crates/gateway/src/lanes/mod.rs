@@ -12,7 +12,7 @@ use hopwire_lane::{
     HandOver, HandOverId, Intake, Lane, LaneId, Note, Output, ProgramId, Reply, Return, Runner,
     Scout,
 };
-use hopwire_model::{ControllerId, Digest, Moment, NodeId, ObjectId, RequestKey};
+use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, RequestKey};
 use hopwire_protocol::{
     Address, Counter, Ending, Failure, Job, Journey, LeaderRequest, Message, Portion, Run,
     RunResult, Task, ToGateway, ToLane, TransactionId, hand_over_bytes,
@@ -25,6 +25,7 @@ use self::guesses::Guesses;
 use self::pause::Pause;
 use self::vote::Votes;
 use crate::coordinator::Reminders;
+use crate::hand_over::Arrives;
 
 pub struct Lanes {
     host: ControllerId,
@@ -51,9 +52,12 @@ impl Lanes {
 
     pub fn handle_message(&mut self, message: ToLane, view: &View, out: &mut Outputs) {
         match message {
-            ToLane::HandOver(request) => self.handle_hand_over(*request, None, view, out),
+            ToLane::HandOver(request) => self.handle_hand_over(*request, Arrives::Dated, view, out),
             ToLane::Guess(request, token) => {
-                self.handle_hand_over(*request, Some(token), view, out)
+                self.handle_hand_over(*request, Arrives::OnAGuess(token), view, out)
+            }
+            ToLane::Letter(request, in_line) => {
+                self.handle_hand_over(*request, Arrives::InLine(in_line), view, out)
             }
             ToLane::Grants(from, grants) if view.placement().has_controller(from) => {
                 if let Some(Hosted { lane, .. }) = self.open(grants.program, view) {
@@ -73,11 +77,10 @@ impl Lanes {
         }
     }
 
-    /// A `guess` comes with its token, if it has one.
     fn handle_hand_over(
         &mut self,
         request: HandOver,
-        guess: Option<Option<Digest>>,
+        arrives: Arrives,
         view: &View,
         out: &mut Outputs,
     ) {
@@ -97,7 +100,11 @@ impl Lanes {
                 return reply(request.id, Reply::Returned(Return::OverMemoryShare), out);
             };
             portions.extend(portion.map(|it| (request.id, it)));
-            let Some(token) = guess else { return lane.handle_hand_over(request, view.now) };
+            let token = match arrives {
+                Arrives::Dated => return lane.handle_hand_over(request, view.now),
+                Arrives::InLine(in_line) => return lane.handle_letter(request, in_line, view.now),
+                Arrives::OnAGuess(token) => token,
+            };
             let likely = view.attempt_time().unwrap_or_default() + view.crossing() / 2;
             let round = self.guesses.add(&request, token);
             return lane.handle_guess(request, round, likely, view.now);

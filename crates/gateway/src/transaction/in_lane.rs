@@ -11,7 +11,7 @@ use hopwire_task::timing::FUTURE_SLACK;
 
 use super::{Phase, Request, Turn, Undated, Voting};
 use crate::commit::{Commit, Plan};
-use crate::hand_over::{hand_over, may_be_a_guess};
+use crate::hand_over::{Arrives, hand_over, may_be_a_guess};
 use crate::leasing::Barrier;
 
 pub struct InLane {
@@ -199,6 +199,14 @@ impl Request {
         }
     }
 
+    /// For a delivery that goes together with others of its line. They all contend for their target,
+    /// which is claimed after the letter.
+    pub(super) fn join_its_line(&mut self, plan: Plan, turn: &mut Turn) -> Phase {
+        let target = plan.finished.claims.get(1).map_or(&self.call.object, |it| &it.object).clone();
+        self.contention.object = Some(target.clone());
+        self.hand_over(plan, target, turn)
+    }
+
     /// A query would go to a cut, and what the throttle refuses would be answered. Both need the date.
     /// And a token that is about to expire could fell a batch.
     pub(super) fn may_hand_over_a_guess(&self, plan: &Plan, cause: &ObjectId, turn: &Turn) -> bool {
@@ -211,6 +219,7 @@ impl Request {
 
     /// Launches a request that has just come, unless its object's lane is known to have no room for it.
     pub(super) fn begin(&mut self, turn: &mut Turn) -> Phase {
+        self.contention.object = self.call.in_line.map(|_| self.call.object.clone());
         match turn.memory.lanes.throttle.forestalls(&self.call, turn.view.now) {
             true => self.throttle(self.call.object.clone(), turn),
             false => self.launch(None, turn),
@@ -241,8 +250,12 @@ impl Request {
         };
         let changes = self.requester.is_traced().then(|| Claim::appended(&plan.finished.claims));
         let (deployment, passed_over) = (plan.journey.deployment, &self.contention.take_shunned());
-        let guess = self.times.is_guessing().then_some(self.call.token);
-        match hand_over(plan, cause.clone(), (self.attempts, guess), passed_over, turn) {
+        let arrives = match self.call.in_line {
+            Some(in_line) => Arrives::InLine(in_line),
+            None if self.times.is_guessing() => Arrives::OnAGuess(self.call.token),
+            None => Arrives::Dated,
+        };
+        match hand_over(plan, cause.clone(), (self.attempts, arrives), passed_over, turn) {
             Ok((hand_over, lane)) => {
                 self.contention.was_handed_over = true;
                 let changes = changes.unwrap_or_default();

@@ -3,6 +3,7 @@
 mod appointments;
 mod flights;
 mod large;
+mod lines;
 mod postponed;
 mod queues;
 mod roomless;
@@ -27,6 +28,7 @@ use hopwire_vm::Need;
 use self::appointments::Appointment;
 pub(crate) use self::flights::FLIGHTS_MAX;
 use self::large::Large;
+use self::lines::{Ahead, Lines};
 use self::postponed::Postponed;
 use self::queues::Queues;
 use self::roomless::Roomless;
@@ -89,6 +91,7 @@ pub struct Lane {
     queues: Queues,
     load: Load,
     large: Large,
+    lines: Lines,
     /// Those that are not in a batch.
     waiting: BTreeMap<Ticket, Box<Member>>,
     /// Those of them that are worth a look.
@@ -176,6 +179,7 @@ impl Lane {
             queues: Queues::default(),
             load: Load::new(limits.capacity),
             large: Large::default(),
+            lines: Lines::default(),
             waiting: BTreeMap::new(),
             ready: VecDeque::new(),
             postponed: Postponed::default(),
@@ -300,6 +304,7 @@ impl Lane {
         self.send_back_overdue(now);
         self.release_the_unwanted(now);
         self.ask_the_silent(now);
+        self.lines.forget(now);
         let unvoted =
             self.waiting.keys().next().copied().into_iter().chain(self.votes.first_open());
         let news = self.cache.take_news(unvoted.min().unwrap_or(self.next_ticket), now);
@@ -324,12 +329,13 @@ impl Lane {
     }
 
     /// The entries in each of its tables, by name.
-    pub fn footprint(&self) -> [(&'static str, usize); 4] {
+    pub fn footprint(&self) -> [(&'static str, usize); 5] {
         [
             ("lane transactions", self.keys.len()),
             ("lane objects", self.cache.len()),
             ("lane queues", self.queues.len()),
             ("lane scouts", self.scouts.len()),
+            ("lane letters", self.lines.len()),
         ]
     }
 
@@ -396,6 +402,12 @@ impl Lane {
     /// If not, it will be considered again when that may have changed.
     fn may_run(&mut self, ticket: Ticket) -> bool {
         let member = &self.waiting[&ticket];
+        let has_speculated = member.speculation.is_some() && !member.must_speculate;
+        match self.ahead_of(ticket) {
+            Ahead::Awaited => return false,
+            Ahead::Speculating if has_speculated => return false,
+            Ahead::Speculating | Ahead::Passed => {}
+        }
         if member.must_speculate {
             return true;
         }
@@ -412,23 +424,30 @@ impl Lane {
         let old = self.waiting.iter().take_while(|(_, member)| now >= member.joined + patience);
         let overdue =
             old.filter(|(_, member)| !member.has_run || now >= member.joined + 2 * patience);
-        let reason = |member: &Member| match member.lacking(&self.cache).map(|pin| &pin.subject) {
-            _ if let Some(controller) = member.awaits => Return::Unreachable(controller),
-            Some(Subject::Object(object)) if !member.must_speculate => {
-                Return::Blocked(object.clone())
-            }
-            None | Some(Subject::Object(_)) if !member.has_run => {
-                Return::Shed(member.request.cause.clone())
-            }
-            _ => Return::Blocked(member.request.cause.clone()),
-        };
-        let overdue: Vec<_> = overdue.map(|(&ticket, member)| (ticket, reason(member))).collect();
+        let reason =
+            |ticket, member: &Member| match member.lacking(&self.cache).map(|pin| &pin.subject) {
+                _ if let Some(controller) = member.awaits => Return::Unreachable(controller),
+                _ if self.ahead_of(ticket) == Ahead::Awaited => {
+                    Return::Blocked(member.request.cause.clone())
+                }
+                Some(Subject::Object(object)) if !member.must_speculate => {
+                    Return::Blocked(object.clone())
+                }
+                None | Some(Subject::Object(_)) if !member.has_run => {
+                    Return::Shed(member.request.cause.clone())
+                }
+                _ => Return::Blocked(member.request.cause.clone()),
+            };
+        let overdue: Vec<_> =
+            overdue.map(|(&ticket, member)| (ticket, reason(ticket, member))).collect();
         overdue.into_iter().for_each(|(ticket, reason)| self.send_back(ticket, reason));
     }
 
     fn send_back(&mut self, ticket: Ticket, reason: Return) {
+        let follower = self.speculating_follower(ticket);
         let member = self.stop_waiting(ticket);
         self.dismiss(ticket, &member, Reply::Returned(reason));
+        self.speculate_again(Vec::from_iter(follower));
     }
 
     fn stop_waiting(&mut self, ticket: Ticket) -> Box<Member> {
@@ -444,6 +463,7 @@ impl Lane {
         member.pins.iter().for_each(|pin| self.cache.unpin(ticket, pin));
         self.keys.remove(&member.key);
         self.large.remove(ticket);
+        self.lines.remove(ticket);
         self.reply(member.request.id, reply);
     }
 

@@ -5,6 +5,7 @@ use hopwire_model::{Moment, ObjectId, Subject, Time, Version};
 use hopwire_vm::{Continuation, Finished, Invocation, Need, Step, World};
 
 use super::appointments::{Appointment, SLACK};
+use super::lines::Ahead;
 use super::postponed::Candidate;
 use super::queues::Queues;
 use super::{Lane, Member, Note, Ticket};
@@ -102,7 +103,8 @@ impl Lane {
         self.reserve_for_run(ticket, &finished, &sought_by_time, time, now);
         let meets_a_queue =
             finished.claims.iter().any(|claim| self.queues.has_queue(&claim.object));
-        if meets_a_queue || self.waiting[&ticket].lacking(&self.cache).is_some() {
+        let is_early = meets_a_queue || self.ahead_of(ticket) != Ahead::Passed;
+        if is_early || self.waiting[&ticket].lacking(&self.cache).is_some() {
             self.speculate(ticket, finished, now);
         } else {
             self.join_batch(ticket, finished, now);

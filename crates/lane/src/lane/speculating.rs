@@ -37,9 +37,11 @@ impl Lane {
         let member = self.member(ticket);
         member.speculation = Some(Speculation { run: Some(run), made: now, queued });
         (member.must_speculate, member.has_run, member.has_fallen) = (false, true, false);
+        let key = member.key.clone();
         self.note(Note::Speculated);
         self.speculations.push_back((now, ticket));
         self.consider(ticket);
+        self.wake_follower(&key);
     }
 
     /// For a transaction that must wait for a scout. Others speculate as if it will change nothing.
@@ -101,6 +103,7 @@ impl Lane {
         let mut next = 0;
         while let Some(&ticket) = all.get(next) {
             next += 1;
+            all.extend(self.speculating_follower(ticket));
             let member = self.member(ticket);
             member.must_speculate = true;
             for object in member.speculation.take().into_iter().flat_map(|s| s.queued) {
@@ -133,6 +136,7 @@ impl Lane {
             {
                 self.note(Note::AbandonedSpeculation);
                 self.leave_queues(ticket);
+                self.speculate_again(Vec::from_iter(self.speculating_follower(ticket)));
                 self.consider(ticket);
             }
         }

@@ -40,6 +40,7 @@ mod leaps;
 mod lease_rules;
 mod leases;
 mod letters;
+mod lines;
 mod long_links;
 mod longer_links;
 mod lost_coordinator;
