@@ -38,24 +38,33 @@ A program has one lane, while single deliveries use every core. So the threshold
 ## The window
 
 A delivery is quick if it took no longer than two votes of a group that lacks a replica, and 100 ms, which is about 0.6 s with 30 ms links.
-Each quick one adds two places, and each other takes half a place away. For a second after that, a quick one adds only half a place.
+Each quick one adds three places, and each other takes half a place away. If that was an earned place, a quick one adds only half a place for the next second.
 Handlers that cross regions many times are never quick, and so keep the old 32 places.
+
+Two shares were broken by the first version, and found by reading it. All deliveries are one caller to a gateway, so one poster's window could fill it against every other's letters. An earned delivery now stops short of that.
+And a lane charged each run to its poster's quota for requests, so a backlog could have had that firm's requests turned away. It now charges only what the first run had not burnt.
+A window that light letters have earned can still be filled at once with heavy ones, before the fuel quota has heard of them.
 
 ## Measured
 
-`lab/measure/letters` on a trial build, with six nodes and three controllers on eight cores of a machine at a load of 70 to 160, 30 ms links, and a TypeScript program.
-Each figure is one run. The time of immediate letters includes their sending. The figures from before are those of an earlier measurement, on four cores.
+`lab/measure/letters` on a trial build, with six nodes and three controllers on a busy machine, 30 ms links, and a TypeScript program. Each figure is one run, in letters a second over the whole backlog.
+It includes the window's growth and the longest line's tail, and for immediate letters their sending. The figures from before are those of an earlier measurement, on four cores.
 
-| Senders, targets and letters | Handler | A second | Before |
-|---|---|--:|--:|
-| 1, 1, 10,000 | Checks the order, and creates an object named from a counter | 2,500, as fast as they were sent | 3.3 |
-| 3, 7, 9,000 | Rewrites, and calls `now()` | 3,800 | |
-| 100, 1, 20,000 | Rewrites | 6,400 | 210 |
-| 1, 3,000, 30,000 | Rewrites | 4,200 | 390 |
-| 1,000, 1,000, 100,000 | Adds | 14,700 | 975 |
-| The same, as timers that fall due together | Adds | 19,800 | 950 |
-| 1, 5,000, 100,000, as such timers | Adds | 9,800 | |
-| 50, 1, 20,000, as such timers | Rewrites | 6,700 | |
+| Senders, targets and letters | Handler | Before | Two places for each quick delivery, up to 4,096; eight cores at a load of 157 | Three, up to 6,144; ten cores at a load of 217 |
+|---|---|--:|--:|--:|
+| 1, 1, 10,000, sent one request at a time | Checks the order, and creates an object named from a counter | 3.3 | 2,500 | 2,300 |
+| 1, 1, 40,000 | Rewrites | | | 4,400 |
+| 3, 7, 9,000 | Rewrites, and calls `now()` | | 3,800 | 4,600 |
+| 17, 40, 60,000 | Adds | | | 6,100 |
+| 100, 1, 20,000 | Rewrites | 210 | 6,400 | 4,900 |
+| 1, 3,000, 30,000 | Rewrites | 390 | 4,200 | 4,600 |
+| 1,000, 1,000, 100,000 | Adds | 975 | 14,700 | 14,500 |
+| The same, as timers that fall due together | Adds | 950 | | 20,300 |
+| 1, 5,000, 100,000, as such timers | Adds | | 9,800 | 11,400 |
+| 50, 1, 20,000, as such timers | Rewrites | | 6,700 | 7,800 |
+
+With 150,000 letters among 1,000 senders and targets, the four seconds after the window had grown each delivered 25,700 to 29,600. With 100 ms links, one line carried 1,300 a second, and 4,429 tries failed beside 18,733 that settled.
+Some hundreds of long lines all share one lane, as in the fourth row, and might do better one letter at a time. That was not tried.
 
 At first a window grew slowly for ever after one slow delivery. The hundred lines to one target then reached only 2,800 a second, since their first letters contend and are slow.
 

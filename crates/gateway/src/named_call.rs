@@ -34,6 +34,8 @@ pub struct NamedCall {
     /// For a delivery: another poster's letters wait behind its own.
     pub holds_up_others: bool,
     pub in_line: Option<InLine>,
+    /// For a delivery: it is beyond the places that every poster has.
+    pub is_earned: bool,
     /// It was admitted only for work at other controllers than these.
     pub barred: Vec<ControllerId>,
     is_query: bool,
@@ -71,6 +73,7 @@ impl NamedCall {
             not_before: Time(0),
             holds_up_others: false,
             in_line: None,
+            is_earned: false,
             barred: Vec::new(),
             is_query: false,
             json: Some(json.into()),
@@ -90,6 +93,7 @@ impl NamedCall {
             not_before: delivery.not_before,
             holds_up_others: delivery.holds_up_others,
             in_line: delivery.in_line,
+            is_earned: delivery.is_earned,
             barred: Vec::new(),
             token: None,
             sent: None,

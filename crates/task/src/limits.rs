@@ -105,7 +105,7 @@ impl Default for Limits {
             backlog_bytes: 64 << 20,
             deliveries: 64,
             spare_deliveries: 448,
-            earned_deliveries: 8_192,
+            earned_deliveries: 12_288,
             long_line: 2,
             inquiries_per_tick: 64,
             votes_without_time: 1_000_000,

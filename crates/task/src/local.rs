@@ -93,6 +93,8 @@ pub struct Delivery {
     /// Another poster's letters wait behind this one.
     pub holds_up_others: bool,
     pub in_line: Option<InLine>,
+    /// It is beyond the places that every poster has.
+    pub is_earned: bool,
 }
 
 /// What keeps a replica from serving a program or a read just now.

@@ -153,7 +153,7 @@ impl Dispatcher {
         let ended = self.rounds.iter_mut().find_map(|(&controller, round)| {
             Some((controller, round.end(serial, result.is_ok(), &mut self.posters.windows, view)?))
         });
-        let (controller, Out { letter, poster, is_follower, .. }) = ended?;
+        let (controller, Out { letter, poster, is_follower, is_earned, .. }) = ended?;
         let settled = result.is_ok().then(|| letter.clone());
         match result {
             // The fault was probably with a letter ahead, and its own turn is still to come.
@@ -163,6 +163,8 @@ impl Dispatcher {
         let now = view.passed_time().unwrap_or_default();
         let again_at = now + view.timing.resend_after;
         let (lacked, resume_at) = match result {
+            // Its poster's window has shrunk for that, and nobody else need wait.
+            Err(Failure::Overloaded(_)) if is_earned => (None, Time::default()),
             Err(Failure::Overloaded(lacked) | Failure::DiskFull(lacked)) => (lacked, again_at),
             Err(Failure::Splitting(lacked)) => (Some(lacked), again_at),
             // That is its poster's trouble alone.
@@ -293,6 +295,7 @@ impl Dispatcher {
             round.agenda.insert(first_look(waiting), next.clone(), waiting.poster);
         }
         ahead.inspect(|_| out.count(Counter::LetterFollowed));
+        let is_earned = round.needs_earned_place(place_of, view);
         let overdue = self.took_over.unwrap_or(now).since(first_look(waiting));
         let delivery = Delivery {
             letter: letter.clone(),
@@ -301,11 +304,13 @@ impl Dispatcher {
             not_before: waiting.due.unwrap_or_default(),
             holds_up_others: place.is_some_and(|(line, ..)| self.lines.shared(line).is_some()),
             in_line,
+            is_earned,
         };
         let (serial, poster, is_follower) = (view.serial(), waiting.poster, ahead.is_some());
         let (since, has_stepped_aside) = (view.now, false);
-        let begun = Out { letter, poster, place_of, is_follower, since, has_stepped_aside };
-        round.begin(serial, begun, &mut self.posters.windows, view);
+        let begun =
+            Out { letter, poster, place_of, is_follower, since, is_earned, has_stepped_aside };
+        round.begin(serial, begun, &mut self.posters.windows);
         (serial, delivery)
     }
 

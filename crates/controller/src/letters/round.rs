@@ -34,6 +34,7 @@ pub struct Out {
     /// It went behind a letter that had yet to arrive.
     pub is_follower: bool,
     pub since: Moment,
+    pub is_earned: bool,
     pub has_stepped_aside: bool,
 }
 
@@ -53,11 +54,14 @@ impl Round {
         self.out.len() + self.earned.len()
     }
 
-    /// For a letter that [`Self::pop_due`] has just given.
-    pub fn begin(&mut self, serial: u64, out: Out, windows: &mut Windows, view: &View) {
-        let is_earned = !has_usual_place(out.place_of, &self.shares, self.out.len(), view);
-        windows.note_departure(out.place_of, is_earned);
-        if is_earned {
+    /// For a poster whose turn [`Self::pop_due`] has just given.
+    pub fn needs_earned_place(&self, poster: Poster, view: &View) -> bool {
+        !has_usual_place(poster, &self.shares, self.out.len(), view)
+    }
+
+    pub fn begin(&mut self, serial: u64, out: Out, windows: &mut Windows) {
+        windows.note_departure(out.place_of, out.is_earned);
+        if out.is_earned {
             self.earned.insert(serial, out);
         } else {
             self.shares.add(&out.place_of, 1);
@@ -73,15 +77,13 @@ impl Round {
         windows: &mut Windows,
         view: &View,
     ) -> Option<Out> {
-        let earned = self.earned.remove(&serial);
-        let is_earned = earned.is_some();
-        let out = earned.or_else(|| self.out.remove(&serial))?;
-        if !is_earned {
+        let out = self.earned.remove(&serial).or_else(|| self.out.remove(&serial))?;
+        if !out.is_earned {
             if out.has_stepped_aside { &mut self.slow } else { &mut self.shares }
                 .remove(&out.place_of, 1);
         }
         let took = is_settled.then(|| view.now.since(out.since));
-        windows.note_answer(out.place_of, is_earned, took, view);
+        windows.note_answer(out.place_of, out.is_earned, took, view);
         Some(out)
     }
 

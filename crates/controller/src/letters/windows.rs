@@ -12,8 +12,8 @@ use hopwire_task::View;
 
 use crate::state::outbox::Poster;
 
-/// For each quick delivery: usually, and for a while after one that was not.
-const GROWTH: f64 = 2.0;
+/// For each quick delivery: usually, and for a while after one in an earned place was not.
+const GROWTH: f64 = 3.0;
 const WARY_GROWTH: f64 = 0.5;
 const WARY_FOR: Duration = Duration::from_secs(1);
 const SHRINKAGE: f64 = 0.5;
@@ -68,10 +68,12 @@ impl Windows {
         (window.out, window.used_at) = (window.out - 1, view.now);
         if took.is_some_and(|took| took <= 2 * view.short_vote() + QUEUEING) {
             let growth = if view.now < window.wary_until { WARY_GROWTH } else { GROWTH };
-            window.size = (window.size + growth).min(2.0 * window.peak as f64);
+            window.size = (window.size + growth).min(GROWTH * window.peak as f64);
         } else {
             window.size = (window.size.min(window.peak as f64) - SHRINKAGE).max(0.0);
-            window.wary_until = view.now + WARY_FOR;
+            if is_earned {
+                window.wary_until = view.now + WARY_FOR;
+            }
         }
     }
 

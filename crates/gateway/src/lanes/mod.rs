@@ -287,7 +287,7 @@ impl Runner for Ration<'_> {
 
     fn run(
         &mut self,
-        HandOver { invocation, payer, .. }: &HandOver,
+        HandOver { invocation, payer, fuel, .. }: &HandOver,
         world: &mut impl World,
     ) -> Step {
         if !self.view.programs.install(invocation.program, self.machine) {
@@ -302,7 +302,11 @@ impl Runner for Ration<'_> {
         self.out.note_burnt(burnt);
         if !self.view.catalog().is_exempt_from_shares(payer) {
             self.pause.note_run(payer, burnt, self.view.now);
-            self.out.tell(Local::Charge(payer.clone(), cost));
+            // A letter's first run has counted against its poster's letters. Were this one to count
+            // against its requests, a backlog would use up the quota for those too.
+            let unpaid =
+                if invocation.call.is_delivery() { burnt.saturating_sub(*fuel) } else { cost };
+            self.out.tell(Local::Charge(payer.clone(), unpaid));
         }
         step
     }

@@ -82,7 +82,9 @@ impl Lane {
 
     pub(super) fn ahead_of(&self, ticket: Ticket) -> Ahead {
         let Some(Some(key)) = self.lines.members.get(&ticket) else { return Ahead::Passed };
-        match self.keys.get(key).map(|ahead| self.waiting.get(ahead)) {
+        // The commit of one that came by itself would not be noted.
+        let ahead = self.keys.get(key).filter(|ahead| self.lines.members.contains_key(ahead));
+        match ahead.map(|ahead| self.waiting.get(ahead)) {
             _ if self.lines.delivered.contains(key) => Ahead::Passed,
             Some(None) => Ahead::Passed,
             Some(Some(ahead)) if ahead.speculation.is_some() && !ahead.must_speculate => {

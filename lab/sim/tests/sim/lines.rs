@@ -1,10 +1,11 @@
 //! Backlogs of letters: a long line goes through its lane, and a poster earns places.
 
 use hopwire_check::probe;
-use hopwire_model::{ControllerId, HistoryId, ObjectId, Verdict, letter};
+use hopwire_model::{Caller, ControllerId, HistoryId, ObjectId, Role, Verdict, letter};
+use hopwire_node::Limits;
 use hopwire_protocol::{Answer, Counter, Found, Query, Scan};
-use hopwire_sim::await_drained;
 use hopwire_sim::world::{Death, Sign, World};
+use hopwire_sim::{Plan, await_drained};
 
 use crate::stage::*;
 
@@ -111,6 +112,26 @@ fn a_poster_whose_timers_are_quick_earns_more_places() {
     let timers = Vec::from_iter(timers);
     world.run_for(ms(3_000));
     assert!(timers.iter().all(|timer| arrival(&world, timer).is_some()));
+}
+
+#[test]
+fn a_backlog_that_fills_a_gateway_leaves_room_there_for_anothers_timer() {
+    let limits = Limits { transactions: 400, ..Limits::default() };
+    let mut world = stage_planned(Plan { limits, ..Plan::ordinary(1, 3) });
+    let [sender, target, quiet] = open_cells(&mut world);
+    let steps = vec![format!("post {target} 2500 force {sender} {target} 1"); 200];
+    (0..12).for_each(|key| drop(post(&mut world, &sender, &steps, &key.to_string())));
+    world.run_for(ms(1_500));
+    for round in 1..=3 {
+        let other = Caller { role: Role::Operator, name: "other".into() };
+        let steps = [format!("post {quiet} 0 append {quiet}")];
+        settled(
+            world.ask(GATEWAY, send_as(other, &sender, probe::RUN, &steps, &round.to_string())),
+        );
+        world.run_for(ms(300));
+        assert_eq!(history(&mut world, &quiet).len(), 1 + round);
+    }
+    assert!(replica_on(&world, leader(&world, 0)).letters.waiting > 0, "the backlog is over");
 }
 
 #[test]
