@@ -139,6 +139,7 @@ impl Gateway {
             ToGateway::LaneReply(id, reply) => {
                 transactions.handle_lane_reply(id, reply, &mut Turn { memory, view, out })
             }
+            ToGateway::LaneNews(news) => memory.lanes.news.hear(*news, memory.index, view, out),
             ToGateway::Found { read, found, .. } => reads.handle_found(read, *found, view.now),
             ToGateway::Misrouted { read } => reads.handle_misrouted(read, view.now),
             ToGateway::HeldUp { read, by } => reads.handle_held_up(read, by),
@@ -179,6 +180,7 @@ impl Gateway {
             self.next_tick = view.now + TICK;
             memory.lanes.throttle.forget(view.now);
             memory.lanes.lost_votes.forget(view.now);
+            memory.lanes.news.forget(view.now);
             view.peers.note_usual_hops(memory.trips.usual_hops());
             transactions.tick(&mut Turn { memory, view, out });
             reads.tick(memory, view, out);

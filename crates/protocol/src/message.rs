@@ -1,7 +1,7 @@
 //! Every message, by the task that it is for.
 
 use bytes::Bytes;
-use hopwire_lane::{Grants, HandOver, HandOverId, Reply};
+use hopwire_lane::{Grants, HandOver, HandOverId, News, Reply, Usage};
 use hopwire_model::{Archived, Caller, ControllerId, Digest, FileId, GroupId, NodeId, Piece};
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,8 @@ pub enum ToGateway {
     Misrouted {
         read: u64,
     },
+    /// Since protocol 27.
+    LaneNews(Box<News>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +92,8 @@ pub enum ToLane {
     Guess(Box<HandOver>, Option<Digest>),
     /// Since protocol 27.
     Letter(Box<HandOver>, hopwire_lane::InLine),
+    /// Since protocol 27.
+    Usage(Box<Usage>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -128,14 +128,19 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
             capacity: random.pick(&[SMALL_LANE, usual.lane.capacity, usual.lane.capacity]),
             batch_transactions: random.pick(&[1, 3, usual.lane.batch_transactions]),
             batch_bytes: random.pick(&[500, usual.lane.batch_bytes]),
+            crowd: usual.lane.crowd,
         },
         lease: usual.lease,
     };
+    // In one seed of six, two transactions crowd a lane, and six have it look for side lanes.
+    let is_crowded = limits.inquiries_per_tick == 1 && limits.reads_between_turns == 0;
+    let crowd = if is_crowded { 2 } else { usual.lane.crowd };
     // Where eight may wait at each replica, a payer has room for twelve on the whole node.
     Limits {
         waiting_bytes: if limits.waiters == 8 { 200_000 } else { usual.waiting_bytes },
         long_line: if limits.inquiries_per_tick == 1 { 0 } else { usual.long_line },
         unbroken_fuel: (limits.early_reports == 1).then_some(10_000),
+        lane: hopwire_lane::Limits { crowd, ..limits.lane },
         ..limits
     }
 }

@@ -17,6 +17,7 @@ use hopwire_protocol::{
     Address, Counter, Ending, Failure, Job, Journey, LeaderRequest, Message, Portion, Run,
     RunResult, Task, ToGateway, ToLane, TransactionId, hand_over_bytes,
 };
+use hopwire_slots::prefetch;
 use hopwire_task::timing::TICK;
 use hopwire_task::{Footprint, Local, Outputs, View, fuel};
 use hopwire_vm::{Machine, Step, World};
@@ -26,6 +27,13 @@ use self::pause::Pause;
 use self::vote::Votes;
 use crate::coordinator::Reminders;
 use crate::hand_over::Arrives;
+
+const NEWS_PROTOCOL: u32 = 27;
+/// A turn is longer by one ration of fuel for each so many transactions that are ready to run.
+const BACKLOG_PER_RATION: usize = 64;
+const RATIONS_MAX: usize = 5;
+/// So many of a transaction's objects are drawn into the processor's cache before they are needed.
+const FETCHED_MAX: usize = 16;
 
 pub struct Lanes {
     host: ControllerId,
@@ -40,6 +48,8 @@ pub struct Lanes {
 struct Hosted {
     lane: Lane,
     votes: Votes,
+    /// It is no side lane, as its first hand-over shows.
+    is_main: Option<bool>,
     /// Of the large hand-overs, until their replies.
     portions: BTreeMap<HandOverId, Arc<Portion>>,
 }
@@ -73,6 +83,11 @@ impl Lanes {
             ToLane::RunResult(result) if result.is_well_formed(view.placement()) => {
                 self.handle_scout(*result, view)
             }
+            ToLane::Usage(usage) => {
+                if let Some(Hosted { lane, .. }) = self.hosted.get_mut(&usage.program) {
+                    lane.handle_usage(*usage, view.now);
+                }
+            }
             ToLane::Grants(..) | ToLane::Report(_) | ToLane::RunResult(_) => {}
         }
     }
@@ -84,6 +99,9 @@ impl Lanes {
         view: &View,
         out: &mut Outputs,
     ) {
+        // Another thread has decoded these.
+        request.needs.iter().take(FETCHED_MAX).for_each(prefetch);
+        request.copies.iter().take(FETCHED_MAX).for_each(prefetch);
         self.intake.tell_time(view.directory().started, view.passed_time(), view.now);
         if !self.intake.admits(&request, view.now) {
             return out.count(Counter::HandOverIgnored);
@@ -91,8 +109,12 @@ impl Lanes {
         if !view.programs.has(request.invocation.program) {
             out.tell(Local::Compile(request.invocation.program));
         } else if self.open(request.program, view).is_some() {
-            let Hosted { lane, portions, .. } =
+            let Hosted { lane, portions, is_main, .. } =
                 self.hosted.get_mut(&request.program).expect("it is open");
+            let program = || view.catalog().program(request.invocation.program);
+            *is_main = is_main
+                .or_else(|| Some(ProgramId::named(&program()?.schema.name) == request.program));
+            lane.allow_spreading(*is_main == Some(true) && view.catalog().may_use(NEWS_PROTOCOL));
             let Ok(portion) =
                 view.results().take_if_large(&request.payer, hand_over_bytes(&request))
             else {
@@ -131,6 +153,7 @@ impl Lanes {
         Some(self.hosted.entry(program).or_insert_with(|| Hosted {
             lane: Lane::new(id, view.placement().clone(), view.timing.lane, view.limits.lane, time),
             votes: Votes::new(id),
+            is_main: None,
             portions: BTreeMap::new(),
         }))
     }
@@ -143,7 +166,7 @@ impl Lanes {
         let time = view.attempt_time().filter(|_| is_leading);
         let me = Address { node: view.me, task: Task::Lanes(self.host) };
         let wrong = self.guesses.take_wrong(view);
-        for (&program, Hosted { lane, votes, portions }) in &mut self.hosted {
+        for (&program, Hosted { lane, votes, portions, .. }) in &mut self.hosted {
             let wrong =
                 BTreeSet::from_iter(wrong.iter().filter(|it| it.0 == program).map(|it| it.1));
             if !wrong.is_empty() {
@@ -158,8 +181,11 @@ impl Lanes {
             votes.advance(lane, self.guesses.dated(), &mut self.reminders, view, out);
             lane.allow_followers(votes.take_followers(view));
             if let Some(time) = time {
+                // Between turns it waits behind the node's other tasks, which a busy lane cannot afford.
+                let rations = (1 + lane.backlog() / BACKLOG_PER_RATION).min(RATIONS_MAX) as u64;
+                let left = view.limits.lane_fuel_per_turn.saturating_mul(rations);
                 lane.run(
-                    &mut Ration { machine, burnt: 0, pause: &mut self.pause, view, out },
+                    &mut Ration { machine, left, pause: &mut self.pause, view, out },
                     time,
                     view.now,
                 );
@@ -240,6 +266,10 @@ fn obey(output: Output, (program, me): (ProgramId, Address), view: &View, out: &
         Output::Reserve(owner, reserve) => {
             out.tell_leader(owner, me, LeaderRequest::Reserve(reserve), view)
         }
+        Output::News((node, index), news) if view.catalog().may_use(NEWS_PROTOCOL) => {
+            out.send(node, Message::Gateway(index, ToGateway::LaneNews(news.into())))
+        }
+        Output::News(..) => {}
         Output::Scout(scout) => {
             out.count(Counter::Scouted);
             let Scout { ticket, invocation, need, continuation, at_hand } = *scout;
@@ -270,7 +300,7 @@ fn obey(output: Output, (program, me): (ProgramId, Address), view: &View, out: &
 /// What one lane may burn in a turn, so that it hears of its votes and grants meanwhile.
 struct Ration<'a> {
     machine: &'a mut Machine,
-    burnt: u64,
+    left: u64,
     pause: &'a mut Pause,
     view: &'a View<'a>,
     out: &'a mut Outputs,
@@ -278,7 +308,7 @@ struct Ration<'a> {
 
 impl Runner for Ration<'_> {
     fn has_time(&self) -> bool {
-        self.burnt < self.view.limits.lane_fuel_per_turn
+        self.left > 0
     }
 
     fn has_time_for(&self, request: &HandOver) -> bool {
@@ -298,7 +328,7 @@ impl Runner for Ration<'_> {
         let step = self.machine.start(invocation, self.view.draw_revision(invocation.time), world);
         let burnt = self.machine.take_fuel_burnt();
         let cost = burnt + fuel::for_data(&invocation.call, &step);
-        self.burnt += cost;
+        self.left = self.left.saturating_sub(cost);
         self.out.note_burnt(burnt);
         if !self.view.catalog().is_exempt_from_shares(payer) {
             self.pause.note_run(payer, burnt, self.view.now);

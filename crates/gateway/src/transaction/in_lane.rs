@@ -3,24 +3,32 @@
 use std::sync::Arc;
 
 use hopwire_directory::CatalogVersion;
-use hopwire_lane::{HandOverId, LaneId, Reply, Return};
+use hopwire_lane::{HandOverId, LaneId, ProgramId, Reply, Return};
 use hopwire_model::{Claim, ControllerId, Moment, ObjectId, Placement};
 use hopwire_protocol::trace::Event;
 use hopwire_protocol::{Counter, Failure};
-use hopwire_task::timing::FUTURE_SLACK;
+use hopwire_task::timing::{FUTURE_SLACK, TICK};
 
 use super::{Phase, Request, Turn, Undated, Voting};
 use crate::commit::{Commit, Plan};
 use crate::hand_over::{Arrives, hand_over, may_be_a_guess};
 use crate::leasing::Barrier;
 
+/// One of very many that wait for the same object looks at its lane less often than at every tick.
+const COMPANY_PER_TICK: usize = 32;
+const TICKS_SKIPPED_MAX: usize = 8;
+
 pub struct InLane {
     hand_over: HandOverId,
     lane: LaneId,
+    /// A side lane goes by another id.
+    program: ProgramId,
     deployment: CatalogVersion,
     until: Moment,
     /// Its place in the throttle's window.
-    _company: Arc<()>,
+    company: Arc<()>,
+    /// When it next looks whether its lane is still there.
+    pub due: Moment,
 }
 
 /// What a transaction's conflicts have taught it.
@@ -35,6 +43,8 @@ pub struct Contention {
     just_passed_over: Option<ControllerId>,
     /// The lanes that have left a hand-over unanswered. Their nodes may not be suspect.
     silent: Vec<LaneId>,
+    /// The object that its last lane could not have.
+    blocked_by: Option<ObjectId>,
     /// A run at a cut has failed for a reason that another would meet too.
     needs_a_lane: bool,
     was_handed_over: bool,
@@ -83,6 +93,9 @@ impl InLane {
             // Finding a lane's node lost is no try. Another lane has yet to be asked.
             request.patience.renew(view.now, view);
         } else if view.now < self.until {
+            let ticks =
+                (Arc::strong_count(&self.company) / COMPANY_PER_TICK).min(TICKS_SKIPPED_MAX);
+            self.due = view.now + TICK * ticks as u32;
             return Phase::InLane(self);
         } else if view.leader(self.lane.host) == self.lane.node
             && let Some(next) = view.alive_after(self.lane.host, self.lane.node)
@@ -92,6 +105,9 @@ impl InLane {
         }
         if !request.contention.silent.contains(&self.lane) {
             request.contention.silent.push(self.lane);
+        }
+        if self.lane.program != self.program {
+            turn.memory.lanes.news.note_stuck(self.program);
         }
         turn.out.count(Counter::HandOverUnanswered);
         request.look_for_receipt(turn)
@@ -140,7 +156,13 @@ impl InLane {
             Return::DiskFull(controller) => request.fail(Failure::DiskFull(Some(controller))),
             Return::OverMemoryShare => request.fail(Failure::OverMemoryShare(None)),
             Return::Splitting(controller) => request.rest(Failure::Splitting(controller), turn),
-            Return::Blocked(object) => request.rest(obstacle_at(object, view.placement()), turn),
+            Return::Blocked(object) => {
+                // Another of the program's lanes may be keeping it for good.
+                if request.contention.blocked_by.replace(object.clone()).as_ref() == Some(&object) {
+                    turn.memory.lanes.news.note_stuck(self.program);
+                }
+                request.rest(obstacle_at(object, view.placement()), turn)
+            }
             Return::Leased(object, end) => {
                 request.await_leases(vec![Barrier::recalled((object, end))], turn)
             }
@@ -244,7 +266,7 @@ impl Request {
 
     fn hand_over(&mut self, plan: Plan, cause: ObjectId, turn: &mut Turn) -> Phase {
         let view = turn.view;
-        let Some(_company) = turn.memory.lanes.throttle.pass(&cause, view.now) else {
+        let Some(company) = turn.memory.lanes.throttle.pass(&cause, view.now) else {
             turn.memory.lanes.throttle.note_refusal(&self.call, &cause);
             return self.throttle(cause, turn);
         };
@@ -256,12 +278,20 @@ impl Request {
             None => Arrives::Dated,
         };
         match hand_over(plan, cause.clone(), (self.attempts, arrives), passed_over, turn) {
-            Ok((hand_over, lane)) => {
+            Ok((hand_over, lane, program)) => {
                 self.contention.was_handed_over = true;
                 let changes = changes.unwrap_or_default();
                 self.trace(turn, || Event::HandedOver { lane: lane.node, cause, changes });
                 let until = view.now + view.stretched(view.timing.lane_timeout);
-                Phase::InLane(InLane { hand_over, lane, deployment, until, _company })
+                Phase::InLane(InLane {
+                    hand_over,
+                    lane,
+                    program,
+                    deployment,
+                    until,
+                    company,
+                    due: view.now,
+                })
             }
             Err(failure) => self.rest(failure, turn),
         }

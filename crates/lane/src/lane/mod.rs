@@ -11,6 +11,8 @@ mod running;
 mod scouting;
 mod silence;
 mod speculating;
+mod spreading;
+mod unreserved;
 mod voting;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -37,13 +39,16 @@ pub use self::scouting::Scout;
 use self::scouting::Scouting;
 use self::silence::Silence;
 use self::speculating::Speculation;
+use self::spreading::Spreading;
+use self::unreserved::{Optimism, Unreserved};
 pub use self::voting::Setback;
 use self::voting::Votes;
 use crate::cache::{Cache, FETCHED_AT_ONCE, Pin};
 use crate::load::Load;
 use crate::speed::Speed;
 use crate::{
-    Grants, HandOver, HandOverId, LaneId, Limits, Reply, Reservation, Reserve, Return, Timing,
+    GatewayId, Grants, HandOver, HandOverId, LaneId, Limits, News, Reply, Reservation, Reserve,
+    Return, Timing,
 };
 
 /// Each message to the leaders sums up the needs of every busy object anew. So with this many
@@ -63,6 +68,7 @@ pub enum Output {
     Reserve(ControllerId, Reserve),
     /// Send this program on its way, and give what it reads to [`Lane::handle_copies`].
     Scout(Box<Scout>),
+    News(GatewayId, News),
     Note(Note),
 }
 
@@ -107,6 +113,8 @@ pub struct Lane {
     votes: Votes,
     silence: Silence,
     roomless: Roomless,
+    optimism: Optimism,
+    spreading: Spreading,
     /// The latest that it has heard of. A transaction from before it would fell its batch.
     deployment: CatalogVersion,
     next_ticket: Ticket,
@@ -130,6 +138,7 @@ struct Member {
     work: u64,
     /// What any of its runs touched. All of it stays reserved until one counts.
     pins: Vec<Pin>,
+    unreserved: Unreserved,
     /// Its reads at a cut, which never change.
     past: BTreeMap<Need, Version>,
     appointment: Option<Appointment>,
@@ -189,6 +198,8 @@ impl Lane {
             votes: Votes::default(),
             silence: Silence::default(),
             roomless: Roomless::default(),
+            optimism: Optimism::default(),
+            spreading: Spreading::default(),
             deployment: CatalogVersion::default(),
             next_ticket: time.0,
             quiet_until: Moment::default(),
@@ -227,18 +238,23 @@ impl Lane {
         if self.keys.contains_key(&key) {
             return self.reply(request.id, Reply::Returned(Return::Blocked(call.object.clone())));
         }
+        if let Some(object) = self.misdirection(&request, now) {
+            return self.reply(request.id, Reply::Returned(Return::Blocked(object)));
+        }
         let ticket = self.next_ticket;
         if !self.load.admits(&request) || !self.large.admit(ticket, &request, self.keys.len()) {
             return self.reply(request.id, Reply::Returned(Return::Shed(request.cause)));
         }
+        let work = self.load.work(&request);
+        let unreserved = self.leave_unreserved(&mut request, now);
         self.cache.anticipate(request.needs.iter().map(|(subject, _)| subject));
         let mut copies = std::mem::take(&mut request.copies);
         copies.retain(|(need, _)| need.recent_cut(request.invocation.time).is_none());
         self.next_ticket += 1;
         self.keys.insert(key.clone(), ticket);
-        let work = self.load.work(&request);
         self.load.add(&request, work);
-        let must_speculate = copies.iter().any(|(need, _)| self.queues.has_queue(&need.object));
+        let must_speculate = self.optimism.expects_finds(now)
+            && copies.iter().any(|(need, _)| self.queues.has_queue(&need.object));
         let needs = std::mem::take(&mut request.needs);
         let (pins, past, speculation, scouting, behind) = Default::default();
         let (round, likely) = guess.unzip();
@@ -251,6 +267,7 @@ impl Lane {
             joined: now,
             work,
             pins,
+            unreserved,
             past,
             appointment: None,
             scout_took: Duration::ZERO,
@@ -270,6 +287,10 @@ impl Lane {
         self.waiting.insert(ticket, Box::new(member));
         self.need(ticket, needs, now);
         self.take_copies(ticket, copies, now);
+        // That is done before each run. But one that must wait for grants had better wait only once.
+        if self.waiting[&ticket].lacking(&self.cache).is_some() {
+            self.reserve_the_doubtful(ticket, now);
+        }
         self.consider(ticket);
     }
 
@@ -305,6 +326,7 @@ impl Lane {
         self.release_the_unwanted(now);
         self.ask_the_silent(now);
         self.lines.forget(now);
+        self.spread_and_tell(now);
         let unvoted =
             self.waiting.keys().next().copied().into_iter().chain(self.votes.first_open());
         let news = self.cache.take_news(unvoted.min().unwrap_or(self.next_ticket), now);
@@ -320,12 +342,13 @@ impl Lane {
     /// When [`Self::advance`] is next wanted. While a transaction waits, its objects are renewed, so
     /// that is never far off.
     pub fn next_wakeup(&self) -> Moment {
-        self.cache.next_news().max(self.quiet_until).min(self.votes.next_wakeup())
+        let news = self.cache.next_news().max(self.quiet_until);
+        news.min(self.votes.next_wakeup()).min(self.spreading.next_wakeup())
     }
 
     /// Whether it has nothing at all, and so may be dropped.
     pub fn is_empty(&self) -> bool {
-        self.cache.len() == 0 && self.outputs.is_empty()
+        self.cache.len() + self.keys.len() + self.outputs.len() == 0 && !self.spreading.is_spread()
     }
 
     /// The entries in each of its tables, by name.
@@ -389,6 +412,13 @@ impl Lane {
                 None => pins.push(self.cache.pin(ticket, (subject, need), home, now)),
             }
         }
+    }
+
+    /// Reserves one more for a transaction's next run.
+    fn pin(&mut self, ticket: Ticket, need: (Subject, Reservation), now: Moment) {
+        let member = self.waiting.get_mut(&ticket).expect("it is waiting");
+        let home = self.placement.owner(&member.request.invocation.call.object);
+        member.pins.push(self.cache.pin(ticket, need, home, now));
     }
 
     /// Makes it ready, if it has all that it waits for.
@@ -477,6 +507,11 @@ impl Lane {
 }
 
 impl Member {
+    fn anticipate(&self, cache: &Cache) {
+        cache.anticipate_pins(&self.pins);
+        self.unreserved.anticipate();
+    }
+
     /// Whose letters it may send, if it has touched any but the one that it delivers.
     fn poster(&self) -> Option<&CompactString> {
         let HandOver { invocation, payer, .. } = &self.request;
@@ -486,12 +521,14 @@ impl Member {
     }
 
     fn objects(&self) -> impl Iterator<Item = &ObjectId> {
-        self.pins.iter().filter_map(|pin| pin.subject.object())
+        let pinned = self.pins.iter().filter_map(|pin| pin.subject.object());
+        pinned.chain(self.unreserved.needs().map(|(object, _)| object))
     }
 
     fn may_append_to(&self, object: &ObjectId) -> bool {
         let mut appends = self.pins.iter().filter(|pin| pin.is_awaited && pin.need.may_append());
         appends.any(|pin| pin.subject.object() == Some(object))
+            || self.unreserved.needs().any(|(it, need)| it == object && need.may_append())
     }
 
     fn lacking(&self, cache: &Cache) -> Option<&Pin> {

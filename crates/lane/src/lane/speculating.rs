@@ -86,7 +86,10 @@ impl Lane {
         let mut run = member.speculation.as_mut()?.run.take()?;
         let mut is_true = !run.called_now;
         let unpinned = run.reads.iter_mut().filter(|(need, _)| need.at.is_none());
-        for (claim, (_, read)) in run.claims.iter().zip(unpinned) {
+        for (turn, (claim, (_, read))) in run.claims.iter().zip(unpinned).enumerate() {
+            if member.unreserved.copy(&claim.object, turn).is_some() {
+                continue;
+            }
             match self.cache.latest(&claim.object).filter(|latest| claim.is_true_of(latest)) {
                 Some(latest) => *read = latest.clone(),
                 None => {

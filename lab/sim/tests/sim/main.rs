@@ -13,6 +13,7 @@ mod clock;
 mod cold_reads;
 mod compression;
 mod contention;
+mod crowds;
 mod damage;
 mod dated_adds;
 mod dated_ids;
