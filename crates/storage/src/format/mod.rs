@@ -10,6 +10,7 @@
 pub mod contents;
 pub mod filter;
 pub mod index;
+pub mod keyed;
 pub mod mend;
 pub mod page;
 pub mod row;
@@ -25,8 +26,12 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> StoreResult<T> {
             *bytes = rest;
             Ok(value)
         }
-        Err(_) => Err(StoreError::OtherVersion("a block is intact, but does not decode".into())),
+        Err(_) => Err(undecodable()),
     }
+}
+
+fn undecodable() -> StoreError {
+    StoreError::OtherVersion("a block is intact, but does not decode".into())
 }
 
 /// The values that lie end to end in `bytes`. It ends at the first that does not decode.
