@@ -17,6 +17,7 @@ import type {
 } from "./answers.js";
 import { Cluster } from "./cluster.js";
 import { HopwireError, Rejected } from "./errors.js";
+import { feed, type Feeding } from "./feed.js";
 import { headerText, type Names, path } from "./http.js";
 import { encode } from "./json.js";
 import type { Options } from "./options.js";
@@ -174,26 +175,14 @@ export class Client {
   }
 
   /**
-   * Every transaction beyond `after`, once and in order, up to `at` or else to now.
+   * Every transaction beyond `after`, once and in order, up to `at` or else to now, unless it
+   * is to `follow`.
    *
    * To go on later, give the last `historyId` that you dealt with. For auditors and operators.
    */
-  async *feed({
-    after,
-    at,
-  }: { after?: Cut | undefined; at?: Cut | undefined } = {}): AsyncIterable<Transaction> {
-    type Page = { transactions: Transaction[]; next: string; caughtUp: boolean };
-    at ??= await this.now();
-    for (;;) {
-      const page: Page = await this.#fetch(path(["feed"], { after, at }), [
-        "transactions",
-        "next",
-        "caughtUp",
-      ]);
-      yield* page.transactions;
-      if (page.caughtUp) return;
-      after = page.next;
-    }
+  async *feed(wanted: Feeding = {}): AsyncIterable<Transaction> {
+    const at = wanted.at ?? (wanted.follow ? undefined : await this.now());
+    yield* feed(this.#cluster, { ...wanted, at });
   }
 
   /** The objects of a kind at one cut, in order of id. For auditors and operators. */

@@ -10,8 +10,6 @@ use crate::connection::Connection;
 use crate::exit;
 use crate::output::{Table, inline, say_json};
 
-const PAGE_ENTRIES: usize = 1000;
-
 #[derive(clap::Args)]
 pub struct Args {
     /// Such as account:acme
@@ -54,24 +52,9 @@ pub async fn run(args: Args) -> Result<ExitCode> {
 }
 
 async fn fetch(client: &Client, args: &Args) -> Result<Vec<Entry>> {
-    let at = match &args.at {
-        Some(at) => at.clone(),
-        None => client.now().await?,
-    };
-    let limit = args.limit.unwrap_or(usize::MAX);
-    let mut entries: Vec<Entry> = Vec::new();
-    while entries.len() < limit {
-        let after = entries.last().map_or(args.after, |entry| entry.seq);
-        let limit = Some((limit - entries.len()).min(PAGE_ENTRIES).try_into()?);
-        let (from, to) = (args.from.as_deref(), args.to.as_deref());
-        let page = Page { after, limit, at: Some(&at) };
-        let page = client.history_page_between(&args.object, from, to, page).await?;
-        if page.is_empty() {
-            break;
-        }
-        entries.extend(page);
-    }
-    Ok(entries)
+    let limit = args.limit.and_then(|limit| limit.try_into().ok());
+    let part = Page { after: args.after, limit, at: args.at.as_deref() };
+    Ok(client.history_between(&args.object, args.from.as_deref(), args.to.as_deref(), part).await?)
 }
 
 /// The first row shows every field, and each later one only those that changed.

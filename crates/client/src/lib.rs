@@ -17,6 +17,7 @@ mod discovery;
 mod endpoint;
 mod error;
 mod events;
+mod feed;
 mod gather;
 mod health;
 mod http1;
@@ -50,6 +51,7 @@ pub use cluster::{
 };
 pub use discovery::{ListedNode, NodeList};
 pub use error::Error;
+pub use feed::{Feed, FeedOptions};
 pub use http::Method;
 pub use index::Search;
 pub use operate::{Accepted, Era, Invitation, Risks};

@@ -132,10 +132,18 @@ class Transaction:
     delivery: dict[str, Any] | None = None
 
 
+_NAMES: dict[type, tuple[str, ...]] = {}
+
+
+def _names_in(answer: Any) -> tuple[str, ...]:
+    if answer not in _NAMES:
+        _NAMES[answer] = tuple(field.name for field in dataclasses.fields(answer))
+    return _NAMES[answer]
+
+
 def build(answer: type[Answer], body: dict[str, Any], **known: Any) -> Answer:
     """Passes over the members that a newer node may have added."""
-    names = (field.name for field in dataclasses.fields(answer))
-    members = {name: body[name] for name in names if name in body}
+    members = {name: body[name] for name in _names_in(answer) if name in body}
     for name in members.keys() & {"time", "committed_at"}:
         members[name] = datetime.fromisoformat(members[name])
     return answer(**members | known)

@@ -6,6 +6,7 @@ import threading
 import weakref
 from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator, Mapping
 from concurrent.futures import Future
+from itertools import chain
 from typing import Any, Self, TypeVar, Unpack
 
 from ._answers import Committed, Cut, Entry, Event, Object, Page, Queried, Transaction
@@ -110,12 +111,23 @@ class Client:
             self._client.history(object, after=after, at=at, start=start, stop=stop)
         )
 
-    def feed(self, *, after: Cut | None = None, at: Cut | None = None) -> Iterator[Transaction]:
+    def feed(
+        self,
+        *,
+        after: Cut | None = None,
+        at: Cut | None = None,
+        kinds: Iterable[str] | None = None,
+        follow: bool = False,
+    ) -> Iterator[Transaction]:
         """Every transaction beyond `after`, once and in order, up to `at` or else to now.
 
-        To go on later, give the last `history_id` that you dealt with. For auditors and operators.
+        With `follow` and no `at`, it goes on past now and waits for news. With `kinds`, it has only
+        the transactions that addressed or changed an object of one of those. To go on later, give
+        the last `history_id` that you dealt with. For auditors and operators.
         """
-        return self._iterate(self._client.feed(after=after, at=at))
+        # Each step goes to the client's thread and back, so it takes a whole page.
+        pages = self._client._feed_pages(after, at, kinds, follow)
+        return chain.from_iterable(self._iterate(pages))
 
     def list(self, kind: str, *, at: Cut | None = None) -> Iterator[Object]:
         """The objects of a kind at one cut, in order of id. For auditors and operators."""
