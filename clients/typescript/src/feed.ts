@@ -51,7 +51,7 @@ export async function* feed(
     return { through, page: page as Promise<Page> };
   };
   let spans = [ask(after)];
-  for (let span; (span = spans.shift()); ) {
+  for (let span; (span = spans.shift());) {
     const { transactions, next, caughtUp, at, ahead = [] } = await span.page;
     const { through } = span;
     // A date becomes an identifier, which can be compared with the suggestions.

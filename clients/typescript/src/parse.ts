@@ -90,7 +90,7 @@ class Parser {
     let end = this.#at + 1;
     for (;;) {
       const text = this.#text;
-      for (let code; end < text.length && (code = text.charCodeAt(end)) !== QUOTE; ) {
+      for (let code; end < text.length && (code = text.charCodeAt(end)) !== QUOTE;) {
         end += code === BACKSLASH ? 2 : 1;
       }
       if (end < this.#text.length) break;
@@ -110,7 +110,8 @@ class Parser {
   }
 
   #take(token: string): boolean {
-    const isNext = this.peek() === token[0] && (token.length === 1 || this.#text.startsWith(token, this.#at));
+    const isNext =
+      this.peek() === token[0] && (token.length === 1 || this.#text.startsWith(token, this.#at));
     if (isNext) this.#at += token.length;
     return isNext;
   }
