@@ -13,7 +13,12 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: The task has stopped. Run hopwire worker status, which says why.
+          summary: The task has stopped. Run hopwire worker status, or for a job hopwire job status.
+      - alert: HopwireJobHasFailures
+        expr: sum by (job, task) (increase(hopwire_worker_refused_total[1h])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The job refused some objects. Run hopwire job status, and then hopwire job retry.
       # A feed to S3 is behind by up to its period, so raise this if `every` is over 10 minutes.
       - alert: HopwireFeedBehind
         expr: time() - max by (job, task) (hopwire_worker_cursor_seconds > 0) > 900

@@ -1,5 +1,7 @@
 //! Plays a test's steps, and says where the program first did something else.
 
+mod job;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -87,6 +89,10 @@ impl Tester {
                 let run = if *is_query { Stage::query } else { Stage::transact };
                 let verdict = run(&mut self.stage, call.clone())?;
                 self.check_verdict(&call, expected, verdict)?;
+                self.wait(Duration::ZERO)?;
+            }
+            Action::Job { kind, name, arguments, expected } => {
+                self.run_job(kind, name, arguments, expected)?;
                 self.wait(Duration::ZERO)?;
             }
             Action::Get { object, fields } => self.check_object(object, fields.as_ref())?,

@@ -7,12 +7,14 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use hopwire_model::{ObjectId, parse_span, text};
 use humantime::format_duration;
 use serde::Deserialize;
+use serde_json::Value;
 
 use crate::feed::{Batches, Feed, Parquet, Sink};
+use crate::job::Job;
 use crate::webhook::Webhook;
 
 const NAME_BYTES_MAX: usize = 64;
@@ -22,6 +24,7 @@ pub struct Config {
     pub(crate) lease: Duration,
     pub(crate) metrics: Option<SocketAddr>,
     pub(crate) feeds: Vec<Feed>,
+    pub(crate) jobs: Vec<Job>,
 }
 
 #[derive(Deserialize)]
@@ -33,6 +36,17 @@ struct File {
     metrics: Option<SocketAddr>,
     #[serde(default)]
     feed: BTreeMap<String, FeedTable>,
+    /// By kind, and then by name.
+    #[serde(default)]
+    job: BTreeMap<String, BTreeMap<String, JobTable>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct JobTable {
+    args: toml::Table,
+    r#where: toml::Table,
+    rate: Option<u32>,
 }
 
 #[derive(Deserialize)]
@@ -68,8 +82,51 @@ impl Config {
             table.check(&name, folder).with_context(|| format!("[feed.{}]", name.escape_default()))
         });
         let feeds: Vec<Feed> = feeds.collect::<Result<_>>()?;
-        ensure!(!feeds.is_empty(), "it names nothing to do; add a table such as [feed.warehouse]");
-        Ok(Self { lease: span("lease", file.lease, 10, 3..=600)?, metrics: file.metrics, feeds })
+        if let Some((kind, _)) =
+            file.job.iter().find(|(kind, jobs)| jobs.is_empty() || kind.contains('.'))
+        {
+            bail!("write a job's table as [job.KIND.JOB], without quotes, and not [job.{kind:?}]");
+        }
+        let jobs = file.job.into_iter().flat_map(|(kind, jobs)| {
+            let check = move |(name, table): (String, JobTable)| {
+                let name = format!("{kind}.{name}");
+                table.check(&name).with_context(|| format!("[job.{}]", name.escape_default()))
+            };
+            jobs.into_iter().map(check)
+        });
+        let jobs: Vec<Job> = jobs.collect::<Result<_>>()?;
+        ensure!(
+            !(feeds.is_empty() && jobs.is_empty()),
+            "it names nothing to do; add a table such as [feed.warehouse] or [job.account.accrue]"
+        );
+        let lease = span("lease", file.lease, 10, 3..=600)?;
+        Ok(Self { lease, metrics: file.metrics, feeds, jobs })
+    }
+}
+
+impl JobTable {
+    fn check(self, name: &str) -> Result<Job> {
+        let is_rate = |rate| (1..=i32::MAX as u32).contains(&rate);
+        ensure!(self.rate.is_none_or(is_rate), "rate must be from 1 to {}", i32::MAX);
+        Ok(Job {
+            name: name.parse()?,
+            args: json_of(self.args.into()),
+            conditions: self.r#where.into_iter().map(|(name, it)| (name, json_of(it))).collect(),
+            rate: self.rate.unwrap_or(0),
+            declared: Default::default(),
+        })
+    }
+}
+
+/// A date becomes its text, as the API takes it.
+fn json_of(value: toml::Value) -> Value {
+    match value {
+        toml::Value::Datetime(date) => date.to_string().into(),
+        toml::Value::Array(values) => values.into_iter().map(json_of).collect(),
+        toml::Value::Table(table) => {
+            table.into_iter().map(|(key, it)| (key, json_of(it))).collect()
+        }
+        plain => serde_json::json!(plain),
     }
 }
 
@@ -210,6 +267,9 @@ mod tests {
             (to("http://erp.invalid/?key=hidden"), "must begin with https://"),
             (to("kafka://127.0.0.1/hidden"), "must begin with https://"),
             (to("https://erp.invalid/?key=hidden' x"), "line 2:"),
+            ("[job.'account.accrue']".into(), "without quotes"),
+            ("[job.account.accrue]\nrate = 0".into(), "rate must be from 1"),
+            ("[job.Account.accrue]".into(), "write a job as KIND.JOB"),
             (to("s3://bucket"), "only for a webhook"),
             ("[feed.a]\nto = 's3://bucket'\nkinds = ['a']".into(), "has every transaction"),
             ("[feed.a]\nto = 's3://bucket/a//b'".into(), "S3 prefix"),

@@ -115,9 +115,13 @@ pub(crate) trait Task: Sync {
 pub(crate) async fn serve(worker: &Worker, task: &impl Task) -> Result<()> {
     let (name, mut pauses) = (task.name(), Pauses::default());
     let metrics = worker.metrics.of(&name);
+    let mut has_failed = false;
     loop {
         let take = async {
-            task.await_work(worker).await?;
+            // The lease may show that failure, and only its holder can say that it is over.
+            if !has_failed {
+                task.await_work(worker).await?;
+            }
             Lease::take(worker, task, &metrics).await
         };
         let ended = match worker.unless_stopping(take).await {
@@ -125,6 +129,7 @@ pub(crate) async fn serve(worker: &Worker, task: &impl Task) -> Result<()> {
             Some(Err(error)) => Err(error),
             None => return Ok(()),
         };
+        has_failed = ended.is_err();
         match ended {
             Ok(()) => {}
             Err(error) if is_fatal(&error) || error.is::<NotInstalled>() => {
@@ -132,6 +137,7 @@ pub(crate) async fn serve(worker: &Worker, task: &impl Task) -> Result<()> {
             }
             Err(error) => {
                 tracing::warn!(task = name, "{error:#}");
+                metrics.show_failing(true);
                 worker.unless_stopping(sleep(pauses.next().min(worker.lease_span))).await;
             }
         }

@@ -6,6 +6,7 @@
 
 mod config;
 mod feed;
+pub mod job;
 pub mod lease;
 mod metrics;
 mod retry;
@@ -54,6 +55,9 @@ pub async fn run(
     let mut tasks = JoinSet::new();
     for feed in config.feeds {
         tasks.spawn(feed::run(worker.clone(), feed));
+    }
+    for job in config.jobs {
+        tasks.spawn(job::run(worker.clone(), job));
     }
     let ended = tokio::select! {
         Some(ended) = tasks.join_next() => ended?,

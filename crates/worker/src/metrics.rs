@@ -27,6 +27,7 @@ pub struct Metrics {
     failing: ByTask<Gauge>,
     cursor: ByTask<Gauge>,
     done: ByTask<Counter>,
+    refused: ByTask<Counter>,
 }
 
 #[derive(Clone)]
@@ -35,6 +36,7 @@ pub struct TaskMetrics {
     failing: Gauge,
     cursor: Gauge,
     pub done: Counter,
+    pub refused: Counter,
 }
 
 impl Metrics {
@@ -48,9 +50,10 @@ impl Metrics {
         let held = gauge("held", "1 while this worker runs the task");
         let failing = gauge("failing", "1 while the task is stopped by a problem");
         let cursor = gauge("cursor_seconds", "The time up to which a feed is delivered, or else 0");
-        let done = ByTask::<Counter>::default();
-        registry.register("done", "Events delivered by this worker", done.clone());
-        Self { registry, held, failing, cursor, done }
+        let [done, refused] = <[ByTask<Counter>; 2]>::default();
+        registry.register("done", "Events delivered, or objects visited", done.clone());
+        registry.register("refused", "Objects that a job has listed as failures", refused.clone());
+        Self { registry, held, failing, cursor, done, refused }
     }
 
     pub fn of(&self, task: &str) -> TaskMetrics {
@@ -60,6 +63,7 @@ impl Metrics {
             failing: self.failing.get_or_create_owned(&labels),
             cursor: self.cursor.get_or_create_owned(&labels),
             done: self.done.get_or_create_owned(&labels),
+            refused: self.refused.get_or_create_owned(&labels),
         }
     }
 
@@ -78,8 +82,12 @@ impl Metrics {
 }
 
 impl TaskMetrics {
+    pub fn show_failing(&self, is_failing: bool) {
+        self.failing.set(is_failing.into());
+    }
+
     pub fn show(&self, progress: &Progress) {
-        self.failing.set((!progress.problem.is_empty()).into());
+        self.show_failing(!progress.problem.is_empty());
         let cursor = progress.cursor.parse().map(PublicId::unchecked).unwrap_or_default();
         self.cursor.set((cursor.time.millisecond() / 1000) as i64);
     }

@@ -7,6 +7,7 @@ export { type Cut, type Database, type Stored, schema } from "./database.js";
 export {
   type Duration,
   type Handlers,
+  type JobRun,
   type Kind,
   type Message,
   type Query,

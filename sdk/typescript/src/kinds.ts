@@ -102,6 +102,26 @@ interface Options<From, Args, P> {
 type Returned<R> = R extends AnyType ? Given<R> : void | undefined;
 type None = Record<never, never>;
 
+export interface JobOptions<Args> {
+  args?: Args;
+  /** When a run is due, such as `"0 22 * * *"`. Without it, the job runs only on demand. */
+  cron?: string;
+  /** The time zone of `cron`, such as `"Europe/London"`. It is UTC unless given. */
+  zone?: string;
+  /** The conserved totals that it may raise or lower. */
+  issues?: readonly string[];
+}
+
+/** What a job's handler is told of its run. */
+export interface JobRun<Past> {
+  /** Such as `account.accrue.3`. */
+  readonly name: string;
+  /** The run visits the objects that existed just before this time. */
+  readonly cut: Date;
+  /** The object that is being visited, as it was then. */
+  atCut(): Past;
+}
+
 export interface Handlers<K extends string, F extends Shape> {
   /** One transaction, on an object that exists. */
   message<
@@ -139,6 +159,23 @@ export interface Handlers<K extends string, F extends Shape> {
     },
     handler: (self: Frozen<StoredWith<K, F>>, args: Outs<A>) => NoInfer<Given<R>>,
   ): Query<K, Name, Ins<A>, Infer<R>>;
+
+  /**
+   * Each run gives the handler every object of the kind, exactly once. Many objects share a transaction.
+   * An object for which the handler refuses is listed as a failure, and the run goes on.
+   */
+  job<A extends ValueShape = None>(
+    name: string,
+    options: JobOptions<A>,
+    handler: (
+      self: StoredWith<K, F>,
+      args: Frozen<Outs<A>>,
+      run: JobRun<Frozen<StoredWith<K, F>>>,
+    ) => void | undefined,
+  ): void;
+
+  /** Call this when you remove a kind's last job. It declares the kinds that hold the old runs. */
+  keepJobs(): void;
 }
 
 /** @internal What a `Message` really is. */

@@ -9,6 +9,7 @@ mod growing;
 mod grown;
 mod harness;
 mod indexes;
+mod jobs;
 mod joining;
 mod ledger;
 mod raw;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use hopwire_client::{Client, Cursor, Method};
 use serde_json::{Value, json};
@@ -10,7 +10,6 @@ use serde_json::{Value, json};
 use crate::archive::S3;
 use crate::harness::{TestCluster, eventually, hopwire, packed, run};
 use crate::ledger::Ledger;
-use crate::members::client_for;
 use crate::receiver::{Behaviour, Receiver, WorkerFile, install, signal, start, token_that_may};
 use crate::restoring::{digest, open_anyway};
 use crate::splitting::split;
@@ -118,7 +117,7 @@ fn exports(s3: &S3) -> Vec<PathBuf> {
     whole
 }
 
-fn cut_of(export: &PathBuf) -> String {
+fn cut_of(export: &Path) -> String {
     let manifest: Value =
         serde_json::from_slice(&fs::read(export.join("manifest.json")).unwrap()).unwrap();
     manifest["parts"].as_array().unwrap().last().unwrap()["through"].as_str().unwrap().into()
@@ -237,7 +236,10 @@ async fn a_feed_has_only_what_is_named_and_stops_at_an_event_until_that_is_skipp
         str::from_utf8(&served).unwrap().contains("hopwire_worker_failing{task=\"feed.notes\"} 1")
     );
 
-    let (rival, lease) = (client_for(&cluster, "member", "bolt").await, "hopwire_lease:feed.notes");
+    let (rival, lease) = (
+        cluster.client.clone().with_token(&cluster.token_for("bolt").await).unwrap(),
+        "hopwire_lease:feed.notes",
+    );
     assert!(rival.get(lease, None).await.unwrap().is_none());
     assert_eq!(
         rival.send(lease, "seek", &json!({"cursor": ids[2]})).await.code(),
