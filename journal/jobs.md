@@ -8,7 +8,7 @@ The nodes know nothing of jobs. [The manual](../docs/jobs.md) has the rules.
 | One send for each object, with a key made from the run | No change to programs | Exactly once ends when keys expire, or they are kept for good. A record and a receipt for each object | What users had to do |
 | Controllers scan their own objects | No listing, and no worker | A new log command, which must follow splits, and new rules for the audit | Not built |
 | A chain of letters | No worker | A handler cannot list a kind | Not possible |
-| Steps of 200 objects, on 16 cursors | Restores, splits and audits see only transactions | A worker must run. TypeScript only | Chosen |
+| Steps of 400 objects, on 16 cursors | Restores, splits and audits see only transactions | A worker must run. TypeScript only | Chosen |
 
 ## What a step names
 

@@ -1,4 +1,4 @@
-//! How fast a run may go. It halves when its steps meet other work, and then creeps up again.
+//! How fast a run may go. It halves when the cluster turns its steps away, and then creeps up again.
 
 use std::time::Duration;
 

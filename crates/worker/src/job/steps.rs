@@ -16,10 +16,11 @@ use crate::retry::committed;
 
 /// The refusal of a message whose sender has an old view of the run.
 pub const STALE: &str = "job_stale";
-const STEP_OBJECTS_MAX: usize = 200;
-const PAGE_OBJECTS: u32 = 1000;
+const STEP_OBJECTS_MAX: usize = 400;
+/// A node gives fewer, if it has a lower limit.
+const PAGE_OBJECTS: u32 = 10_000;
 /// For each cursor. A slow cursor holds up the listing once it has this many.
-const WAITING_MAX: usize = 10 * STEP_OBJECTS_MAX;
+const WAITING_MAX: usize = 5 * STEP_OBJECTS_MAX;
 
 /// Why no more steps are sent.
 pub enum Stop {
@@ -154,7 +155,11 @@ impl Steps<'_> {
                 json!({"run": self.name.own, "cursor": number, "mark": mark, "next": next});
             self.pace.admit(count).await;
             let (outcome, met_others) = self.send_step(place.clone(), ids).await;
-            size = if met_others { count.div_ceil(2) } else { (2 * size).min(STEP_OBJECTS_MAX) };
+            size = if met_others {
+                count.div_ceil(2)
+            } else {
+                (size + size.div_ceil(4)).min(STEP_OBJECTS_MAX)
+            };
             match outcome {
                 Outcome::Refused(refused) if refused.code == STALE => return Err(anyhow!(Stale)),
                 Outcome::Refused(_) if count > 1 => {
@@ -187,13 +192,12 @@ impl Steps<'_> {
         let (object, message, key) =
             (self.name.job.object(), self.name.job.message("step"), fresh_key());
         let first = self.client.send_once(&object, &message, &step, &key).await;
-        let met_others = match &first {
-            Outcome::Committed(commit) => commit.attempts > 1,
-            other => matches!(other.code(), Some("contended" | "overloaded")),
-        };
-        if met_others {
+        let is_turned_away = matches!(&first, Outcome::Aborted(it) if matches!(&*it.code, "contended" | "overloaded"));
+        if is_turned_away {
             self.pace.halve();
         }
+        let met_others =
+            is_turned_away || matches!(&first, Outcome::Committed(it) if it.attempts > 1);
         let is_final = first.is_settled() || first.code() == Some("contended");
         (
             if is_final {
