@@ -180,7 +180,10 @@ impl Io for ThreadIo<'_> {
             }
             Output::Remember(landmark) => *host.unsaved_landmark.lock() = Some(landmark),
             Output::CatalogChanged(catalog) => host.peers.follow(&catalog),
-            Output::Threshold(threshold) => *host.threshold.lock() = threshold,
+            Output::Threshold(threshold) => {
+                host.cadence.note_admission(threshold.is_some_and(|it| it.is_for_all));
+                *host.threshold.lock() = threshold;
+            }
             Output::Stopped { group, error, has_forgotten_nothing } => {
                 let stopped = Stopped { group, error, has_forgotten_nothing };
                 drop(host.orders.send(Order::Restart(stopped)));

@@ -54,6 +54,8 @@ const LOG_MEMORY_DIVISOR: u64 = 8;
 /// A request for each trade takes a fifth of its work, which would fill one thread beside four cores.
 const CORES_PER_HTTP_THREAD: usize = 3;
 const HTTP_THREADS_MAX: usize = 8;
+/// The balancer sees only the workers' time. The rest goes to clients, storage and the network.
+const WORKERS_PART_OF_CPU: f64 = 2.0 / 3.0;
 const STORAGE_THREADS: usize = 4;
 /// These mostly wait for answers.
 const ARCHIVE_THREADS: usize = 16;
@@ -199,7 +201,9 @@ impl Running {
             ..Timing::default()
         };
         let usual = Settings::new(me, &config.founding_catalog(), rand::random(), workers);
-        let balancing = Rules { replace_after: config.replace_after, ..usual.balancing };
+        let near_limit = usual.balancing.near_limit * WORKERS_PART_OF_CPU;
+        let balancing =
+            Rules { replace_after: config.replace_after, near_limit, ..usual.balancing };
         let lease = LeaseLimits::from_rate(config.lease_reads_per_second);
         let limits = Limits { lease, ..usual.limits };
         let other = |name: &String| {
