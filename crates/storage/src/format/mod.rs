@@ -33,10 +33,3 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> StoreResult<T> {
 fn undecodable() -> StoreError {
     StoreError::OtherVersion("a block is intact, but does not decode".into())
 }
-
-/// The values that lie end to end in `bytes`. It ends at the first that does not decode.
-fn take_each<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = StoreResult<T>> {
-    std::iter::from_fn(move || {
-        (!bytes.is_empty()).then(|| take(&mut bytes).inspect_err(|_| bytes = &[]))
-    })
-}

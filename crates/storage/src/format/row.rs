@@ -11,7 +11,7 @@ use hopwire_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{page, take, take_each, undecodable};
+use super::{page, take, undecodable};
 
 /// How the two sorts of item begin.
 const ITEM_ENTRY: u8 = 0;
@@ -65,8 +65,13 @@ pub fn receipt_time(id: HistoryId, is_undated: bool) -> Time {
     if is_undated { Time::MAX } else { id.time }
 }
 
-pub fn rows(block: &[u8]) -> impl Iterator<Item = StoreResult<Row<'_>>> {
-    take_each(block).map(|row| row.map(|(object, body)| Row { object, body }))
+/// It ends at the first that does not decode.
+pub fn rows(mut block: &[u8]) -> impl Iterator<Item = StoreResult<Row<'_>>> {
+    std::iter::from_fn(move || {
+        let row =
+            (!block.is_empty()).then(|| page::pop(&mut block).inspect_err(|_| block = &[]))?;
+        Some(row.map(|(object, body)| Row { object, body }))
+    })
 }
 
 /// The entries of one object in a block.
