@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use hopwire_model::{Damage, Digest, Extent, FileId, Part, StoreError, StoreResult};
+use hopwire_model::{Damage, Digest, Extent, FileId, FileKind, Part, StoreError, StoreResult};
 
 use super::folder::{self, Folder, Name};
 use super::remote;
@@ -337,7 +337,8 @@ impl Stored {
     }
 
     /// That the device has these blocks, and with block 0 the table of contents, under the file's name.
-    /// That is how the next start will find them.
+    /// That is how the next start will find them. A run's compressed blocks need only be as they were
+    /// written. If one never did unpack, its first reader finds that, and the run is made again.
     pub fn check_on_device(&self, blocks: &[Block], first: usize) -> StoreResult<()> {
         let local = self.local.as_ref().expect("only this disk is scrubbed");
         let file = self.folder.node.fs.open(&local.name.path).map_err(|it| self.unreadable(it))?;
@@ -346,13 +347,17 @@ impl Stored {
         if let Some(extent) = local.contents.filter(|_| first == 0) {
             self.decode_contents(&read(extent)?)?;
         }
-        let mut numbers = first..;
+        let (mut numbers, is_run) = (first.., FileKind::RUNS.contains(&self.id().kind));
         for adjoining in blocks.chunk_by(|a, b| a.extent.end() == b.extent.offset) {
             let length = adjoining.iter().map(|block| block.extent.length).sum();
             let mut bytes = Bytes::from(read(Extent { length, ..adjoining[0].extent })?);
             for (block, number) in adjoining.iter().zip(&mut numbers) {
                 let stored = bytes.split_to(block.extent.length as usize);
-                block.unpack(stored).ok_or_else(|| self.bad_block(number))?;
+                let is_sound = match is_run && block.is_compressed() {
+                    true => fills(block.extent, &stored),
+                    false => block.unpack(stored).is_some(),
+                };
+                is_sound.then_some(()).ok_or_else(|| self.bad_block(number))?;
             }
         }
         Ok(())
