@@ -478,7 +478,10 @@ fn open_storage(
     host: Arc<OnceLock<Weak<Host>>>,
 ) -> Result<Storage, NodeError> {
     let NodeOptions { config, config_folder, .. } = options;
+    let may_have_old_nodes =
+        move || host.get().and_then(Weak::upgrade).is_none_or(|it| !it.node.catalog().may_use(27));
     let mut storage = hopwire_storage::Options {
+        may_have_old_peers: Arc::new(may_have_old_nodes.clone()),
         // Fewer cost under a second in all, even if each is read by itself.
         warm_from_rows: Some(50_000),
         owner: Some(directory.owner()),
@@ -494,9 +497,6 @@ fn open_storage(
     };
     if let Some(archive) = &config.archive {
         let bucket = ObjectArchive::open(&archive.url, config_folder, config.cluster_id);
-        let may_have_old_nodes = move || {
-            host.get().and_then(Weak::upgrade).is_none_or(|it| !it.node.catalog().may_use(27))
-        };
         storage.bucket =
             Some(Arc::new(bucket.map_err(NodeError::Archive)?.escaping_while(may_have_old_nodes)));
         storage.drops_archived = archive.drop_local_copies;
