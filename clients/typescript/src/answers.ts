@@ -111,6 +111,8 @@ export interface Transaction extends Stamped {
   result: Value;
   /** Why it was refused. */
   code?: string;
+  /** The text of that refusal. */
+  reason?: string;
   /** Only for the delivery of a letter that its target refused. */
   delivery?: { target: string; message: string; refused: string; tries: number; again: boolean };
   entries: (Step & { object: string })[];

@@ -77,17 +77,26 @@ fn cover_every_key_once(mut ranges: Vec<KeyRange>) -> bool {
     next == Some(1 << 64)
 }
 
-async fn fetch_programs(client: &Client, dated_id_window: Duration) -> Result<Programs> {
+pub(crate) async fn fetch_eras(client: &Client) -> Result<Eras> {
     let eras = client.eras().await?;
     let eras = eras.iter().map(|era| {
         Era::parse(&era.after, &era.tag, era.kept_through.as_deref()).map_err(malformed)
     });
-    let eras = Eras::from(eras.collect::<Result<Vec<_>>>()?);
+    Ok(Eras::from(eras.collect::<Result<Vec<_>>>()?))
+}
+
+/// With no module yet.
+pub(crate) async fn fetch_rules(client: &Client, dated_id_window: Duration) -> Result<Programs> {
+    let eras = fetch_eras(client).await?;
     let cut = match client.format12_through().await? {
         Some(cut) => eras.resolve(cut.parse().map_err(malformed)?)?,
         None => HistoryId::default(),
     };
-    let mut programs = Programs::new(eras, Migration { cut }, dated_id_window);
+    Ok(Programs::new(eras, Migration { cut }, dated_id_window))
+}
+
+async fn fetch_programs(client: &Client, dated_id_window: Duration) -> Result<Programs> {
+    let mut programs = fetch_rules(client, dated_id_window).await?;
     for hash in client.modules().await? {
         programs.add(hash.parse().map_err(malformed)?, client.module(&hash).await?)?;
     }

@@ -34,6 +34,12 @@ impl Client {
         unless_absent(self.fetch(&path).await?.about(Some(object), None)?)
     }
 
+    /// An object's last entry at a cut, or the lack of one, still encoded. For auditors and operators.
+    pub async fn encoded_entry(&self, object: &str, at: &str) -> Result<bytes::Bytes, Error> {
+        let path = format!("/v1/objects/{}?encoded=true&at={}", escaped(object), escaped(at));
+        Ok(self.fetch(&path).await?.success()?.body)
+    }
+
     /// One page of an object's history. It is empty if the object was never created.
     pub async fn history_page(&self, object: &str, page: Page<'_>) -> Result<Vec<Entry>, Error> {
         self.history_page_between(object, None, None, page).await

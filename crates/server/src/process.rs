@@ -268,6 +268,7 @@ impl Running {
         });
         let (orders, ordered) = std::sync::mpsc::channel();
         let (index_mail, index_questions) = indexing::IndexMail::new();
+        let (verdicts, possible_bounces) = crate::verdicts::Verdicts::new();
         let host = Arc::new(Host {
             node: Node::start(settings, catalog, found, clock::now()),
             pool,
@@ -285,6 +286,7 @@ impl Running {
             renewal,
             gatherings: Default::default(),
             index_mail,
+            verdicts,
             metrics: metrics.clone(),
         });
         later_host.get_or_init(|| Arc::downgrade(&host));
@@ -319,6 +321,7 @@ impl Running {
         if let Some(confirmation) = &options.confirmation {
             http.first().spawn(confirming::confirm(host.clone(), confirmation.clone()));
         }
+        http.first().spawn(crate::verdicts::examine_bounces(host.clone(), possible_bounces));
         let capacity = api::Capacity { threads: cores, memory_bytes };
         let folders =
             api::Folders { config: options.config_folder.clone(), keys: options.keys.clone() };

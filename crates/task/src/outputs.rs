@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use hopwire_model::{ControllerId, GroupId, LogWrite, NodeId};
 use hopwire_protocol::trace::Trace;
 use hopwire_protocol::{
-    Address, Answer, Counter, Counters, LeaderRequest, Message, Ticket, ToReplica,
+    Address, Answer, Counter, Counters, LeaderRequest, Message, Receipt, Ticket, ToReplica,
 };
 
 use crate::{Local, View};
@@ -31,6 +31,8 @@ pub enum Effect {
     Local(Local),
     Write(GroupId, LogWrite),
     Answer(Ticket, Box<Answer>, Option<Box<Trace>>),
+    /// A delivery of this node's has settled, and its target may have refused the letter.
+    MayHaveBounced(Box<Receipt>),
 }
 
 /// One thread's counters. Any thread may read them.
@@ -79,6 +81,10 @@ impl Outputs {
 
     pub fn answer(&mut self, ticket: Ticket, answer: Answer, trace: Option<Box<Trace>>) {
         self.effects.push(Effect::Answer(ticket, Box::new(answer), trace));
+    }
+
+    pub fn note_possible_bounce(&mut self, receipt: Box<Receipt>) {
+        self.effects.push(Effect::MayHaveBounced(receipt));
     }
 
     pub fn count(&mut self, counter: Counter) {

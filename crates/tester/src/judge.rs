@@ -13,6 +13,7 @@ use hopwire_model::{Call, Caller, HistoryId, ObjectId, Role, Schema, Verdict};
 use hopwire_vm::{EngineFailure, InvalidModule, inspect};
 use serde_json::Value as Json;
 
+use crate::Costs;
 use crate::listing::Listing;
 use crate::script::{Action, Expected, Line, Pairs, Script, Test, operator};
 use crate::stage::{DELIVERIES_MAX, Stage, Travel};
@@ -75,6 +76,16 @@ impl Tester {
             }
         }
         Ok(self.stage.travel)
+    }
+
+    /// From now on each transaction runs twice, to learn its cost.
+    pub fn measure_costs(&mut self) {
+        self.stage.costs.get_or_insert_default();
+    }
+
+    /// Of every test since [`Self::measure_costs`].
+    pub fn costs(&self) -> Option<&Costs> {
+        self.stage.costs.as_ref()
     }
 
     /// What the program has given to `console` in the last test.

@@ -3,9 +3,10 @@
 import { DeclaredCollection } from "./collections/declared.js";
 import { type Collections, withCollections, withFirstItems } from "./collections/fields.js";
 import { Items } from "./collections/items.js";
-import { engine } from "./engine.js";
+import { type MemberLayout, engine } from "./engine.js";
 import { type Index, schemaOfIndexes } from "./indexes.js";
 import { finishLoading } from "./lacking.js";
+import { DeclaredRetired, hidden } from "./retired.js";
 import { declared, membersOf, record, schemaOf } from "./types.js";
 import type {
   AnyType,
@@ -16,6 +17,7 @@ import type {
   Infer,
   Ins,
   Outs,
+  RetiredType,
   Shape,
   ValueShape,
   ValueType,
@@ -51,12 +53,15 @@ export function kind<
 
 /** Tallies and collections, which take no default. Their methods change them, and they cannot be assigned. */
 type FixedIn<F extends Shape> = {
-  [N in keyof F]: F[N] extends { default: unknown } ? never : N;
+  [N in keyof F]: F[N] extends { default: unknown } | RetiredType ? never : N;
 }[keyof F];
+type RetiredIn<F extends Shape> = { [N in keyof F]: F[N] extends RetiredType ? N : never }[keyof F];
 
 /** Change it as any other object, at any depth. What differs when the handler returns is saved. */
 export type StoredWith<K extends string, F extends Shape> = Flat<
-  { readonly id: Id<K> } & Outs<Omit<F, FixedIn<F>>> & { readonly [N in FixedIn<F>]: Infer<F[N]> }
+  { readonly id: Id<K> } & Outs<Omit<F, FixedIn<F> | RetiredIn<F>>> & {
+      readonly [N in FixedIn<F>]: Infer<F[N]>;
+    }
 >;
 
 /** A declared message. `send` takes one that is `posted`. */
@@ -247,13 +252,18 @@ export function declareKind(
 ): { handlers: object; collections: Collections } {
   const collections = new Map<string, Items>();
   const fields: Record<string, unknown> = { ...given.fields };
+  const retired = new Set<unknown>();
   for (const [position, [field, type]] of Object.entries(fields).entries()) {
+    if (type instanceof DeclaredRetired) {
+      retired.add(field);
+      fields[field] = type.type;
+    }
     if (!(type instanceof DeclaredCollection)) continue;
     const items = new Items(name, field, position, type);
     collections.set(field, items);
     fields[field] = items.field;
   }
-  const handlers = declareStored(name, { ...given, fields: fields as Shape }, collections);
+  const handlers = declareStored(name, { ...given, fields: fields as Shape }, collections, retired);
   for (const { pageKind, pageFields } of collections.values())
     declareStored(pageKind, kind(pageFields as unknown as Shape), new Map());
   return { handlers, collections };
@@ -263,6 +273,7 @@ function declareStored(
   name: string,
   { fields, indexes, watched }: Kind,
   collections: Collections,
+  retired: ReadonlySet<unknown> = new Set(),
 ): object {
   const members = membersOf(fields);
   const named = (role: string): string[] =>
@@ -270,7 +281,11 @@ function declareStored(
   if ("id" in fields)
     throw new TypeError(`${name} cannot have a field named id, as every object has`);
   if (named("owner").length > 1) throw new TypeError(`${name} has more than one t.owner`);
-  const number = engine.declareKind(name, record(fields).layout);
+  if (members.some(([, { rule }]) => retired.has(rule?.by)))
+    throw new TypeError(`${name} cannot retire a field by which it conserves a tally`);
+  const { layout } = record(fields);
+  const of = (layout.of as MemberLayout[]).map((it) => (retired.has(it.name) ? hidden(it) : it));
+  const number = engine.declareKind(name, { ...layout, of });
   const schema = {
     name,
     fields: schemaOf(members),

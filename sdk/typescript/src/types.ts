@@ -3,6 +3,7 @@
 import { DeclaredCollection, queueOf, sortedOf } from "./collections/declared.js";
 import type { By, CollectionType, KeyIn, PageOptions, Queue, Sorted } from "./collections/types.js";
 import { type Layout, SORTS } from "./engine.js";
+import { DeclaredRetired } from "./retired.js";
 
 /** An id is a plain string, so `===`, `Map` and JSON work on it. */
 export type Id<Kind extends string = string> = `${Kind}:${string}`;
@@ -55,6 +56,12 @@ export interface TallyType extends Pick<FieldType<Tally, bigint, false>, "~"> {
    * With `by`, each value of that field has a total of its own, and the field cannot change.
    */
   conserved(total: string, options?: { by: string }): this;
+  /** Renames a field of a kind. Every later version must keep this. */
+  was(name: string): this;
+}
+
+export interface RetiredType {
+  readonly "~": FieldType<unknown, never, false>["~"] & { retired: true };
   /** Renames a field of a kind. Every later version must keep this. */
   was(name: string): this;
 }
@@ -117,6 +124,8 @@ interface Types {
     item: T,
     options?: PageOptions,
   ): CollectionType<Queue<Infer<T>, Given<T>>, Given<T>>;
+  /** Hides a field from handlers, and keeps its place. Give the type and the default that it had. */
+  retired(type: ValueType): RetiredType;
   /** A member's transaction may call `tryAdd` on it only if that member may read the object. */
   tally: TallyType;
   /** Any member's transaction may call `tryAdd` on it, and so can find out its value. */
@@ -168,6 +177,8 @@ export function declared(type: unknown, what: string): Declared {
   if (type instanceof Declared) return type;
   if (type instanceof DeclaredCollection)
     throw new TypeError(`${what} cannot be a collection: only a field of a kind can`);
+  if (type instanceof DeclaredRetired)
+    throw new TypeError(`${what} cannot be retired: only a field of a kind can`);
   throw new TypeError(`${what} needs a type from t, such as t.string`);
 }
 
@@ -249,6 +260,13 @@ export function enumeration(...words: string[]): Declared {
   return new Declared({ enum: words }, layout("enum", `one of "${words.join('", "')}"`, words));
 }
 
+function retired(given: unknown): DeclaredRetired {
+  const type = declared(given, "what t.retired is given");
+  if (type.role || type.schema === "tally" || type.schema === "readers")
+    throw new TypeError("a tally, an owner and readers cannot be retired");
+  return new DeclaredRetired(type);
+}
+
 const text = layout("string", "a string of whole characters");
 const names = { ...layout("array", "an array of up to 16 names", text), most: 16 };
 const tally = layout("tally", "a field of a kind");
@@ -276,6 +294,7 @@ export const t = {
     sortedOf(declared(item, "the item of t.sorted"), order, options),
   queue: (item: unknown, options?: PageOptions) =>
     queueOf(declared(item, "the item of t.queue"), options),
+  retired,
   tally: new Declared("tally", tally),
   sharedTally: new Declared("tally", tally, undefined, "shared"),
   owner: new Declared("string", text, undefined, "owner"),

@@ -130,6 +130,8 @@ class Transaction:
     code: str | None = None
     #: Only for a letter that was refused: its `target`, `message`, `refused`, `tries` and `again`.
     delivery: dict[str, Any] | None = None
+    #: The text of the refusal that `code` names.
+    reason: str | None = None
 
 
 _NAMES: dict[type, tuple[str, ...]] = {}

@@ -91,6 +91,7 @@ mod scopes;
 mod seats;
 mod secrets;
 mod security_log;
+mod seeing;
 mod small_disk;
 mod splitting;
 mod streams;

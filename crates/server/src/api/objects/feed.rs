@@ -113,6 +113,9 @@ struct TransactionView<'a> {
     /// Why it was refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'a str>,
+    /// The text of that refusal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'a str>,
     /// Only for the delivery of a letter that its target refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     delivery: Option<DeliveryView<'a>>,
@@ -409,11 +412,11 @@ fn view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Option<TransactionV
     let call = &record.call;
     let kind = catalog.program(record.program).and_then(|p| p.schema.kind(call.object.kind()));
     let message = kind.and_then(|kind| kind.message(&call.message));
-    let (outcome, result, code) = match &record.verdict {
+    let (outcome, result, refusal) = match &record.verdict {
         Verdict::Returned(result) => {
             ("committed", crate::api::operator::catalog::result_of(catalog, record, result), None)
         }
-        Verdict::Refused { code, .. } => ("refused", None, Some(code.as_str())),
+        Verdict::Refused { code, message } => ("refused", None, Some((&**code, &**message))),
     };
     let leased =
         record.leased.iter().map(|it| LeasedView { object: it.object.as_str(), seq: it.seq.0 });
@@ -428,7 +431,8 @@ fn view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Option<TransactionV
         program: record.program.to_string(),
         outcome,
         result,
-        code,
+        code: refusal.map(|(code, _)| code),
+        reason: refusal.map(|(_, reason)| reason),
         delivery: Bounce::of(record, &found.entries).map(DeliveryView::of),
         leased: leased.collect(),
         entries: appends(found, catalog),

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use axum::response::IntoResponse;
 use hopwire_directory::Catalog;
 use hopwire_model::request_key::other_spelling;
 use hopwire_model::schema::Named;
@@ -33,6 +34,18 @@ const ENTRY_BYTES: usize = 400;
 pub struct At {
     /// A history identifier, a date or a time: the cut to read at.
     pub at: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ObjectWanted {
+    /// A history identifier, a date or a time: the cut to read at.
+    at: Option<String>,
+    /// For auditors and operators: its last entry or the lack of one, in Hopwire's binary encoding, as
+    /// `hopwire replay` needs it. The answer is then `application/octet-stream`.
+    #[serde(default)]
+    encoded: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -127,7 +140,7 @@ struct Now {
 
 /// An object's fields.
 #[utoipa::path(
-    get, path = "/v1/objects/{id}", tag = "objects", params(("id" = String, Path), At, Timeout),
+    get, path = "/v1/objects/{id}", tag = "objects", params(("id" = String, Path), ObjectWanted, Timeout),
     responses(
         (status = 200, body = ObjectView, description = "The object at the cut"),
         (status = 404, body = Problem, description = "It does not exist at the cut, or is another member's"),
@@ -136,9 +149,12 @@ struct Now {
 pub async fn object(
     mut reading: Reading,
     InPath(id): InPath<String>,
-    InQuery(At { at }): InQuery<At>,
+    InQuery(ObjectWanted { at, encoded }): InQuery<ObjectWanted>,
 ) -> Reply {
     let object = input::object_id(&id)?;
+    if encoded {
+        return encoded_entry(reading, object, at.as_deref()).await;
+    }
     let (is_member, given) =
         (reading.caller.role == Role::Member, reading.cut(at.as_deref()).await?);
     let query = if is_member { Query::Living } else { Query::Object }(object.clone());
@@ -172,6 +188,17 @@ pub async fn object(
         ok_in(memory, &view)
     };
     reading.render(bytes, work).await
+}
+
+/// A replay must tell an object that was destroyed from one that was never created.
+async fn encoded_entry(mut reading: Reading, object: ObjectId, at: Option<&str>) -> Reply {
+    if reading.caller.role == Role::Member {
+        return Err(Code::Forbidden.because("only auditors and operators may ask for `encoded`"));
+    }
+    let at = reading.cut(at).await?;
+    let entry = first_entry(reading.read(Query::Object(object), at).await?.1);
+    let body = reading.reservation().hold_until_sent(hopwire_model::encoding::encode(&entry))?;
+    Ok(([(http::header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
 }
 
 /// A page of an object's history, oldest first.
