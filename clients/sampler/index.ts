@@ -1,4 +1,4 @@
-import { kind, refuse, schema, t } from "hopwire";
+import { kind, post, refuse, schema, t } from "hopwire";
 
 const Fill = t.record({ at: t.time, price: t.decimal.default("0.5") });
 const Terms = t.record({
@@ -20,7 +20,7 @@ export const db = schema({
       room: t.sharedTally,
       replaces: t.optional(t.id("deal")),
     },
-    { watched: true },
+    { watched: true, statements: true },
   ),
   note: kind(
     { firm: t.owner, at: t.time },
@@ -54,7 +54,7 @@ export const pay = deal.message(
   "pay",
   { from: "owner", args: { amount: t.i64.default(1n) }, returns: Terms },
   (self, { amount }) => {
-    self.paid.add(amount);
+    post(self, "paid", amount, { ref: "é" });
     return self.terms;
   },
 );

@@ -12,6 +12,7 @@ import type {
   Queried,
   Returned,
   Search,
+  StatementEntry,
   Transaction,
   Value,
 } from "./answers.js";
@@ -172,6 +173,27 @@ export class Client {
       [after, at] = [page.entries.at(-1)?.seq, page.at];
       yield* page.entries;
     } while (after !== undefined);
+  }
+
+  /**
+   * An object's entries, each with the amounts that it added to the tallies.
+   *
+   * With `from` and `to`, only those between the two cuts.
+   */
+  async *statement<State = Fields>(
+    object: string,
+    { order = "asc", ...span }: Span & { order?: "asc" | "desc" | undefined } = {},
+  ): AsyncIterable<StatementEntry<State>> {
+    type Page = { entries: StatementEntry<State>[]; at: string };
+    for (let part = span; ; ) {
+      const query = { ...part, order, limit: PAGE };
+      const wanted = path(["objects", object, "history", "changes"], query);
+      const { entries, at } = await this.#fetch<Page>(wanted, ["entries", "at"], { id: object });
+      const last = entries.at(-1);
+      if (!last) return;
+      yield* entries;
+      part = { ...span, at, [order === "desc" ? "before" : "after"]: last.seq };
+    }
   }
 
   /**

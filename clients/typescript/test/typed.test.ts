@@ -46,6 +46,19 @@ test("a typed client", async (context) => {
   operate(cluster, "deploy", "--patience=90s", SAMPLER);
   const struck = await hopwire.send("deal:1", "strike", { firm: "acme", terms: TERMS });
 
+  await context.test("reads a statement with exact amounts, in either order", async () => {
+    await hopwire.send("deal:stated", "strike", { firm: "stated", terms: TERMS });
+    const amount = 2n ** 62n + 1n;
+    await hopwire.send("deal:stated", "pay", { amount });
+    const line = { tally: "paid", amount, balance: amount, message: "pay", counterparty: null };
+    for (const order of ["asc", "desc"] as const) {
+      const lines = [];
+      for await (const entry of hopwire.untyped.statement("deal:stated", { order }))
+        lines.push(entry.lines);
+      assert.deepEqual(order === "asc" ? lines : lines.reverse(), [[], [{ ...line, ref: "é" }]]);
+    }
+  });
+
   await context.test("gets every type back as it was sent", async () => {
     const { result } = await hopwire.send("deal:1", "pay");
     assert.deepEqual([...result.fees.keys()], [...TERMS.fees.keys()]);

@@ -32,6 +32,7 @@ mod resolver;
 mod scan;
 mod send;
 mod split;
+mod statement;
 mod switches;
 mod tokens;
 mod trust;
@@ -67,6 +68,7 @@ pub use scan::{
 };
 pub use send::fresh_key;
 pub use split::SplitOrder;
+pub use statement::{Line, StatementEntry, StatementPage, StatementPart};
 pub use tokens::{Issued, Token, TokenOptions};
 pub use trust::Trust;
 pub use watch::{Change, Event, Watch, WatchOptions};

@@ -29,6 +29,7 @@ pub fn parse(section: &[u8], conserves: bool) -> Result<Schema, InvalidModule> {
         serde_json::from_slice(section).map_err(|e| InvalidModule::Schema(e.to_string()))?;
     if !conserves {
         schema.forget_conservation();
+        schema.kinds.iter_mut().for_each(|kind| kind.memos = None);
     }
     check_schema(&schema).map_err(InvalidModule::Schema)?;
     Ok(schema)
@@ -70,6 +71,10 @@ fn check_kind(kind: &Kind, schema: &Schema) -> Checked {
     kind.check_indexes()?;
     check_renamed(kind)?;
     check_conserved(kind, schema)?;
+    require(
+        kind.memos.iter().all(|memos| memos != letter::KIND && schema.kind(memos).is_some()),
+        || "its memos must be of a kind that the program declares".into(),
+    )?;
     for name in kind.shared.iter().flatten() {
         let is_it = |field: &Field| field.name == *name && field.r#type == Type::Tally;
         require(kind.fields.iter().any(is_it), || {

@@ -13,6 +13,7 @@ export {
   type Query,
   kind,
 } from "./kinds.js";
+export { type Posting, post } from "./statements.js";
 export {
   type Caller,
   caller,

@@ -7,6 +7,7 @@ import { type MemberLayout, engine } from "./engine.js";
 import { type Index, schemaOfIndexes } from "./indexes.js";
 import { finishLoading } from "./lacking.js";
 import { DeclaredRetired, hidden } from "./retired.js";
+import { declareStatements, naming } from "./statements.js";
 import { declared, membersOf, record, schemaOf } from "./types.js";
 import type {
   AnyType,
@@ -31,6 +32,7 @@ export interface Kind<
   readonly fields: Fields;
   readonly indexes: Indexes;
   readonly watched: Watched;
+  readonly statements: boolean;
 }
 
 /** The order of the fields is their order on disk. Add new ones at the end, with a default or as optional. */
@@ -45,10 +47,12 @@ export function kind<
     indexes?: Indexes;
     /** Whether members can follow its changes, at `/v1/watch`. */
     watched?: Watched;
+    /** Whether handlers can `post` to its tallies. Every later version must keep this. */
+    statements?: boolean;
   } = {},
 ): NoInfer<Kind<Fields, Indexes, Watched>> {
-  const { indexes = {} as Indexes, watched = false as Watched } = options;
-  return { fields, indexes, watched };
+  const { indexes = {} as Indexes, watched = false as Watched, statements = false } = options;
+  return { fields, indexes, watched, statements };
 }
 
 /** Tallies and collections, which take no default. Their methods change them, and they cannot be assigned. */
@@ -271,7 +275,7 @@ export function declareKind(
 
 function declareStored(
   name: string,
-  { fields, indexes, watched }: Kind,
+  { fields, indexes, watched, statements }: Kind,
   collections: Collections,
   retired: ReadonlySet<unknown> = new Set(),
 ): object {
@@ -286,8 +290,11 @@ function declareStored(
   const { layout } = record(fields);
   const of = (layout.of as MemberLayout[]).map((it) => (retired.has(it.name) ? hidden(it) : it));
   const number = engine.declareKind(name, { ...layout, of });
+  const tallies = members.filter(([, type]) => type.schema === "tally").map(([field]) => field);
+  const memos = statements ? declareStatements(name, tallies) : undefined;
   const schema = {
     name,
+    memos: memos?.[0],
     fields: schemaOf(members),
     renamed: members.flatMap(([field, type]) => type.earlierNames.map((was) => ({ field, was }))),
     indexes: schemaOfIndexes(indexes, fields),
@@ -299,10 +306,11 @@ function declareStored(
   const messages: DeclaredMessage[] = [];
   const queries: DeclaredMessage[] = [];
   kinds.push({ schema, messages, queries });
+  if (memos) declareStored(memos[0], kind(memos[1]), new Map());
   const declarer =
     (list: DeclaredMessage[], creates = false) =>
     (called: string, options: AnyOptions, given: AnyHandler): DeclaredMessage => {
-      const handler = handlerFor(collections, creates, given);
+      const handler = naming(called, handlerFor(collections, creates, given));
       const message = declareMessage(number, creates, called, options, handler);
       list.push(message);
       return message;

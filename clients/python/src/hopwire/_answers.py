@@ -102,6 +102,30 @@ class Event(Generic[State]):
 
 
 @dataclass(frozen=True, slots=True)
+class Line:
+    """One amount that was added to a tally. Only `post` gives it the last three."""
+
+    tally: str
+    amount: int
+    #: The tally after this line.
+    balance: int
+    message: str | None
+    counterparty: str | None
+    ref: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class StatementEntry:
+    """An entry of a history. `lines` is None if the caller may not read the entry before."""
+
+    seq: int
+    history_id: str
+    time: datetime
+    request: str
+    lines: tuple[Line, ...] | None
+
+
+@dataclass(frozen=True, slots=True)
 class Append:
     """An entry that a transaction in the feed added to the history of `object`."""
 

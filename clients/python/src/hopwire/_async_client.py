@@ -12,9 +12,11 @@ from ._answers import (
     Cut,
     Entry,
     Event,
+    Line,
     Object,
     Page,
     Queried,
+    StatementEntry,
     Transaction,
     build,
 )
@@ -162,6 +164,32 @@ class AsyncClient:
             for entry in page["entries"]:
                 yield build(Entry, entry)
             after, at = page["entries"][-1]["seq"], page["at"]
+
+    async def statement(
+        self,
+        object: str,
+        *,
+        descending: bool = False,
+        at: Cut | None = None,
+        start: Cut | None = None,
+        stop: Cut | None = None,
+    ) -> AsyncIterator[StatementEntry]:
+        """An object's entries, each with the amounts that it added to the tallies.
+
+        With `start` and `stop`, only those between the two cuts.
+        """
+        order, cursor = ("desc", "before") if descending else ("asc", "after")
+        part: dict[str, Any] = {"order": order, "from": start, "to": stop, "at": at}
+        while True:
+            wanted = path("objects", object, "history", "changes", limit=_PAGE, **part)
+            page = await self._fetch(wanted, "entries", "at", object=object)
+            if not page["entries"]:
+                return
+            for entry in page["entries"]:
+                lines = entry["lines"]
+                lines = None if lines is None else tuple(build(Line, line) for line in lines)
+                yield build(StatementEntry, entry, lines=lines)
+            part |= {cursor: page["entries"][-1]["seq"], "at": page["at"]}
 
     async def feed(
         self,

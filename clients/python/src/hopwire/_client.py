@@ -9,7 +9,7 @@ from concurrent.futures import Future
 from itertools import chain
 from typing import Any, Self, TypeVar, Unpack
 
-from ._answers import Committed, Cut, Entry, Event, Object, Page, Queried, Transaction
+from ._answers import Committed, Cut, Entry, Event, Object, Page, Queried, StatementEntry, Transaction
 from ._async_client import AsyncClient, Search
 from ._cluster import Options
 
@@ -109,6 +109,23 @@ class Client:
         """
         return self._iterate(
             self._client.history(object, after=after, at=at, start=start, stop=stop)
+        )
+
+    def statement(
+        self,
+        object: str,
+        *,
+        descending: bool = False,
+        at: Cut | None = None,
+        start: Cut | None = None,
+        stop: Cut | None = None,
+    ) -> Iterator[StatementEntry]:
+        """An object's entries, each with the amounts that it added to the tallies.
+
+        With `start` and `stop`, only those between the two cuts.
+        """
+        return self._iterate(
+            self._client.statement(object, descending=descending, at=at, start=start, stop=stop)
         )
 
     def feed(

@@ -47,6 +47,7 @@ fn kind(kind: &Kind, all: &[Kind]) -> String {
     let options = [
         (!indexes.is_empty()).then(|| format!("indexes: {{ {indexes} }}")),
         kind.watched.then(|| "watched: true".into()),
+        kind.memos.is_some().then(|| "statements: true".into()),
     ];
     let options = if options.iter().any(Option::is_some) {
         format!(", {}", object(options))

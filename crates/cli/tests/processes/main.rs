@@ -94,6 +94,7 @@ mod security_log;
 mod seeing;
 mod small_disk;
 mod splitting;
+mod statements;
 mod streams;
 mod supervisors;
 mod surroundings;

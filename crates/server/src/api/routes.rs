@@ -16,7 +16,7 @@ use tracing::Instrument;
 use super::access::{Authorized, Rule};
 use super::input::InPath;
 use super::naming::Addressed;
-use super::objects::{bulk, feed, index, query, read, scan, send, watch};
+use super::objects::{bulk, feed, index, query, read, scan, send, statement, watch};
 use super::operator::{
     activity, backup, barred, catalog, changes, closing, cluster, draining, machines, nodes,
     placement, quotas, splitting, switches, tokens, upgrading,
@@ -60,6 +60,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(POST, "/v1/objects/{id}/queries/{name}", Callers, ReadObject, query::query),
         route(GET, "/v1/objects/{id}", Callers, ReadObject, read::object),
         route(GET, "/v1/objects/{id}/history", Callers, ReadObject, read::history),
+        route(GET, "/v1/objects/{id}/history/changes", Callers, ReadObject, statement::statement),
         route(GET, "/v1/objects/{id}/owner", Callers, ReadObject, read::owner),
         route(GET, "/v1/objects/{id}/requests/{key}", Callers, ReadObject, read::receipt),
         route(POST, "/v1/receipts", Callers, ReadingEach, bulk::receipts::receipts),

@@ -22,7 +22,7 @@ use crate::api::operator::catalog;
 use crate::api::problem::{Code, Problem};
 use crate::api::{Reply, ok_in, privacy, rendered_in};
 
-const ENTRIES_DEFAULT: u32 = 100;
+pub const ENTRIES_DEFAULT: u32 = 100;
 pub const ENTRIES_MAX: u32 = 1000;
 /// A guess, which saves asking twice for an ordinary page.
 const ENTRY_BYTES: usize = 400;
@@ -53,15 +53,15 @@ pub struct ObjectWanted {
 #[into_params(parameter_in = Query)]
 pub struct Page {
     /// Skips the entries up to this sequence number.
-    after: Option<u64>,
+    pub after: Option<u64>,
     /// A date or a time: skips the entries before it. A history identifier skips its own too.
-    from: Option<String>,
+    pub from: Option<String>,
     /// A date, a time or a history identifier: the cut to read at, unless `at` or the present is earlier.
-    to: Option<String>,
+    pub to: Option<String>,
     /// 100 unless given. A page may hold fewer, and never more than 1000.
-    limit: Option<u32>,
+    pub limit: Option<u32>,
     /// A history identifier, a date or a time: the cut to read at.
-    at: Option<String>,
+    pub at: Option<String>,
 }
 
 /// A misspelt `caller` must not pass for a look among the asker's own keys.
@@ -101,7 +101,7 @@ struct HistoryView<'a> {
 }
 
 #[derive(Serialize, ToSchema)]
-struct EntryView<'a> {
+pub struct EntryView<'a> {
     /// From 1, with no gaps.
     seq: u64,
     history_id: String,
@@ -214,28 +214,12 @@ pub async fn history(
 ) -> Reply {
     let object = input::object_id(&id)?;
     let limit = page.limit.unwrap_or(ENTRIES_DEFAULT).min(ENTRIES_MAX);
-    let Span { after, through: at, latest } = span_of(&reading, &object, &page).await?;
-    let (at, entries) = match reading.caller.role {
-        Role::Member => {
-            privacy::own_history(&mut reading, &object, (after, limit), at, latest).await?
-        }
-        Role::Monitor => return Err(privacy::not_found(&object)),
-        Role::Operator | Role::Auditor => {
-            entries(&mut reading, &object, (after, limit), at).await?
-        }
-    };
+    let span = span_of(&reading, &object, &page).await?;
+    let (at, entries) = first_visible(&mut reading, &object, span, limit).await?;
     let (catalog, entries) = catalog_for(&reading, &object, entries).await?;
     let (memory, bytes) = (reading.reservation(), bytes_of(&entries));
     let work = move || {
-        let views = entries.iter().map(|entry| EntryView {
-            seq: entry.seq.0,
-            history_id: catalog.eras().publish(entry.history_id).to_string(),
-            time: Rfc3339(entry.history_id.time),
-            request: &entry.request,
-            change: entry.change,
-            fields: fields(&catalog, &object, entry),
-            hash: entry.hash.to_string(),
-        });
+        let views = entries.iter().map(|entry| EntryView::of(entry, &object, &catalog));
         let page = |count| HistoryView {
             id: object.as_str(),
             entries: views.clone().take(count).collect(),
@@ -246,16 +230,47 @@ pub async fn history(
     reading.render(bytes, work).await
 }
 
+impl<'a> EntryView<'a> {
+    pub fn of(entry: &'a Entry, object: &ObjectId, catalog: &'a Catalog) -> Self {
+        Self {
+            seq: entry.seq.0,
+            history_id: catalog.eras().publish(entry.history_id).to_string(),
+            time: Rfc3339(entry.history_id.time),
+            request: &entry.request,
+            change: entry.change,
+            fields: fields(catalog, object, entry),
+            hash: entry.hash.to_string(),
+        }
+    }
+}
+
+/// The first entries of a span that the caller may see, and the cut at which to ask for more.
+pub async fn first_visible(
+    reading: &mut Reading,
+    object: &ObjectId,
+    Span { after, through, latest }: Span,
+    limit: u32,
+) -> Result<(HistoryId, Vec<Entry>), Problem> {
+    match reading.caller.role {
+        Role::Member => {
+            privacy::own_history(reading, object, (after, limit), through, latest).await
+        }
+        Role::Monitor => Err(privacy::not_found(object)),
+        Role::Operator | Role::Auditor => entries(reading, object, (after, limit), through).await,
+    }
+}
+
 /// Its cuts are `None` if they are simply a fresh one.
-struct Span {
+#[derive(Clone, Copy)]
+pub struct Span {
     /// The entry after which the page begins.
     after: Seq,
-    through: Option<HistoryId>,
+    pub through: Option<HistoryId>,
     /// The cut of the request, which `to` may end before.
     latest: Option<HistoryId>,
 }
 
-async fn span_of(reading: &Reading, object: &ObjectId, page: &Page) -> Result<Span, Problem> {
+pub async fn span_of(reading: &Reading, object: &ObjectId, page: &Page) -> Result<Span, Problem> {
     let (after, at) = (Seq(page.after.unwrap_or(0)), reading.cut(page.at.as_deref()).await?);
     let from = reading.cut(page.from.as_deref()).await?;
     let to = reading.cut(page.to.as_deref()).await?;

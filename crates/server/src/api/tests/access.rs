@@ -22,6 +22,7 @@ pub const ADMITTED: &[(&str, &[&str])] = &[
     ("POST /v1/objects/{id}/queries/{name}", EVERYONE),
     ("GET /v1/objects/{id}", EVERYONE),
     ("GET /v1/objects/{id}/history", EVERYONE),
+    ("GET /v1/objects/{id}/history/changes", EVERYONE),
     ("GET /v1/objects/{id}/owner", EVERYONE),
     ("GET /v1/objects/{id}/requests/{key}", EVERYONE),
     ("POST /v1/receipts", EVERYONE),

@@ -43,6 +43,7 @@ const ENOUGH: &[(&str, &[&str])] = &[
     ("POST /v1/objects/{id}/queries/{name}", READ),
     ("GET /v1/objects/{id}", READ),
     ("GET /v1/objects/{id}/history", READ),
+    ("GET /v1/objects/{id}/history/changes", READ),
     ("GET /v1/objects/{id}/owner", READ),
     ("GET /v1/objects/{id}/requests/{key}", READ),
     ("POST /v1/receipts", &["read", "read:a", "read:ab", "audit", "backup"]),
