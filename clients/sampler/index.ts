@@ -36,13 +36,14 @@ export const db = schema({
     nothing: t.record({}).default({}),
   }),
   decimal: kind({}),
+  customer: kind({ details: t.personal }),
   ladder: kind({
     fills: t.sorted(Fill, ["-price", "at"]),
     terms: t.queue(Terms).was("waiting"),
     sizes: t.queue(t.i64.default(1n)),
   }),
 });
-const { deal, ladder, note, odd_one } = db.kinds;
+const { customer, deal, ladder, note, odd_one } = db.kinds;
 
 export const strike = deal.create(
   "strike",
@@ -88,3 +89,9 @@ export const begin = ladder.create(
   (_, given) => given,
 );
 export const best = ladder.query("best", { returns: t.array(Fill) }, ({ fills }) => [...fills]);
+
+export const enrol = customer.create(
+  "enrol",
+  { args: { details: t.personal } },
+  (_, given) => given,
+);

@@ -58,6 +58,21 @@ def test_a_statement_has_exact_amounts_in_either_order(api: Api, cluster: DevClu
     ]
 
 
+def test_personal_data_is_read_by_its_reference_until_it_is_erased(
+    api: Api, cluster: DevCluster
+) -> None:
+    value = {"full_name": "Zoë", "number": 2**62 + 1}
+    with Client(cluster.urls, cluster.token) as client:
+        api.customer("k1").enrol(details=client.personal.put("k1@acme", "1", value, readers=["b"]))
+        found = api.customer("k1").get()
+        assert found is not None
+        assert client.personal.get(found.fields.details) == value
+        assert client.personal.erase("k1@acme") == 1
+        assert client.personal.get(found.fields.details) is None
+        with pytest.raises(Rejected, match="erased"):
+            client.personal.put("k1@acme", "2", value)
+
+
 def test_every_type_comes_back_as_it_was_sent(api: Api) -> None:
     deal = api.deal("1@acme")
     struck = deal.strike(firm="acme", terms=TERMS)

@@ -22,6 +22,7 @@ import { feed, type Feeding } from "./feed.js";
 import { headerText, type Names, path } from "./http.js";
 import { encode } from "./json.js";
 import type { Options } from "./options.js";
+import { Personal } from "./personal.js";
 import type { ProgramSchema } from "./schemas.js";
 import { watch, type Watching } from "./watch.js";
 
@@ -42,12 +43,15 @@ export interface Span {
  * Type arguments say what you expect of a program's values. They are not checked.
  */
 export class Client {
+  /** For storing, reading and erasing personal data. */
+  readonly personal: Personal;
   readonly #cluster: Cluster;
   /** The places of new streams, while they are asked for. Later sends must come after those. */
   readonly #openings = new Set<Promise<string>>();
 
   constructor(options: Options = {}) {
     this.#cluster = new Cluster(options);
+    this.personal = new Personal(this.#cluster);
   }
 
   /**

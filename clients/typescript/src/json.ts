@@ -5,7 +5,7 @@ import { stringify } from "lossless-json";
 import { parse, setMember } from "./parse.js";
 
 /** Members that hold a program's own values. */
-const PAYLOADS = new Set(["fields", "result", "arguments", "lines"]);
+const PAYLOADS = new Set(["fields", "result", "arguments", "lines", "value"]);
 /** From here on a number is written with an exponent, which no node takes for an integer. */
 const EXPONENT_FROM = 1e21;
 

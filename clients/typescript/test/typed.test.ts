@@ -59,6 +59,17 @@ test("a typed client", async (context) => {
     }
   });
 
+  await context.test("reads personal data by its reference until it is erased", async () => {
+    const value = { full_name: "Zoë", time: "soon", number: 2n ** 62n + 1n };
+    const given = await hopwire.personal.put("k1@acme", "1", value, { readers: ["bolt"] });
+    await hopwire.send("customer:k1", "enrol", { details: given });
+    const { details } = (await hopwire.get("customer:k1"))!.fields;
+    assert.deepEqual(await hopwire.personal.get(details), value);
+    assert.equal(await hopwire.personal.erase("k1@acme"), 1);
+    assert.equal(await hopwire.personal.get(details), null);
+    await assert.rejects(hopwire.personal.put("k1@acme", "2", value), { code: "erased" });
+  });
+
   await context.test("gets every type back as it was sent", async () => {
     const { result } = await hopwire.send("deal:1", "pay");
     assert.deepEqual([...result.fees.keys()], [...TERMS.fees.keys()]);

@@ -199,7 +199,7 @@ pub fn dated_id(kind: &str, milliseconds: u64, name: &str) -> String {
     format!("{kind}:~{milliseconds}-{name}")
 }
 
-fn unless_absent<T: DeserializeOwned>(response: Response) -> Result<Option<T>, Error> {
+pub(crate) fn unless_absent<T: DeserializeOwned>(response: Response) -> Result<Option<T>, Error> {
     match response.success() {
         Ok(found) => found.json().map(Some),
         // Any other 404, such as a proxy's or a misspelt kind's, must not pass for absence.

@@ -31,6 +31,7 @@ export {
   type Frozen,
   type Id,
   type Infer,
+  type Personal,
   type Tally,
   type Type,
   t,

@@ -18,7 +18,8 @@ export function hidden({ name, layout, fallback }: MemberLayout): MemberLayout {
 }
 
 /** What a new object stores there, so that an earlier version can still read that object. */
-function blankOf({ sort, of }: Layout): unknown {
+function blankOf({ sort, of, blank }: Layout): unknown {
+  if (blank !== undefined) return blank;
   switch (SORTS[sort]) {
     case "bool":
       return false;

@@ -8,6 +8,9 @@ import { DeclaredRetired } from "./retired.js";
 /** An id is a plain string, so `===`, `Map` and JSON work on it. */
 export type Id<Kind extends string = string> = `${Kind}:${string}`;
 
+/** A reference to personal data that is kept outside the record. A handler can only copy one. */
+export type Personal = `personal:${string}`;
+
 /** It is read as `Out`, and may be given as `In`. `Key` is what an index holds of it, if one can. */
 export interface Type<Out, In = Out, Needed extends boolean = true, Key = unknown> {
   /** Exists only for the compiler. */
@@ -99,6 +102,8 @@ interface Types {
   decimal: Type<string>;
   /** In JSON it is RFC 3339, as `"2027-01-08T10:15:00.000Z"`. */
   time: Sortable<Date>;
+  /** A reference to personal data, which can be erased. Anything else is rejected before it is recorded. */
+  personal: Type<Personal>;
   enum<const Words extends readonly [string, ...string[]]>(
     ...words: Words
   ): Sortable<Words[number]>;
@@ -283,6 +288,10 @@ export const t = {
     layout("decimal", 'a string such as "12.5", of up to 38 digits'),
   ),
   time: new Declared("time", layout("time", "a valid Date in the years 1 to 9999")),
+  personal: new Declared("personal", {
+    ...layout("string", "a reference to personal data"),
+    blank: `personal:retired@retired/retired/${"0".repeat(64)}`,
+  }),
   enum: enumeration,
   id: (kind: string) =>
     new Declared({ id: kind }, layout("id", `an id such as "${kind}:name"`, `${kind}:`)),

@@ -19,6 +19,7 @@ test("a new object stores the default of a retired field, or else a blank of its
     "t.decimal": '"0"',
     "t.time": "1970-01-01",
     "t.id('jar')": "jar:retired",
+    "t.personal": `personal:retired@retired/retired/${"0".repeat(64)}`,
     "t.enum('b', 'a')": "b",
     "t.optional(t.i32)": "null",
     "t.array(t.i32)": "[]",

@@ -23,6 +23,7 @@ from ._answers import (
 from ._cluster import Cluster, Options
 from ._errors import HopwireError, Rejected
 from ._http import Request, header_text, path
+from ._personal import AsyncPersonal
 from ._values import encode
 from ._watch import Opening, watch
 
@@ -63,6 +64,8 @@ class AsyncClient:
         **options: Unpack[Options],
     ) -> None:
         self._cluster = Cluster(urls, token, options)
+        #: For storing, reading and erasing personal data.
+        self.personal = AsyncPersonal(self._cluster)
         #: The places of new streams, while they are asked for. Later sends must come after those.
         self._openings: set[Opening] = set()
 

@@ -12,6 +12,7 @@ from typing import Any, Self, TypeVar, Unpack
 from ._answers import Committed, Cut, Entry, Event, Object, Page, Queried, StatementEntry, Transaction
 from ._async_client import AsyncClient, Search
 from ._cluster import Options
+from ._personal import Personal
 
 T = TypeVar("T")
 
@@ -36,6 +37,11 @@ class Client:
         # Held to start a call, so that none is left on a loop that has stopped.
         self._starting = threading.Lock()
         self._stop = weakref.finalize(self, _stop, self._loop, thread)
+
+    @property
+    def personal(self) -> Personal:
+        """For storing, reading and erasing personal data."""
+        return Personal(self._client.personal, self._run)
 
     def send(
         self,

@@ -135,6 +135,7 @@ fn spell(r#type: &Type) -> String {
         Type::I64 => "t.i64".into(),
         Type::I128 => "t.i128".into(),
         Type::String => "t.string".into(),
+        Type::Personal => "t.personal".into(),
         Type::Decimal => "t.decimal".into(),
         Type::Time => "t.time".into(),
         Type::Tally => "t.tally".into(),

@@ -72,6 +72,7 @@ mod old_disks;
 mod past_times;
 mod payments;
 mod payroll;
+mod personal;
 mod prepared;
 mod proofs;
 mod queries;

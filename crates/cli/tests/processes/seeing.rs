@@ -11,7 +11,6 @@ use serde_json::{Value, json};
 use crate::audits::audit;
 use crate::eras::restored_from;
 use crate::harness::{Ran, TestCluster, eventually, hopwire, packed, run};
-use crate::members::client_for;
 use crate::splitting::split_with;
 use crate::typescript::built;
 
@@ -148,7 +147,7 @@ async fn every_transaction_is_shown_and_replayed_after_a_split_a_rollback_and_a_
     let difference = json!({"object": PAYEE, "name": "balance", "recorded": 130, "replayed": 129});
     assert_eq!(other.expect_code(0).json()["differences"], json!([difference]));
 
-    let member = client_for(&restored, "member", "acme").await;
+    let member = restored.client_as("member", "acme").await;
     let own = format!("/v1/objects/{PAYER}?encoded=true");
     assert_eq!(member.request(Method::GET, &own, None, "").await.unwrap().status, 403);
     let (url, now) = (restored.address_of("east-1").url, restored.client.now().await.unwrap());

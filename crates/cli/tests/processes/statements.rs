@@ -12,7 +12,6 @@ use crate::audits::audit;
 use crate::eras::restored_from;
 use crate::harness::{TestCluster, committed, packed, run};
 use crate::manual::blocks;
-use crate::members::client_for;
 use crate::splitting::split_with;
 use crate::typescript::built;
 
@@ -100,7 +99,7 @@ async fn the_lines_add_up_to_the_balance_through_a_deployment_a_split_a_rollback
     let restored = restored_from(&cluster).await;
     drop(cluster);
 
-    let lines = lines_of(statement(&client_for(&restored, "member", "bolt").await, PAYEE).await);
+    let lines = lines_of(statement(&restored.client_as("member", "bolt").await, PAYEE).await);
     let mut balance = 0;
     for Line { amount, balance: after, message, counterparty, reference, .. } in &lines {
         balance += amount;
@@ -124,9 +123,9 @@ async fn the_lines_add_up_to_the_balance_through_a_deployment_a_split_a_rollback
 async fn a_member_sees_the_lines_of_its_own_time_and_no_earlier_balance() {
     let cluster = with_accounts(version(&[])).await;
     let [acme, bolt, cork] = [
-        client_for(&cluster, "member", "acme").await,
-        client_for(&cluster, "member", "bolt").await,
-        client_for(&cluster, "member", "cork").await,
+        cluster.client_as("member", "acme").await,
+        cluster.client_as("member", "bolt").await,
+        cluster.client_as("member", "cork").await,
     ];
     // The large entries make pages end early.
     for (amount, firm, length) in [(1, "cork", 200_000), (2, "bolt", 200_001), (3, "cork", 0)] {

@@ -26,6 +26,7 @@ use super::operator::{
     paths(
         document, send::send, bulk::sends, bulk::receipts::receipts, query::query,
         read::object, read::history, statement::statement, read::receipt, read::owner, read::now, watch::watch,
+        super::personal::put, super::personal::get, super::personal::erase,
         catalog::programs, catalog::deploy, catalog::roll_back, catalog::version,
         machines::invite, machines::join, machines::relocate, machines::replace, machines::revoke_machine,
         tokens::issue, tokens::list, tokens::expire, tokens::revoke,

@@ -23,7 +23,7 @@ use super::operator::{
 };
 use super::problem::{Code, Limit, Problem};
 use super::scopes::Needs;
-use super::{Api, Reply, Shared, openapi, security_log};
+use super::{Api, Reply, Shared, openapi, personal, security_log};
 use crate::console;
 
 const GET: Method = Method::GET;
@@ -38,6 +38,7 @@ const DEPLOY: Needs = Needs::AnyOf(&[Scope::Deploy]);
 /// A rollback looks through the earlier versions.
 const MODULES: Needs = Needs::AnyOf(&[Scope::Audit, Scope::Deploy]);
 const OPERATE: Needs = Needs::AnyOf(&[Scope::Operate]);
+const PERSONAL: Needs = Needs::AnyOf(&[Scope::Personal]);
 const STATUS: Needs = Needs::AnyOf(&[Scope::Status]);
 const TOKENS: Needs = Needs::AnyOf(&[Scope::Tokens]);
 
@@ -69,6 +70,9 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(GET, "/v1/nodes", Callers, Nothing, nodes::nodes),
         route(GET, "/v1/kinds/{kind}/objects", Callers, ListKind, index::objects),
         route(GET, "/v1/watch", Callers, ReadingKinds, watch::watch),
+        route(PUT, "/v1/personal/{person}/{label}", Senders, PERSONAL, personal::put),
+        route(GET, "/v1/personal/{person}/{label}/{hash}", Senders, PERSONAL, personal::get),
+        route(DELETE, "/v1/personal/{person}", Senders, PERSONAL, personal::erase),
         route(GET, "/v1/feed", Auditors, AUDIT, feed::feed),
         route(GET, "/v1/controllers", Auditors, AUDIT, placement::controllers),
         route(GET, "/v1/scan", Auditors, AUDIT, scan::page),
