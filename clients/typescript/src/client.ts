@@ -189,7 +189,7 @@ export class Client {
     { order = "asc", ...span }: Span & { order?: "asc" | "desc" | undefined } = {},
   ): AsyncIterable<StatementEntry<State>> {
     type Page = { entries: StatementEntry<State>[]; at: string };
-    for (let part = span; ; ) {
+    for (let part = span; ;) {
       const query = { ...part, order, limit: PAGE };
       const wanted = path(["objects", object, "history", "changes"], query);
       const { entries, at } = await this.#fetch<Page>(wanted, ["entries", "at"], { id: object });

@@ -46,6 +46,26 @@ test("a typed client", async (context) => {
   operate(cluster, "deploy", "--patience=90s", SAMPLER);
   const struck = await hopwire.send("deal:1", "strike", { firm: "acme", terms: TERMS });
 
+  await context.test("gets every type back as it was sent", async () => {
+    const { result } = await hopwire.send("deal:1", "pay");
+    assert.deepEqual([...result.fees.keys()], [...TERMS.fees.keys()]);
+    assert.deepEqual(result, TERMS);
+    const fields = {
+      firm: "acme",
+      parties: [],
+      terms: TERMS,
+      isOpen: true,
+      paid: 1n,
+      room: 0n,
+      replaces: null,
+    };
+    assert.deepEqual((await hopwire.get("deal:1"))?.fields, fields);
+    const states = [];
+    for await (const entry of hopwire.history("deal:1")) states.push(entry.fields);
+    for await (const listed of hopwire.list("deal")) states.push(listed.fields);
+    assert.deepEqual(states, [{ ...fields, paid: 0n }, fields, fields]);
+  });
+
   await context.test("reads a statement with exact amounts, in either order", async () => {
     await hopwire.send("deal:stated", "strike", { firm: "stated", terms: TERMS });
     const amount = 2n ** 62n + 1n;
@@ -68,26 +88,6 @@ test("a typed client", async (context) => {
     assert.equal(await hopwire.personal.erase("k1@acme"), 1);
     assert.equal(await hopwire.personal.get(details), null);
     await assert.rejects(hopwire.personal.put("k1@acme", "2", value), { code: "erased" });
-  });
-
-  await context.test("gets every type back as it was sent", async () => {
-    const { result } = await hopwire.send("deal:1", "pay");
-    assert.deepEqual([...result.fees.keys()], [...TERMS.fees.keys()]);
-    assert.deepEqual(result, TERMS);
-    const fields = {
-      firm: "acme",
-      parties: [],
-      terms: TERMS,
-      isOpen: true,
-      paid: 1n,
-      room: 0n,
-      replaces: null,
-    };
-    assert.deepEqual((await hopwire.get("deal:1"))?.fields, fields);
-    const states = [];
-    for await (const entry of hopwire.history("deal:1")) states.push(entry.fields);
-    for await (const listed of hopwire.list("deal")) states.push(listed.fields);
-    assert.deepEqual(states, [{ ...fields, paid: 0n }, fields, fields]);
   });
 
   await context.test("sees a collection's root, and its items through a query", async () => {

@@ -9,7 +9,17 @@ from concurrent.futures import Future
 from itertools import chain
 from typing import Any, Self, TypeVar, Unpack
 
-from ._answers import Committed, Cut, Entry, Event, Object, Page, Queried, StatementEntry, Transaction
+from ._answers import (
+    Committed,
+    Cut,
+    Entry,
+    Event,
+    Object,
+    Page,
+    Queried,
+    StatementEntry,
+    Transaction,
+)
 from ._async_client import AsyncClient, Search
 from ._cluster import Options
 from ._personal import Personal

@@ -53,7 +53,9 @@ class AsyncPersonal:
 class Personal:
     """`Client.personal`. Its calls are those of `AsyncPersonal`, and block."""
 
-    def __init__(self, inner: AsyncPersonal, run: Callable[[Coroutine[Any, Any, Any]], Any]) -> None:
+    def __init__(
+        self, inner: AsyncPersonal, run: Callable[[Coroutine[Any, Any, Any]], Any]
+    ) -> None:
         self._inner, self._run = inner, run
 
     def put(self, person: str, label: str, value: object, *, readers: Sequence[str] = ()) -> str:

@@ -60,7 +60,7 @@ async fn an_erased_value_is_in_no_file_and_no_restore_revives_it_and_the_digest_
     split_with(&cluster, cluster.client.owner(CUSTOMER).await.unwrap(), &[]).await;
     let (scratch, restored) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let [backup, export, kept] = ["backup", "export", "digest"].map(|it| scratch.path().join(it));
-    fs::write(&kept, digest(&cluster, &[]).to_string()).unwrap();
+    digest(&cluster, &["--save", kept.to_str().unwrap()]);
     run(cluster.hopwire(["backup", "--patience", "90s", "--to"]).arg(&backup)).expect_code(0);
     run(cluster.hopwire(["export"]).arg(&export)).expect_code(0);
     let (folder, store) = (cluster.folder().path(), cluster.folder().path().join("personal"));
