@@ -94,6 +94,12 @@ async fn the_lines_add_up_to_the_balance_through_a_deployment_a_split_a_rollback
     tokio::join!(pay_at_once(30..50), split_with(&cluster, controller, &[]));
     let many = Vec::from_iter((100..400).map(payment));
     cluster.commit(PAYER, "payAll", json!({"payments": many})).await;
+    // A neighbour's memos then fill whole pages of a scan.
+    let neighbour = "account:other@account.bolt";
+    cluster.commit(neighbour, "open", json!({"firm": "cork"})).await;
+    cluster.commit(neighbour, "deposit", json!({"amount": 1})).await;
+    let long = json!({"to": neighbour, "amount": 1, "ref": "x".repeat(256)});
+    cluster.commit(neighbour, "payAll", json!({"payments": vec![long; 1000]})).await;
     cluster.client.roll_back(&Digest::of(&first).to_string(), false).await.unwrap();
     cluster.commit(PAYER, "pay", payment(2)).await;
     let restored = restored_from(&cluster).await;

@@ -38,7 +38,12 @@ pub async fn find(
     reading.wait_to_scan().await?;
     reading.reservation().make_room_for_answer(PAGE_BYTES)?;
     let (reading, time_kept) = (&*reading, reading.time_left() / 2);
-    let scans = Vec::from_iter(neighbours(ids).map(|ids| scan_for(reading, object, &kind, ids)));
+    // Where the controller has done little else meanwhile, one short scan covers them all.
+    if let Some(all) = scan_for(reading, object, &kind, ids, SCAN_PAGE_BYTES / 4).await? {
+        return Ok(all);
+    }
+    let scan = |ids| scan_for(reading, object, &kind, ids, SCAN_PAGE_BYTES);
+    let scans = Vec::from_iter(neighbours(ids).map(scan));
     let (mut scans, mut all, mut bytes) =
         (stream::iter(scans).buffered(SCANS_AT_ONCE), Vec::new(), 0);
     while bytes < PAGE_BYTES
@@ -50,7 +55,7 @@ pub async fn find(
     }
     drop(scans);
     if all.is_empty() {
-        let alone = scan_for(reading, object, &kind, &[first]).await?;
+        let alone = scan_for(reading, object, &kind, &[first], SCAN_PAGE_BYTES).await?;
         return alone.ok_or_else(|| unsound("a scan has ended inside a transaction"));
     }
     Ok((all, bytes))
@@ -71,16 +76,17 @@ fn neighbours(mut ids: &[HistoryId]) -> impl Iterator<Item = &[HistoryId]> {
     })
 }
 
-/// `None` if they are more than one page of a scan holds.
+/// `None` if they are more than a scan of so many `bytes` holds.
 async fn scan_for(
     reading: &Reading,
     object: &ObjectId,
     kind: &CompactString,
     ids: &[HistoryId],
+    bytes: u32,
 ) -> Result<Option<Memos>, Problem> {
     let ends = [ids[0], ids[ids.len() - 1]];
     let (after, at) = (ends[0].min(ends[1]).previous(), ends[0].max(ends[1]));
-    let scan = Scan::Entries { after, bytes: SCAN_PAGE_BYTES, kinds: vec![kind.clone()] };
+    let scan = Scan::Entries { after, bytes, kinds: vec![kind.clone()] };
     let found = reading.peek_undated(Query::Scan(Memo::keys_for(object), scan), at, 0).await?;
     let (_, stretch) = scan::page_in(found);
     if stretch.through < at {
