@@ -42,6 +42,8 @@ Three nodes and the client shared four cores of a very busy machine, with a debu
 
 Python read the 10,000 lines in 0.53 s, and in 3.5 s with 30 ms links.
 
-**The miss is a sparse history,** at about 360 lines a second. Entries within 50 ms share a scan, and any other has its own. Four scans run at once, and each took about 11 ms, where the design had expected 1.3.
+These runs gave a scan to each group of entries. A page now first tries one short scan for all its entries, which is enough where the controller has done little else meanwhile.
+
+**The miss is a sparse history on a busy controller,** at about 360 lines a second. Entries within 50 ms share a scan, and any other has its own. Four scans run at once, and each took about 11 ms, where the design had expected 1.3.
 
 `post` is dear in fuel. The recipe's payment, which posts twice, takes 218,000 fuel and stores 554 bytes. One transaction of 1,000 such payments took 35% of the limit.

@@ -46,7 +46,10 @@ pub fn to_json_lines(text: &str, delimiter: u8, messages: &Messages) -> Result<S
         (line, counted) = (line + passed, start);
         // A quote that is never closed would take in all the rows after it.
         let whole = &text[start..reader.position().byte() as usize];
-        ensure!(whole.matches('"').count() % 2 == 0, "line {line}: a quote is not matched");
+        ensure!(
+            whole.matches('"').count().is_multiple_of(2),
+            "line {line}: a quote is not matched"
+        );
         if row.iter().any(|cell| !cell.trim().is_empty()) {
             let send = send_in(&row, &names, [object, message, key], messages);
             lines += &send.with_context(|| format!("line {line}"))?;
@@ -140,8 +143,7 @@ account:a,close,k3,,,,
     #[test]
     fn cells_get_their_types_from_the_message_however_the_file_was_saved() {
         let windows = format!("\u{feff}{}", TABLE.replace('\n', "\r\n").replace("two\r", "two"));
-        for text in [TABLE, &windows, &TABLE.replace(',', ";"), TABLE.replace(',', "\t").trim_end()]
-        {
+        for text in [TABLE, &windows, &TABLE.replace(',', ";"), &TABLE.replace(',', "\t")] {
             let expected = [
                 (2, r#"{"amount":"9007199254740993","key":"007","urgent":true,"tags":[1]}"#.into()),
                 (3, r#"{"amount":"2500","key":"two\nlines"}"#.into()),

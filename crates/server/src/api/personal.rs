@@ -239,14 +239,14 @@ async fn admit(
     head: &Parts,
 ) -> Result<(Reading, Arc<PersonalStore>), Problem> {
     input::timeout(&head.headers)?;
-    let reading = access::admit_read(api, sender.caller.clone(), head).await?;
-    reading.confirm().await?;
-    Rule::Senders.check_again(api, sender.token)?;
     let Some(opened) = &api.personal.opened else {
         return Err(
             Code::NoPersonalStore.because("this node's cluster.toml has no [personal] table")
         );
     };
+    let reading = access::admit_read(api, sender.caller.clone(), head).await?;
+    reading.confirm().await?;
+    Rule::Senders.check_again(api, sender.token)?;
     catalog::require_protocol(api, 27, "personal values").await?;
     Ok((reading, opened.clone().map_err(|cause| api.personal.failure(Code::NotReady, cause))?))
 }
