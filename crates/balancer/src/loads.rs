@@ -29,8 +29,6 @@ const COST_TOLERATED: f64 = 1.25;
 const COST_NOTED: f64 = 1.5;
 /// A host that withholds time for a few seconds is no reason to copy anything.
 const COST_SMOOTHING: f64 = 0.05;
-/// The parts of a split start with cold caches, which says nothing of their machines.
-const ROUNDS_COLD: u32 = 20;
 const COST_MAX: f64 = 20.0;
 /// A node relieves another only if it is seen to be at most this part as busy.
 const ROOMY: f64 = 0.8;
@@ -110,8 +108,6 @@ struct NodeLoad {
     cost: f64,
     /// Since its replicas last changed. Copying keeps a node busy, and averages take time to follow.
     rounds_settled: u32,
-    /// Left, of the [`ROUNDS_COLD`] after a split of one of its replicas.
-    rounds_cold: u32,
 }
 
 impl NodeLoad {
@@ -176,7 +172,6 @@ impl Loads {
                 rounds_since_lone_lag: u32::MAX,
                 cost: 1.0,
                 rounds_settled: 0,
-                rounds_cold: 0,
             };
             let load = self.nodes.entry(node).or_insert(first);
             load.cores = report.cores.max(1).into();
@@ -184,7 +179,6 @@ impl Loads {
             load.is_busy = load.busy > if load.is_busy { IDLE } else { BUSY };
             load.requests += SMOOTHING * (requests - load.requests);
             load.rounds_settled = load.rounds_settled.saturating_add(1);
-            load.rounds_cold = load.rounds_cold.saturating_sub(1);
         }
         self.judge_lags();
         let moving = map.groups().map(|group| map.replicas(group)).filter(|it| it.is_moving());
@@ -217,9 +211,6 @@ impl Loads {
         let load = self.groups.entry(controller).or_insert(first);
         if load.range != first.range {
             *load = first;
-            for node in map.replicas(controller).nodes() {
-                self.nodes.entry(node).and_modify(|it| it.rounds_cold = ROUNDS_COLD);
-            }
         }
         let share = SMOOTHING.max(1.0 / f64::from(load.rounds.max(1)));
         load.work += share * (work - load.work);
@@ -267,7 +258,7 @@ impl Loads {
                 false => 1.0,
             };
             let seen = if load.rounds_since_lone_lag == 0 { seen.max(COST_OF_LAG) } else { seen };
-            if f64::from(load.rounds_settled) > 1.0 / SMOOTHING && load.rounds_cold == 0 {
+            if f64::from(load.rounds_settled) > 1.0 / SMOOTHING {
                 load.cost += COST_SMOOTHING * (seen - load.cost);
             }
         }
@@ -368,7 +359,7 @@ fn sane(busy: f32) -> f64 {
 }
 
 /// The lower of two in the middle, and zero of none.
-pub fn median(values: impl Iterator<Item = f64>) -> f64 {
+fn median(values: impl Iterator<Item = f64>) -> f64 {
     let mut values = Vec::from_iter(values);
     values.sort_unstable_by(f64::total_cmp);
     values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or_default()

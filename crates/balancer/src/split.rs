@@ -10,7 +10,7 @@ use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, KeyRange, NodeId, Re
 use crate::Action;
 use crate::board::Board;
 use crate::level::GAP_MIN;
-use crate::loads::{GroupLoad, median};
+use crate::loads::GroupLoad;
 use crate::pauses::Leeway;
 
 /// A replica with more than this part of a node's fair share is hard to pack.
@@ -31,16 +31,12 @@ const PATIENCE_ROUNDS_IN_OVERLOAD: u32 = 2;
 /// A part that kept more than this of the load is one hot object, or little else.
 const FUTILE: f64 = 0.85;
 const REST_ROUNDS: u32 = 3_600;
-/// A part starts with cold caches, and its nodes have files to sort out. So for this long its time says
-/// little, and its work is taken to cost no more than this many times what it did before the split.
-const COLD_ROUNDS: u32 = 120;
-const COST_OF_A_PART: f64 = 1.2;
 
 #[derive(Default)]
 pub struct Splits {
     rounds_large: BTreeMap<ControllerId, u32>,
-    /// The loads of those that were split lately, with rounds since.
-    past: Vec<(GroupLoad, u32)>,
+    /// The ranges that were split lately, with rounds since.
+    past: Vec<(KeyRange, u32)>,
 }
 
 impl Splits {
@@ -55,8 +51,9 @@ impl Splits {
         let loads = board.map.controllers().filter_map(|it| Some((it, board.loads.of_group(it)?)));
         let loads = Vec::from_iter(loads);
         let mean = loads.iter().map(|(_, load)| load.work).sum::<f64>() / loads.len().max(1) as f64;
-        let mut large = loads;
-        large.retain(|&(it, load)| is_large(it, &self.once_warm(load), fair, mean, board));
+        let mut large = Vec::from_iter(
+            loads.into_iter().filter(|&(it, load)| is_large(it, load, fair, mean, board)),
+        );
         let before = std::mem::take(&mut self.rounds_large);
         self.rounds_large =
             large.iter().map(|(it, _)| (*it, before.get(it).unwrap_or(&0) + 1)).collect();
@@ -77,47 +74,31 @@ impl Splits {
         for (controller, load) in large {
             if board.leeway != Leeway::None {
                 board.note_pause();
-                self.past.push((*load, 0));
+                self.past.push((load.range, 0));
                 splits.push(Action::Split(controller));
             }
         }
         (splits, will_split)
     }
 
-    /// Without this, each split makes its parts look busy enough to be split again.
-    fn once_warm(&self, part: &GroupLoad) -> GroupLoad {
-        let mut lately = self.past.iter().filter(|&&(_, rounds)| rounds < COLD_ROUNDS);
-        let is_its_whole = |whole: KeyRange| whole != part.range && lies_in(part.range, whole);
-        let Some((whole, _)) = lately.find(|(it, _)| is_its_whole(it.range)) else { return *part };
-        let most = |busy: f64| COST_OF_A_PART * busy * part.work / whole.work;
-        GroupLoad {
-            busy: part.busy.min(most(whole.busy)),
-            leader_busy: part.leader_busy.min(most(whole.leader_busy)),
-            ..*part
-        }
-    }
-
     /// Whether the last split of this range left nearly all the load in this part, or came to nothing.
     fn was_futile(&self, part: &GroupLoad, board: &Board) -> bool {
-        let Some(&(GroupLoad { range: whole, .. }, rounds)) =
-            self.past.iter().rfind(|(whole, _)| lies_in(part.range, whole.range))
+        let lies_in =
+            |part: KeyRange, whole: KeyRange| whole.first <= part.first && part.last <= whole.last;
+        let Some(&(whole, rounds)) =
+            self.past.iter().rfind(|(whole, _)| lies_in(part.range, *whole))
         else {
             return false;
         };
         if whole == part.range {
             // Each try bars half of its keys for seconds, and uses up an id, so the rest doubles.
-            let tries =
-                self.past.iter().filter(|(earlier, _)| earlier.range == whole).count() as u32;
+            let tries = self.past.iter().filter(|(earlier, _)| *earlier == whole).count() as u32;
             return rounds < (2 * PATIENCE_ROUNDS).saturating_mul(2u32.saturating_pow(tries));
         }
         let loads = board.map.controllers().filter_map(|it| board.loads.of_group(it));
         let parts = loads.filter(|load| lies_in(load.range, whole));
         part.work > FUTILE * parts.map(|load| load.work).sum::<f64>()
     }
-}
-
-fn lies_in(part: KeyRange, whole: KeyRange) -> bool {
-    whole.first <= part.first && part.last <= whole.last
 }
 
 /// A controller cannot split while it moves, and a newcomer may never catch up with one that is full.
@@ -145,10 +126,8 @@ fn is_large(
             && board.share(to, load.work / 2.0) < board.share(from, 0.0) - GAP_MIN * fair
             && board.gain_in_fitness(controller.into(), from, to) >= 0
     };
-    // It is to be packed onto other nodes. Its own look the slower, the more they are overloaded.
-    let usual = || median(board.takers().map(|node| board.loads.capacity(node)));
     let is_hard_to_pack = fair.is_some_and(|fair| {
-        load.work / roomiest.max(usual()) > LARGE * fair
+        load.work / roomiest > LARGE * fair
             && nodes().any(|from| board.takers().any(|to| would_take_half(from, to, fair)))
     });
     let is_a_limit = (load.busy > REPLICA_BUSY

@@ -29,10 +29,6 @@ struct Cluster {
     lags_above: BTreeMap<NodeId, f64>,
     /// How much of a thread each replica takes, for each whole node that its work would.
     thread_share: f64,
-    /// How many times its usual time a part's work takes, and for how many rounds after its split.
-    coldness: (f64, u32),
-    rounds_cold: BTreeMap<ControllerId, u32>,
-    move_rounds: u32,
     aside: Option<NodeId>,
     /// Each split then halves its controller's work, within the round.
     carries_out_splits: bool,
@@ -66,9 +62,6 @@ impl Cluster {
             holds_back_above: f64::INFINITY,
             lags_above: BTreeMap::new(),
             thread_share: 1.0,
-            coldness: (1.0, 0),
-            rounds_cold: BTreeMap::new(),
-            move_rounds: MOVE_ROUNDS,
             aside: None,
             carries_out_splits: false,
             dead,
@@ -87,13 +80,9 @@ impl Cluster {
         let here = self.map.controllers().filter(|&it| self.map.replicas(it).serves(node));
         let work = here.map(|it| {
             let leads = self.map.replicas(it).preferred_leader == node;
-            self.work[usize::from(it.0)] * self.cost(it) * if leads { 1.4 } else { 1.0 }
+            self.work[usize::from(it.0)] * if leads { 1.4 } else { 1.0 }
         });
         work.sum::<f64>() / NODE_WORK / self.speeds.get(&node).unwrap_or(&1.0)
-    }
-
-    fn cost(&self, controller: ControllerId) -> f64 {
-        if self.rounds_cold.contains_key(&controller) { self.coldness.0 } else { 1.0 }
     }
 
     fn busiest(&self) -> f64 {
@@ -111,7 +100,7 @@ impl Cluster {
             ReplicaLoad {
                 controller,
                 log_bytes_per_second: work as u64,
-                busy: (self.thread_share * self.cost(controller) * work / NODE_WORK) as f32,
+                busy: (self.thread_share * work / NODE_WORK) as f32,
             }
         };
         let replicas = here.into_iter().map(replica).collect();
@@ -159,13 +148,11 @@ impl Cluster {
             let goes_on = replicas.is_moving() && !newcomers.nodes().any(is_stuck);
             let rounds = self.under_way.entry(group).or_default();
             *rounds = if goes_on { *rounds + 1 } else { 0 };
-            if *rounds == self.move_rounds {
+            if *rounds == MOVE_ROUNDS {
                 *rounds = 0;
                 self.map.take(Step::Confirm { group, epoch: replicas.epoch }).unwrap();
             }
         }
-        self.rounds_cold
-            .retain(|_, rounds| rounds.checked_sub(1).inspect(|it| *rounds = *it).is_some());
         self.aside.into_iter().for_each(|node| self.balancer.note_aside(node));
         self.balancer.observe(&self.map, true);
         let actions = self.balancer.plan(&self.map, !self.is_paused);
@@ -187,7 +174,6 @@ impl Cluster {
         self.map.take(Step::ConfirmSplit(Split { parent, child, at })).unwrap();
         self.work[usize::from(parent.0)] /= 2.0;
         self.work.push(self.work[usize::from(parent.0)]);
-        self.rounds_cold.extend([parent, child].map(|it| (it, self.coldness.1)));
     }
 
     /// Runs them, and gives the round of each split and of each change of a preferred leader.
@@ -386,23 +372,6 @@ fn a_controller_that_overloads_a_new_cluster_is_in_parts_on_other_nodes_within_t
     cluster.run(20);
     assert!(cluster.map.controllers().count() >= 74);
     assert!(!cluster.is_overloaded(), "{}", cluster.busiest());
-}
-
-#[test]
-fn parts_that_start_cold_and_move_slowly_are_not_split_again_and_again() {
-    for (coldness, largest) in [(3.0, 7.0), (5.0, 5.0), (6.0, 4.0)] {
-        let mut cluster = Cluster::new(36, 36, Layout::Spread);
-        (cluster.holds_back_above, cluster.carries_out_splits) = (0.8, true);
-        (cluster.coldness, cluster.move_rounds) = ((coldness, 15), 35);
-        cluster.work.fill(0.5 * USUAL_WORK);
-        cluster.work[5] *= largest;
-        cluster.thread_share = 6.0;
-        cluster.run(200);
-        let parts = cluster.map.controllers().count() - 35;
-        assert!((2..=4).contains(&parts), "{parts} parts at {coldness}");
-        assert!(!cluster.is_overloaded(), "{} at {coldness}", cluster.busiest());
-        assert_eq!(cluster.balancer.findings(&cluster.map).slow, []);
-    }
 }
 
 #[test]
