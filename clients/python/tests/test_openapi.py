@@ -268,21 +268,27 @@ def page_and_watch(api: Api) -> None:
     api.expect(410, WATCH, query=f"?kinds=trade&member=acme&after={0:032}")
 
 
-def grow(api: Api) -> None:
-    """A node joins, and never runs. The later stages may revoke it or drain it."""
+def enrol(api: Api, name: str, port: int) -> dict[str, Any]:
+    """A node joins, and never runs. Returns its machine."""
     token = api.expect(200, "POST /v1/invitations", {"expires_in_seconds": 60})["token"]
     packed = base64.urlsafe_b64decode(token.removeprefix("hopwire_join_") + "==")
     invited = bearer(re.findall(rb"0([0-9a-f]{48})", packed[16:])[0].decode())
-    address = {"peer": "127.0.0.1:1", "url": "http://127.0.0.1:2"}
+    address = {"peer": f"127.0.0.1:{port}", "url": f"http://127.0.0.1:{port + 1}"}
     machine = {"protocol": 0, "address": address, "key": PUBLIC_KEY}
-    enrolment = {"name": "south-1", "region": "south", "machine": machine, "claim": "0" * 64}
+    enrolment = {"name": name, "region": "south", "machine": machine, "claim": f"{port:064}"}
     mismatch = api.expect(400, "POST /v1/join", enrolment, invited)["message"]
     machine["protocol"] = int(re.findall(r"speaks protocol (\d+)", mismatch)[0])
     api.expect(200, "POST /v1/join", enrolment, invited)
+    return machine
+
+
+def grow(api: Api) -> None:
+    """The cluster retires a drained or a revoked node by itself, so each of those is the last step for its node."""
+    enrol(api, "south-2", 3)
+    api.expect(200, "DELETE /v1/nodes/{name}/drain", name="south-2")
+    api.expect(200, "PUT /v1/nodes/{name}/drain", name="south-2")
+    machine = enrol(api, "south-1", 1)
     api.usual["name"] = "south-1"
-    api.expect(200, "DELETE /v1/nodes/{name}/drain")
-    api.expect(200, "PUT /v1/nodes/{name}/drain")
-    # Last, since the cluster retires a revoked node by itself, which would overtake a drain.
     api.expect(200, "PUT /v1/members/{name}/machine", machine)
     api.expect(200, "DELETE /v1/members/{name}/machine")
 
