@@ -41,12 +41,12 @@ The figures are one generator's, times six where they are rates. In run C the ot
 | C, a new cluster on other machines, with a region lost for 40 s | `6e274892`, but for late edits to `2f3829ba` | 240 | 127,500 | 82.8%, 73.8% | 48 | 0 wrong, in 36 million requests and 326 million entries |
 | D, the same cluster | The same | 50 | 149,300 | 98.5%, 96.7% | 48 | No |
 
-The hosts of A and B withheld up to 2.8 of a node's cores, and those of C up to 0.75. The machines of C that we looked at had older processors. So the rates of A and C do not compare, though their splits do.
+The hosts of A and B withheld up to 2.8 of a node's cores, and those of C up to 0.75 while it was steady. The machines of C that we looked at had older processors. So the rates of A and C do not compare, though their splits do.
 In D the late seconds were those in which a profiler ran on four nodes, the busiest among them. The rest had 99.9% in time or more, but the run does not show that the cluster holds that.
 
 ## The endless splits
 
-In A, 74 splits came in 100 s. Five sets of three nodes had all the parts, up to 34 replicas on a node where most had three or four. In B, controllers of ordinary size went the same way, one of them into about 15 parts.
+In A, 74 splits came in 100 s. A few sets of three nodes had all the parts, up to 34 replicas on a node where most had three or four. In B, controllers of ordinary size went the same way, one of them into about 15 parts.
 
 We first blamed the rule for controllers that are hard to pack, and then cold caches that make each vote dearer. But parts with very little work were split too, so the cost could not be in proportion to the work.
 A new part [reads its heads into memory](thirty-six-machines.md) as fast as its turns allow. With five million objects that takes a whole thread for seconds, on each of its three nodes. The balancer splits a replica that is busy half of the time, after two rounds in an overload.
@@ -64,7 +64,7 @@ The mend has no test of its own. The simulator's stores do not warm, and a test 
 | 168 to 208 | A region was cut off | 124,000 | 37 to 87% | Eight of the 24 |
 | 208 to 240 | It returned | | 67 to 99% | |
 
-- **One node held the cluster back for most of two minutes.** It led the parts of the largest firm, and used six of its eight cores while most nodes used four and a half. It still took 5,180 requests a second, where most took 3,800, and never stepped aside.
+- **One node held the cluster back for most of two minutes.** It led the parts of the largest firm, and used six of its eight cores while most nodes used four and a half. It stepped aside several times, but was back within seconds each time. At 130 s it took 5,180 requests a second, where most took 3,800.
 - **A trade cost about 830 µs,** where six nodes on one machine take 326. It made 2.7 hops and 29 messages, six of them relayed, and sent 13.8 KB. The older processors and the lack of link-time optimisation explain a part of that, and we do not know how much.
 - **Without a region the others used 5 to 7 cores each,** and the cluster was in overload. So the target needs a cheaper trade, and not only a quicker failover.
 - **The profile is flat.** On an ordinary node, workers took 73% of the samples, HTTP 14% and the stores 11%. Copying took 7.3%, the kernel about a fifth, and zstd 6%. No function of ours took over 1.2%.
@@ -73,7 +73,7 @@ The mend has no test of its own. The simulator's stores do not warm, and a test 
 
 | Try | Why |
 |---|---|
-| Have a node that lags alone give up its clients and programs | Those are half of its work, and any node can do them |
+| Have a node that lags alone give up its clients and programs for as long as its replicas fill it | Those are half of its work, and any node can do them |
 | Split a controller that is several times too large in one go, and spread its parts' leaders at once | The splits came about 10 s apart |
 | The packaged, profile-guided build | It has saved 9 to 16%, and a flat profile is where it helps |
 | Fewer relayed messages and hops | They grow with the cluster |
