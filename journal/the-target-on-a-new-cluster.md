@@ -75,5 +75,6 @@ The mend has no test of its own. The simulator's stores do not warm, and a test 
 |---|---|
 | Have a node that lags alone give up its clients and programs for as long as its replicas fill it | Those are half of its work, and any node can do them |
 | Split a controller that is several times too large in one go, and spread its parts' leaders at once | The splits came about 10 s apart |
+| Run `c4310433` and this code in turn on the same machines, as release builds | Earlier runs on 36 machines took 520 to 650 µs a trade, without random keys. We cannot yet say that the code has not grown dearer there |
 | The packaged, profile-guided build | It has saved 9 to 16%, and a flat profile is where it helps |
 | Fewer relayed messages and hops | They grow with the cluster |
