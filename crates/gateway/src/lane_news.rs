@@ -11,9 +11,14 @@ use hopwire_task::{Outputs, View};
 
 /// A lane that is still busy will have sent more by then.
 const BELIEVED_FOR: Duration = Duration::from_millis(750);
+const KEPT_REMEMBERED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct LaneNews(HashMap<ProgramId, Heard>);
+pub struct LaneNews {
+    heard: HashMap<ProgramId, Heard>,
+    /// The objects from which a transaction was twice kept, and until when that is remembered.
+    kept: HashMap<ObjectId, Moment>,
+}
 
 struct Heard {
     news: News,
@@ -29,7 +34,7 @@ impl LaneNews {
         let (LaneId { program, host, node }, is_spread) = (news.lane, !news.busy.is_empty());
         let until = view.now + view.stretched(BELIEVED_FOR);
         let heard = Heard { news, until, hand_overs: BTreeMap::new(), is_stuck: false };
-        let earlier = self.0.insert(program, heard);
+        let earlier = self.heard.insert(program, heard);
         if is_spread {
             let (hand_overs, is_stuck) =
                 earlier.map(|it| (it.hand_overs, it.is_stuck)).unwrap_or_default();
@@ -39,7 +44,7 @@ impl LaneNews {
     }
 
     pub fn is_crowded(&self, program: ProgramId) -> bool {
-        self.0.get(&program).is_some_and(|heard| heard.news.is_crowded)
+        self.heard.get(&program).is_some_and(|heard| heard.news.is_crowded)
     }
 
     /// The host of the side lane that has all the busy objects of this run, and one of those. Letters
@@ -50,24 +55,31 @@ impl LaneNews {
         (call, claims): (&Call, &'a [Claim]),
     ) -> Option<(ControllerId, &'a ObjectId)> {
         let is_of_use = |heard: &&Heard| !heard.news.busy.is_empty() && !call.is_delivery();
-        let busy = &self.0.get(&program).filter(is_of_use)?.news.busy;
+        let busy = &self.heard.get(&program).filter(is_of_use)?.news.busy;
         let mut used = claims.iter().filter_map(|it| Some((*busy.get(&it.object)?, &it.object)));
         let (side, object) = used.next()?;
         Some((side?, object)).filter(|_| used.all(|(other, _)| other == side))
     }
 
     pub fn note_hand_over(&mut self, program: ProgramId, object: &ObjectId) {
-        if let Some(heard) = self.0.get_mut(&program) {
+        if let Some(heard) = self.heard.get_mut(&program) {
             *heard.hand_overs.entry(object.clone()).or_default() += 1;
         }
     }
 
-    /// A transaction has twice been kept from the same object, or cannot reach its side lane.
+    /// A transaction has twice been kept from `object`. In a full lane one slow rival can do that, so it
+    /// means little unless another has lately fared the same.
+    pub fn has_kept_another(&mut self, object: &ObjectId, now: Moment) -> bool {
+        self.kept.insert(object.clone(), now + KEPT_REMEMBERED_FOR).is_some()
+    }
+
+    /// A transaction cannot have its object, or cannot reach its side lane.
     pub fn note_stuck(&mut self, program: ProgramId) {
-        self.0.get_mut(&program).into_iter().for_each(|heard| heard.is_stuck = true);
+        self.heard.get_mut(&program).into_iter().for_each(|heard| heard.is_stuck = true);
     }
 
     pub fn forget(&mut self, now: Moment) {
-        self.0.retain(|_, heard| now < heard.until);
+        self.heard.retain(|_, heard| now < heard.until);
+        self.kept.retain(|_, until| now < *until);
     }
 }

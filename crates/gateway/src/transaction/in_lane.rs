@@ -43,8 +43,8 @@ pub struct Contention {
     just_passed_over: Option<ControllerId>,
     /// The lanes that have left a hand-over unanswered. Their nodes may not be suspect.
     silent: Vec<LaneId>,
-    /// The object that its last lane could not have.
-    blocked_by: Option<ObjectId>,
+    /// The last lane that could not have an object for it, and that object.
+    blocked_by: Option<(ProgramId, ObjectId)>,
     /// A run at a cut has failed for a reason that another would meet too.
     needs_a_lane: bool,
     was_handed_over: bool,
@@ -157,9 +157,17 @@ impl InLane {
             Return::OverMemoryShare => request.fail(Failure::OverMemoryShare(None)),
             Return::Splitting(controller) => request.rest(Failure::Splitting(controller), turn),
             Return::Blocked(object) => {
-                // Another of the program's lanes may be keeping it for good.
-                if request.contention.blocked_by.replace(object.clone()).as_ref() == Some(&object) {
-                    turn.memory.lanes.news.note_stuck(self.program);
+                // Another of the program's lanes may be keeping it for good. But the main lane says the
+                // same of an object that it has just given to a side lane.
+                let obstacle = (self.lane.program, object.clone());
+                if request.contention.blocked_by.replace(obstacle.clone()) == Some(obstacle) {
+                    let news = &mut turn.memory.lanes.news;
+                    // A lone writer of what all the lanes read has no other to bear it out.
+                    let is_lone = self.lane.program == self.program
+                        && request.contention.object.as_ref() == Some(&object);
+                    if is_lone || news.has_kept_another(&object, view.now) {
+                        news.note_stuck(self.program);
+                    }
                 }
                 request.rest(obstacle_at(object, view.placement()), turn)
             }

@@ -14,7 +14,7 @@ use hopwire_model::{ControllerId, Moment, ObjectId};
 use smallvec::SmallVec;
 
 use super::{Lane, Output};
-use crate::{GatewayId, HandOver, News, Usage};
+use crate::{GatewayId, HandOver, News, Return, Usage};
 
 /// Gateways are told so often, and the objects are dealt out after every other telling.
 const NEWS_EVERY: Duration = Duration::from_millis(250);
@@ -179,8 +179,10 @@ impl Lane {
             return;
         }
         let (spreading, id) = (&mut self.spreading, self.id);
+        let mut has_dealt = false;
         if now >= spreading.period_ends {
             if spreading.was_full && now >= spreading.gathered_until {
+                has_dealt = true;
                 spreading
                     .deal_out(id.program.hosts(&self.placement).filter(|&it| it != id.host), now);
             }
@@ -189,6 +191,21 @@ impl Lane {
         spreading.news_at = now + NEWS_EVERY;
         let (listeners, news) = (std::mem::take(&mut spreading.listeners), self.news(now));
         self.outputs.extend(listeners.into_iter().map(|to| Output::News(to, news.clone())));
+        if has_dealt {
+            self.send_back_the_moved();
+        }
+    }
+
+    /// A side lane can begin only once this one has finished with its object, so the queue goes along.
+    fn send_back_the_moved(&mut self) {
+        let is_aside =
+            |it: &&ObjectId| self.spreading.busy.get(*it).is_some_and(|it| it.side.is_some());
+        let unrun = self.waiting.iter().filter(|(_, member)| !member.has_run);
+        let moved =
+            unrun.filter_map(|(&ticket, it)| Some((ticket, it.objects().find(is_aside)?.clone())));
+        for (ticket, object) in Vec::from_iter(moved) {
+            self.send_back(ticket, Return::Blocked(object));
+        }
     }
 
     fn news(&self, now: Moment) -> News {

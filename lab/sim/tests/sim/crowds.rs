@@ -36,7 +36,10 @@ struct Sending {
 
 impl Crowd {
     fn new() -> Self {
-        let mut plan = Plan::ordinary(1, 3);
+        Self::on(Plan::ordinary(1, 3))
+    }
+
+    fn on(mut plan: Plan) -> Self {
         plan.limits.lane.crowd = CROWD;
         let mut world = stage_planned(plan);
         let hot = open_cells(&mut world);
@@ -169,19 +172,45 @@ fn unrelated_hot_cells_get_lanes_of_their_own_until_transactions_link_them() {
 }
 
 #[test]
+fn a_lane_with_a_long_queue_is_relieved_at_the_first_try() {
+    let mut plan = Plan::ordinary(1, 3);
+    // One such lane cannot commit two hundred a second.
+    plan.limits.lane.batch_transactions = 3;
+    let mut crowd = Crowd::on(plan);
+    crowd.offer(4_000, three_hot);
+    crowd.watch(three_hot);
+    assert_eq!(crowd.lanes.len(), 3);
+    crowd.finish(ms(4_000));
+}
+
+#[test]
 fn side_lanes_take_turns_at_a_cold_cell_that_both_rewrite() {
-    // The cold cells come round every half second, and to another lane each time.
-    let rewriting = |number: usize, hot: &[String; 3], _: &str, cold: &[String]| {
+    // Each cold cell comes round four times a second, and to another lane each time.
+    let rewriting = |number: usize, hot: &[String; 3], cold: &[String]| {
         vec![format!("append {}", hot[number % 3]), format!("append {}", cold[number % 50 * 6])]
     };
     let mut crowd = Crowd::new();
     let cold = crowd.cold.clone();
-    crowd.offer(3_000, |number, hot, _| rewriting(number, hot, "", &cold));
+    crowd.offer(3_000, |number, hot, _| rewriting(number, hot, &cold));
     let (falls, waits) = (crowd.falls(), crowd.world.coverage().times(Counter::GrantWaited));
-    crowd.watch(|number, hot, _| rewriting(number, hot, "", &cold));
+    crowd.watch(|number, hot, _| rewriting(number, hot, &cold));
     assert!(crowd.world.coverage().times(Counter::GrantWaited) > waits);
     assert_eq!(crowd.falls(), falls);
     crowd.finish(ms(2_000));
+}
+
+#[test]
+fn a_cell_that_one_lane_never_lets_go_of_starves_no_other_lane() {
+    let mut crowd = Crowd::new();
+    crowd.offer(3_000, three_hot);
+    // Both of these lanes have a user for it at all times, but it is not what they contend for.
+    let warm = crowd.cold[150].clone();
+    crowd.offer(4_000, |number, hot, cold| {
+        let mut steps = three_hot(number, hot, cold);
+        steps.extend([3, 15].contains(&(number % 18)).then(|| format!("append {warm}")));
+        steps
+    });
+    crowd.finish(ms(3_000));
 }
 
 #[test]
