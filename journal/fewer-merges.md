@@ -61,6 +61,14 @@ History is still unpacked and hashed, because a block that was wrong from the st
 On an idle machine with one controller, some turn took 42 to 66 ms in every two seconds. Three quarters of a checkpoint's time in the turn was zstd, and the maintainer now does that part.
 It saves no processor time.
 
+## Light load, and a restart
+
+In a pair of clusters with three nodes, at 2,000 trades a second, a trade took 1,060 µs against 1,092, and the largest node 815 MB against 837.
+So most of [the memory that larger segments cost](the-rate-after-compression.md#what-got-worse) remains. The likely cause is the open segment's blocks, which stay in the cache, within its budget.
+
+A node with three replicas, a million objects and segments of 64 MiB was killed three times under 8,000 trades a second, on a busy machine. Its replicas were running 0.9 to 1.1 s after its start,
+had applied as much as before after 1.0 to 1.9 s, and were ready after 6.7 to 6.8 s. The last is as it was before compression.
+
 ## Not tried
 
 LZ4 would make a page about four times as quick to read, by its published figures. It needs a new form of block, and would write about as much as level -5.

@@ -32,6 +32,12 @@ The switches and the script are in the commit "Trial: switch placement, spinning
 The generator takes 2.7 cores, and the nodes 25.6. For each settled trade that is 300 µs in workers, 55 in the stores' threads, 50 in clients' threads and 44 in the generator.
 About 3.3 cores are idle, in scraps.
 
+## A cost that grew with overload
+
+While any one vote was overdue, its leader read all of its pending votes every 10 ms. That took 1.5% of the samples in one overloaded cluster.
+It now reads them all every 200 ms, as it did while none was overdue, and in between only those that may become so. In a pair of overloaded clusters with one controller each,
+that code's own share fell from 0.18% to 0.09%. The first case was not run again.
+
 ## What we got wrong
 
 - **We thought that the kernel placed threads badly,** because workers waited 100 to 200 µs a trade for a core while cores were idle. Spinning halved the idle time, and a trade's time rose by as much.
