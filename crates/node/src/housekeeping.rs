@@ -577,15 +577,8 @@ impl Housekeeping {
         let peers = self.liveness.peers();
         self.lag.note_program_wait(program_wait * u32::from(node.is_loaded()), peers, view, out);
         let others = [arrears, view.now.since(self.next_measurement)];
-        let gw = node.tasks.gateways().map(|task| node.scheduler.wait(task, view.now)).max().unwrap_or_default();
         let turn_wait = waits.chain(others).max().unwrap_or_default();
-        eprintln!("LAG {} {} {} {} {} {} {} {}", std::time::SystemTime::now().duration_since(std::time::UNIX_EPOCH).unwrap().as_millis(), program_wait.as_millis(), arrears.as_millis(), turn_wait.as_millis(), gw.as_millis(), others[1].as_millis(), crate::turns::LONGEST.swap(0, Relaxed), u8::from(self.threshold.is_some()));
-        if let Ok(text) = std::fs::read_to_string("/tmp/stores-knobs") {
-            for (knob, value) in crate::KNOBS.iter().zip(text.split_whitespace()) {
-                knob.store(value.parse().unwrap_or(0), Relaxed);
-            }
-        }
-        self.lag.note_own(turn_wait, program_wait / crate::KNOBS[0].load(Relaxed).max(1) as u32, view.now);
+        self.lag.note_own(turn_wait, program_wait, view.now);
         let notable = node.settings.tolerance.lag / 4;
         if let Some(lag) = self.lag.news(self.service.hearing(), notable) {
             let peers = self.liveness.peers();

@@ -67,7 +67,6 @@ impl<S: Store> Node<S> {
         self.carry_out(&mut worker.out, io);
         self.scheduler.end_turn(task, wakeup);
         let took = io.now().since(began);
-        LONGEST.fetch_max(took.as_millis() as u64, Relaxed);
         let slot = match self.tasks.kind(task) {
             Kind::Replica(group) => self.slots.get(group),
             _ => None,
@@ -365,5 +364,3 @@ fn begin_request(
     };
     gateway.read(Requester::Client(ticket, None), read, left(timeout), view, out);
 }
-
-pub static LONGEST: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

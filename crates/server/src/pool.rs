@@ -146,17 +146,6 @@ impl Pool {
                 self.poller.take_ready(&mut ready);
             }
             if !has_more && ready.is_empty() {
-                let spin = Duration::from_micros(hopwire_node::KNOBS[1].load(SeqCst));
-                let until = clock::now() + spin;
-                let mut found = false;
-                while !found && clock::now() < until && !self.poller.is_listening() {
-                    thread::yield_now();
-                    self.poller.take_ready(&mut ready);
-                    found = !ready.is_empty() || job.runnable() > 0 || job.next_due() <= clock::now();
-                }
-                if found {
-                    continue;
-                }
                 self.sleep(job, &mut ready);
             } else if job.runnable() > 1 {
                 self.poller.wake();
