@@ -57,6 +57,28 @@ These shapes were added afterwards, and each was run once, with no tuning.
   Three nodes on ten busy cores, offered 45,000 impolitely, still settled 10,700.
 - `skewed` never crowds a lane. Its CPU was 1 to 4% higher in each pair, and the host withheld more time from the new build's runs, which were twice as long.
 
+### Four books, after the mend
+
+The quiet machine was not available again, so these are `e370d6e8` with three nodes on 14 cores of a machine whose load was over 160. Each was offered 20,000 a second for 6 s. **The aim of three times one book's rate is not shown.**
+
+| Books | Settled a second | In time |
+|---|---|---|
+| One | 12,216 | 60% |
+| Four, in two runs | 17,798, with a late generator; all that was offered | 83%; 99.87% |
+
+On that machine, `prices` at 14,000 a second with the main lane's node killed had 81% in time over 14 s, and nothing wrong. Its last doubt was seen 3.3 s after the kill.
+
+### Pauses on 100 ms links
+
+[One pair of real runs](batches-in-flight-tried-from-outside.md#what-was-found) had suggested that batches in flight make the slowest sends slower, but its pauses struck different nodes. The simulator can give both sides the same pauses, and shows no such loss.
+Forty clients rewrote one to three of eight objects for 40 s, while one node after another was paused for up to 2.5 s. A cluster at protocol 26 has neither followers nor guesses. The commit "Compare the lane's waits under pauses" has the scene.
+
+| Four seeds | Protocol 26 | Protocol 27 |
+|---|---|---|
+| Median, s | 2.3, 2.7, 1.8, 2.9 | 1.4, 1.6, 1.1, 1.7 |
+| 90th percentile, s | 7.9, 6.9, 6.1, 6.8 | 5.3, 5.2, 4.4, 5.5 |
+| Sends that had to be made again | 121, 161, 105, 147 | 77, 99, 75, 105 |
+
 ## What it costs
 
 - A transaction outside the lane that rewrites an unreserved object at the wrong moment fells the batches in the vote. The kind is then reserved for 10 s, and for twice as long each time that it soon happens again, up to 640 s.
