@@ -508,3 +508,69 @@ fn a_lane_does_not_take_a_short_group_for_silent() {
         assert!(matches!(counts, [0, 0, (1..)]), "{counts:?}");
     }
 }
+
+#[test]
+fn experiment_pauses() {
+    let var = |name: &str| std::env::var(name).unwrap().parse::<u64>().unwrap();
+    let (seed, founding_protocol) = (var("SEED"), var("PROTO") as u32);
+    let cluster = Cluster::packed(4, Layout::Spread);
+    let plan = Plan { cluster, link_delay: ms(100), founding_protocol, ..Plan::ordinary(seed, 4) };
+    let world = &mut stage_planned(plan);
+    let hot = Vec::from_iter((0..4).flat_map(|it| cells(world, it).take(2)));
+    let nodes = world.others(&[]);
+    hot.iter().for_each(|cell| _ = world.request(nodes[0], send(cell, probe::OPEN, &[], "open")));
+    world.run_for(ms(3_000));
+    let (random, faults) =
+        (&mut ChaCha8Rng::seed_from_u64(seed), &mut ChaCha8Rng::seed_from_u64(seed + 99));
+    let (mut open, mut waits, mut number, mut failed) = (BTreeMap::new(), Vec::new(), 0, 0);
+    let (mut idle, mut pause_at, end) =
+        (Vec::from_iter((0..40).map(|_| None)), world.now() + ms(3_000), world.now() + ms(40_000));
+    while world.now() < end {
+        if world.now() >= pause_at {
+            let span = ms(faults.random_range(300..2_500));
+            world.pause(*nodes.choose(faults).unwrap(), span);
+            pause_at = world.now() + span + ms(faults.random_range(500..2_500));
+        }
+        for again in std::mem::take(&mut idle) {
+            let (key, steps, since): (String, Vec<String>, Duration) = again.unwrap_or_else(|| {
+                number += 1;
+                let count = random.random_range(1..=3);
+                (
+                    number.to_string(),
+                    hot.choose_multiple(random, count).map(|it| format!("append {it}")).collect(),
+                    world.now(),
+                )
+            });
+            let awake = Vec::from_iter(nodes.iter().copied().filter(|&it| !world.is_paused(it)));
+            let request = send(steps[0].split(' ').nth(1).unwrap(), probe::RUN, &steps, &key);
+            open.insert(
+                world.request(*awake.choose(random).unwrap(), request).unwrap(),
+                (key, steps, since),
+            );
+        }
+        for notice in world.run_for(ms(20)) {
+            let Notice::Answered(ticket, answer) = notice else { continue };
+            let Some(sent) = open.remove(&ticket) else { continue };
+            if let Answer::Settled { .. } = answer {
+                waits.push(world.now() - sent.2);
+                idle.push(None)
+            } else {
+                failed += 1;
+                idle.push(Some(sent))
+            }
+        }
+    }
+    waits.sort();
+    let at = |share: usize| waits[waits.len() * share / 100].as_millis();
+    let times = |it| world.coverage().times(it);
+    println!(
+        "RESULT seed {seed} proto {founding_protocol} settled {} p50 {} p90 {} p99 {} failed {failed} fell {} unanswered {} ousted {}",
+        waits.len(),
+        at(50),
+        at(90),
+        at(99),
+        times(Counter::BatchFell),
+        times(Counter::HandOverUnanswered),
+        times(Counter::LaneOusted)
+    );
+}
