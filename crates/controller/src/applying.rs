@@ -209,7 +209,7 @@ impl<S: Store> Replica<S> {
             };
             let report =
                 Report { from: self.controller, attempt, status, applied: self.group.applied() };
-            out.send(asker.address.node, asker.address.task.report(report));
+            out.report(asker.address, report, view);
         }
     }
 }

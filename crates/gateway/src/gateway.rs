@@ -102,6 +102,15 @@ impl Gateway {
 
     /// It may be put off until the end of the turn.
     pub fn handle_message(&mut self, message: ToGateway, view: &View, out: &mut Outputs) {
+        match message {
+            ToGateway::Reports(bundle) => bundle
+                .into_reports()
+                .for_each(|report| self.put_in_inbox(ToGateway::Report(report), view, out)),
+            message => self.put_in_inbox(message, view, out),
+        }
+    }
+
+    fn put_in_inbox(&mut self, message: ToGateway, view: &View, out: &mut Outputs) {
         self.inbox.push(message);
         if self.inbox.len() == MESSAGES_AT_ONCE {
             self.empty_inbox(view, out);
@@ -136,6 +145,7 @@ impl Gateway {
             ToGateway::Report(report) => {
                 transactions.handle_report(report, &mut Turn { memory, view, out })
             }
+            ToGateway::Reports(_) => unreachable!("a bundle is opened before the inbox"),
             ToGateway::LaneReply(id, reply) => {
                 transactions.handle_lane_reply(id, reply, &mut Turn { memory, view, out })
             }

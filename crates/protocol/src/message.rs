@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use hopwire_lane::{Grants, HandOver, HandOverId, News, Reply, Usage};
-use hopwire_model::{Archived, Caller, ControllerId, Digest, FileId, GroupId, NodeId, Piece};
+use hopwire_model::{
+    Archived, Caller, ControllerId, Digest, FileId, GroupId, LogPosition, NodeId, Piece,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Fetch, Fetched, Forwarded, Found, LeaderRequest, LeaseNews, Participants, Read, Report, Run,
-    RunResult, Stay, ToNode,
+    Fetch, Fetched, Forwarded, Found, LeaderRequest, LeaseNews, Participants, Read, Report,
+    ReportBundle, RequestBundle, Run, RunResult, Stay, ToNode,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -78,6 +80,8 @@ pub enum ToGateway {
     },
     /// Since protocol 27.
     LaneNews(Box<News>),
+    /// Since protocol 27.
+    Reports(ReportBundle),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,6 +122,8 @@ pub enum ToReplica {
     Witnessed(Vec<hopwire_model::LogPosition>),
     /// These nodes have yet to say that. The sender may restart before they do.
     UnheardWitnesses(Vec<hopwire_model::NodeId>),
+    /// Each is as a [`Self::ForLeader`]. Since protocol 27.
+    Requests(RequestBundle),
 }
 
 /// Between the replicas of one group.
@@ -158,11 +164,13 @@ pub enum Task {
 }
 
 impl Message {
-    pub fn report(&self) -> Option<&Report> {
+    /// For a message that reports on attempts: how far the reporter's log had been applied.
+    pub fn reported_position(&self) -> Option<(ControllerId, LogPosition)> {
         match self {
             Self::Gateway(_, ToGateway::Report(report))
             | Self::Lane(_, ToLane::Report(report))
-            | Self::Replica(_, ToReplica::Report(report)) => Some(report),
+            | Self::Replica(_, ToReplica::Report(report)) => Some((report.from, report.applied)),
+            Self::Gateway(_, ToGateway::Reports(bundle)) => Some((bundle.from, bundle.applied)),
             _ => None,
         }
     }
@@ -177,6 +185,17 @@ impl Message {
             }
             Self::Forwarded(forwarded) => forwarded.is_bulk,
             _ => false,
+        }
+    }
+}
+
+impl ToReplica {
+    /// Those that it has for the leader.
+    pub fn requests(&self) -> &[LeaderRequest] {
+        match self {
+            Self::ForLeader { request, .. } => std::slice::from_ref(request),
+            Self::Requests(bundle) => &bundle.requests,
+            _ => &[],
         }
     }
 }
