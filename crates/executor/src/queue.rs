@@ -155,7 +155,7 @@ impl<T> Queue<T> {
 
     /// How many more threads it could keep busy.
     pub fn threads_wanted(&self) -> usize {
-        self.next().map_or(0, |_| self.waiting().div_ceil(if hopwire_model::trial::is(6) { 32 } else { JOBS_PER_THREAD }).min(self.free_threads()))
+        self.next().map_or(0, |_| self.waiting().div_ceil(JOBS_PER_THREAD).min(self.free_threads()))
     }
 
     /// How long the waiting jobs will take, at the pace since the last call.

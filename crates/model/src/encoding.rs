@@ -59,18 +59,6 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a 
     Ok(postcard::take_from_bytes(bytes)?)
 }
 
-#[inline]
-#[expect(unsafe_code, reason = "ASCII is UTF-8")]
-pub fn text<'de, D: serde::Deserializer<'de>>(from: D) -> Result<compact_str::CompactString, D::Error> {
-    if from.is_human_readable() || !crate::trial::is(8) {
-        return Deserialize::deserialize(from);
-    }
-    match <&[u8]>::deserialize(from)? {
-        bytes if bytes.is_ascii() => Ok(unsafe { str::from_utf8_unchecked(bytes) }.into()),
-        bytes => str::from_utf8(bytes).map(Into::into).map_err(serde::de::Error::custom),
-    }
-}
-
 /// For numbers whose high bits are in use: eight bytes, lowest first.
 ///
 /// Serde moves an array a byte at a time. A float is the one thing that it moves eight at a time,

@@ -17,7 +17,7 @@ const NAME_BYTES_MAX: usize = 128;
 /// `kind:name`. An object is placed by the hash of what follows `@`, or else of its whole id.
 /// A letter's id names its key.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ObjectId(#[serde(deserialize_with = "crate::encoding::text")] CompactString);
+pub struct ObjectId(CompactString);
 
 #[derive(Debug, thiserror::Error)]
 #[error(

@@ -40,7 +40,6 @@ impl Role {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Caller {
     pub role: Role,
-    #[serde(deserialize_with = "crate::encoding::text")]
     pub name: CompactString,
 }
 
@@ -53,7 +52,6 @@ pub struct Call {
     /// arguments are equal bytes.
     pub arguments: Bytes,
     pub caller: Caller,
-    #[serde(deserialize_with = "crate::encoding::text")]
     pub key: RequestKey,
 }
 

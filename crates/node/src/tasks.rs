@@ -73,9 +73,6 @@ impl Tasks {
 
     /// The numbers of batches may all be multiples of one size, so they are mixed first.
     pub fn gateway_for_many(&self, first: u64) -> TaskId {
-        if hopwire_model::trial::is(7) {
-            return self.gateway_for(0);
-        }
         self.gateway_for(first.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32)
     }
 

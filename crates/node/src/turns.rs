@@ -87,7 +87,6 @@ impl<S: Store> Node<S> {
         let (catalog, now) = (self.catalog(), io.now());
         let mut next = self.change_jobs(|queue| queue.pop(&catalog, now));
         let (mut jobs, mut spent) = (0, 0);
-        let mut batch = crate::routing::Batch::at(now);
         while let Some((turn, slot)) = next {
             let view = self.knowledge.view(|| io.now());
             if view.now >= turn.queued_at + TICK {
@@ -95,18 +94,14 @@ impl<S: Store> Node<S> {
             }
             let cost =
                 hopwire_executor::execute(turn, self, &mut worker.machine, &view, &mut worker.out);
-            match hopwire_model::trial::is(5) {
-                true => self.route(&mut worker.out, &mut batch, io),
-                false => self.carry_out(&mut worker.out, io),
-            }
+            self.carry_out(&mut worker.out, io);
             (jobs, spent) = (jobs + 1, spent + cost);
             next = self.change_jobs(|queue| {
                 queue.finish(slot, cost);
-                let goes_on = if hopwire_model::trial::is(6) { jobs < 64 && spent < 4 * fuel::HEAVY } else { jobs < JOBS_IN_A_ROW && spent < fuel::HEAVY };
+                let goes_on = jobs < JOBS_IN_A_ROW && spent < fuel::HEAVY;
                 goes_on.then(|| queue.pop(&catalog, view.now)).flatten()
             });
         }
-        self.end_batch(batch, io);
         if jobs > 0 {
             worker.turns_before_jobs = self.scheduler.ready();
             self.meter.add_time(io.now().since(now));

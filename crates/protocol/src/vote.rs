@@ -92,7 +92,6 @@ pub enum Origin {
 pub struct Part {
     /// Of the transaction in its attempt.
     pub place: u16,
-    #[serde(deserialize_with = "hopwire_model::encoding::text")]
     pub request: RequestKey,
     /// The last that the gateway had heard of when it launched the program.
     pub deployment: CatalogVersion,

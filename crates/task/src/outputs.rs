@@ -75,7 +75,6 @@ impl Outputs {
         let to = view.leader_or_alive(controller).unwrap_or(view.leader(controller));
         let via = follower.filter(|&via| via != view.me && via != to && !view.is_near(to));
         if let Task::Gateway(gateway) = sender.task
-            && !hopwire_model::trial::is(1)
             && view.catalog().may_use(BUNDLES_PROTOCOL)
             && let way = (Way::Requests { gateway: (sender.node, gateway), controller, to, via })
             && let Some(open) = self.bundles.find(way, request.bundled_bytes(), &mut self.effects)
@@ -88,7 +87,6 @@ impl Outputs {
 
     pub fn report(&mut self, asker: Address, report: Report, view: &View) {
         if let Task::Gateway(gateway) = asker.task
-            && !hopwire_model::trial::is(1)
             && view.catalog().may_use(BUNDLES_PROTOCOL)
             && let way = (Way::Reports { gateway: (asker.node, gateway), from: report.from })
             && let Some(open) = self.bundles.find(way, report.bundled_bytes(), &mut self.effects)

@@ -19,7 +19,7 @@ impl Wide {
         let has_all = is_x86_feature_detected!("avx512f")
             && is_x86_feature_detected!("avx512bw")
             && is_x86_feature_detected!("avx512vbmi2");
-        (has_all && !hopwire_model::trial::is(2)).then_some(Self(()))
+        has_all.then_some(Self(()))
     }
 
     /// As [`super::changes`].
