@@ -7,6 +7,7 @@ mod backlog;
 mod balancing;
 mod batches;
 mod broken_links;
+mod bundles;
 mod catching_up;
 mod chains;
 mod clock;
