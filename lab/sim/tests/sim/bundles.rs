@@ -85,7 +85,7 @@ fn a_bundles_positions_are_logged_before_its_seals_even_if_a_follower_passes_the
         world.run_for(ms(100));
 
         let log = world.log(leader, FAR.into()).entries;
-        let entries = log.iter().filter(|entry| entry.kind == EntryKind::Command);
+        let entries = log.iter().filter(|it| it.kind == EntryKind::Command && !it.data.is_empty());
         let commands = Vec::from_iter(entries.flat_map(|entry| unpack(&entry.data).unwrap()));
         let first_seal = commands.iter().position(|it| matches!(it, Command::Seal { .. }));
         let has_position =
