@@ -33,7 +33,7 @@ pub struct SimulatedIo<'a> {
 
 pub struct Deed {
     pub sign: Option<Sign>,
-    /// `None` for a message from one task to another, which has arrived already.
+    /// `None` for a message from one task to another, which has arrived already, or one within a bundle.
     pub output: Option<Output>,
 }
 
@@ -50,11 +50,17 @@ impl Io for SimulatedIo<'_> {
         if let Output::Send { to, message } = &output
             && !matches!(message, Message::Forwarded(it) if it.from != self.me || it.hops > 0)
             && let Some(members) = members(message)
-            // False grants are aimed at these.
-            && (self.opens_bundles || members.iter().any(|it| Sign::of(it) == Some(Sign::Reserve)))
         {
-            let to = *to;
-            return members.into_iter().for_each(|message| self.obey(Output::Send { to, message }));
+            // False grants are aimed at reservations.
+            if self.opens_bundles || members.iter().any(|it| Sign::of(it) == Some(Sign::Reserve)) {
+                let to = *to;
+                return members
+                    .into_iter()
+                    .for_each(|message| self.obey(Output::Send { to, message }));
+            }
+            // Each is a step that its turn pays for. The bundle itself stands for the first.
+            let others = members[1..].iter().map(|it| Deed { sign: Sign::of(it), output: None });
+            self.deeds.extend(others);
         }
         let sign = match &output {
             // A node that passes a message on vouches for nothing in it.
