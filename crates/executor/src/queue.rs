@@ -8,7 +8,6 @@
 #[cfg(test)]
 mod tests;
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -19,11 +18,8 @@ use hopwire_task::fuel;
 
 /// How long after its last run a caller is still expected back.
 const ACTIVE_FOR: Duration = Duration::from_secs(2);
-/// Another thread must wake, and fetch the program and its replicas into its own cache. That pays only
-/// for this much work,
-const FUEL_PER_THREAD: u64 = 4 * fuel::HEAVY;
-/// counted as so many jobs like the next caller's recent ones.
-const JOBS_PER_THREAD: RangeInclusive<u64> = 8..=32;
+/// Fewer jobs than this are done before another thread would have woken.
+const JOBS_PER_THREAD: usize = 8;
 /// No job waits more than this many times the [`Queue::delay`], or its gateway would launch it again.
 const LONGEST_WAIT_OVER_DELAY: u32 = 3;
 
@@ -159,10 +155,7 @@ impl<T> Queue<T> {
 
     /// How many more threads it could keep busy.
     pub fn threads_wanted(&self) -> usize {
-        let Some(next) = self.next() else { return 0 };
-        let jobs = FUEL_PER_THREAD / self.accounts[next].weight.max(1);
-        let jobs = jobs.clamp(*JOBS_PER_THREAD.start(), *JOBS_PER_THREAD.end());
-        self.waiting().div_ceil(jobs as usize).min(self.free_threads())
+        self.next().map_or(0, |_| self.waiting().div_ceil(JOBS_PER_THREAD).min(self.free_threads()))
     }
 
     /// How long the waiting jobs will take, at the pace since the last call.

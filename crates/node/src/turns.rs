@@ -19,9 +19,7 @@ use crate::tasks::{COMPILER, Input, Kind};
 use crate::{Io, Node, Output, Request, stopped};
 
 /// Programs that run in a row keep their code in the cache, and their results make one batch.
-const JOBS_IN_A_ROW: usize = 64;
-/// A row also ends once it has cost this much, which is about what so many trades do.
-const FUEL_IN_A_ROW: u64 = 4 * fuel::HEAVY;
+const JOBS_IN_A_ROW: usize = 16;
 
 /// Another program's visit is over in a microsecond or two, unless its thread has lost its core.
 const TRIES_PER_VISIT: u32 = 32;
@@ -100,7 +98,7 @@ impl<S: Store> Node<S> {
             (jobs, spent) = (jobs + 1, spent + cost);
             next = self.change_jobs(|queue| {
                 queue.finish(slot, cost);
-                let goes_on = jobs < JOBS_IN_A_ROW && spent < FUEL_IN_A_ROW;
+                let goes_on = jobs < JOBS_IN_A_ROW && spent < fuel::HEAVY;
                 goes_on.then(|| queue.pop(&catalog, view.now)).flatten()
             });
         }

@@ -173,14 +173,3 @@ fn the_delay_is_the_time_to_drain_the_queue_and_not_the_busiest_callers_wait() {
     assert_eq!(queue.delay(NOW + millis(210)), millis(70), "a third of the longest wait");
     assert_eq!(queue.delay(NOW + millis(300)), millis(300), "it stands still");
 }
-
-#[test]
-fn cheap_jobs_call_for_fewer_threads_than_dear_ones() {
-    let wanted_for = |fuel| {
-        let mut queue = Queue::new(16, 1_000);
-        push(&mut queue, "a", fuel, 65);
-        run(&mut queue, 1);
-        queue.threads_wanted()
-    };
-    assert_eq!([30_000, fuel::HEAVY / 2].map(wanted_for), [2, 8]);
-}
