@@ -100,7 +100,9 @@ fn differing_bytes(old: &Block, new: &Block) -> u64 {
 pub(crate) fn apply(patch: &[u8], memory: &mut [u8], mark: impl FnMut(usize)) -> Option<()> {
     #[cfg(target_arch = "x86_64")]
     if let Some(wide) = wide::Wide::detect() {
-        return apply_by(patch, memory, mark, |block, mask, from| wide.overwrite(block, mask, from));
+        return apply_by(patch, memory, mark, |block, mask, from| {
+            wide.overwrite(block, mask, from)
+        });
     }
     apply_by(patch, memory, mark, overwrite)
 }
