@@ -1,13 +1,13 @@
 # The messages of a trade
 
-**A turn's requests to one leader travel as one message, and so do its reports to one gateway. Cheap programs run in longer rows, on fewer threads.**
-Together these save about 10 µs of a trade's 280, and 0.3 KB of its 5.1. The aims of 240 µs and 4.5 KB are missed.
+**A turn's requests to one leader travel as one message, and so do its reports to one gateway. A hop's memory patch is made with AVX-512 where there is that.**
+Bundles save about 5 µs of a trade's 280, and 0.3 KB of its 5.1. The patch saves about 3 µs more on some processors. The aims of 240 µs and 4.5 KB are missed.
 A hop is as large as it was, so a trade still costs more in a larger cluster.
 
 | Change | Its own gain in µs a trade: the median, and the mean ± its error | Bytes | Kept |
 |---|---|--:|---|
 | Bundles of requests and of reports | 5.4, and 7.5 ± 1.5 | 280 fewer | Yes |
-| Rows of 64 programs for 16, and a thread for each 32 that wait, for each 8 | 4.8, and 3.7 ± 1.6 | The same | Yes |
+| Rows of 64 programs for 16, and a thread for each 32 that wait, for each 8 | 4.8, and 3.7 ± 1.6 | The same | [No](#longer-rows) |
 | A hop's memory patch is made and applied with AVX-512 | [See below](#the-memory-patch) | The same | Yes |
 | All of a node's sends go to one gateway, and not to two | 4.1, and 4.1 ± 0.5 | The same | [No](#one-gateway) |
 | A bundle of 4 or more requests goes straight to a far leader, with no relay | -0.3, and -1.6 ± 1.1 | 120 fewer | No |
@@ -43,6 +43,12 @@ A task's `Outputs` now adds a request or a report to the last message of the sam
 Two tests of a lost coordinator assumed that seals go to the two participants in turn. With bundles one participant is ahead of the other, and 3,520 transactions committed where they expected 3,500.
 They now count the seals that each participant has logged, and demand the same outcomes. A third test crashes the coordinator while one participant is many seals ahead.
 
+Two tests of stepping aside failed because the simulator charged a turn for each message, so bundles made its overloads lighter. It now charges for each member.
+
+A lane's test failed too, with an append that took 620 ms beside a firm that has no room for letters. Its limit is just that, and without bundles seven seeds gave 600 to 620 ms, so it had passed by chance.
+With bundles they gave 600 to 700. The slowest append fell twice: once behind a batch with that firm's letters, and again with letters that came next, since one refusal barred nobody.
+Our first mend returned the firm's letters from the batches behind as well, and changed no figure. Now a refusal also bars its poster for one vote, and six seeds give 560 ms. Seed 2 still gives 650, which was not traced.
+
 We expected a large bundle to be cheaper without its relay. But a relay passes a bundle on without decoding it, which costs no more than the writes that it spares.
 
 ## Fewer threads
@@ -50,8 +56,18 @@ We expected a large bundle to be cheaper without its relay. But a relay passes a
 The two largest gains beside bundles both come from doing the same work in fewer, fuller turns. Savings of instructions, as in the table's last two rows, did not show at all.
 We suppose that a thread which comes to help spends its time fetching code and tables from another core's cache.
 
-A row of programs ended after 16 jobs or the fuel of 15 trades, and now ends after four times either. The queue asked for a thread for each 8 jobs that waited.
-It now asks for one for each 32 if the next caller's jobs are as cheap as trades, and still for each 8 if they cost eight times as much. That last rule was not in the trial. The two halves of the change were not measured apart.
+### Longer rows
+
+A row of programs ends after 16 jobs or the fuel of 15 trades, and the queue asks for a thread for each 8 jobs that wait. "Run cheap programs in longer rows, on fewer threads" made each four times as much.
+The simulator then showed its price. Programs got more of an overloaded node, and the work that was under way got less.
+
+| Settled in 3 s, by `an_overload_beside_a_weak_machine…` | Seed 1 | Seed 2 | Seed 3 |
+|---|--:|--:|--:|
+| Before | 7,488 | 7,210 | 7,268 |
+| With bundles | 7,322 | 7,216 | 7,636 |
+| With bundles and rows of 64 | 4,365 | 3,009 | 3,805 |
+
+So it was taken out again. Asking for fewer threads was not the cause, and may be the half that gained. It was not measured by itself, so it went too.
 
 ### One gateway
 
@@ -61,11 +77,14 @@ Each gateway also has its own room for open transactions. So this needs a trial 
 
 ## The memory patch
 
-WIDE
+Both loops took a byte at a time, for as many bytes as differ in a block. With AVX-512 VBMI2, one instruction gathers those bytes and one spreads them again. The patch itself is the same, so nodes need not be alike.
+
+The quiet machine lacks those instructions. So this comes from two profiles of `trial` builds on a shared Intel Xeon, at 16,000 and 6,000 a second. Making and applying a patch took 5.6 µs a hop before, and 2.8 after.
+Two functions beside them, which did not change, took 7.2 and 6.5 µs a trade. No gain was shown in a whole trade's CPU, since that machine was too noisy.
 
 ## Where the time goes now
 
-This is a profile of the release build at 50,000 a second, on the same machine, with bundles and before the longer rows. A trade took 310 µs while it was profiled. The rows overlap a little, and leave out the stores and HTTP/2.
+This is a profile of the release build at 50,000 a second, on the same machine, with bundles. A trade took 310 µs while it was profiled. The rows overlap a little, and leave out the stores and HTTP/2.
 
 | Part | µs | Of which |
 |---|--:|---|
