@@ -165,8 +165,8 @@ impl TaskView {
         let state = match (self.failing_since, self.held) {
             (Some(since), _) => format!("failing since {since}"),
             (None, true) => "running".into(),
-            (None, false) if self.task.starts_with("feed.") => "no worker".into(),
-            (None, false) => "idle".into(),
+            (None, false) if self.task.starts_with("job.") => "idle".into(),
+            (None, false) => "no worker".into(),
         };
         let behind =
             self.behind_ms.map(|it| humantime::format_duration(Duration::from_secs(it / 1000)));

@@ -1,5 +1,6 @@
 //! Plays a test's steps, and says where the program first did something else.
 
+mod calls;
 mod job;
 
 use std::collections::BTreeMap;
@@ -100,6 +101,10 @@ impl Tester {
                 let run = if *is_query { Stage::query } else { Stage::transact };
                 let verdict = run(&mut self.stage, call.clone())?;
                 self.check_verdict(&call, expected, verdict)?;
+                self.wait(Duration::ZERO)?;
+            }
+            Action::Answer { endpoint, key, args, answer } => {
+                self.answer_call(endpoint, key, args, answer)?;
                 self.wait(Duration::ZERO)?;
             }
             Action::Job { kind, name, arguments, expected } => {

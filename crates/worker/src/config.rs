@@ -13,18 +13,21 @@ use humantime::format_duration;
 use serde::Deserialize;
 use serde_json::Value;
 
+use crate::endpoint::Endpoint;
 use crate::feed::{Batches, Feed, Parquet, Sink};
 use crate::job::Job;
 use crate::webhook::Webhook;
 
 const NAME_BYTES_MAX: usize = 64;
 const BATCH_MAX: usize = 10_000;
+const CONCURRENCY_MAX: usize = 1000;
 
 pub struct Config {
     pub(crate) lease: Duration,
     pub(crate) metrics: Option<SocketAddr>,
     pub(crate) feeds: Vec<Feed>,
     pub(crate) jobs: Vec<Job>,
+    pub(crate) endpoints: Vec<Endpoint>,
 }
 
 #[derive(Deserialize)]
@@ -39,6 +42,18 @@ struct File {
     /// By kind, and then by name.
     #[serde(default)]
     job: BTreeMap<String, BTreeMap<String, JobTable>>,
+    #[serde(default)]
+    endpoint: BTreeMap<String, EndpointTable>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EndpointTable {
+    url: String,
+    secret_file: Option<PathBuf>,
+    ca_file: Option<PathBuf>,
+    timeout: Option<String>,
+    concurrency: Option<usize>,
 }
 
 #[derive(Default, Deserialize)]
@@ -95,12 +110,32 @@ impl Config {
             jobs.into_iter().map(check)
         });
         let jobs: Vec<Job> = jobs.collect::<Result<_>>()?;
+        let endpoints = file.endpoint.into_iter().map(|(name, table)| {
+            table
+                .check(&name, folder)
+                .with_context(|| format!("[endpoint.{}]", name.escape_default()))
+        });
+        let endpoints: Vec<Endpoint> = endpoints.collect::<Result<_>>()?;
         ensure!(
-            !(feeds.is_empty() && jobs.is_empty()),
+            !(feeds.is_empty() && jobs.is_empty() && endpoints.is_empty()),
             "it names nothing to do; add a table such as [feed.warehouse] or [job.account.accrue]"
         );
         let lease = span("lease", file.lease, 10, 3..=600)?;
-        Ok(Self { lease, metrics: file.metrics, feeds, jobs })
+        Ok(Self { lease, metrics: file.metrics, feeds, jobs, endpoints })
+    }
+}
+
+impl EndpointTable {
+    fn check(self, name: &str, folder: &Path) -> Result<Endpoint> {
+        let Self { url, secret_file, ca_file, timeout, concurrency } = self;
+        check_kind(&format!("{name}_call")).context("a name is up to 27 of a-z, 0-9 and _")?;
+        let concurrency = concurrency.unwrap_or(32);
+        ensure!(
+            (1..=CONCURRENCY_MAX).contains(&concurrency),
+            "concurrency must be from 1 to {CONCURRENCY_MAX}"
+        );
+        let webhook = webhook(&url, secret_file, ca_file, timeout, folder)?.into();
+        Ok(Endpoint { name: name.into(), webhook, concurrency })
     }
 }
 
@@ -270,6 +305,8 @@ mod tests {
             ("[job.'account.accrue']".into(), "without quotes"),
             ("[job.account.accrue]\nrate = 0".into(), "rate must be from 1"),
             ("[job.Account.accrue]".into(), "write a job as KIND.JOB"),
+            ("[endpoint.a]\nurl = 'https://bank.invalid'".into(), "give secret_file"),
+            ("[endpoint.A]\nurl = 'https://bank.invalid'".into(), "a name is up to 27"),
             (to("s3://bucket"), "only for a webhook"),
             ("[feed.a]\nto = 's3://bucket'\nkinds = ['a']".into(), "has every transaction"),
             ("[feed.a]\nto = 's3://bucket/a//b'".into(), "S3 prefix"),

@@ -5,6 +5,7 @@
 //! only saves work: no promise depends on it, since a worker can be paused at any moment.
 
 mod config;
+mod endpoint;
 mod feed;
 pub mod job;
 pub mod lease;
@@ -58,6 +59,9 @@ pub async fn run(
     }
     for job in config.jobs {
         tasks.spawn(job::run(worker.clone(), job));
+    }
+    for endpoint in config.endpoints {
+        tasks.spawn(endpoint::run(worker.clone(), endpoint));
     }
     let ended = tokio::select! {
         Some(ended) = tasks.join_next() => ended?,

@@ -51,7 +51,7 @@ impl Metrics {
         let failing = gauge("failing", "1 while the task is stopped by a problem");
         let cursor = gauge("cursor_seconds", "The time up to which a feed is delivered, or else 0");
         let [done, refused] = <[ByTask<Counter>; 2]>::default();
-        registry.register("done", "Events delivered, or objects visited", done.clone());
+        registry.register("done", "Events delivered, objects visited or calls ended", done.clone());
         registry.register("refused", "Objects that a job has listed as failures", refused.clone());
         Self { registry, held, failing, cursor, done, refused }
     }

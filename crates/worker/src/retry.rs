@@ -17,6 +17,10 @@ pub struct Pauses {
 }
 
 impl Pauses {
+    pub fn has_begun(&self) -> bool {
+        self.last.is_some()
+    }
+
     pub fn next(&mut self) -> Duration {
         let recent = self.last.filter(|(_, ended)| ended.elapsed() < 2 * PAUSE_MAX);
         let pause = recent.map_or(PAUSE_MIN, |(pause, _)| (2 * pause).min(PAUSE_MAX));

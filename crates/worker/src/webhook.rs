@@ -74,6 +74,7 @@ impl Webhook {
         let request = (self.http.post(self.url.clone()))
             .header(CONTENT_TYPE, "application/json")
             .header(HEADER_WEBHOOK_ID, id)
+            .header("idempotency-key", id)
             .header(HEADER_WEBHOOK_TIMESTAMP, seconds)
             .header(HEADER_WEBHOOK_SIGNATURE, signatures);
         let mut answer = request.body(body).send().await.map_err(|error| Failure {

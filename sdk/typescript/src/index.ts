@@ -2,6 +2,7 @@
 
 import "./globals.js";
 
+export { type Endpoint, call, endpoint } from "./calls.js";
 export type { Queue, Sorted } from "./collections/types.js";
 export { type Cut, type Database, type Stored, schema } from "./database.js";
 export {

@@ -194,18 +194,35 @@ export class DeclaredMessage {
     readonly number: number,
     /** As the module's schema has it. */
     readonly schema: { name: string; posted: boolean },
+    /** As they were given. */
+    readonly args: object,
   ) {}
 }
 
 type AnyOptions = Options<string, object, Posted> & { returns?: unknown };
 
-const kinds: { schema: object; messages: DeclaredMessage[]; queries: DeclaredMessage[] }[] = [];
+const kinds: {
+  schema: { name: string };
+  messages: DeclaredMessage[];
+  queries: DeclaredMessage[];
+}[] = [];
+
+/** @internal */
+export function postedMessage(of: string, name: string): DeclaredMessage | undefined {
+  const messages = kinds.find(({ schema }) => schema.name === of)?.messages;
+  return messages?.find(({ schema }) => schema.posted && schema.name === name);
+}
+
+/** @internal */
+export function millisecondsOf(span: Duration): number {
+  const unit = /[a-z]*$/.exec(span)?.[0] as keyof typeof MILLISECONDS;
+  return Math.round(parseFloat(span) * MILLISECONDS[unit]);
+}
 
 function policyOf(posted: Posted): object | undefined {
   if (typeof posted === "boolean") return undefined;
   const { every, times } = posted.retry;
-  const unit = /[a-z]*$/.exec(every)?.[0] as keyof typeof MILLISECONDS;
-  return { every_ms: Math.round(parseFloat(every) * MILLISECONDS[unit]), times };
+  return { every_ms: millisecondsOf(every), times };
 }
 
 function declareMessage(
@@ -236,7 +253,7 @@ function declareMessage(
     retry: policyOf(posted),
     issues: options.issues,
   };
-  return new DeclaredMessage(number, schema);
+  return new DeclaredMessage(number, schema, args);
 }
 
 type AnyHandler = (addressed: never, args: unknown) => object;

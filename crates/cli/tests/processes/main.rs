@@ -32,6 +32,7 @@ mod barred;
 mod bench;
 mod broken_links;
 mod builds;
+mod calls;
 mod certificates;
 mod checkpoints;
 mod client;

@@ -47,14 +47,14 @@ impl Tester {
         self.check_verdict(&call, expected, verdict)
     }
 
-    fn send(
+    pub(super) fn send(
         &mut self,
-        job: &ObjectId,
+        object: &ObjectId,
         message: &str,
         arguments: Json,
     ) -> Result<(Call, Verdict), Mismatch> {
         let call =
-            self.call(false, job, message, arguments.as_object().expect("they have names"))?;
+            self.call(false, object, message, arguments.as_object().expect("they have names"))?;
         Ok((call.clone(), self.stage.transact(call)?))
     }
 }

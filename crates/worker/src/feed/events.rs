@@ -4,17 +4,20 @@ use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::FutureExt;
-use hopwire_client::{Client, Cursor, Transaction, WatchOptions};
+use hopwire_client::{Client, FeedOptions, WatchOptions};
 use hopwire_model::ObjectId;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
 use tokio::sync::mpsc::Sender;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::lease;
 
+/// Of a member's stream, which has no pages of its own.
 const PAGE_EVENTS_MAX: usize = 2000;
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// How often a page with no events is passed on. Its place is saved, and a save is a transaction.
-const QUIET_PAGE_EVERY: Duration = Duration::from_secs(3);
+const QUIET_PAGE_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Event {
     /// Its history identifier.
@@ -36,59 +39,58 @@ pub async fn read(
     cursor: String,
     pages: Sender<Page>,
 ) -> Result<()> {
+    let kinds = Vec::from_iter(kinds.iter().map(String::as_str));
     match member {
         Some(member) => read_changes(&client, &kinds, &member, &cursor, &pages).await,
-        None => read_transactions(&client, &kinds, cursor, &pages).await,
+        None => read_transactions(&client, &kinds, &cursor, &pages).await,
     }
 }
 
 async fn read_transactions(
     client: &Client,
-    kinds: &[String],
-    mut cursor: String,
+    kinds: &[&str],
+    cursor: &str,
     pages: &Sender<Page>,
 ) -> Result<()> {
-    for kind in kinds {
-        // A misspelt kind would otherwise leave the feed empty, while its cursor moved on.
-        client.list(kind, Cursor { limit: Some(1), ..Cursor::default() }).await?;
-    }
+    let after = Some(cursor).filter(|cursor| !cursor.is_empty());
+    let mut feed = client.read_feed_as(FeedOptions { after, at: None, kinds, follow: true });
     let mut passed_on = None::<Instant>;
-    loop {
-        let after = Some(cursor.as_str()).filter(|cursor| !cursor.is_empty());
-        let page =
-            client.feed(Cursor { after, limit: Some(PAGE_EVENTS_MAX as u32), at: None }).await?;
-        let wanted = page.transactions.iter().filter(|it| is_wanted(it, kinds));
-        let events = Vec::from_iter(wanted.map(|it| event(&it.history_id, it)));
-        cursor = page.next;
+    while let Some(page) = feed.next().await? {
+        let events = Vec::from_iter(page.transactions.into_iter().filter_map(|Unparsed(it)| it));
         if !events.is_empty() || passed_on.is_none_or(|when| when.elapsed() > QUIET_PAGE_EVERY) {
-            pages.send(Page { events, through: cursor.clone() }).await?;
+            pages.send(Page { events, through: page.next }).await?;
             passed_on = Some(Instant::now());
         }
-        if page.caught_up {
-            sleep(ASK_AGAIN_AFTER).await;
-        }
     }
+    Ok(())
 }
 
-/// The workers' own transactions are left out, or each delivery would cause another.
-fn is_wanted(transaction: &Transaction, kinds: &[String]) -> bool {
-    let is_named =
-        |object: &String| kinds.iter().any(|kind| ObjectId::kind_of(object) == Some(kind));
-    let changed = || transaction.entries.iter().any(|entry| is_named(&entry.object));
-    ObjectId::kind_of(&transaction.object) != Some(lease::KIND)
-        && (kinds.is_empty() || is_named(&transaction.object) || changed())
+/// A transaction as the node wrote it. `None` for the workers' own, or each delivery would cause another.
+struct Unparsed(Option<Event>);
+
+impl<'de> Deserialize<'de> for Unparsed {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        struct Head<'a> {
+            history_id: &'a str,
+            object: &'a str,
+        }
+        let json = <&RawValue>::deserialize(input)?.get();
+        let Head { history_id, object } = serde_json::from_str(json).map_err(D::Error::custom)?;
+        let is_own = ObjectId::kind_of(object) == Some(lease::KIND);
+        Ok(Self((!is_own).then(|| Event { id: history_id.into(), json: json.into() })))
+    }
 }
 
 async fn read_changes(
     client: &Client,
-    kinds: &[String],
+    kinds: &[&str],
     member: &str,
     cursor: &str,
     pages: &Sender<Page>,
 ) -> Result<()> {
-    let kinds = Vec::from_iter(kinds.iter().map(String::as_str));
     let options = WatchOptions { after: Some(cursor), member: Some(member) };
-    let mut stream = client.watch(&kinds, options).await?;
+    let mut stream = client.watch(kinds, options).await?;
     loop {
         let (mut last, mut events) = (stream.next().await?, Vec::new());
         loop {

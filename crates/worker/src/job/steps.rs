@@ -138,6 +138,7 @@ impl Steps<'_> {
         let (mut waiting, mut size) = (VecDeque::new(), STEP_OBJECTS_MAX);
         // So many of the waiting ids were in a step that was refused.
         let mut suspects = 0_usize;
+        let (client, mut since_failure) = (self.client_for(number)?, 0);
         loop {
             // A slow run takes small steps, so that each cursor still moves about once a second.
             let most = (self.pace.rate() as usize / self.run.cursors.len()).clamp(1, size);
@@ -154,7 +155,7 @@ impl Steps<'_> {
             let mut place =
                 json!({"run": self.name.own, "cursor": number, "mark": mark, "next": next});
             self.pace.admit(count).await;
-            let (outcome, met_others) = self.send_step(place.clone(), ids).await;
+            let (outcome, met_others) = self.send_step(&client, place.clone(), ids).await;
             size = if met_others {
                 count.div_ceil(2)
             } else {
@@ -171,14 +172,16 @@ impl Steps<'_> {
                     place["failure"] = json!(Failure { object, code, message });
                     committed(self.name.send(self.client, "fail", place).await)?;
                     self.lease.metrics.refused.inc();
-                    suspects = 0;
+                    // The next failure may be as near, and a long step would only be halved again.
+                    (size, since_failure, suspects) = (since_failure.clamp(1, size), 0, 0);
                 }
                 Outcome::Aborted(problem) if problem.code == "contended" => continue,
                 outcome => {
                     committed(outcome)?;
                     self.lease.metrics.done.inc_by(count as u64);
                     self.lease.note_recovery();
-                    suspects = suspects.saturating_sub(count);
+                    (since_failure, suspects) =
+                        (since_failure + count, suspects.saturating_sub(count));
                 }
             }
             waiting.drain(..count);
@@ -186,26 +189,31 @@ impl Steps<'_> {
         }
     }
 
+    /// A step runs on the node that takes it, so each cursor prefers another node than the last.
+    fn client_for(&self, cursor: usize) -> Result<Client> {
+        let mut urls = self.client.urls();
+        let first = cursor % urls.len();
+        urls.rotate_left(first);
+        Ok(self.client.with_nodes(urls)?)
+    }
+
     /// Also says whether the step conflicted with other work, or found the cluster full.
-    async fn send_step(&self, mut step: Value, ids: &[String]) -> (Outcome, bool) {
+    async fn send_step(&self, client: &Client, mut step: Value, ids: &[String]) -> (Outcome, bool) {
         (step["ids"], step["args"]) = (json!(ids), self.args.clone());
-        let (object, message, key) =
-            (self.name.job.object(), self.name.job.message("step"), fresh_key());
-        let first = self.client.send_once(&object, &message, &step, &key).await;
-        let is_turned_away = matches!(&first, Outcome::Aborted(it) if matches!(&*it.code, "contended" | "overloaded"));
-        if is_turned_away {
-            self.pace.halve();
+        let (object, message) = (self.name.job.object(), self.name.job.message("step"));
+        let key = fresh_key();
+        let first = client.send_once(&object, &message, &step, &key).await;
+        let (is_final, met_others) = match &first {
+            Outcome::Committed(commit) => (true, commit.attempts > 1),
+            Outcome::Aborted(problem) if matches!(&*problem.code, "contended" | "overloaded") => {
+                self.pace.halve();
+                (problem.code == "contended", true)
+            }
+            other => (other.is_settled(), false),
+        };
+        match is_final {
+            true => (first, met_others),
+            false => (client.send_with_key(&object, &message, &step, &key).await, met_others),
         }
-        let met_others =
-            is_turned_away || matches!(&first, Outcome::Committed(it) if it.attempts > 1);
-        let is_final = first.is_settled() || first.code() == Some("contended");
-        (
-            if is_final {
-                first
-            } else {
-                self.client.send_with_key(&object, &message, &step, &key).await
-            },
-            met_others,
-        )
     }
 }
