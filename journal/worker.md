@@ -41,11 +41,15 @@ The test through a restore found a fault: a period with no transaction has an em
 
 ## What it costs
 
-These are single runs of a `trial` build. Three nodes with TLS, the worker and the receiver shared 8 cores of a machine whose load was about 200. The receiver was Node.js over TLS, and checked each signature and parsed each event.
+These are single runs of a `trial` build. Three nodes with TLS, the worker and the receiver shared 8 cores of a machine whose load was 130 to 220. The receiver was Node.js over TLS, and checked each signature and parsed each event.
 
-| | |
-|---|---|
-| A backlog of 302,000 payments, of 860 bytes each, to a webhook | 23,000 a second, with 7 s of the worker's CPU and 120 MB of memory |
-| The same to S3, as 95 MB in six exports | 6.3 s, or 48,000 a second |
-| From a commit's time to the receiver, on an idle cluster | 51 ms at the median, and 78 ms at most, of 100 |
-| The longest delay after SIGKILL of the holder, with the default lease | 9.2 s |
+| | At first | Now |
+|---|---|---|
+| A backlog of 302,000 payments, of 860 bytes each, to a webhook | 23,000 a second, with 7 s of the worker's CPU | 41,000 a second, with 4 s and 160 MB of memory |
+| The same to S3, as 95 MB in six exports | 6.3 s | 7.5 s, or 40,000 a second |
+| From a commit's time to the receiver, on an idle cluster, over 100 | 51 ms at the median, and 78 ms at most | 31 ms, and 57 ms |
+| The longest delay after SIGKILL of the holder, with the default lease | 9.2 s | 9.6 s |
+
+At first the worker asked for one page at a time, parsed it whole, and asked again after 50 ms. It now uses the client's reader, which fetches pages side by side and waits for news, and it passes each event on unparsed. Those two changes were not measured apart.
+
+One feed has one request in flight, which is what keeps its order. So a receiver that takes 50 ms for a batch of 1 MiB limits it to about 20,000 such events a second, whatever the cluster does. Beyond that, divide the kinds among several feeds.

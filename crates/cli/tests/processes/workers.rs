@@ -175,7 +175,14 @@ async fn feeds_have_no_gap_through_lost_workers_a_lost_node_a_split_and_a_restor
     let report = run(restore.arg(backup.path()).arg("--dir").arg(dir.path())).expect_code(0).json();
     let (restored, cut) = (cluster.start_another(dir).await, report["cut"].as_str().unwrap());
     drop(cluster);
-    let (_worker, before) = (worker(&restored), exports(&s3));
+    let (before, log) = (exports(&s3), tempfile::NamedTempFile::new().unwrap());
+    let mut early = s3.serve(file.command(&restored, &token));
+    early.arg("--patience=1s").stderr(log.reopen().unwrap());
+    let early = start(early);
+    let is_turned_away = || fs::read_to_string(&log).unwrap().contains("(closed)");
+    eventually("the closed cluster's answer", async || is_turned_away().then_some(())).await;
+    drop(early);
+    let _worker = worker(&restored);
     assert_eq!(receiver.state().cuts, [""; 0], "a closed cluster calls nobody");
     open_anyway(&restored).await;
     assert_delivered(&restored, &receiver, "restored").await;
