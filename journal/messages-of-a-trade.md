@@ -109,3 +109,8 @@ These are estimates from that profile, and from reading real hops.
 | A result without its invocation, or a hop with its arguments once | 0.1 and 0.2 KB | Each needs a second layout of a program in flight, for under 0.3% of the CPU |
 | Prepares that are judged in place | 2% | As [before](cpu-of-a-trade.md#what-was-not-built). Encoding, decoding and writing the vote now take 8 µs together |
 | A cheaper request for each trade | Little | With a `trial` build at 14,000 a second, the HTTP threads took an eighth of the CPU that nodes and generator used, and the generator a tenth. About half of each was inside `h2`, `hyper` and TLS |
+
+## Other traffic
+
+`rewrite` at 2,000 a second ran with and without these changes at the same time, on eight shared cores. The workers took 853 µs a trade for 863, ± 13, and the hot median wait was 385 ms for 393.
+Tallyhall in TypeScript, a request for each trade and clusters of more than six nodes were not measured.
