@@ -283,7 +283,7 @@ def enrol(api: Api, name: str, port: int) -> dict[str, Any]:
 
 
 def grow(api: Api) -> None:
-    """The cluster retires a drained or a revoked node by itself, so each of those is the last step for its node."""
+    """The cluster retires a drained or revoked node by itself, so each is its last step."""
     enrol(api, "south-2", 3)
     api.expect(200, "DELETE /v1/nodes/{name}/drain", name="south-2")
     api.expect(200, "PUT /v1/nodes/{name}/drain", name="south-2")
