@@ -389,7 +389,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Disks, restarts and the rest | Status |
 |---|---|
-| [Splits multiply the cost of old history](splits-multiply-the-cost-of-old-history.md) | Open |
+| [Splits multiply the cost of old history](splits-multiply-the-cost-of-old-history.md) | Fixed |
 | [A leftover `--last-backup` kept a node from starting](leftover-backup-flag-stops-a-node.md) | Fixed |
 | [An unreadable sector stopped a start](unreadable-sector-at-a-start.md) | Fixed |
 | [The directory kept its decisions while a link was broken](directory-keeps-decisions.md) | Fixed |

@@ -11,52 +11,54 @@ use super::row::Row;
 
 pub struct KeyedBlock {
     block: Bytes,
-    rows: Vec<KeyedRow>,
-}
-
-struct KeyedRow {
-    key: Key,
-    id: HistoryId,
-    offset: u32,
-    length: u32,
+    /// Of each row. They are apart from the rest, since a part of a split looks at little else.
+    keys: Vec<Key>,
+    /// Where each row begins, and then where the last ends.
+    offsets: Vec<u32>,
+    highest: HistoryId,
 }
 
 impl KeyedBlock {
     pub fn of(block: Bytes) -> StoreResult<Self> {
-        let (mut rows, mut rest) = (Vec::new(), &block[..]);
+        let (mut keys, mut offsets, mut highest) = (Vec::new(), vec![0], HistoryId::default());
+        let mut rest = &block[..];
         while !rest.is_empty() {
-            let offset = (block.len() - rest.len()) as u32;
             let (object, body) = page::pop(&mut rest)?;
-            let (row, length) = (Row { object, body }, (object.len() + body.len()) as u32);
-            rows.push(KeyedRow { key: row.key()?, id: row.id()?, offset, length });
+            let row = Row { object, body };
+            keys.push(row.key()?);
+            offsets.push((block.len() - rest.len()) as u32);
+            highest = highest.max(row.id()?);
         }
-        rows.shrink_to_fit();
-        Ok(Self { block, rows })
+        keys.shrink_to_fit();
+        offsets.shrink_to_fit();
+        Ok(Self { block, keys, offsets, highest })
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.block.len() + size_of_val(&self.rows[..])
+        self.block.len() + size_of_val(&self.keys[..]) + size_of_val(&self.offsets[..])
     }
 
     pub fn offer_to(&self, gathering: &mut Gathering) -> StoreResult<()> {
-        let (mut encoded, mut last_passed, mut bytes_passed) = (Vec::new(), None, 0);
-        for &KeyedRow { key, id, offset, length } in &self.rows {
-            if !gathering.wants(id, id) {
+        let (mut encoded, mut bytes_passed) = (Vec::new(), self.block.len());
+        for (place, &key) in self.keys.iter().enumerate() {
+            if !gathering.wants_key(key) {
                 continue;
             }
-            if gathering.wants_key(key)
-                && let row = Row::at(&self.block, offset)?
-                && gathering.wants_kind_of(row.object)
-            {
+            let row = Row::at(&self.block, self.offsets[place])?;
+            if !gathering.wants_kind_of(row.object) {
+                continue;
+            }
+            bytes_passed -= (self.offsets[place + 1] - self.offsets[place]) as usize;
+            let id = row.id()?;
+            if gathering.wants(id, id) {
                 encoded.clear();
                 row.encode_as_item(&mut encoded)?;
                 gathering.offer(id, &encoded);
-            } else {
-                last_passed = last_passed.max(Some(id));
-                bytes_passed += length as usize;
             }
         }
-        last_passed.into_iter().for_each(|id| gathering.pass_over(id, bytes_passed));
+        if bytes_passed > 0 {
+            gathering.pass_over(self.highest, bytes_passed);
+        }
         gathering.trim();
         Ok(())
     }
