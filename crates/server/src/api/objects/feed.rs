@@ -86,7 +86,7 @@ struct FeedPage<'a> {
     /// The cut: the one that was given as `at`, or else the present.
     at: String,
     /// Cuts after `next` at which later pages may end, so that they can be asked for side by side. They
-    /// rise, and may go beyond `at`.
+    /// rise, and go beyond `at` only if that is one of these cuts itself.
     ahead: Vec<String>,
 }
 
@@ -246,7 +246,7 @@ async fn gather(
         caught_up: through == at,
         at,
         pace,
-        present: HistoryId::cut_at(reading.api.node.said_time()),
+        horizon: pace::horizon(at, reading.api.node.said_time()),
     })
 }
 
@@ -273,7 +273,7 @@ struct Contents {
     caught_up: bool,
     at: HistoryId,
     pace: Pace,
-    present: HistoryId,
+    horizon: HistoryId,
 }
 
 impl Contents {
@@ -292,7 +292,7 @@ impl Contents {
             next: publish(next),
             caught_up: is_all && self.caught_up,
             at: publish(self.at),
-            ahead: pace.cuts_between(next, self.present).map(publish).collect(),
+            ahead: pace.cuts_between(next, self.horizon).map(publish).collect(),
         }
     }
 

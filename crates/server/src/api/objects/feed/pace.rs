@@ -12,6 +12,14 @@ const FULLNESS_WANTED: f64 = 0.8;
 /// A page that is nearly empty says little of those that follow it.
 const FULLNESS_MIN: f64 = 0.1;
 const STEP_MIN: Duration = Duration::from_micros(100);
+/// Marks a cut as a suggested one. It is as good a cut as any other.
+const SERIAL: u64 = u64::MAX - 1;
+
+/// How far the suggestions of a page that ends at `at` may go. A reader that follows them needs more,
+/// beyond the end of each span. Any other page stays the same whenever it is asked for.
+pub fn horizon(at: HistoryId, present: Time) -> HistoryId {
+    if at.serial == SERIAL { HistoryId::cut_at(present) } else { at }
+}
 
 /// How much cluster time a page should span, in nanoseconds.
 #[derive(Clone, Copy)]
@@ -32,12 +40,12 @@ impl Pace {
     pub fn cuts_between(
         self,
         after: HistoryId,
-        present: HistoryId,
+        horizon: HistoryId,
     ) -> impl Iterator<Item = HistoryId> {
         let step = 1_u64 << (self.0 as u64).max(STEP_MIN.as_nanos() as u64).ilog2();
         let times = (after.time.0 / step + 1..).map_while(move |count| count.checked_mul(step));
-        let cuts = times.map(|time| HistoryId::cut_at(Time(time)));
-        cuts.take(CUTS).take_while(move |&cut| cut <= present)
+        let cuts = times.map(|time| HistoryId { time: Time(time), serial: SERIAL });
+        cuts.take(CUTS).take_while(move |&cut| cut <= horizon)
     }
 }
 
@@ -56,6 +64,15 @@ mod tests {
         let (first, second) = (cuts(11, 1.0, 5, u64::MAX), cuts(8, 0.5, 1 << 23, u64::MAX));
         assert_eq!(first[..2], [1 << 23, 2 << 23]);
         assert_eq!(first[1..], second[..CUTS - 1]);
+    }
+
+    #[test]
+    fn only_a_page_that_ends_at_a_suggestion_depends_on_the_present() {
+        let (own, present) = (HistoryId::cut_at(Time(1 << 40)), Time(1 << 50));
+        let pace = Pace::after(Duration::from_millis(1), 1.0);
+        let suggested = pace.cuts_between(HistoryId::default(), own).next().unwrap();
+        assert_eq!(horizon(own, present), own);
+        assert_eq!(horizon(suggested, present).time, present);
     }
 
     #[test]
