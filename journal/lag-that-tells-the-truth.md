@@ -43,6 +43,11 @@ So a truer signal let more in, and the timeouts then threw some of it away. That
 One scenario of the simulator then failed, in which all three disks of a controller are slow. Its leader had always stepped aside and handed over to a follower that was as slow, after which nothing waited for a commit and so nothing was held back.
 A node now steps aside for its disk only if a replica beside it has a quicker one.
 
+## Sound links that were called down
+
+On 36 machines `hopwire status` listed up to 17 links as down, even with no load. Thirteen of those began at one node. A node whose machine or network stands still holds up its own pings on every link, and two such stalls within 8 s made it avoid them all.
+It now counts no lapse across a late round of its own, or while three quarters of its peers do not answer. The simulator shows that with a network that stalls. That this was the cause on those machines is a guess. Its peers may still avoid their links to it.
+
 ## The balancer
 
 In an overload it took any node that was 30% busy to be at its limit, and moved work to any that was a fifth less busy. Uneven machines always offer such a pair. It now needs the lags themselves, which the directory's nodes hear anyway.

@@ -485,6 +485,19 @@ fn a_drain_makes_fewer_moves_at_once_while_requests_are_held_back_and_still_ends
 }
 
 #[test]
+fn new_machines_are_filled_with_one_move_for_each_six_nodes_while_requests_are_held_back() {
+    let mut cluster = Cluster::new(24, 60, Layout::Spread);
+    cluster.holds_back_above = 0.0;
+    cluster.run(10);
+    let added = cluster.grow(4);
+    for _ in 0..90 {
+        cluster.round();
+        assert!(cluster.controllers_moving() <= 6);
+    }
+    assert!(added.iter().all(|&node| cluster.controllers_on(node) >= 3));
+}
+
+#[test]
 fn an_idle_cluster_spreads_its_replicas_by_number() {
     let mut cluster = Cluster::new(3, 12, Layout::Spread);
     cluster.work.fill(0.0);
