@@ -43,6 +43,44 @@ So a truer signal let more in, and the timeouts then threw some of it away. That
 One scenario of the simulator then failed, in which all three disks of a controller are slow. Its leader had always stepped aside and handed over to a follower that was as slow, after which nothing waited for a commit and so nothing was held back.
 A node now steps aside for its disk only if a replica beside it has a quicker one.
 
+## Figures
+
+These runs are checked, and nothing was wrong in any. *Before* is `d66c905a` and *after* is `2f3829ba`, in `trial` builds and in turn, on a quiet virtual machine of 32 hardware threads (AMD EPYC). Two clusters ran at once, on 16 threads each.
+
+```sh
+shape="--nodes 9 --controllers 9 --threads 1 --memory 600MiB --scale 0.05 --region-cores 3 --node-cores 1 --data /dev/shm/day"
+day() { lab/measure/bad-days "$@" $shape --bench='--threads 6 --patience 3'; }
+day steady --rate 17000 --seconds 10
+day overload --rate 12000 --surge 2.15 --seconds 18 --slow 1    # and --surge 4.25
+day region --rate 12000 --at 2 --until 10 --seconds 15          # and with 18 nodes and controllers, --region-cores 4 and no --node-cores
+day stampede --rate 5000 --seconds 18
+```
+
+| Day | Before | After |
+|---|---|---|
+| 17,000 a second: cold in time | Not run | 94.6%, 100%, 94.1% |
+| 25,800 offered: settled a second | 9,314; 12,234; 11,359 | 13,289; 18,392; 16,601 |
+| And seconds late after it | 6, 2, 3 | 3, 4, 1 |
+| 51,000 offered: settled a second | Not run | 11,850; 14,793; 14,508 |
+| A region is paused: cold in time meanwhile | 56.8%, 71.6%, 70.8% | 81.6%, 96.5%, 77.7% |
+| And seconds late, of 8 | 8, 8, 8 | 8, 3, 8 |
+| The same with 18 nodes | Not run | 86.2%, 89.0%, 98.5%, and late for 7, 8 and 3 s |
+| The stampede: cold in time after the loss | Not run | 81.2%, 72.3%, 83.3% |
+
+**The aim of 90% in an overload is met in two runs of three at 1.5 times, and in none at three times. The aim for a region is met in one of three, and the stampede's in none.**
+Two regions settled only 9,800 to 11,800 a second, so 12,000 was an overload for them, and not a backlog. At 7,000 on the busy host, one unchecked run was in time from 1 s after the loss, and one of the old code from 3 s.
+
+About 3% of the stampede's receipts fail without being refused. That is about what its new connections send to the paused region, once each, in the 800 ms before they find it silent. This is reckoned, and was not traced.
+
+We also closed a caller's queue after 0.8 s of waits in vain, instead of 2 s, which would let two tests of the queue judge from 3 s again. In a region's loss at 14,500 a second, 74, 72 and 78% were in time, against 70, 66 and 78%.
+That shows nothing about a backlog that does drain, for which the 2 s were chosen, so they stay, and those tests still judge from 5 s and 4 s.
+
+## Nodes that returned too soon
+
+On 36 machines the one node that lagged stepped aside several times, and was back at its whole share within 6 s each time. Once it no longer measured as weak, its share rose whatever its lag.
+Now the share goes on following the lag until it is whole, unless over a quarter of the node's peers lag too. The governor hears it meanwhile. This has run only in the regulator's model and the simulator.
+A node that lags without ever looking weak still keeps all its clients.
+
 ## Sound links that were called down
 
 On 36 machines `hopwire status` listed up to 17 links as down, even with no load. Thirteen of those began at one node. A node whose machine or network stands still holds up its own pings on every link, and two such stalls within 8 s made it avoid them all.

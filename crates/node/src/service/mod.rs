@@ -169,6 +169,8 @@ impl ServiceKeeper {
             was_paused,
             is_loaded,
             has_cover: 2 * peers.iter().filter(in_full_service).count() >= peers.len().max(1),
+            have_peers_room: 4 * peers.iter().filter(|&&it| view.peers.lags(it, view.now)).count()
+                <= peers.len(),
             strain: lag.own_or_latest().div_duration_f32(tolerance.lag),
             turn_strain: lag.of_turns().div_duration_f32(tolerance.lag),
             preferred_leads: match self.regulator.leads() {
