@@ -32,6 +32,7 @@ A follower may speculate behind a speculation, so a handler that names what it c
 ## When a line uses the lane
 
 A line does so when two letters wait and the last was delivered promptly, or at once if sixteen wait. After a failure or a slow letter the next goes alone, since followers would run in vain.
+No more follow while the first of the line has failed, and only a few after a long run, as [trials from outside](lines-tried-from-outside.md) showed to be needed.
 A follower that is returned goes back to its dispatcher, which alone knows whether it is first by now.
 A program has one lane, while single deliveries use every core. So the threshold rises by one for every 256 lines that wait.
 
@@ -43,7 +44,7 @@ Handlers that cross regions many times are never quick, and so keep the old 32 p
 
 Two shares were broken by the first version, and found by reading it. All deliveries are one caller to a gateway, so one poster's window could fill it against every other's letters. An earned delivery now stops short of that.
 And a lane charged each run to its poster's quota for requests, so a backlog could have had that firm's requests turned away. It now charges only what the first run had not burnt.
-A window that light letters have earned can still be filled at once with heavy ones, before the fuel quota has heard of them.
+A window that light letters have earned [can still be filled at once with heavy ones](bugs/light-letters-earn-a-heavy-burst.md), before the fuel quota has heard of them.
 
 ## Measured
 
@@ -70,6 +71,6 @@ At first a window grew slowly for ever after one slow delivery. The hundred line
 
 ## Listing them
 
-With 350,000 timers on that cluster, `hopwire letters` takes 0.55 s, since it now shows the first 1,000. With `--refused` it takes 0.9 s, where it took 23 s: a controller passes over the letters that
+With 350,000 timers on that cluster, `hopwire letters` takes 0.55 s, since it now shows the first 1,000 at a terminal. With `--refused` it takes 0.9 s, where it took 23 s: a controller passes over the letters that
 wait for their first try, without reading them. `--all` and `--json` still page through every letter, and take over 20 s.
 Fetching sixteen pages at once, by halving the span of the ids' dates, took 20 s and lost. It is in the commit "Fetch the list of letters many pages at a time".

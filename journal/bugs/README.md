@@ -272,6 +272,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [One auditor shuts others out of the feed](auditor-shuts-out-the-feed.md) | Fixed |
 | [A read at a future cut delays others' reads](future-cut-delays-reads.md) | Fixed |
 | [One firm's full share of letters blocks another's](full-share-blocks-a-line.md) | Partly fixed |
+| [Light letters earn places for a burst of heavy ones](light-letters-earn-a-heavy-burst.md) | Open |
 | [One firm's slow letters stop another's](slow-letters-stop-others.md) | Fixed |
 | [Callers with one name share a rank](callers-share-a-rank.md) | Fixed |
 | [One firm's heavy transactions get another's shed](heavy-transactions-in-a-lane.md) | Partly fixed |

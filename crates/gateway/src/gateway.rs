@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hopwire_model::{HistoryId, Moment};
-use hopwire_protocol::{Journey, Query, Reader, ToGateway};
+use hopwire_protocol::{Ending, Journey, Query, Reader, RunResult, ToGateway};
+use hopwire_task::fuel::LONG;
 use hopwire_task::timing::TICK;
 use hopwire_task::{Footprint, Local, Outputs, View};
 
@@ -139,7 +140,7 @@ impl Gateway {
                 queries.handle_run_result(*result, view, out)
             }
             ToGateway::RunResult(result) => {
-                charge_delivery(&result.journey, out);
+                charge_delivery(&result, out);
                 transactions.handle_run_result(*result, &mut Turn { memory, view, out });
             }
             ToGateway::Report(report) => {
@@ -235,9 +236,16 @@ impl Gateway {
 
 /// Every run of a delivery comes home to its dispatcher's node, even one that nobody waits for. Its
 /// first stop is the letter's owner.
-fn charge_delivery(Journey { poster, stops, cost, gathered, .. }: &Journey, out: &mut Outputs) {
+fn charge_delivery(RunResult { journey, ending }: &RunResult, out: &mut Outputs) {
+    let Journey { poster, stops, cost, gathered, .. } = journey;
     if let Some((poster, first)) = poster.as_deref().zip(stops.first()) {
         let fuel = cost.saturating_add(*gathered);
-        out.tell(Local::Spent { to: first.controller, poster: poster.clone(), fuel });
+        let long = match ending {
+            Ending::Finished { invocation, .. } if journey.fuel >= LONG => {
+                Some(invocation.call.object.clone())
+            }
+            _ => None,
+        };
+        out.tell(Local::Spent { to: first.controller, poster: poster.clone(), fuel, long });
     }
 }

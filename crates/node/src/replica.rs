@@ -177,8 +177,8 @@ impl<S: Store> Hosted<S> {
             (Input::Local(Local::Delivered { serial, result, .. }), Duty::Controller(replica)) => {
                 replica.handle_delivered(serial, result, view, out)
             }
-            (Input::Local(Local::Spent { poster, fuel, .. }), Duty::Controller(replica)) => {
-                replica.handle_spent(&poster, fuel, view)
+            (Input::Local(Local::Spent { poster, fuel, long, .. }), Duty::Controller(replica)) => {
+                replica.handle_spent(&poster, fuel, long.as_ref(), view)
             }
             (Input::Local(Local::FromDirectory(_, reply)), Duty::Controller(replica)) => {
                 replica.handle_directory_reply(*reply, view, out)?

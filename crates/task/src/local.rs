@@ -36,6 +36,8 @@ pub enum Local {
         to: ControllerId,
         poster: Caller,
         fuel: u64,
+        /// Its letter, if the run was long.
+        long: Option<ObjectId>,
     },
     Delivered {
         to: ControllerId,

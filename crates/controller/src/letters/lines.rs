@@ -16,6 +16,11 @@ const FOLLOWERS_PROTOCOL: u32 = 27;
 const LINES_PER_LETTER: usize = 256;
 /// A line that is so many times as long does not wait to see how its first letter fares.
 const UNTRIED_MULTIPLE: usize = 8;
+/// A lane pauses after a long run, and returns those that have waited too long behind it. So after one,
+/// only as many letters of its line go together as would burn this much.
+const LONG_FUEL_TOGETHER: u64 = 64_000_000;
+/// That holds until this many have left the line with no further long run.
+const NARROWED_FOR: u8 = 20;
 
 /// A line, the transaction that sent the letter, and the letter's number in that transaction.
 pub type Place = (Line, HistoryId, u16);
@@ -32,6 +37,9 @@ struct Summary {
     posters: Shares<Poster>,
     /// Whether the last letter to leave it, if any has, was delivered soon after its turn came.
     is_flowing: Option<bool>,
+    /// Only `width` letters go together until so many more have left it.
+    narrowed_for: u8,
+    width: usize,
 }
 
 impl Lines {
@@ -47,6 +55,7 @@ impl Lines {
         {
             summary.get_mut().posters.remove(&poster, 1);
             summary.get_mut().is_flowing = Some(was_prompt);
+            summary.get_mut().narrowed_for = summary.get().narrowed_for.saturating_sub(1);
             if summary.get().posters.total() == 0 {
                 summary.remove();
             }
@@ -55,6 +64,21 @@ impl Lines {
 
     pub fn first(&self, line: Line) -> Option<&ObjectId> {
         on(line, self.letters.range((line, HistoryId::default(), 0)..).next())
+    }
+
+    pub fn note_long_run(&mut self, line: Line, fuel: u64) {
+        if let Some(summary) = self.summaries.get_mut(&line) {
+            let width = (LONG_FUEL_TOGETHER / fuel).max(1) as usize;
+            (summary.narrowed_for, summary.width) = (NARROWED_FOR, width);
+        }
+    }
+
+    /// The first of its line, if the letter at `place` is near enough to go together with that.
+    pub fn leader(&self, place: Place) -> Option<&ObjectId> {
+        let Summary { narrowed_for, width, .. } = self.summaries.get(&place.0)?;
+        let mut up_to_it = self.letters.range((place.0, HistoryId::default(), 0)..=place);
+        let (_, first) = up_to_it.next()?;
+        (*narrowed_for == 0 || up_to_it.nth(width - 1).is_none()).then_some(first)
     }
 
     pub fn before(&self, place: Place) -> Option<&ObjectId> {
@@ -73,7 +97,7 @@ impl Lines {
     /// Whether its letters had better go together. Behind one that is stuck they would go in vain.
     pub fn is_worth_a_lane(&self, line: Line, view: &View) -> bool {
         let long = view.limits.long_line + self.summaries.len() / LINES_PER_LETTER;
-        let is_long = |Summary { posters, is_flowing }: &Summary| match is_flowing {
+        let is_long = |Summary { posters, is_flowing, .. }: &Summary| match is_flowing {
             Some(is_flowing) => *is_flowing && posters.total() >= long,
             None => posters.total() >= UNTRIED_MULTIPLE * long,
         };

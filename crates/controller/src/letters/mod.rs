@@ -140,6 +140,12 @@ impl Dispatcher {
         self.posters.pacing.charge(poster, fuel, view);
     }
 
+    pub fn note_long_run(&mut self, letter: &ObjectId, fuel: u64, outbox: &Outbox) {
+        if let Some((line, ..)) = outbox.get(letter).and_then(|waiting| place(letter, waiting)) {
+            self.lines.note_long_run(line, fuel);
+        }
+    }
+
     /// Whatever the answer, only the state machine can say that a letter is done with. Returns the
     /// letter if its delivery was settled.
     pub fn handle_answer(
@@ -247,7 +253,13 @@ impl Dispatcher {
                 return false;
             }
         }
-        let may_follow = |ahead| waiting.adopted.is_none() && self.tried.may_be_followed(ahead);
+        // Once the first has failed, followers would run in vain, and take the places that it needs.
+        let may_follow = |ahead| {
+            let leader = place.and_then(|place| self.lines.leader(place));
+            waiting.adopted.is_none()
+                && self.tried.may_be_followed(ahead)
+                && leader.is_some_and(|leader| self.tried.may_be_followed(leader))
+        };
         if !ahead.is_none_or(may_follow) || self.tried.is_out(letter) {
             return false;
         }

@@ -102,6 +102,29 @@ fn a_letter_does_not_overtake_a_stuck_one_when_that_between_them_is_cancelled() 
     assert_all_arrived_in_order(&world, &letters);
 }
 
+/// The second needs a controller that is lost. The rest were sent earlier than its next try is due, and so
+/// could keep it from every place.
+#[test]
+fn no_more_letters_follow_once_the_first_of_their_line_has_failed() {
+    let mut world = stage();
+    let [sender, target, lost] = open_cells(&mut world);
+    cut_off(&mut world, 2);
+    let mut steps = vec![format!("post {target} now read {target}"); 30];
+    steps[1] = format!("post {target} now read {lost}");
+    post(&mut world, &sender, &steps, "first");
+    steps[1] = steps[0].clone();
+    let mut followed = 0;
+    for round in 0..40 {
+        world.request(GATEWAY, send(&sender, probe::RUN, &steps[..2], &round.to_string()));
+        world.run_for(ms(200));
+        if round == 20 {
+            followed = world.coverage().times(Counter::LetterFollowed);
+        }
+    }
+    assert!(followed > 0);
+    assert_eq!(world.coverage().times(Counter::LetterFollowed), followed);
+}
+
 /// With its 32 usual places, that would take 8 s.
 #[test]
 fn a_poster_whose_timers_are_quick_earns_more_places() {
