@@ -1,5 +1,6 @@
 //! `hopwire letters`: the messages that programs have sent, and that have not arrived.
 
+use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -23,7 +24,7 @@ pub struct Args {
     /// Only those that were refused, and are not tried again
     #[arg(long)]
     refused: bool,
-    /// Show them all, and not only the first 1,000. So do --refused and --json
+    /// Show them all at a terminal too, and not only the first 1,000. So do --refused and --json
     #[arg(long)]
     all: bool,
     #[command(flatten)]
@@ -85,7 +86,9 @@ async fn decide(
 
 async fn list(Args { refused, all, reporting, .. }: Args) -> Result<ExitCode> {
     let client = reporting.client()?;
-    let wanted = if all || refused || reporting.json { usize::MAX } else { SHOWN_MAX + 1 };
+    // A script would not notice that the list was cut short.
+    let is_whole = all || refused || reporting.json || !std::io::stdout().is_terminal();
+    let wanted = if is_whole { usize::MAX } else { SHOWN_MAX + 1 };
     let (at, mut letters, mut after) = (client.now().await?, Vec::new(), None::<String>);
     loop {
         let cursor = Cursor { after: after.as_deref(), limit: Some(1000), at: Some(&at) };
