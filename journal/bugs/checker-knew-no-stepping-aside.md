@@ -24,6 +24,7 @@ The checker's list of codes was older than stepping aside. It called the answer 
 One of ten runs of the storm with leases, on about one busy core, failed with 123 commits where 150 are needed (seed 366021824). Its faults left no majority from second 1.3 to second 10 of 15, and again from second 12 to 14.
 Nothing promises a commit then, and no promise was broken. So such a storm is now followed by another, up to three in all, and each adds as many commits to what is needed.
 The floor of ten commits for each second of storm stays, but it now holds for the whole run and not for its first storm alone. Counting commits from a calm ending was rejected, since those meet no fault.
+A second reader found that this excused any thin storm. Now another follows only if a fault struck several nodes at once, or cut links. How long that left no majority is still not measured.
 
 ## The witness knew only of splits that it had ordered
 

@@ -113,7 +113,8 @@ async fn drive_own_cluster(
         };
         load.run_during(faults).await;
         storms += 1;
-        if storms == STORMS_MAX || load.commits_heard() >= storms * args.commits_needed() {
+        let is_excused = diary.saw_an_outage.take() && storms < STORMS_MAX;
+        if !is_excused || load.commits_heard() >= storms * args.commits_needed() {
             break;
         }
         diary.note("that storm left too few commits to judge by, so another follows");
