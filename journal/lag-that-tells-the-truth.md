@@ -40,6 +40,8 @@ The host's other cores were full of builds, and the same code settled anything f
 
 So a truer signal let more in, and the timeouts then threw some of it away. That is why they now stretch. The simulator showed the same more harshly: beside stalls, the truer signal alone settled 12,300 where the old settled 17,900.
 
+The switches are in the commit *Try switches on the governor, the ticks and the door's queue*.
+
 One scenario of the simulator then failed, in which all three disks of a controller are slow. Its leader had always stepped aside and handed over to a follower that was as slow, after which nothing waited for a commit and so nothing was held back.
 A node now steps aside for its disk only if a replica beside it has a quicker one.
 

@@ -176,11 +176,6 @@ impl<T> Queue<T> {
         to_drain.unwrap_or(longest).clamp(longest / LONGEST_WAIT_OVER_DELAY, longest)
     }
 
-    pub fn longest(&self, now: Moment) -> Duration {
-        let light = self.waiting.payers().filter(|&&it| self.accounts[it].class() == Class::Light);
-        let oldest = light.filter_map(|place| Some(self.waiting.front(place)?.0)).min();
-        oldest.map_or(Duration::ZERO, |since| now.since(since))
-    }
     pub fn forget_idle_callers(&mut self, catalog: &Catalog, now: Moment) {
         for (place, account) in self.accounts.iter_mut().enumerate() {
             let is_idle = self.waiting.len_of(&place) == 0

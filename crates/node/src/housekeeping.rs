@@ -573,15 +573,11 @@ impl Housekeeping {
         let arrears = Duration::from_nanos(commit_waits.max().unwrap_or(0))
             .saturating_sub(self.liveness.round_trip() + view.timing.commit_slack);
         let program_wait = node.jobs.lock().delay(view.now);
-        let longest = node.jobs.lock().longest(view.now);
-        let program_wait = if crate::knob("old", 0.0) > 0.0 { longest } else { program_wait };
         // Under a light load a wait is a hiccup, and is over before anybody has heard of it.
         let peers = self.liveness.peers();
         self.lag.note_program_wait(program_wait * u32::from(node.is_loaded()), peers, view, out);
-        let mail = waits.max().unwrap_or_default();
-        let late = view.now.since(self.next_measurement);
-        let others = [arrears.mul_f32(crate::knob("arrears", 1.0)), late];
-        let turn_wait = [mail].into_iter().chain(others).max().unwrap_or_default();
+        let others = [arrears, view.now.since(self.next_measurement)];
+        let turn_wait = waits.chain(others).max().unwrap_or_default();
         self.lag.note_own(turn_wait, program_wait, view.now);
         let notable = node.settings.tolerance.lag / 4;
         if let Some(lag) = self.lag.news(self.service.hearing(), notable) {
@@ -592,15 +588,10 @@ impl Housekeeping {
             }
         }
         self.lag.note_laggards(node.settings.tolerance.lag / 2, view);
-        if crate::knob("patient", 1.0) > 0.0 && node.is_loaded() && self.lag.worst() >= node.settings.tolerance.lag {
+        if node.is_loaded() && self.lag.worst() >= node.settings.tolerance.lag {
             view.peers.note_overload(view.now + OVERLOAD_LASTS);
         }
         let (threshold, is_busy) = node.admission.steer(&self.lag, view);
-        if crate::knob("trace", 0.0) > 0.0 {
-            let s = view.peers.service(view.me);
-            eprintln!("T {} {} {} {} {} {} {} {} {} {:.0} {} {} {} {}", io.wall().0 / 1_000_000, mail.as_millis(), arrears.as_millis(), program_wait.as_millis(), late.as_millis(), self.lag.own().as_millis(), self.lag.worst().as_millis(),
-              threshold.map_or(-1, |it| (it.priority.raw() / 1000) as i64), threshold.map_or(0, |it| it.is_for_all as u8), node.admission.flow() * 20.0, s.share, longest.as_millis(), (node.gauges.granted() * 100.0) as u8, s.state as u8);
-        }
         node.pace.steer(self.lag.worst() >= notable, view.now);
         let laggards = self.lag.laggards(node.settings.tolerance.lag, view.me);
         self.balancing.note_admission(threshold.is_some(), laggards, view.now);

@@ -87,7 +87,6 @@ impl<S: Store> Node<S> {
         let (catalog, now) = (self.catalog(), io.now());
         let mut next = self.change_jobs(|queue| queue.pop(&catalog, now));
         let (mut jobs, mut spent) = (0, 0);
-        let row = crate::knob("row", 1.0) as usize;
         while let Some((turn, slot)) = next {
             let view = self.knowledge.view(|| io.now());
             if view.now >= turn.queued_at + TICK {
@@ -99,7 +98,7 @@ impl<S: Store> Node<S> {
             (jobs, spent) = (jobs + 1, spent + cost);
             next = self.change_jobs(|queue| {
                 queue.finish(slot, cost);
-                let goes_on = jobs < JOBS_IN_A_ROW * row && spent < fuel::HEAVY;
+                let goes_on = jobs < JOBS_IN_A_ROW && spent < fuel::HEAVY;
                 goes_on.then(|| queue.pop(&catalog, view.now)).flatten()
             });
         }

@@ -169,7 +169,6 @@ pub async fn keep_touch(host: &Host) {
 pub fn report_progress(host: &Host) {
     let (mut progress, mut closure) = (Progress::default(), ClosureReport::default());
     while !host.pool.is_stopping() {
-        hopwire_node::reload_knobs();
         let (status, catalog) = (host.node.status(clock::now), host.node.catalog());
         // After the status and before `/readyz`, so a node that has said it is ready has a boot note.
         if host.node.is_proven() {

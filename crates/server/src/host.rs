@@ -190,7 +190,7 @@ impl Io for ThreadIo<'_> {
             Output::Remember(landmark) => *host.unsaved_landmark.lock() = Some(landmark),
             Output::CatalogChanged(catalog) => host.peers.follow(&catalog),
             Output::Threshold(threshold) => {
-                host.cadence.note_admission(threshold.is_some_and(|it| it.is_for_all) && hopwire_node::knob("tick", 1.0) > 0.0);
+                host.cadence.note_admission(threshold.is_some_and(|it| it.is_for_all));
                 *host.threshold.lock() = threshold;
             }
             Output::Stopped { group, error, has_forgotten_nothing } => {

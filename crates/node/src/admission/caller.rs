@@ -52,7 +52,7 @@ impl CallerRecord {
     /// A request with a short timeout gives up early, which says nothing of the load.
     pub fn note_refusal(&mut self, waited: Duration, now: Moment) {
         self.refused_fraction += (1.0 - self.refused_fraction) / REQUESTS_REMEMBERED;
-        if waited >= Self::PATIENCE.mul_f32(crate::knob("patience", 1.0) * 0.999) || self.is_closed(now) {
+        if waited >= Self::PATIENCE || self.is_closed(now) {
             let since = if self.excess.contains(&now) { self.excess.start } else { now };
             self.excess = since..now + REOPENS_AFTER;
         }
@@ -60,7 +60,7 @@ impl CallerRecord {
 
     /// Whether a request that misses the threshold is refused without waiting.
     pub fn is_closed(&self, now: Moment) -> bool {
-        self.excess_lasted(now) >= CLOSES_AFTER.mul_f32(crate::knob("closes", 1.0))
+        self.excess_lasted(now) >= CLOSES_AFTER
     }
 
     /// The longer an overload has lasted, the longer it is likely to.

@@ -15,7 +15,6 @@ use std::time::Duration;
 use hopwire_model::Moment;
 
 use super::Priority;
-use crate::knob;
 use hopwire_task::Footprint;
 
 /// How often the threshold moves.
@@ -96,7 +95,6 @@ impl Governor {
         }
     }
 
-    pub fn flow(&self) -> f32 { self.flow }
     pub fn threshold(&self) -> Option<Priority> {
         self.threshold
     }
@@ -132,12 +130,11 @@ impl Governor {
         if periods < 1.0 {
             return;
         }
-        let strain = lag.div_duration_f32(self.tolerance.lag) / knob("target", 1.0) * self.weight.min(TARGET_PARTS_MAX);
+        let strain = lag.div_duration_f32(self.tolerance.lag) * self.weight.min(TARGET_PARTS_MAX);
         self.flow += (self.admitted.len() as f32 - self.flow) / PERIODS_OF_FLOW;
         self.usual_flow += (self.flow - self.usual_flow) / PERIODS_OF_USUAL_FLOW;
         self.calm_for = if strain < 0.5 { self.calm_for + 1.0 } else { 0.0 };
         let factor = self.factor(strain, periods);
-        let factor = if self.flow < knob("floor", 0.0) * self.usual_flow { factor.max(1.0) } else { factor };
         self.threshold = match self.threshold {
             None if strain <= 1.0 || self.is_trickle() => None,
             Some(threshold) if self.is_trickle() => self.raised(threshold, factor.max(1.1)),
@@ -155,10 +152,10 @@ impl Governor {
         // A queue that is already shrinking has had its cut.
         let far = if rise < 0.0 { 0.0 } else { excess.max(0.0) };
         // A node that is far behind takes long turns, and so gets few chances to act.
-        let for_excess = (knob("excess", PER_EXCESS) * excess + knob("square", PER_EXCESS_SQUARED) * far * far) * periods.min(4.0);
+        let for_excess = (PER_EXCESS * excess + PER_EXCESS_SQUARED * far * far) * periods.min(4.0);
         let is_after_a_cut = self.flow < WELL_BELOW * self.usual_flow;
-        let per_calm = if is_after_a_cut { knob("after", PER_CALM_PERIOD_AFTER_A_CUT) } else { knob("calm", PER_CALM_PERIOD) };
-        let exponent = per_calm * self.calm_for - for_excess - knob("rise", PER_RISE) * rise;
+        let per_calm = if is_after_a_cut { PER_CALM_PERIOD_AFTER_A_CUT } else { PER_CALM_PERIOD };
+        let exponent = per_calm * self.calm_for - for_excess - PER_RISE * rise;
         exponent.exp().clamp(1.0 / STEP_MAX, STEP_MAX)
     }
 
@@ -167,10 +164,6 @@ impl Governor {
         let least = Priority((self.worst().0 as f32 / STEP_MAX) as u32);
         let scaled =
             self.threshold.map(|threshold| Priority((threshold.0 as f32 * factor).ceil() as u32));
-        if knob("ratchet", 1.0) == 0.0 && let Some(old) = self.threshold {
-            if !self.has_sample() || self.worst().0 >= old.0 / 2 { return scaled; }
-            return Some(Priority(self.worst().0.saturating_mul(3) / 2));
-        }
         scaled.into_iter().chain(self.quantile(factor).map(|kept| kept.max(least))).min()
     }
 

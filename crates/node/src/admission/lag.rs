@@ -80,7 +80,6 @@ impl Lag {
             }
             Hearing::Nothing => Duration::ZERO,
         };
-        if crate::knob("old", 0.0) > 0.0 { self.has_told = false; }
         (std::mem::replace(&mut self.has_told, lag >= notable) || self.has_told).then_some(lag)
     }
 

@@ -23,7 +23,6 @@ impl Priority {
         Self(u32::try_from(open).unwrap_or(u32::MAX).saturating_mul(Self::ONE))
     }
 
-    pub fn raw(self) -> u32 { self.0 }
     pub fn passes(self, threshold: Option<Self>) -> bool {
         self == Self::FIRST || threshold.is_none_or(|threshold| self < threshold)
     }

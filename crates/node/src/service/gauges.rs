@@ -104,7 +104,7 @@ impl Readings {
         let latest = Some(f32::from(gauges.speed.load(Relaxed))).filter(|&it| it > 0.0);
         self.speed = latest.map(|new| (new, self.speed.map_or(new, |(_, old)| smoothed(old, new))));
         self.least_speed = self.speed.map(|(_, speed)| {
-            let stands = |&(least, at): &_| least < speed && now < at + SPEED_REMEMBERED_FOR.mul_f32(crate::knob("memory", 1.0));
+            let stands = |&(least, at): &_| least < speed && now < at + SPEED_REMEMBERED_FOR;
             self.least_speed.filter(stands).unwrap_or((speed, now))
         });
 

@@ -197,7 +197,7 @@ impl ServiceKeeper {
             let shortfalls = peers().filter_map(|it| Some(100 - it.speed?.min(100)));
             let usual = 100 - median(shortfalls)?;
             let fraction = f32::from(own) / f32::from(usual);
-            (fraction < crate::knob("weak", WEAK_SPEED) && own + crate::knob("gap", WEAK_SPEED_GAP.into()) as u8 <= usual)
+            (fraction < WEAK_SPEED && own + WEAK_SPEED_GAP <= usual)
                 .then_some(Weakness::Cores(fraction))
         };
         disk().or_else(cores)

@@ -79,7 +79,6 @@ mod stopped;
 mod stranded;
 mod timeless;
 mod together;
-mod trial;
 mod unfit_claims;
 mod unreachable;
 mod wrong_clocks;

@@ -139,7 +139,7 @@ impl Applicant<'_> {
 
     async fn await_turn(&mut self, pause: Duration) -> Option<Priority> {
         let (joined, halfway) = (Instant::now(), self.deadline - self.timeout / 2);
-        let until = halfway.min(joined + PATIENCE.mul_f32(hopwire_node::knob("patience", 1.0)).saturating_sub(self.waited));
+        let until = halfway.min(joined + PATIENCE.saturating_sub(self.waited));
         if !pause.is_zero() {
             sleep(pause).await;
         }

@@ -44,7 +44,7 @@ impl SlowStart {
                 (open as f32 - *usual) * (now - *counted_at).div_duration_f32(MEMORY).min(1.0);
             *counted_at = now;
             let least = self.room_min * if (self.is_far)() { FAR_ROOM_TIMES } else { 1 };
-            self.room.store(((least as f32 * hopwire_node::knob("room", 1.0)) as usize).max((2.0 * *usual) as usize), Relaxed);
+            self.room.store(least.max((2.0 * *usual) as usize), Relaxed);
         }
         let room = self.room.load(Relaxed);
         open < if own < room / LIGHT_PARTS { 2 * room } else { room }
