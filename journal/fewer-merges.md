@@ -69,6 +69,24 @@ So most of [the memory that larger segments cost](the-rate-after-compression.md#
 A node with three replicas, a million objects and segments of 64 MiB was killed three times under 8,000 trades a second, on a busy machine. Its replicas were running 0.9 to 1.1 s after its start,
 had applied as much as before after 1.0 to 1.9 s, and were ready after 6.7 to 6.8 s. The last is as it was before compression.
 
+## On the whole machine
+
+`dca8c0ab`, which has many other changes too, ran once for each row on 32 vCPUs, in bulk. It was a `--profile trial` build, so these are not sustained rates, and none kept up. Nothing was wrong.
+
+| | Offered | Settled | Cold in time | CPU, µs | The stores' threads | Written, KB |
+|---|--:|--:|--:|--:|--:|--:|
+| The headline, for 24 s | 66,000 | 54,888 | 82% | 444 | 54 | 4.4 |
+| With `--random-keys` | 66,000 | 58,988 | 88% | 428 | 47 | 5.2 |
+| One controller, for 12 s | 34,000 | 22,762 | 63% | 338 | 43 | 3.6 |
+| | 40,000 | 17,157 | 32% | 467 | 44 | 4.2 |
+| | 46,000 | 15,655 | 26% | 535 | 49 | 4.3 |
+
+The host withheld 5% of the time in the first row, and 2% in the second. [Earlier runs](the-machine-is-full.md) had 51 to 58 µs in the stores' threads and wrote 4.5 KB, so **the gain is not shown here.**
+These runs end before the old code would have merged much.
+
+**One controller is far from 60,000, and settles less the more it is offered.** A release build of `d66c905a` had kept up with 34,000 a second, at 190 µs. The two were not run in turn, and their builds differ,
+so a regression is neither shown nor ruled out. In `data_path`, judging takes about half of a leader's turn, applying a third, and compressing a ninth. So both of those would have to leave its thread, and neither was moved.
+
 ## Not tried
 
 LZ4 would make a page about four times as quick to read, by its published figures. It needs a new form of block, and would write about as much as level -5.
