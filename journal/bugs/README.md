@@ -495,3 +495,4 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A time in the year 0 stopped a generated Python client](year-0-in-python.md) | Fixed |
 | [Several members' long runs take every thread](long-runs-take-every-thread.md) | Fixed |
 | [The checkers knew nothing of stepping aside, or of the balancer's splits](checker-knew-no-stepping-aside.md) | Fixed |
+| [A test of long doubts could resend a key that had rightly expired](test-resent-a-key-that-had-expired.md) | Fixed in the test |
