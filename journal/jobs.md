@@ -43,4 +43,5 @@ That misses the aim by a second. During the last run no payment failed, and thei
 - **Halving the pace at every conflict was wrong.** A step that rewrites 200 of 300,000 accounts meets one of those payments about one time in five, so the pace only ever fell.
   With the second rule, a handler that rewrites a plain field reached 7,600 a second beside the payments, whose 99.9th percentile rose to 468 ms.
 - **One node ran every step,** and used 68 s of CPU where the others used 24. A step runs where it arrives, and a client prefers its first URL.
+- **Steps now begin short, and shrink when they are slow.** A test once gave up on a run while six clusters shared four cores. It left no log, but nothing made a step that timed out any shorter. The figures above are from before this change, which should add about 2 s to a run over these links.
 - **Failures are slow.** 300 among 900 objects took 47 s beyond the listing, since each was found by halving a long step. After a failure, a step is now no longer than the distance from the failure before. With that, and the steps spread over the nodes, they took 30 s.

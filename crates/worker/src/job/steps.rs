@@ -1,6 +1,7 @@
 //! Lists a run's objects, divides them among its cursors, and sends the steps.
 
 use std::collections::VecDeque;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use futures_util::future::try_join_all;
@@ -17,6 +18,10 @@ use crate::retry::committed;
 /// The refusal of a message whose sender has an old view of the run.
 pub const STALE: &str = "job_stale";
 const STEP_OBJECTS_MAX: usize = 400;
+/// A cursor begins with this, since a starved cluster might finish no long step within its timeout.
+const STEP_OBJECTS_FIRST: usize = 25;
+/// A step that takes longer is halved, so that neither steps nor the lease's renewals time out.
+const STEP_TIME_MAX: Duration = Duration::from_secs(1);
 /// A node gives fewer, if it has a lower limit.
 const PAGE_OBJECTS: u32 = 10_000;
 /// For each cursor. A slow cursor holds up the listing once it has this many.
@@ -135,7 +140,7 @@ impl Steps<'_> {
     /// Gives the cursor's last mark. A step that is refused is halved, until one object is left to blame.
     async fn move_cursor(&self, number: usize, mut listed: Receiver<String>) -> Result<String> {
         let Place { mut mark, .. } = self.run.cursors[number].clone();
-        let (mut waiting, mut size) = (VecDeque::new(), STEP_OBJECTS_MAX);
+        let (mut waiting, mut size) = (VecDeque::new(), STEP_OBJECTS_FIRST);
         // So many of the waiting ids were in a step that was refused.
         let mut suspects = 0_usize;
         let (client, mut since_failure) = (self.client_for(number)?, 0);
@@ -155,9 +160,12 @@ impl Steps<'_> {
             let mut place =
                 json!({"run": self.name.own, "cursor": number, "mark": mark, "next": next});
             self.pace.admit(count).await;
+            let sent = Instant::now();
             let (outcome, met_others) = self.send_step(&client, place.clone(), ids).await;
             size = if met_others {
                 count.div_ceil(2)
+            } else if sent.elapsed() > STEP_TIME_MAX {
+                (size / 2).max(size.min(STEP_OBJECTS_FIRST))
             } else {
                 (size + size.div_ceil(4)).min(STEP_OBJECTS_MAX)
             };
