@@ -4,7 +4,6 @@ Readers of the code raised these, and none has a test. Each is still to be shown
 
 | Suspicion | Raised in |
 |---|---|
-| The test of [jobs](jobs.md) through faults once gave up waiting for its run to end, while six clusters shared four cores. Five copies on two cores then passed. A cursor begins with steps of 400 objects, and a step that times out is not made shorter, so a starved cluster might never finish one | A run of the tests on a busy machine |
 | A flood of programs of several MB, from many nodes to one, makes its turns so late that it loses the lead. This was seen only on an overloaded machine | [Waiting programs](bugs/waiting-programs.md) |
 | Strangers' first kilobytes are not rationed. [A ration of their own was tried](bugs/strangers-delay-connections.md), and made newcomers wait | [The second](a-second-hostile-review.md) |
 | With links of 100 ms on a busy machine, light callers once got `overloaded` with no flood, and `contended` beside a one-way fault | [Checked from outside](checked-from-outside.md#on-4a9b54ea) |

@@ -496,3 +496,4 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Several members' long runs take every thread](long-runs-take-every-thread.md) | Fixed |
 | [The checkers knew nothing of stepping aside, or of the balancer's splits](checker-knew-no-stepping-aside.md) | Fixed |
 | [A test of long doubts could resend a key that had rightly expired](test-resent-a-key-that-had-expired.md) | Fixed in the test |
+| [A job that was paused and resumed at once kept its old rate](quick-resume-keeps-the-old-rate.md) | Fixed |

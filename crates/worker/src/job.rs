@@ -144,18 +144,23 @@ impl Job {
             return settle(name.send(client, "begin", json!({"version": declared.version})).await)
                 .await;
         }
-        let await_deployment = async {
+        let await_change = async {
             while self.declared(client).await?.version == run.version {
                 sleep(LOOK_EVERY).await;
+                // A pause and a resumption can both fall between two steps, so that none is refused.
+                let latest = name.read(client).await?;
+                if (latest.rate, &latest.version) != (run.rate, &run.version) {
+                    return Ok(steps::Stop::Stale);
+                }
             }
             Ok(steps::Stop::Pause("its program was deployed or rolled back".into()))
         };
         let stop: Result<_> = match declared.version == run.version {
             true => tokio::select! {
                 stop = steps::take_all(client, lease, declared, name, run) => stop,
-                stop = await_deployment => stop,
+                stop = await_change => stop,
             },
-            false => await_deployment.await,
+            false => await_change.await,
         };
         match stop? {
             steps::Stop::End(marks) => {

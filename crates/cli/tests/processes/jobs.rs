@@ -165,6 +165,20 @@ async fn each_object_is_visited_once_through_lost_workers_a_lost_node_a_split_a_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_run_that_is_paused_and_resumed_between_two_steps_takes_its_new_rate() {
+    let cluster = with_accounts(program(""), 1, 500).await;
+    let (file, token) = (WorkerFile::new("[job.account.count]"), token_that_may(&cluster, SCOPES));
+    // At this rate the run takes over eight minutes, with a second between its steps.
+    job(&cluster, "run account.count by=1 --rate 1").expect_code(0);
+    let _worker = file.start(&cluster, &token);
+    moves_on(&cluster).await;
+    job(&cluster, &format!("pause {RUN}")).expect_code(0);
+    job(&cluster, &format!("resume {RUN} --rate 1000000")).expect_code(0);
+    let done = until(&cluster, "the end", |run| run["state"] == "done").await;
+    assert_eq!((&done["visited"], &done["failed"]), (&json!(499), &json!(1)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn scheduled_runs_are_all_made_in_order_and_rivals_and_mistakes_start_none() {
     let stamp = "account.job('stamp', { args: { since: t.time }, cron: '*/2 * * * * *' }, (self, _, run) => {
           self.cuts.push(run.cut);
