@@ -4,7 +4,7 @@ import { Aborted, type HopwireError, Refused, Rejected, Unknown } from "./errors
 import { decode } from "./json.js";
 
 export interface Request {
-  method: "GET" | "POST" | "PUT" | "DELETE";
+  method: "GET" | "POST";
   path: string;
   headers?: Record<string, string>;
   body?: string;

@@ -20,9 +20,9 @@ pub struct Cursor<'a> {
 
 /// A page of the change feed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FeedPage<T = Transaction> {
+pub struct FeedPage {
     /// In identifier order.
-    pub transactions: Vec<T>,
+    pub transactions: Vec<Transaction>,
     /// Where the next page starts.
     pub next: String,
     /// Whether the page reaches the cut.
@@ -154,7 +154,7 @@ struct OwnedRange {
 
 impl Client {
     /// The transactions that follow `cursor`. Following `next` from page to page gives every
-    /// transaction once, whichever nodes answer. [`Self::read_feed`] does that, and far faster.
+    /// transaction once, whichever nodes answer.
     pub async fn feed(&self, cursor: Cursor<'_>) -> Result<FeedPage, Error> {
         self.fetch(&format!("/v1/feed?{}", cursor.query())).await?.success()?.json()
     }

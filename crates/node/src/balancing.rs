@@ -70,13 +70,7 @@ impl Balancing {
         Self { balancer: Balancer::new(rules), last_round: now, held_back: (Duration::ZERO, now) }
     }
 
-    pub fn note_admission(
-        &mut self,
-        has_threshold: bool,
-        laggards: impl Iterator<Item = NodeId>,
-        now: Moment,
-    ) {
-        laggards.for_each(|node| self.balancer.note_lag(node));
+    pub fn note_admission(&mut self, has_threshold: bool, now: Moment) {
         let (span, noted_at) = &mut self.held_back;
         *span += now.since(std::mem::replace(noted_at, now)) * u32::from(has_threshold);
     }

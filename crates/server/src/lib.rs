@@ -29,7 +29,6 @@ mod host;
 mod http_threads;
 mod indexing;
 mod listener;
-mod log_ration;
 mod log_thread;
 mod metrics;
 mod observe;
@@ -43,7 +42,6 @@ mod renewal;
 mod replica_sizes;
 mod replicas;
 pub mod stderr;
-mod verdicts;
 mod wire;
 
 pub use api::{error_codes, forbid_caching};

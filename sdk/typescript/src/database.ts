@@ -7,7 +7,6 @@ import {
   withFirstItems,
 } from "./collections/fields.js";
 import { engine } from "./engine.js";
-import { jobsOf } from "./jobs/declare.js";
 import { type Handlers, type Kind, type StoredWith, declareKind } from "./kinds.js";
 import type { Frozen, Id, Ins } from "./types.js";
 
@@ -97,9 +96,8 @@ export function schema<S extends Kinds>(declared: S): Database<S> {
   const holders = new Map<string, Collections>();
   for (const [name, kind] of Object.entries(declared)) {
     const { handlers, collections } = declareKind(name, kind);
-    kinds[name] = { ...handlers, ...jobsOf(name, () => objects, schema) };
+    kinds[name] = handlers;
     if (collections.size > 0) holders.set(name, collections);
   }
-  const objects = holders.size > 0 ? withHolders(holders) : PLAIN;
-  return { kinds, ...objects } as unknown as Database<S>;
+  return { kinds, ...(holders.size > 0 ? withHolders(holders) : PLAIN) } as unknown as Database<S>;
 }

@@ -25,8 +25,6 @@ pub struct Slot {
     pub abandoned: usize,
     /// Those of them that wait for a grant of it.
     pub waiters: Vec<Ticket>,
-    /// One of them, or of those since it last had none, has needed it for itself.
-    pub is_possessed: bool,
     /// Some user has found `held` too weak.
     pub is_short: bool,
     pub is_changed: bool,
@@ -78,7 +76,6 @@ impl Slot {
             users: Users::default(),
             abandoned: 0,
             waiters: Vec::new(),
-            is_possessed: false,
             is_short: false,
             is_changed: false,
             due: Moment::default(),
@@ -127,7 +124,9 @@ impl Slot {
         if self.users.count() == self.abandoned {
             return None;
         }
-        Some(self.users.sum(self.versions.as_ref().map(|versions| &versions.latest)))
+        let wanted = self.users.sum();
+        let is_tight = self.versions.as_ref().is_some_and(|v| !wanted.is_comfortable(&v.latest));
+        Some(if is_tight { Reservation::Exclusive } else { wanted })
     }
 
     /// An object that is read again and again stays reserved in between. A release would often cross

@@ -7,5 +7,4 @@ pub mod query;
 pub mod read;
 pub mod scan;
 pub mod send;
-pub mod statement;
 pub mod watch;

@@ -10,7 +10,6 @@
 pub mod contents;
 pub mod filter;
 pub mod index;
-pub mod keyed;
 pub mod mend;
 pub mod page;
 pub mod row;
@@ -26,10 +25,13 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> StoreResult<T> {
             *bytes = rest;
             Ok(value)
         }
-        Err(_) => Err(undecodable()),
+        Err(_) => Err(StoreError::OtherVersion("a block is intact, but does not decode".into())),
     }
 }
 
-fn undecodable() -> StoreError {
-    StoreError::OtherVersion("a block is intact, but does not decode".into())
+/// The values that lie end to end in `bytes`. It ends at the first that does not decode.
+fn take_each<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = StoreResult<T>> {
+    std::iter::from_fn(move || {
+        (!bytes.is_empty()).then(|| take(&mut bytes).inspect_err(|_| bytes = &[]))
+    })
 }

@@ -8,7 +8,6 @@ mod dated;
 mod histories;
 mod holes;
 mod memory;
-mod merges;
 mod reference;
 mod repair;
 mod replica;

@@ -282,9 +282,7 @@ fn welcome(api: &Api, catalog: &Catalog, node: NodeId) -> Reply {
     }
     let mut config = ClusterConfig { joined: Vec::new(), ..ClusterConfig::clone(&api.config) };
     // It is beside this node's configuration, not the newcomer's.
-    let archive = config.archive.as_mut().map(|it| &mut it.url);
-    for url in archive.into_iter().chain(config.personal.as_mut().map(|it| &mut it.url)) {
-        let ArchiveUrl::Folder(folder) = url else { continue };
+    if let Some(ArchiveUrl::Folder(folder)) = config.archive.as_mut().map(|it| &mut it.url) {
         // The archive itself may not have been made yet.
         let base = Path::new(".").join(&api.folders.config).canonicalize();
         *folder = base.map_err(|error| Code::NotReady.because(error))?.join(&*folder);
