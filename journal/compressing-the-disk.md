@@ -25,7 +25,7 @@ A trade changes about 50 bytes, and wrote 10 KB. At 57,000 a second that is 630 
 |---|---|---|
 | An entry | Begins with a zero, where a plain one has the number of its commands. The witness's positions follow in the clear, then the plain length, then one frame | Not written |
 | A checkpoint | Begins with sixteen bytes of 255, where a plain one has two times | Not written |
-| A run | None. A block was always taken as compressed if it is shorter than its plain length, and a file's digest covers only plain bytes | Written, and `c4310433` reads it |
+| A run | None. A block was always taken as compressed if it is shorter than its plain length, and a file's digest covers only plain bytes | [Not written](fewer-merges.md#beside-an-older-node), though `c4310433` reads it |
 | A segment | None. Its size is the leader's choice, which the log carries | Written |
 
 Every reader of a log goes through `unpack`, and every reader of a checkpoint through `StateMachine::restore`, so the restore needed no change.

@@ -41,7 +41,7 @@ controller in either order. So a letter waits while any pending vote at or below
 would send on the same line, as a shared add waits for its sequence number. Numbering letters in the
 sender would have been simpler, and would have made every sender a hot object that is rewritten.
 
-One line carries one letter for each commit. Nothing is batched.
+At first one line carried one letter for each commit. Now [a backlog goes in batches](letters-in-batches.md).
 
 ## The index
 

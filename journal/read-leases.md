@@ -73,6 +73,15 @@ In the simulator, with 30 ms links and 500 readers a second (`readers_wait_throu
 | One writer | 783 to 953 ms | 291 ms |
 | Two at once | 906 to 1,077 ms | 386 ms |
 
+## A shorter term
+
+A write took the rest of the term and then its own commit, which came to over a second. The term is now 0.6 s, and is renewed every 150 ms where it was 250.
+A reader's vote must come before the end, so a short term alone would cost most near a cluster's limit, where programs wait in queues. The term therefore grows back to a second with the
+owner's round trips and syncs, and with the program queues of its replicas' nodes. The rules have not changed, and the model allows any end.
+
+With `lab/measure/leases --scale 0.005 --controllers 3 --rate 1500 --seconds 40 --pairs 1 --shared-rulebook`, on six cores of a busy machine, four amendments took 720 to 798 ms, and about 530 with leases off.
+Of 58,855 commits under a lease, 29 had missed one first. That is one run, and the sustained rate was not measured again.
+
 ## What failed
 
 - **Three of fourteen rules could be taken out, and their scenarios still passed.** In one, the outcome that was to be lost got

@@ -85,3 +85,9 @@ so each line is one noisy run, and the check found nothing wrong in any:
   ceiling, it stays overloaded for as long as bonuses keep coming.
 - A chain of 10,000, in which each object names the next, cannot be prefetched. It is allowed, and hops on after its
   request has timed out, in its caller's turns. Before, it was refused at 1,024.
+
+## A loop over computed ids
+
+A loop over `lot:1`, `lot:2` and so on has no list to read ahead in, and each of its hops carries all that it has read. Once it has read 256 objects, the host now looks for a number in the id that has moved
+by equal steps, and prefetches three ids for each object read so far. With 30 ms links and six nodes, such a loop over 1,000, 3,000 and 6,000 objects took 0.28, 0.29 and 0.34 s. The first two had taken 0.48 and 2.3 s.
+A loop over hashed ids, or along a linked list, still hops, and its cost is still quadratic.

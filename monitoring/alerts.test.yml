@@ -22,6 +22,7 @@ tests:
       - {series: 'hopwire_backup_lag_seconds{job="hopwire"}', values: '1x59 30x59'}
       - {series: 'hopwire_letters_blocked{job="hopwire"}', values: '0+0x59 1x59'}
       - {series: 'hopwire_letters_refused{job="hopwire"}', values: '0+0x59 1x59'}
+      - {series: 'hopwire_traps_total{job="hopwire"}', values: '0+0x59 0+0x54 1x4'}
       - {series: 'hopwire_wrong_clock{job="hopwire", of="ams-1"}', values: '0+0x59 1x59'}
       - {series: 'hopwire_links_gone_round{job="hopwire"}', values: '0+0x59 1x59'}
       - {series: 'hopwire_indexes_too_large{job="hopwire"}', values: '0+0x59 1x59'}
@@ -51,6 +52,7 @@ tests:
           - {labels: '{alertname="HopwireBackupBehind"}', value: 1}
           - {labels: '{alertname="HopwireLettersBlocked"}', value: 1}
           - {labels: '{alertname="HopwireLettersRefused"}', value: 1}
+          - {labels: '{alertname="HopwireProgramTraps"}', value: 1}
           - {labels: '{alertname="HopwireWrongClock"}', value: 1}
           - {labels: '{alertname="HopwireLinkBroken"}', value: 1}
           - {labels: '{alertname="HopwireIndexTooLarge"}', value: 1}

@@ -112,6 +112,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Refused letters wait for an operator. Run hopwire letters.
+      - alert: HopwireProgramTraps
+        expr: sum by (job) (increase(hopwire_traps_total[10m])) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: A program has crashed. Give the identifier in a node's log to hopwire replay.
       - alert: HopwireWrongClock
         expr: hopwire_wrong_clock > 0
         for: 5m

@@ -1,4 +1,4 @@
-import { kind, refuse, schema, t } from "hopwire";
+import { kind, post, refuse, schema, t } from "hopwire";
 
 const Fill = t.record({ at: t.time, price: t.decimal.default("0.5") });
 const Terms = t.record({
@@ -20,7 +20,7 @@ export const db = schema({
       room: t.sharedTally,
       replaces: t.optional(t.id("deal")),
     },
-    { watched: true },
+    { watched: true, statements: true },
   ),
   note: kind(
     { firm: t.owner, at: t.time },
@@ -36,13 +36,14 @@ export const db = schema({
     nothing: t.record({}).default({}),
   }),
   decimal: kind({}),
+  customer: kind({ details: t.personal }),
   ladder: kind({
     fills: t.sorted(Fill, ["-price", "at"]),
     terms: t.queue(Terms).was("waiting"),
     sizes: t.queue(t.i64.default(1n)),
   }),
 });
-const { deal, ladder, note, odd_one } = db.kinds;
+const { customer, deal, ladder, note, odd_one } = db.kinds;
 
 export const strike = deal.create(
   "strike",
@@ -54,7 +55,7 @@ export const pay = deal.message(
   "pay",
   { from: "owner", args: { amount: t.i64.default(1n) }, returns: Terms },
   (self, { amount }) => {
-    self.paid.add(amount);
+    post(self, "paid", amount, { ref: "é" });
     return self.terms;
   },
 );
@@ -88,3 +89,9 @@ export const begin = ladder.create(
   (_, given) => given,
 );
 export const best = ladder.query("best", { returns: t.array(Fill) }, ({ fills }) => [...fills]);
+
+export const enrol = customer.create(
+  "enrol",
+  { args: { details: t.personal } },
+  (_, given) => given,
+);

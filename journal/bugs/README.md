@@ -272,6 +272,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [One auditor shuts others out of the feed](auditor-shuts-out-the-feed.md) | Fixed |
 | [A read at a future cut delays others' reads](future-cut-delays-reads.md) | Fixed |
 | [One firm's full share of letters blocks another's](full-share-blocks-a-line.md) | Partly fixed |
+| [Light letters earn places for a burst of heavy ones](light-letters-earn-a-heavy-burst.md) | Open |
 | [One firm's slow letters stop another's](slow-letters-stop-others.md) | Fixed |
 | [Callers with one name share a rank](callers-share-a-rank.md) | Fixed |
 | [One firm's heavy transactions get another's shed](heavy-transactions-in-a-lane.md) | Partly fixed |
@@ -389,7 +390,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Disks, restarts and the rest | Status |
 |---|---|
-| [Splits multiply the cost of old history](splits-multiply-the-cost-of-old-history.md) | Open |
+| [Splits multiply the cost of old history](splits-multiply-the-cost-of-old-history.md) | Fixed |
 | [A leftover `--last-backup` kept a node from starting](leftover-backup-flag-stops-a-node.md) | Fixed |
 | [An unreadable sector stopped a start](unreadable-sector-at-a-start.md) | Fixed |
 | [The directory kept its decisions while a link was broken](directory-keeps-decisions.md) | Fixed |
@@ -493,3 +494,6 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Restores from S3 gave up on a sound store](restores-from-s3-give-up.md) | Fixed |
 | [A time in the year 0 stopped a generated Python client](year-0-in-python.md) | Fixed |
 | [Several members' long runs take every thread](long-runs-take-every-thread.md) | Fixed |
+| [The checkers knew nothing of stepping aside, or of the balancer's splits](checker-knew-no-stepping-aside.md) | Fixed |
+| [A test of long doubts could resend a key that had rightly expired](test-resent-a-key-that-had-expired.md) | Fixed in the test |
+| [A job that was paused and resumed at once kept its old rate](quick-resume-keeps-the-old-rate.md) | Fixed |

@@ -1,7 +1,6 @@
 # On links of 100 ms, hot objects were contended and letters fall behind
 
-**Status.** Partly fixed. A line still delivers one letter in about four round trips, which is 1.2 a second on these links, and falls
-behind if it is fed faster. While two regions are cut apart, about one request in 30,000 still outlasts a timeout of 5 s, in the worst arrangement
+**Status.** Partly fixed. A line no longer falls behind, since [its letters go in batches](../letters-in-batches.md). While two regions are cut apart, about one request in 30,000 still outlasts a timeout of 5 s, in the worst arrangement
 of homed placement: one that crosses all three regions, and is run twice for a deployment or a missed time. The median there is 2 s.
 A program that calls `now()`, crosses the detour many times and meets a deployment is told `contended`, though nothing contends with it.
 Nor does it take `now()`. On a busy machine, beside a flapping link, the check from outside saw a deployment followed by `contended` for plain adds and tickets:
@@ -46,8 +45,8 @@ For letters, only the date could be left out of the four round trips, and promis
 apart, up to 156 of 1,100 still failed once deployments and patience were mended, and now none, which the test demands. Over 28 seeds of its worst case, one of 30,800 did.
 For the later fixes, `votes_on_a_detour_have_time_for_their_syncs`, `no_program_misses_its_time_for_the_length_of_a_detour`,
 `a_silent_leader_holds_up_a_lane_no_longer_on_long_links` and `a_long_wait_for_a_lane_grows_by_only_so_much_on_a_detour`.
-`long_links::a_line_keeps_up_with_three_letters_in_two_seconds` and `a_program_that_calls_now_and_crosses_every_region_settles_in_time` are expected to fail.
-The second times out in one seed of 28. `a_deployment_fails_no_program_that_calls_now_and_crosses_every_region` is expected to fail too, and
+`long_links::a_line_keeps_up_with_three_letters_in_two_seconds` now passes, and `a_program_that_calls_now_and_crosses_every_region_settles_in_time` is expected to fail.
+That one times out in one seed of 28. `a_deployment_fails_no_program_that_calls_now_and_crosses_every_region` is expected to fail too, and
 needs no luck: sixty programs cross the detour six times each, miss their time, and still settle, but a deployment then fails the 29 that are under way.
 They are told `contended` though they share no object, since a vote that is refused for its version counts as contention.
 `a_deployment_on_a_detour_fails_no_plain_send` is expected to fail as well: with syncs of about 100 ms, sends that never call `now()` fail only if there is a deployment.

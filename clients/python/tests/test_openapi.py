@@ -25,6 +25,7 @@ SENDS = "POST /v1/sends"
 QUERY = "POST /v1/objects/{id}/queries/{name}"
 RECEIPT = "GET /v1/objects/{id}/requests/{key}"
 WATCH = "GET /v1/watch"
+RESOLVE = "GET /v1/personal/{person}/{label}/{hash}"
 BODY_BYTES_MAX = 512 << 10
 #: Of a stream, only the first event's data is read.
 JSON_MEDIA = ("application/json", "text/event-stream")
@@ -55,6 +56,7 @@ class Api:
         #: What a path's parameter is, unless a call says otherwise.
         self.usual = {"id": "account:a", "message": "statement", "key": "paid", "kind": "account"}
         self.usual |= {"controller": "0", "name": "east-2", "hash": "0", "member": "bolt"}
+        self.usual |= {"person": "k1@bolt", "label": "details"}
 
     def connect(self) -> HTTPConnection:
         return HTTPConnection(self.cluster.node("east-2")["url"].removeprefix("http://"))
@@ -164,6 +166,7 @@ def test_every_described_answer_is_given_and_every_answer_is_as_described(api: A
         send_many,
         operate,
         query,
+        keep_personal_data,
         page_and_watch,
         grow,
         read_everything,
@@ -243,6 +246,16 @@ def query(api: Api) -> None:
     api.expect(200, QUERY, id="odd_one:a", name="list")
 
 
+def keep_personal_data(api: Api) -> None:
+    put, upload = "PUT /v1/personal/{person}/{label}", {"value": {"name": "Jo"}, "readers": ["a"]}
+    hash = api.expect(200, put, upload)["reference"].split("/")[-1]
+    api.expect(409, put, {"value": None})
+    api.expect(200, RESOLVE, hash=hash)
+    api.expect(200, "DELETE /v1/personal/{person}")
+    api.expect(404, RESOLVE, hash=hash)
+    api.expect(410, put, upload)
+
+
 def page_and_watch(api: Api) -> None:
     blotter = REPOSITORY / "lab/measure/blotter"
     access = ["--url", api.cluster.node("east-2")["url"], "--token", api.cluster.token]
@@ -255,21 +268,27 @@ def page_and_watch(api: Api) -> None:
     api.expect(410, WATCH, query=f"?kinds=trade&member=acme&after={0:032}")
 
 
-def grow(api: Api) -> None:
-    """A node joins, and never runs. The later stages may revoke it or drain it."""
+def enrol(api: Api, name: str, port: int) -> dict[str, Any]:
+    """A node joins, and never runs. Returns its machine."""
     token = api.expect(200, "POST /v1/invitations", {"expires_in_seconds": 60})["token"]
     packed = base64.urlsafe_b64decode(token.removeprefix("hopwire_join_") + "==")
     invited = bearer(re.findall(rb"0([0-9a-f]{48})", packed[16:])[0].decode())
-    address = {"peer": "127.0.0.1:1", "url": "http://127.0.0.1:2"}
+    address = {"peer": f"127.0.0.1:{port}", "url": f"http://127.0.0.1:{port + 1}"}
     machine = {"protocol": 0, "address": address, "key": PUBLIC_KEY}
-    enrolment = {"name": "south-1", "region": "south", "machine": machine, "claim": "0" * 64}
+    enrolment = {"name": name, "region": "south", "machine": machine, "claim": f"{port:064}"}
     mismatch = api.expect(400, "POST /v1/join", enrolment, invited)["message"]
     machine["protocol"] = int(re.findall(r"speaks protocol (\d+)", mismatch)[0])
     api.expect(200, "POST /v1/join", enrolment, invited)
+    return machine
+
+
+def grow(api: Api) -> None:
+    """The cluster retires a drained or revoked node by itself, so each is its last step."""
+    enrol(api, "south-2", 3)
+    api.expect(200, "DELETE /v1/nodes/{name}/drain", name="south-2")
+    api.expect(200, "PUT /v1/nodes/{name}/drain", name="south-2")
+    machine = enrol(api, "south-1", 1)
     api.usual["name"] = "south-1"
-    api.expect(200, "DELETE /v1/nodes/{name}/drain")
-    api.expect(200, "PUT /v1/nodes/{name}/drain")
-    # Last, since the cluster retires a revoked node by itself, which would overtake a drain.
     api.expect(200, "PUT /v1/members/{name}/machine", machine)
     api.expect(200, "DELETE /v1/members/{name}/machine")
 
@@ -277,7 +296,7 @@ def grow(api: Api) -> None:
 def read_everything(api: Api) -> None:
     page = f"?first=0&last=0&after={0:032}&at={1:032}"
     for line in api.operations:
-        if line.startswith("GET") and line != WATCH:
+        if line.startswith("GET") and line not in (WATCH, RESOLVE):
             api.expect(200, line, query=page if line == "GET /v1/backup/history" else "")
 
 

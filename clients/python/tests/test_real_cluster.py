@@ -63,6 +63,16 @@ def test_lists_and_the_feed_go_on_past_a_page(client: Client) -> None:
     assert sorted(each.object for each in client.feed(after=before)) == names
 
 
+def test_the_feed_of_some_kinds_can_be_followed(client: Client) -> None:
+    before = client.now()
+    first = client.send("account:followed", "open", {"balance": 1})
+    feed = client.feed(after=before, kinds=["account", "escrow"], follow=True)
+    assert next(feed).history_id == first.history_id
+    second = client.send("account:followed-too", "open", {"balance": 1})
+    assert next(feed).history_id == second.history_id
+    assert list(client.feed(after=before, kinds=["escrow"])) == []
+
+
 def test_refusals_and_rejections_are_raised_and_absence_is_none(client: Client) -> None:
     with pytest.raises(Refused) as refusal:
         client.send("account:owing", "open", {"balance": -1}, key="once")

@@ -13,7 +13,7 @@ import pytest
 from dev_cluster import DevCluster, dev_cluster
 from sampler_api import Api, AsyncApi, Deal, DealTerms, DealTermsFills, Note, OddOne
 
-from hopwire import AsyncClient, Client, Refused, Rejected, Search, typed
+from hopwire import AsyncClient, Client, Line, Refused, Rejected, Search, typed
 
 NOON = datetime(2027, 1, 8, 12, 0, 0, 1000, timezone(timedelta(hours=2)))
 FILL = DealTermsFills(at=NOON, price=Decimal("1E-30"))
@@ -41,6 +41,36 @@ def test_a_collection_shows_its_root_and_its_items_only_through_a_query(api: Api
     assert found.fields.fills.root is not None
     assert found.fields.terms.root is None
     assert ladder.best().result == [dearer, FILL]
+
+
+def test_a_statement_has_exact_amounts_in_either_order(api: Api, cluster: DevCluster) -> None:
+    deal = api.deal("stated@acme")
+    deal.strike(firm="acme", terms=TERMS)
+    for amount in (2**62 + 1, -3):
+        deal.pay(amount=amount)
+    with Client(cluster.urls, cluster.token) as client:
+        newest_first = list(client.statement("deal:stated@acme", descending=True))
+        assert list(client.statement("deal:stated@acme")) == newest_first[::-1]
+    assert [entry.lines for entry in newest_first] == [
+        (Line("paid", -3, 2**62 - 2, "pay", None, "é"),),
+        (Line("paid", 2**62 + 1, 2**62 + 1, "pay", None, "é"),),
+        (),
+    ]
+
+
+def test_personal_data_is_read_by_its_reference_until_it_is_erased(
+    api: Api, cluster: DevCluster
+) -> None:
+    value = {"full_name": "Zoë", "number": 2**62 + 1}
+    with Client(cluster.urls, cluster.token) as client:
+        api.customer("k1").enrol(details=client.personal.put("k1@acme", "1", value, readers=["b"]))
+        found = api.customer("k1").get()
+        assert found is not None
+        assert client.personal.get(found.fields.details) == value
+        assert client.personal.erase("k1@acme") == 1
+        assert client.personal.get(found.fields.details) is None
+        with pytest.raises(Rejected, match="erased"):
+            client.personal.put("k1@acme", "2", value)
 
 
 def test_every_type_comes_back_as_it_was_sent(api: Api) -> None:

@@ -64,6 +64,23 @@ export interface Entry<State = Fields> extends Step<State>, Stamped {
   request: string;
 }
 
+/** An entry of a history, with its amounts. */
+export interface StatementEntry<State = Fields> extends Entry<State> {
+  /** For each tally, they add up to its change. Null if the caller may not read the entry before. */
+  lines: Line[] | null;
+}
+
+/** One amount that was added to a tally. Only `post` gives it the last three. */
+export interface Line {
+  tally: string;
+  amount: bigint;
+  /** The tally after this line. */
+  balance: bigint;
+  message: string | null;
+  counterparty: string | null;
+  ref: string | null;
+}
+
 /** Which part of an index to read. */
 export interface Search {
   /** The values of the index's first fields. A member gives its own name first. */
@@ -111,6 +128,8 @@ export interface Transaction extends Stamped {
   result: Value;
   /** Why it was refused. */
   code?: string;
+  /** The text of that refusal. */
+  reason?: string;
   /** Only for the delivery of a letter that its target refused. */
   delivery?: { target: string; message: string; refused: string; tries: number; again: boolean };
   entries: (Step & { object: string })[];

@@ -12,14 +12,17 @@ import type {
   Queried,
   Returned,
   Search,
+  StatementEntry,
   Transaction,
   Value,
 } from "./answers.js";
 import { Cluster } from "./cluster.js";
 import { HopwireError, Rejected } from "./errors.js";
+import { feed, type Feeding } from "./feed.js";
 import { headerText, type Names, path } from "./http.js";
 import { encode } from "./json.js";
 import type { Options } from "./options.js";
+import { Personal } from "./personal.js";
 import type { ProgramSchema } from "./schemas.js";
 import { watch, type Watching } from "./watch.js";
 
@@ -40,12 +43,15 @@ export interface Span {
  * Type arguments say what you expect of a program's values. They are not checked.
  */
 export class Client {
+  /** For storing, reading and erasing personal data. */
+  readonly personal: Personal;
   readonly #cluster: Cluster;
   /** The places of new streams, while they are asked for. Later sends must come after those. */
   readonly #openings = new Set<Promise<string>>();
 
   constructor(options: Options = {}) {
     this.#cluster = new Cluster(options);
+    this.personal = new Personal(this.#cluster);
   }
 
   /**
@@ -174,26 +180,35 @@ export class Client {
   }
 
   /**
-   * Every transaction beyond `after`, once and in order, up to `at` or else to now.
+   * An object's entries, each with the amounts that it added to the tallies.
+   *
+   * With `from` and `to`, only those between the two cuts.
+   */
+  async *statement<State = Fields>(
+    object: string,
+    { order = "asc", ...span }: Span & { order?: "asc" | "desc" | undefined } = {},
+  ): AsyncIterable<StatementEntry<State>> {
+    type Page = { entries: StatementEntry<State>[]; at: string };
+    for (let part = span; ;) {
+      const query = { ...part, order, limit: PAGE };
+      const wanted = path(["objects", object, "history", "changes"], query);
+      const { entries, at } = await this.#fetch<Page>(wanted, ["entries", "at"], { id: object });
+      const last = entries.at(-1);
+      if (!last) return;
+      yield* entries;
+      part = { ...span, at, [order === "desc" ? "before" : "after"]: last.seq };
+    }
+  }
+
+  /**
+   * Every transaction beyond `after`, once and in order, up to `at` or else to now, unless it
+   * is to `follow`.
    *
    * To go on later, give the last `historyId` that you dealt with. For auditors and operators.
    */
-  async *feed({
-    after,
-    at,
-  }: { after?: Cut | undefined; at?: Cut | undefined } = {}): AsyncIterable<Transaction> {
-    type Page = { transactions: Transaction[]; next: string; caughtUp: boolean };
-    at ??= await this.now();
-    for (;;) {
-      const page: Page = await this.#fetch(path(["feed"], { after, at }), [
-        "transactions",
-        "next",
-        "caughtUp",
-      ]);
-      yield* page.transactions;
-      if (page.caughtUp) return;
-      after = page.next;
-    }
+  async *feed(wanted: Feeding = {}): AsyncIterable<Transaction> {
+    const at = wanted.at ?? (wanted.follow ? undefined : await this.now());
+    yield* feed(this.#cluster, { ...wanted, at });
   }
 
   /** The objects of a kind at one cut, in order of id. For auditors and operators. */

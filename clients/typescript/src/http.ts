@@ -4,7 +4,7 @@ import { Aborted, type HopwireError, Refused, Rejected, Unknown } from "./errors
 import { decode } from "./json.js";
 
 export interface Request {
-  method: "GET" | "POST";
+  method: "GET" | "POST" | "PUT" | "DELETE";
   path: string;
   headers?: Record<string, string>;
   body?: string;

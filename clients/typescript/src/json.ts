@@ -2,10 +2,10 @@
 
 import { stringify } from "lossless-json";
 
-import { parse } from "./parse.js";
+import { parse, setMember } from "./parse.js";
 
 /** Members that hold a program's own values. */
-const PAYLOADS = new Set(["fields", "result", "arguments"]);
+const PAYLOADS = new Set(["fields", "result", "arguments", "lines", "value"]);
 /** From here on a number is written with an exponent, which no node takes for an integer. */
 const EXPONENT_FROM = 1e21;
 
@@ -41,13 +41,16 @@ function envelope(value: unknown): unknown {
   if (typeof value === "bigint") return Number(value);
   if (Array.isArray(value)) return value.map(envelope);
   if (typeof value !== "object" || value === null) return value;
-  const members = Object.entries(value).map(([name, member]) => [
-    name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase()),
-    PAYLOADS.has(name)
-      ? member
-      : name === "time" && typeof member === "string"
-        ? new Date(member)
-        : envelope(member),
-  ]);
-  return Object.fromEntries(members);
+  const members: Record<string, unknown> = {};
+  for (const name of Object.keys(value)) {
+    const member = (value as Record<string, unknown>)[name];
+    const isTime = name === "time" && typeof member === "string";
+    const converted = PAYLOADS.has(name) ? member : isTime ? new Date(member) : envelope(member);
+    setMember(members, name.includes("_") ? camelCase(name) : name, converted);
+  }
+  return members;
+}
+
+function camelCase(name: string): string {
+  return name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
 }

@@ -5,6 +5,9 @@ import { demandRoomFor } from "./pieces.js";
 
 const BLANKS = /[ \t\n\r]*/y;
 const NUMBER = /-?(?:0|[1-9]\d*)(\.\d+)?([eE][+-]?\d+)?/y;
+const PLAIN_NAME = /"\w*"/y;
+const ORDINARY = { writable: true, enumerable: true, configurable: true };
+const [SPACE, QUOTE, BACKSLASH] = [32, 34, 92];
 const WORDS = [true, false, null];
 /** No number or word is longer, so none is cut in two where a piece ends. */
 const LOOKAHEAD = 1 << 10;
@@ -14,6 +17,12 @@ export function parse(pieces: string[]): unknown {
   const value = parser.value();
   if (parser.peek() !== undefined) parser.fail();
   return value;
+}
+
+/** An assignment to `__proto__` would set the object's prototype. */
+export function setMember(object: Record<string, unknown>, name: string, value: unknown): void {
+  if (name !== "__proto__") object[name] = value;
+  else Object.defineProperty(object, name, { ...ORDINARY, value });
 }
 
 class Parser {
@@ -28,6 +37,8 @@ class Parser {
 
   /** The next character that is no blank. */
   peek(): string | undefined {
+    const isFarFromEnd = this.#text.length - this.#at >= LOOKAHEAD;
+    if (isFarFromEnd && this.#text.charCodeAt(this.#at) > SPACE) return this.#text[this.#at];
     do if (this.#text.charAt(this.#at) <= " ") this.#match(BLANKS);
     while (this.#text.length - this.#at < LOOKAHEAD && this.#takePiece());
     return this.#text[this.#at];
@@ -38,33 +49,49 @@ class Parser {
   }
 
   value(): unknown {
-    if (this.#take("[")) return this.#listUntil("]", () => this.value());
-    if (this.#take("{")) return Object.fromEntries(this.#listUntil("}", () => this.#member()));
-    if (this.peek() === '"') return this.#string();
+    const first = this.peek();
+    if (first === '"') return this.#string();
+    if (first === "[") return this.#array();
+    if (first === "{") return this.#object();
     const number = this.#match(NUMBER);
     if (number) return number[1] || number[2] ? Number(number[0]) : BigInt(number[0]);
     const word = WORDS.find((it) => this.#take(String(it)));
     return word === undefined ? this.fail() : word;
   }
 
-  #listUntil<Item>(end: string, item: () => Item): Item[] {
-    const items: Item[] = [];
-    if (this.#take(end)) return items;
-    do items.push(item());
+  #array(): unknown[] {
+    const items: unknown[] = [];
+    this.#at++;
+    if (this.#take("]")) return items;
+    do items.push(this.value());
     while (this.#take(","));
-    return this.#take(end) ? items : this.fail();
+    return this.#take("]") ? items : this.fail();
   }
 
-  #member(): [string, unknown] {
-    const name = this.peek() === '"' ? this.#string() : this.fail();
-    return this.#take(":") ? [name, this.value()] : this.fail();
+  #object(): object {
+    const members: Record<string, unknown> = {};
+    this.#at++;
+    if (this.#take("}")) return members;
+    do {
+      const name = this.peek() === '"' ? this.#name() : this.fail();
+      setMember(members, name, this.#take(":") ? this.value() : this.fail());
+    } while (this.#take(","));
+    return this.#take("}") ? members : this.fail();
+  }
+
+  /** A slice keeps all of its text alive, but not once it has become the name of a member. */
+  #name(): string {
+    PLAIN_NAME.lastIndex = this.#at;
+    if (!PLAIN_NAME.test(this.#text)) return this.#string();
+    return this.#text.slice(this.#at + 1, (this.#at = PLAIN_NAME.lastIndex) - 1);
   }
 
   #string(): string {
     let end = this.#at + 1;
     for (;;) {
-      while (end < this.#text.length && this.#text[end] !== '"') {
-        end += this.#text[end] === "\\" ? 2 : 1;
+      const text = this.#text;
+      for (let code; end < text.length && (code = text.charCodeAt(end)) !== QUOTE;) {
+        end += code === BACKSLASH ? 2 : 1;
       }
       if (end < this.#text.length) break;
       end -= this.#at;
@@ -83,7 +110,8 @@ class Parser {
   }
 
   #take(token: string): boolean {
-    const isNext = this.peek() === token[0] && this.#text.startsWith(token, this.#at);
+    const isNext =
+      this.peek() === token[0] && (token.length === 1 || this.#text.startsWith(token, this.#at));
     if (isNext) this.#at += token.length;
     return isNext;
   }

@@ -48,10 +48,13 @@ export function connect<P extends Program>(options: Options = {}): TypedClient<P
 export class TypedClient<P extends Program> {
   /** For the calls that need no types. It has the same connections. */
   readonly untyped: Client;
+  /** For storing, reading and erasing personal data. */
+  readonly personal: Client["personal"];
   readonly #schemas: Schemas;
 
   constructor(client: Client) {
     this.untyped = client;
+    this.personal = client.personal;
     this.#schemas = new Schemas(client);
   }
 

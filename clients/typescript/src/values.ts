@@ -29,7 +29,7 @@ function scalar(type: string, value: unknown): unknown {
   if (typeof value === "string") {
     if (type === "i128") return /^-?\d+$/.test(value) ? BigInt(value) : undefined;
     if (type === "time") return /^\d{4}-.+Z$/.test(value) ? new Date(value) : undefined;
-    return type === "string" || type === "decimal" ? value : undefined;
+    return ["string", "decimal", "personal"].includes(type) ? value : undefined;
   }
   return type === (Array.isArray(value) ? "readers" : "bool") ? value : undefined;
 }

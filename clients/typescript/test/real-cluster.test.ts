@@ -75,6 +75,19 @@ test("on a healthy cluster", async (t) => {
     assert.deepEqual(fed.map((each) => each.object).sort(), names);
   });
 
+  await t.test("the feed of some kinds can be followed", async () => {
+    const after = await client.now();
+    const open = async (id: string) => (await client.send(id, "open", { balance: 1 })).historyId;
+    const sent = [await open("account:followed")];
+    const fed = [];
+    for await (const each of client.feed({ after, kinds: ["account", "escrow"], follow: true })) {
+      if (fed.push(each.historyId) === 2) break;
+      sent.push(await open("account:followed-too"));
+    }
+    assert.deepEqual(fed, sent);
+    assert.deepEqual(await all(client.feed({ after, kinds: ["escrow"] })), []);
+  });
+
   await t.test("a dated id can be created, and an old one cannot", async () => {
     const fresh = await client.datedId("account", "brief@acme");
     await client.send(fresh, "open", { balance: 1 });

@@ -66,6 +66,30 @@ test("a typed client", async (context) => {
     assert.deepEqual(states, [{ ...fields, paid: 0n }, fields, fields]);
   });
 
+  await context.test("reads a statement with exact amounts, in either order", async () => {
+    await hopwire.send("deal:stated", "strike", { firm: "stated", terms: TERMS });
+    const amount = 2n ** 62n + 1n;
+    await hopwire.send("deal:stated", "pay", { amount });
+    const line = { tally: "paid", amount, balance: amount, message: "pay", counterparty: null };
+    for (const order of ["asc", "desc"] as const) {
+      const lines = [];
+      for await (const entry of hopwire.untyped.statement("deal:stated", { order }))
+        lines.push(entry.lines);
+      assert.deepEqual(order === "asc" ? lines : lines.reverse(), [[], [{ ...line, ref: "é" }]]);
+    }
+  });
+
+  await context.test("reads personal data by its reference until it is erased", async () => {
+    const value = { full_name: "Zoë", time: "soon", number: 2n ** 62n + 1n };
+    const given = await hopwire.personal.put("k1@acme", "1", value, { readers: ["bolt"] });
+    await hopwire.send("customer:k1", "enrol", { details: given });
+    const { details } = (await hopwire.get("customer:k1"))!.fields;
+    assert.deepEqual(await hopwire.personal.get(details), value);
+    assert.equal(await hopwire.personal.erase("k1@acme"), 1);
+    assert.equal(await hopwire.personal.get(details), null);
+    await assert.rejects(hopwire.personal.put("k1@acme", "2", value), { code: "erased" });
+  });
+
   await context.test("sees a collection's root, and its items through a query", async () => {
     const fills = ["9.5", "10"].map((price) => ({ at: NOON, price }));
     await hopwire.send("ladder:1", "begin", { fills });

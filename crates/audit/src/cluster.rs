@@ -15,6 +15,9 @@ use crate::{Check, Error, Finding, Migration, Programs, Result, Source, Window};
 /// Of encoded items. Enough that the cores seldom wait for each other at a window's end.
 const WINDOW_BYTES: usize = 12 << 20;
 const FETCHING_THREADS: usize = 2;
+/// That are read at once, of about 1.5 MB each.
+const SLICES_MAX: usize = 144;
+const SLICES_OF_CONTROLLER_MAX: usize = 12;
 
 pub struct Cluster {
     runtime: Runtime,
@@ -54,12 +57,13 @@ impl Cluster {
         Ok(Self { runtime, end, programs, receipt_retention, origins, streams: None })
     }
 
-    /// Each fetches its share of a window ahead, so the next window is there when it is wanted.
+    /// Each fetches ahead, so the next window is there when it is wanted.
     fn start_streams(&self, after: HistoryId) -> Vec<Stream> {
-        let (_entered, ahead_bytes) = (self.runtime.enter(), WINDOW_BYTES / self.origins.len());
+        let _entered = self.runtime.enter();
+        let slices = (SLICES_MAX / self.origins.len()).clamp(1, SLICES_OF_CONTROLLER_MAX);
         let start = |origin: &Origin| {
             let eras = self.programs.eras.clone();
-            Stream::start(origin.clone(), eras, after, self.end, ahead_bytes)
+            Stream::start(origin.clone(), eras, after, self.end, slices)
         };
         self.origins.iter().map(start).collect()
     }
@@ -73,17 +77,26 @@ fn cover_every_key_once(mut ranges: Vec<KeyRange>) -> bool {
     next == Some(1 << 64)
 }
 
-async fn fetch_programs(client: &Client, dated_id_window: Duration) -> Result<Programs> {
+pub(crate) async fn fetch_eras(client: &Client) -> Result<Eras> {
     let eras = client.eras().await?;
     let eras = eras.iter().map(|era| {
         Era::parse(&era.after, &era.tag, era.kept_through.as_deref()).map_err(malformed)
     });
-    let eras = Eras::from(eras.collect::<Result<Vec<_>>>()?);
+    Ok(Eras::from(eras.collect::<Result<Vec<_>>>()?))
+}
+
+/// With no module yet.
+pub(crate) async fn fetch_rules(client: &Client, dated_id_window: Duration) -> Result<Programs> {
+    let eras = fetch_eras(client).await?;
     let cut = match client.format12_through().await? {
         Some(cut) => eras.resolve(cut.parse().map_err(malformed)?)?,
         None => HistoryId::default(),
     };
-    let mut programs = Programs::new(eras, Migration { cut }, dated_id_window);
+    Ok(Programs::new(eras, Migration { cut }, dated_id_window))
+}
+
+async fn fetch_programs(client: &Client, dated_id_window: Duration) -> Result<Programs> {
+    let mut programs = fetch_rules(client, dated_id_window).await?;
     for hash in client.modules().await? {
         programs.add(hash.parse().map_err(malformed)?, client.module(&hash).await?)?;
     }

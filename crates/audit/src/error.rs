@@ -32,6 +32,8 @@ pub enum Error {
          audit an export that has the module, or give a later --from"
     )]
     ModuleLost { hash: Digest, transaction: PublicId },
+    #[error("this transaction cannot be run again, since {0}")]
+    CannotReplay(String),
     #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]
     NotATally(String),
     #[error(

@@ -18,7 +18,7 @@ use hopwire_model::{
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::past::Past;
+use crate::past::{Before, Past};
 use crate::{Check, Finding, Result};
 
 const LISTED_MAX: usize = 100;
@@ -62,9 +62,12 @@ impl Reuses {
     ) -> Result<Vec<(HistoryId, Finding)>> {
         let uses: Vec<_> = transactions.par_iter().map(use_of_key).collect();
         let mut findings = Vec::new();
-        for (Transaction { id, records, .. }, before) in transactions.iter().zip(past.add(&uses)?) {
-            let Some(earlier) = before.first().and_then(|before| before.get()) else { continue };
-            let (call, earlier) = (&records[0].call, earlier.history_id);
+        // This also frees them on every core.
+        let last_use = |(before, _): (Vec<Before>, _)| Some(before.first()?.get()?.history_id);
+        let last_uses: Vec<_> = past.add(&uses)?.into_par_iter().zip(uses).map(last_use).collect();
+        for (Transaction { id, records, .. }, earlier) in transactions.iter().zip(last_uses) {
+            let Some(earlier) = earlier else { continue };
+            let call = &records[0].call;
             let Retention { span: retention, is_known } = retention_of(earlier);
             let apart = id.time.since(earlier.time);
             let reuse = Reuse {

@@ -3,9 +3,10 @@
 //!
 //! It is kept in the same store that a replica uses, split by object so that all cores can read.
 
-use std::array;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::{array, iter};
 
 use hopwire_model::encoding::{decode, encode};
 use hopwire_model::{
@@ -13,7 +14,7 @@ use hopwire_model::{
     RequestKey, Seq, Transaction,
 };
 use hopwire_storage::fs::OsFileSystem;
-use hopwire_storage::{FileStore, Options, Storage};
+use hopwire_storage::{FileStore, Job, Options, Pool, Storage};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,8 @@ const DEALERS: usize = 64;
 pub(crate) struct Past {
     shards: Vec<Mutex<Shard>>,
     storage: Storage,
+    /// They compress, index and merge. One such job can outlast a window, which must not wait for it.
+    maintainers: Vec<JoinHandle<()>>,
 }
 
 /// The entry before another in its history. It stays empty for the first.
@@ -73,7 +76,14 @@ impl Past {
         let open = |number| Shard::open(&dir.join(format!("past-{number}")), &storage);
         let numbers = (0..SHARDS).into_par_iter().with_min_len(SHARDS / SYNCING_AT_ONCE);
         let shards = numbers.map(|number| open(number).map(Mutex::new)).collect::<Result<_>>()?;
-        Ok(Self { shards, storage })
+        let maintain = |storage: Storage| {
+            thread::spawn(move || {
+                iter::from_fn(|| storage.wait_for_job(Pool::Disk)).for_each(Job::run)
+            })
+        };
+        let count = rayon::current_num_threads().div_ceil(2).min(SHARDS);
+        let maintainers = iter::repeat_n(storage.clone(), count).map(maintain).collect();
+        Ok(Self { shards, storage, maintainers })
     }
 
     /// Whether it has everything up to `cut`.
@@ -102,10 +112,7 @@ impl Past {
         (0..SHARDS).into_par_iter().with_max_len(1).try_for_each(|number| {
             let mut shard = self.shard(number);
             deals.iter().flat_map(|deal| &deal[number]).try_for_each(|dealt| shard.add(*dealt))?;
-            shard.store.keep_itself_up()?;
-            drop(shard);
-            self.storage.run_jobs();
-            Ok::<_, Error>(())
+            Ok::<_, Error>(shard.store.keep_itself_up()?)
         })?;
         Ok(before)
     }
@@ -120,9 +127,8 @@ impl Past {
         (0..SHARDS).map(|number| self.shard(number).state_bytes).sum()
     }
 
-    /// How many shards are being saved, after all that can be done for them now.
+    /// How many shards are being saved.
     pub fn saving(&self) -> Result<usize> {
-        (0..SYNCING_AT_ONCE).into_par_iter().for_each(|_| self.storage.run_jobs());
         (0..SHARDS).map(|number| self.shard(number).is_saving().map(usize::from)).sum()
     }
 
@@ -131,9 +137,12 @@ impl Past {
     }
 }
 
-/// Freeing millions of states would take one thread seconds.
 impl Drop for Past {
     fn drop(&mut self) {
+        // The folder may be deleted or opened again next, so no job may still be writing to it.
+        self.storage.close();
+        self.maintainers.drain(..).for_each(|thread| drop(thread.join()));
+        // Freeing millions of states would take one thread seconds.
         self.shards.par_drain(..).with_max_len(1).for_each(drop);
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_model::schema::Kind;
-use hopwire_model::{Digest, Eras, ObjectId, Record, Schema, Version, letter};
+use hopwire_model::{Call, Digest, Eras, ObjectId, Record, Schema, Version, letter};
 use hopwire_rules12::{InvalidModule, Program as Interpreted};
 use serde_json::Value;
 
@@ -103,9 +103,9 @@ impl Programs {
         render(self.kind(object.kind()), version)
     }
 
-    pub(crate) fn result(&self, record: &Record, result: &[u8]) -> Value {
-        match self.versions.get(&record.program) {
-            Some(version) => version.schema.render_result(&record.call, result),
+    pub(crate) fn result(&self, program: Digest, call: &Call, result: &[u8]) -> Value {
+        match self.versions.get(&program) {
+            Some(version) => version.schema.render_result(call, result),
             None => hopwire_model::value::render(result),
         }
     }

@@ -36,6 +36,23 @@ pub fn replays_as_recorded(
     case.replay(&mut findings).map(|()| findings.is_empty())
 }
 
+/// All that the transaction with this identifier and record was told, besides its objects.
+pub(crate) fn invocation_of(id: HistoryId, record: &Record, programs: &Programs) -> Invocation {
+    Invocation {
+        call: record.call.clone(),
+        program: record.program,
+        time: record.time,
+        now: id.time,
+        dated_id_window: programs.dated_id_window,
+        eras: programs.eras.as_of(record.time),
+    }
+}
+
+/// The cut at which the transaction `id` found what it needed. A pinned read is always of an earlier one.
+pub(crate) fn cut_of(need: &Need, id: HistoryId) -> HistoryId {
+    need.at.map_or(id.previous(), |at| at.min(id.previous()))
+}
+
 /// A transaction in its place in the order.
 pub(crate) struct Case<'a> {
     pub transaction: &'a Transaction,
@@ -126,16 +143,8 @@ impl Case<'_> {
     /// `None` without the program. Revisions are drawn, so those of its writes mean nothing.
     fn run(&self, record: &Record) -> Result<Option<Finished>> {
         let Some(module) = self.programs.module(record.program) else { return Ok(None) };
-        let Record { call, program, time, .. } = record;
-        let now = self.transaction.id.time;
-        let invocation = Invocation {
-            call: call.clone(),
-            program: *program,
-            time: *time,
-            now,
-            dated_id_window: self.programs.dated_id_window,
-            eras: self.programs.eras.as_of(*time),
-        };
+        let (invocation, program) =
+            (invocation_of(self.transaction.id, record, self.programs), &record.program);
         let mut world = JustBefore { case: self, failure: None };
         if self.programs.migration.covers(self.transaction.id) {
             let finished = self.programs.interpreted(*program)?.run(&invocation, &mut world);
@@ -200,15 +209,11 @@ impl Case<'_> {
         self.transaction.entries.binary_search_by_key(&object, |(found, _)| found).ok()
     }
 
-    /// A pinned read is always of a cut below the transaction's own identifier.
-    fn read(&self, Need { object, at }: &Need) -> Result<Version> {
-        let just_before = self.transaction.id.previous();
+    fn read(&self, need @ Need { object, at }: &Need) -> Result<Version> {
         let version = match (at, self.place_of(object)) {
             (None, Some(place)) => self.before[place].get().map(|entry| entry.version.clone()),
-            _ => {
-                let cut = at.map_or(just_before, |at| HistoryId::min(at, just_before));
-                (self.entry_at)(object, cut)?.map(|entry| entry.version)
-            }
+            _ => (self.entry_at)(object, cut_of(need, self.transaction.id))?
+                .map(|entry| entry.version),
         };
         Ok(version.unwrap_or_default())
     }

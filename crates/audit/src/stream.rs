@@ -1,4 +1,4 @@
-//! The record in one controller's range, fetched a page at a time and ahead of its reader. It is
+//! The record in one controller's range, fetched in slices and ahead of its reader. It is
 //! asked for by its keys, so it goes on whole if that controller splits.
 
 use std::collections::VecDeque;
@@ -7,14 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_client::{Client, Controller};
-use hopwire_model::{ControllerId, Eras, HistoryId, KeyRange, Retentions, Stretch, Time, encoding};
+use hopwire_model::{ControllerId, Eras, HistoryId, KeyRange, Retentions, Stretch, Time};
 use tokio::sync::mpsc;
 
 use crate::error::malformed;
-use crate::{Error, Result};
+use crate::{Error, Fetcher, Result, Slices};
 
-/// About what a replica gives at a time.
-const PAGE_BYTES: usize = 512 << 10;
+const PAGES_READY_MAX: usize = 2;
 /// Failures in a row, after which a controller's own replicas count as out of this machine's reach.
 const DIRECT_FAILURES_MAX: u8 = 3;
 
@@ -71,26 +70,9 @@ impl Origin {
         let (controller, relay) = (ControllerId(id), client.clone());
         Ok(Self { controller, keys, range, direct, direct_failures: 0, relay, only })
     }
+}
 
-    /// Goes on until `end`, the first error, or the reader's leaving.
-    async fn send_pages(
-        mut self,
-        eras: Eras,
-        mut after: HistoryId,
-        end: HistoryId,
-        pages: mpsc::Sender<Result<Page>>,
-    ) {
-        while after < end
-            && let Ok(place) = pages.reserve().await
-        {
-            let [from, to] = [after, end].map(|id| eras.publish(id).to_string());
-            let bytes = self.fetch(&from, &to).await;
-            let page = bytes.and_then(|bytes| Page::decode(&bytes, after));
-            after = page.as_ref().map_or(end, |page| page.through);
-            place.send(page);
-        }
-    }
-
+impl Fetcher for Origin {
     async fn fetch(&mut self, after: &str, end: &str) -> Result<Bytes> {
         while self.only.is_some() {
             let page = self.direct.scan_page(&self.range, after, end, true).await;
@@ -108,7 +90,9 @@ impl Origin {
         }
         Ok(relay.scan_page(range, after, end, false).await?)
     }
+}
 
+impl Origin {
     /// Turns to the successor of the one replica that is read. `None` if it has none.
     async fn follow_move(&mut self) -> Option<()> {
         let (place, url) = self.only.as_mut()?;
@@ -128,10 +112,16 @@ impl Stream {
         eras: Eras,
         after: HistoryId,
         end: HistoryId,
-        ahead_bytes: usize,
+        slices_at_once: usize,
     ) -> Self {
-        let (pages, ahead) = mpsc::channel(ahead_bytes / PAGE_BYTES + 2);
-        tokio::spawn(origin.send_pages(eras, after, end, pages));
+        let (pages, ahead) = mpsc::channel(PAGES_READY_MAX);
+        let slices = Slices::new(vec![origin; slices_at_once], eras, (after, end));
+        tokio::spawn(async move {
+            tokio::select! {
+                Err(error) = send_pages(slices, after, &pages) => drop(pages.send(Err(error)).await),
+                () = pages.closed() => {}
+            }
+        });
         Self { ahead, held: VecDeque::new(), reach: after }
     }
 
@@ -171,14 +161,29 @@ impl Stream {
     }
 }
 
+/// Goes on until the end, the first error, or the reader's leaving.
+async fn send_pages(
+    mut slices: Slices<Origin>,
+    mut after: HistoryId,
+    pages: &mpsc::Sender<Result<Page>>,
+) -> Result<()> {
+    while let Some(stretches) = slices.next().await? {
+        for stretch in stretches {
+            let page = Page::of(stretch, after)?;
+            after = page.through;
+            drop(pages.send(Ok(page)).await);
+        }
+    }
+    Ok(())
+}
+
 impl Page {
-    fn decode(bytes: &[u8], after: HistoryId) -> Result<Self> {
-        let stretch: Stretch = encoding::decode(bytes).map_err(malformed)?;
+    fn of(stretch: Stretch, after: HistoryId) -> Result<Self> {
         let (through, rows) = (stretch.through, stretch.rows().map_err(malformed)?);
-        if through <= after || rows.iter().any(|(id, _)| *id <= after || *id > through) {
+        if rows.iter().any(|(id, _)| *id <= after || *id > through) {
             return Err(malformed("a page that does not follow the one before it"));
         }
-        let mut data = Vec::with_capacity(bytes.len());
+        let mut data = Vec::with_capacity(stretch.bytes());
         let rows = rows.into_iter().map(|(id, item)| {
             data.extend_from_slice(item);
             (id, data.len() - item.len()..data.len())

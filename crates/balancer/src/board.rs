@@ -13,8 +13,6 @@ use crate::silence::Silence;
 /// Each move costs its nodes time. Unless it is for safety, it waits until there are this many for it.
 const NODES_PER_MOVE: usize = 2;
 const NODES_PER_MOVE_WHILE_HELD_BACK: usize = 6;
-/// In an overload the limit has been reached, though the nodes may look only half as busy.
-const PRESSURE_IN_OVERLOAD: f64 = 0.5;
 
 #[derive(Clone)]
 pub struct Board<'a> {
@@ -123,10 +121,11 @@ impl<'a> Board<'a> {
     }
 
     /// Whether `from` is near its limit, or within `margin` of that, and `to` is seen to have clearly
-    /// more room.
+    /// more room. In an overload only their lags show that.
     pub fn could_relieve(&self, from: NodeId, to: NodeId, margin: f64) -> bool {
-        let least = if self.is_overloaded { PRESSURE_IN_OVERLOAD } else { 1.0 - margin };
-        self.loads.pressure(from) >= least && self.loads.is_clearly_roomier(to, from)
+        let is_near_its_limit = !self.is_overloaded && self.loads.pressure(from) >= 1.0 - margin;
+        is_near_its_limit && self.loads.is_clearly_roomier(to, from)
+            || self.loads.would_cure_a_lag(from, to)
     }
 
     pub fn may_move_lead(&self, group: GroupId) -> bool {

@@ -114,6 +114,7 @@ impl Levelling {
         targets.retain(|&to| {
             let is_filled = self.filling.contains(&to) && !board.loads.is_busier(to, from);
             (is_filled || board.could_relieve(from, to, margin))
+                && !board.loads.has_lagged_alone(to)
                 && before - board.share(to, 0.0) > GAP_MIN * fair
         });
         let gain = |to: NodeId, work: f64| {

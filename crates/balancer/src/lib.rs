@@ -127,6 +127,11 @@ impl Balancer {
         self.silence.note_aside(node);
     }
 
+    /// Work has waited so long on the node in this round that requests are held back for it.
+    pub fn note_lag(&mut self, node: NodeId) {
+        self.loads.note_lag(node);
+    }
+
     /// Names the draining nodes that keep a replica sooner than have its group lose a region.
     pub fn keep_layout_for(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.unforced = nodes.into_iter().collect();

@@ -3,13 +3,14 @@
 //! Work is counted in bytes of log, which are the same on any machine and steady under a steady
 //! load. Time is used only to find the machines that are slower than their cores would suggest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hopwire_model::{ControllerId, GroupId, KeyRange, NodeId, Placement};
 use serde::{Deserialize, Serialize};
 
 use crate::Rules;
 use crate::silence::Silence;
+use crate::split::REPLICA_BUSY;
 
 /// What leading adds to a replica's work.
 const LEADING: f64 = 0.4;
@@ -31,6 +32,16 @@ const COST_SMOOTHING: f64 = 0.05;
 const COST_MAX: f64 = 20.0;
 /// A node relieves another only if it is seen to be at most this part as busy.
 const ROOMY: f64 = 0.8;
+/// A node lags lastingly if it has in over this part of the last few rounds,
+const LASTING: f64 = 0.55;
+/// and another can relieve it only if that lags at most this part as often.
+const SELDOM: f64 = 0.25;
+/// A node lags alone while at most one in so many has lately lagged.
+const FEW_LAGGARDS: usize = 5;
+/// Such a node is taken to be up to this slow, since time that is lost between turns makes none look busy.
+const COST_OF_LAG: f64 = 4.0;
+/// Once relieved it looks well, and would be given its work back.
+const LONE_LAG_REMEMBERED_ROUNDS: u32 = 300;
 /// Admission counts as closed if the nodes that hold requests back take this part of them all.
 const HELD_BACK: f64 = 0.25;
 
@@ -75,6 +86,8 @@ pub struct Loads {
     idle_work: f64,
     near_limit: f64,
     latest: BTreeMap<NodeId, Report>,
+    /// In this round.
+    laggards: BTreeSet<NodeId>,
     nodes: BTreeMap<NodeId, NodeLoad>,
     groups: BTreeMap<ControllerId, GroupLoad>,
     /// Of each controller's largest replica.
@@ -87,6 +100,10 @@ struct NodeLoad {
     busy: f64,
     requests: f64,
     is_busy: bool,
+    /// In what part of the last few rounds it lagged.
+    lagging: f64,
+    /// Since it lagged lastingly while most others did not, and not because one replica's thread was full.
+    rounds_since_lone_lag: u32,
     /// What its work has lately cost it, over what that costs most nodes.
     cost: f64,
     /// Since its replicas last changed. Copying keeps a node busy, and averages take time to follow.
@@ -113,14 +130,18 @@ pub struct GroupLoad {
 
 impl Loads {
     pub fn new(rules: &Rules) -> Self {
-        let (latest, nodes, groups, disk_bytes) = Default::default();
+        let (latest, laggards, nodes, groups, disk_bytes) = Default::default();
         let (idle_work, near_limit) = (rules.idle_work.max(1) as f64, rules.near_limit);
-        Self { idle_work, near_limit, latest, nodes, groups, disk_bytes }
+        Self { idle_work, near_limit, latest, laggards, nodes, groups, disk_bytes }
     }
 
     pub fn hear(&mut self, from: NodeId, mut report: Report) {
         report.replicas.sort_unstable_by_key(|replica| replica.controller);
         self.latest.insert(from, report);
+    }
+
+    pub fn note_lag(&mut self, node: NodeId) {
+        self.laggards.insert(node);
     }
 
     pub fn disk(&self, node: NodeId) -> Option<&DiskUse> {
@@ -147,6 +168,8 @@ impl Loads {
                 busy,
                 requests,
                 is_busy: false,
+                lagging: 0.0,
+                rounds_since_lone_lag: u32::MAX,
                 cost: 1.0,
                 rounds_settled: 0,
             };
@@ -157,6 +180,7 @@ impl Loads {
             load.requests += SMOOTHING * (requests - load.requests);
             load.rounds_settled = load.rounds_settled.saturating_add(1);
         }
+        self.judge_lags();
         let moving = map.groups().map(|group| map.replicas(group)).filter(|it| it.is_moving());
         for id in moving
             .flat_map(|it| it.hosted.without(&it.serving).union(it.hosted.without(&it.wanted)))
@@ -195,6 +219,22 @@ impl Loads {
         load.rounds = load.rounds.saturating_add(1);
     }
 
+    fn judge_lags(&mut self) {
+        let laggards = std::mem::take(&mut self.laggards);
+        for (node, load) in &mut self.nodes {
+            load.lagging += SMOOTHING * (f64::from(laggards.contains(node)) - load.lagging);
+        }
+        let lately = self.nodes.values().filter(|it| it.lagging > SELDOM * LASTING).count();
+        let are_few = FEW_LAGGARDS * lately <= self.latest.len();
+        for (node, load) in &mut self.nodes {
+            let mut replicas = self.latest.get(node).into_iter().flat_map(|it| &it.replicas);
+            let has_a_full_one = replicas.any(|it| sane(it.busy) > REPLICA_BUSY);
+            let lags_alone = are_few && load.lagging > LASTING && !has_a_full_one;
+            load.rounds_since_lone_lag =
+                if lags_alone { 0 } else { load.rounds_since_lone_lag.saturating_add(1) };
+        }
+    }
+
     fn judge_speeds(&mut self, map: &Placement) {
         let mut work =
             BTreeMap::from_iter(self.latest.keys().map(|&it| (it, self.of_requests(it))));
@@ -217,6 +257,7 @@ impl Loads {
                 true => (cost(load, work) / usual_cost.max(f64::MIN_POSITIVE)).min(COST_MAX),
                 false => 1.0,
             };
+            let seen = if load.rounds_since_lone_lag == 0 { seen.max(COST_OF_LAG) } else { seen };
             if f64::from(load.rounds_settled) > 1.0 / SMOOTHING {
                 load.cost += COST_SMOOTHING * (seen - load.cost);
             }
@@ -262,6 +303,23 @@ impl Loads {
     /// Near its limit, this is 1.
     pub fn pressure(&self, node: NodeId) -> f64 {
         if self.near_limit > 0.0 { self.busy(node) / self.near_limit } else { f64::INFINITY }
+    }
+
+    /// Whether `from` is what holds requests back, and `to` is not. In an overload of the whole cluster
+    /// the nodes lag together or by turns, and no move would add a core.
+    pub fn would_cure_a_lag(&self, from: NodeId, to: NodeId) -> bool {
+        let lagging = |node| self.nodes.get(&node).map_or(0.0, |load| load.lagging);
+        let lags_alone = self.nodes.get(&from).is_some_and(|load| load.rounds_since_lone_lag == 0);
+        self.is_busy(from)
+            && lagging(from) > LASTING
+            && lagging(to) <= SELDOM * lagging(from)
+            && (lags_alone || self.is_clearly_roomier(to, from))
+    }
+
+    pub fn has_lagged_alone(&self, node: NodeId) -> bool {
+        self.nodes
+            .get(&node)
+            .is_some_and(|it| it.rounds_since_lone_lag < LONE_LAG_REMEMBERED_ROUNDS)
     }
 
     /// Shares are only reckoned, so these two say what has been measured.

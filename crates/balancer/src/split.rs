@@ -16,7 +16,7 @@ use crate::pauses::Leeway;
 /// A replica with more than this part of a node's fair share is hard to pack.
 const LARGE: f64 = 0.4;
 /// A replica that is in its turn this much will soon be a limit, wherever it lies.
-const REPLICA_BUSY: f64 = 0.5;
+pub const REPLICA_BUSY: f64 = 0.5;
 /// A leader has about twice a follower's work, and more with a region gone. But its machine may be slow,
 /// so this counts only for a controller that is so many times the mean.
 const LEADER_BUSY: f64 = 0.35;

@@ -23,8 +23,10 @@ struct Cluster {
     work: Vec<f64>,
     speeds: BTreeMap<NodeId, f64>,
     requests_per_second: BTreeMap<NodeId, u32>,
-    /// Every node holds requests back while any is busier than this.
+    /// A node lags while it is busier than this, and every node then holds requests back.
     holds_back_above: f64,
+    /// These also lag, while they are busier than that.
+    lags_above: BTreeMap<NodeId, f64>,
     /// How much of a thread each replica takes, for each whole node that its work would.
     thread_share: f64,
     aside: Option<NodeId>,
@@ -58,6 +60,7 @@ impl Cluster {
             speeds,
             requests_per_second,
             holds_back_above: f64::INFINITY,
+            lags_above: BTreeMap::new(),
             thread_share: 1.0,
             aside: None,
             carries_out_splits: false,
@@ -134,6 +137,9 @@ impl Cluster {
         for node in Vec::from_iter(self.map.nodes().filter(|it| !self.dead.contains(it))) {
             let report = self.report(node);
             self.balancer.hear(node, report);
+            if self.busy(node) > *self.lags_above.get(&node).unwrap_or(&self.holds_back_above) {
+                self.balancer.note_lag(node);
+            }
         }
         for group in self.map.groups() {
             let replicas = *self.map.replicas(group);
@@ -264,6 +270,47 @@ fn a_slow_machine_is_given_less() {
         [slow]
     );
     assert!(moves(cluster.run(1_800)) <= 4);
+}
+
+#[test]
+fn a_machine_that_lags_is_given_less_though_it_looks_no_busier() {
+    let (mut cluster, slow) = (Cluster::new(24, 60, Layout::Spread), NodeId(4));
+    cluster.run(60);
+    let most = 0.6 * cluster.busy(slow);
+    cluster.lags_above.insert(slow, most);
+    cluster.run(30);
+    assert!(cluster.busy(slow) <= most);
+}
+
+#[test]
+fn machines_that_lag_under_a_full_controller_are_slow_neither_before_it_splits_nor_after() {
+    let (mut cluster, parent) = (Cluster::new(24, 60, Layout::Spread), ControllerId(5));
+    cluster.run(10);
+    cluster.work[5] *= 9.0;
+    cluster.lags_above.extend(cluster.map.replicas(parent).nodes().map(|node| (node, 0.0)));
+    assert!((0..30).any(|_| cluster.round().contains(&Action::Split(parent))));
+    assert_eq!(cluster.balancer.findings(&cluster.map).slow, []);
+    cluster.split(parent);
+    cluster.lags_above.clear();
+    cluster.round();
+    assert_eq!(cluster.balancer.findings(&cluster.map).slow, []);
+}
+
+#[test]
+fn an_overload_in_which_uneven_machines_lag_by_turns_moves_and_splits_nothing() {
+    let mut cluster = Cluster::new(18, 36, Layout::Spread);
+    cluster.work.fill(1.4 * USUAL_WORK);
+    cluster.work[..3].fill(2.5 * USUAL_WORK);
+    cluster.holds_back_above = 0.0;
+    for round in 0..120 {
+        let speed = |node| (node, cluster.random.random_range(0.55..1.0));
+        cluster.speeds = cluster.map.nodes().map(speed).collect();
+        let limit =
+            |it: NodeId| (it, if (it.0 + round).is_multiple_of(3) { 0.0 } else { f64::INFINITY });
+        cluster.lags_above = cluster.map.nodes().map(limit).collect();
+        assert_eq!(cluster.round(), [], "round {round}");
+    }
+    assert_eq!(cluster.balancer.findings(&cluster.map).slow, []);
 }
 
 #[test]
@@ -435,6 +482,19 @@ fn a_drain_makes_fewer_moves_at_once_while_requests_are_held_back_and_still_ends
         most
     };
     assert_eq!([f64::INFINITY, 0.0].map(most_at_once), [Some(6), Some(2)]);
+}
+
+#[test]
+fn new_machines_are_filled_with_one_move_for_each_six_nodes_while_requests_are_held_back() {
+    let mut cluster = Cluster::new(24, 60, Layout::Spread);
+    cluster.holds_back_above = 0.0;
+    cluster.run(10);
+    let added = cluster.grow(4);
+    for _ in 0..90 {
+        cluster.round();
+        assert!(cluster.controllers_moving() <= 6);
+    }
+    assert!(added.iter().all(|&node| cluster.controllers_on(node) >= 3));
 }
 
 #[test]

@@ -54,6 +54,6 @@ pub fn build(program: &Program) -> Result<Vec<u8>> {
         sdk::write_if_changed(&path, &module)?;
     }
     let module = fs::read(path).context("the build left no module")?;
-    hopwire_vm::inspect(&module)?;
+    hopwire_worker::job::check_schedules(&hopwire_vm::inspect(&module)?)?;
     Ok(module)
 }

@@ -28,6 +28,9 @@ pub struct Args {
     /// Even if that version does not conserve a tally that the one in force does
     #[arg(long)]
     drop_rules: bool,
+    /// Only say whether the cluster would take it, and change nothing
+    #[arg(long)]
+    check: bool,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -35,16 +38,30 @@ pub struct Args {
     connection: Connection,
 }
 
+impl Args {
+    pub fn only_reads(&self) -> bool {
+        self.check
+    }
+}
+
 pub async fn run(args: Args) -> Result<ExitCode> {
     let client = args.connection.client()?;
     let module = module_at(&args.path)?;
     let Args { one_way, drop_rules, .. } = args;
     let accepted = Accepted { one_way, drop_rules, ..Accepted::default() };
-    let deployed = client.deploy_accepting(module.clone(), accepted).await?;
-    if args.json {
-        say_json(&deployed)?;
-    } else {
-        say!("Deployed {} ({})", deployed.name, deployed.hash);
+    let deployed = match args.check {
+        true => client.check_deployment(module.clone(), accepted).await?,
+        false => client.deploy_accepting(module.clone(), accepted).await?,
+    };
+    match (args.json, args.check) {
+        (true, _) => say_json(&deployed)?,
+        (_, true) => {
+            say!("{} ({}) can be deployed. Nothing was changed", deployed.name, deployed.hash)
+        }
+        (_, false) => say!("Deployed {} ({})", deployed.name, deployed.hash),
+    }
+    if args.check {
+        return Ok(ExitCode::SUCCESS);
     }
     for kind in hopwire_vm::inspect(&module).map(|schema| schema.kinds).unwrap_or_default() {
         for index in &kind.indexes {
@@ -69,7 +86,7 @@ async fn await_index(client: &Client, kind: &str, index: &str) {
 }
 
 /// The module that lies in a program's folder may be older than its source, so it is never used.
-fn module_at(path: &Path) -> Result<Vec<u8>> {
+pub fn module_at(path: &Path) -> Result<Vec<u8>> {
     if !path.is_dir() {
         return fs::read(path).with_context(|| format!("cannot read {}", path.display()));
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use hopwire_local::ClusterFolder;
-use hopwire_machine::config::{ArchiveConfig, ArchiveUrl};
+use hopwire_machine::config::{ArchiveConfig, ArchiveUrl, PersonalConfig};
 use hopwire_machine::config::{ClusterConfig, NodeAddress, NodeConfig};
 use hopwire_machine::tls::{authority_warning, dns_name};
 use hopwire_model::{GroupId, Layout, NodeId, Placement, REPLICAS};
@@ -82,6 +82,10 @@ pub struct Machines {
     /// every node has mounted [default: none, and all history stays on the nodes]
     #[arg(long, value_name = "URL", value_parser = ArchiveUrl::from_argument)]
     archive: Option<ArchiveUrl>,
+    /// Where personal data is kept, so that it can be erased: s3://BUCKET/PREFIX, or a folder that
+    /// every node has mounted [default: none, and the nodes take no personal data]
+    #[arg(long, value_name = "URL", value_parser = ArchiveUrl::from_argument)]
+    personal: Option<ArchiveUrl>,
     // Gains the waits and conflicts of real distance on one machine; there is no figure to measure.
     // Off because it only slows a cluster. Turn it on to test or measure: the recorded figures use
     // 30 ms. See journal/the-main-job.md.
@@ -142,6 +146,7 @@ impl Machines {
         config.link_delay = self.link_delay;
         config.rehearsal = self.rehearsal;
         config.archive = self.archive.clone().map(ArchiveConfig::at);
+        config.personal = self.personal.clone().map(|url| PersonalConfig { url });
         config.certificate_lifetime =
             self.certificate_lifetime.unwrap_or(config.certificate_lifetime);
         Ok((config, token))
@@ -182,6 +187,12 @@ pub fn ask_for_archive(folder: &ClusterFolder, config: &ClusterConfig) {
         eprintln!(
             "Mount the archive, and then make the folder {} as the nodes' user. They archive nothing without it.",
             archive.display()
+        );
+    }
+    if let Some(people) = folder.personal_folder(config).filter(|it| !it.exists()) {
+        eprintln!(
+            "Mount the store of personal data, and make the folder {} as the nodes' user unless it is there.",
+            people.display()
         );
     }
 }

@@ -1,5 +1,6 @@
 //! `hopwire letters`: the messages that programs have sent, and that have not arrived.
 
+use std::io::IsTerminal;
 use std::process::ExitCode;
 
 use anyhow::Result;
@@ -13,6 +14,8 @@ use crate::exit;
 use crate::output::{Table, say_json};
 use crate::send::{describe, with_key};
 
+const SHOWN_MAX: usize = 1_000;
+
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
 pub struct Args {
@@ -21,6 +24,9 @@ pub struct Args {
     /// Only those that were refused, and are not tried again
     #[arg(long)]
     refused: bool,
+    /// Show them all at a terminal too, and not only the first 1,000. So do --refused and --json
+    #[arg(long)]
+    all: bool,
     #[command(flatten)]
     reporting: Reporting,
 }
@@ -59,7 +65,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
                 .await
         }
         Some(Action::Discard(decision)) => decide(decision, DISCARD, "It is discarded.").await,
-        None => list(args.refused, &args.reporting).await,
+        None => list(args).await,
     }
 }
 
@@ -78,20 +84,29 @@ async fn decide(
     Ok(exit::for_outcome(&outcome))
 }
 
-async fn list(only_refused: bool, reporting: &Reporting) -> Result<ExitCode> {
+async fn list(Args { refused, all, reporting, .. }: Args) -> Result<ExitCode> {
     let client = reporting.client()?;
+    // A script would not notice that the list was cut short.
+    let is_whole = all || refused || reporting.json || !std::io::stdout().is_terminal();
+    let wanted = if is_whole { usize::MAX } else { SHOWN_MAX + 1 };
     let (at, mut letters, mut after) = (client.now().await?, Vec::new(), None::<String>);
     loop {
         let cursor = Cursor { after: after.as_deref(), limit: Some(1000), at: Some(&at) };
-        let page = match only_refused {
+        let page = match refused {
             true => client.refused_letters(cursor).await?,
             false => client.list("letter", cursor).await?,
         };
         letters.extend(page.objects);
         after = page.next;
-        if after.is_none() {
+        if after.is_none() || letters.len() >= wanted {
             break;
         }
+    }
+    if letters.len() >= wanted {
+        letters.truncate(SHOWN_MAX);
+        eprintln!(
+            "These are the first {SHOWN_MAX} that were sent. Add --all for the rest, or --refused for those that were refused."
+        );
     }
     if reporting.json {
         say_json(&json!({"letters": letters, "at": at}))?;

@@ -86,7 +86,7 @@ pub struct NodeArgs {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum LogFormat {
+pub enum LogFormat {
     Text,
     Json,
 }
@@ -174,7 +174,7 @@ pub fn serve(
     Ok(if DataDir::is_retired(&data_dir) { ExitCode::SUCCESS } else { stop_code.into() })
 }
 
-fn log_to_stderr(format: LogFormat) {
+pub fn log_to_stderr(format: LogFormat) {
     let filter = EnvFilter::try_from_env("HOPWIRE_LOG");
     let log = tracing_subscriber::fmt()
         .with_env_filter(filter.unwrap_or_else(|_| EnvFilter::new("warn,hopwire=info")))

@@ -37,6 +37,18 @@ pub fn inline(fields: &Value) -> String {
     fields.iter().map(|(name, value)| format!("{name}={value}")).collect::<Vec<_>>().join(" ")
 }
 
+/// An amount, and which share of its limit that is.
+pub fn of_limit(amount: u64, limit: u64) -> String {
+    format!("{amount} ({:.2}%)", 100.0 * amount as f64 / limit as f64)
+}
+
+/// Text that a program or a caller chose, with nothing in it that a terminal would obey.
+pub fn harmless(text: &str) -> String {
+    let spell =
+        |it: char| if it.is_control() { it.escape_default().collect() } else { it.to_string() };
+    text.chars().map(spell).collect()
+}
+
 /// Rows in aligned columns. A width in the format, as in `{:4}`, indents them.
 pub struct Table<const COLUMNS: usize>(Vec<[String; COLUMNS]>);
 

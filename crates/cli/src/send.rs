@@ -2,6 +2,8 @@
 
 mod file;
 mod many;
+mod messages;
+mod table;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -29,10 +31,14 @@ pub struct Args {
     #[arg(long)]
     key: Option<String>,
     /// Send all that this file lists, in no particular order; - is standard input. Each line is
-    /// {"object", "message", "arguments", "key"}. Its keys are remembered for good, so the same caller
+    /// {"object", "message", "arguments", "key"}, or a row of CSV with those columns and one for each
+    /// argument. Its keys are remembered for good, so the same caller
     /// can safely send a file again at any time
     #[arg(long, conflicts_with_all = ["object", "key"])]
     file: Option<PathBuf>,
+    /// Only check the file against the deployed programs, and send nothing
+    #[arg(long, requires = "file", conflicts_with_all = ["object", "json"])]
+    check: bool,
     /// Print each answer as one JSON object, with the id and the key
     #[arg(long)]
     json: bool,
@@ -42,7 +48,8 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<ExitCode> {
     if let Some(path) = &args.file {
-        return many::run(&args.connection.client()?.keeping_keys(), path, args.json).await;
+        let client = args.connection.client()?.keeping_keys();
+        return many::run(&client, path, args.check, args.json).await;
     }
     let (object, message) = args.object.zip(args.message).expect("they are required");
     let arguments = args.arguments.by_name()?;

@@ -6,9 +6,11 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use hopwire_tester::{Failure, Script, Tester, Travel};
+use hopwire_tester::{Cost, Costs, Failure, LARGE_WRITE_BYTES, Script, Tester, Travel};
+use hopwire_vm::limits::OBJECTS_MAX;
 
 use crate::build::build;
+use crate::output::{Table, of_limit};
 use crate::program::Program;
 
 #[derive(clap::Args)]
@@ -20,6 +22,10 @@ pub struct Args {
     /// Run only the tests whose names contain this
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     only: String,
+    // Gains a table of costs. Off because each transaction then runs twice. See journal/seeing-a-program.md.
+    /// Also show the most fuel, objects and stored bytes that each handler took
+    #[arg(long)]
+    cost: bool,
 }
 
 const LANGUAGE: &str = "\
@@ -41,6 +47,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let module = build(&program)?;
     let built = began.elapsed();
     let mut tester = Tester::new(&module)?;
+    if args.cost {
+        tester.measure_costs();
+    }
     let (mut passed, mut failed) = (0, 0);
     for (file, script) in &scripts {
         for test in script.tests.iter().filter(|test| test.name.contains(&args.only)) {
@@ -55,6 +64,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     }
     ensure!(passed + failed > 0, "no test was run; see `hopwire test --help` for how to write one");
+    if let Some(costs) = tester.costs() {
+        report_costs(costs, hopwire_vm::fuel_max(&module));
+    }
     let (ran, built) = (began.elapsed() - built, built.as_secs_f32());
     say!("\n{passed} passed, {failed} failed in {ran:.0?}, after building for {built:.1}s");
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -106,6 +118,25 @@ fn report(file: &Path, name: &str, ending: Result<Travel, Failure>) {
         Err(Failure { line, mismatch }) => {
             say!("FAIL  {name}\n      {}:{}: {}", file.display(), line.number, line.text);
             mismatch.to_string().lines().for_each(|text| say!("      {text}"));
+        }
+    }
+}
+
+fn report_costs(costs: &Costs, fuel_max: u64) {
+    let rows = costs.iter().map(|(handler, Cost { runs, fuel, objects, stored_bytes, .. })| {
+        let (fuel, objects) =
+            (of_limit(*fuel, fuel_max), of_limit(*objects as u64, OBJECTS_MAX as u64));
+        [handler.clone(), runs.to_string(), fuel, objects, stored_bytes.to_string()]
+    });
+    let headings = ["HANDLER", "RUNS", "MOST FUEL", "MOST OBJECTS", "MOST BYTES STORED"];
+    say!("\n{}", Table::new(headings, rows));
+    for (handler, Cost { largest_write, .. }) in costs {
+        if let Some((bytes, object)) = largest_write.as_ref().filter(|it| it.0 > LARGE_WRITE_BYTES)
+        {
+            eprintln!(
+                "warning: {handler} stored {bytes} bytes for {object}, and each change of that object \
+                 stores them all again; keep a list that grows in a t.sorted or a t.queue"
+            );
         }
     }
 }

@@ -20,6 +20,11 @@ impl Client {
     /// The first near node that has not failed lately, or else the one that failed longest ago.
     /// Silent ones come last. One that has stepped aside passes on what it does not want.
     pub(crate) fn best_endpoint(&self) -> Arc<Endpoint> {
+        self.endpoint_in_turn(0)
+    }
+
+    /// The same for the first turn. Later turns go round the other nodes that are as good.
+    pub(crate) fn endpoint_in_turn(&self, turn: usize) -> Arc<Endpoint> {
         let endpoints = self.endpoints.current();
         let rank = |endpoint: &Arc<Endpoint>| {
             let health = endpoint.health();
@@ -31,7 +36,8 @@ impl Client {
         };
         let best = endpoints.iter().map(rank).min().unwrap_or_default();
         let good_enough = (best.0, best.1.saturating_add(NEAR));
-        let found = endpoints.iter().find(|endpoint| rank(endpoint) <= good_enough);
+        let found = endpoints.iter().filter(|endpoint| rank(endpoint) <= good_enough);
+        let found = found.cycle().nth(turn % (endpoints.len() * endpoints.len()));
         let found = found.unwrap_or(&endpoints[0]);
         if found.health().wants_another() {
             return found.clone();

@@ -371,6 +371,17 @@ impl Client {
     pub(crate) async fn fetch(&self, path: &str) -> Result<Response, Error> {
         self.request_patiently(Method::GET, path, Bytes::new()).await
     }
+
+    /// For large pages that are read side by side. A node writes only one at a time for each caller.
+    pub(crate) async fn fetch_in_turn(&self, path: &str, turn: usize) -> Result<Response, Error> {
+        let try_once = || async {
+            self.send_probes();
+            let endpoint = self.endpoint_in_turn(turn);
+            let response = self.ask(&endpoint, Method::GET, path, None, Bytes::new()).await;
+            response.inspect(|response| self.earn_by(response))
+        };
+        self.repeat_try(false, try_once).await
+    }
 }
 
 /// Why a change may have been applied, though this is no success.

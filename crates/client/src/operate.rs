@@ -121,6 +121,16 @@ impl Client {
         self.replace(Method::POST, &path, module.into()).await?.success()?.json()
     }
 
+    /// Fails as [`Self::deploy_accepting`] would, and changes nothing.
+    pub async fn check_deployment(
+        &self,
+        module: impl Into<Bytes>,
+        accepted: Accepted,
+    ) -> Result<Deployed, Error> {
+        let path = format!("/v1/programs?check=true{}", accepted.query().replace('?', "&"));
+        self.replace(Method::POST, &path, module.into()).await?.success()?.json()
+    }
+
     /// Puts the module with this hash, which was deployed before, in force again. Without
     /// `past_tallies` that is refused if it lacks a tally that a later version added.
     pub async fn roll_back(&self, hash: &str, past_tallies: bool) -> Result<Deployed, Error> {

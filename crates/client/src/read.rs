@@ -1,10 +1,18 @@
 //! Reading objects, histories and receipts.
 
+use std::collections::VecDeque;
+
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::escaped;
+use crate::feed::lost;
 use crate::{Client, Entry, Error, Object, Outcome, Response};
+
+const PAGE_ENTRIES: usize = 1000;
+/// So many of the usual size are within what a node loads for one caller at a time.
+const PAGES_AT_ONCE: usize = 8;
 
 /// Which part of a history to read. The default is its start, as of now.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,6 +32,12 @@ impl Client {
         let query = at.map(|at| format!("?at={}", escaped(at))).unwrap_or_default();
         let path = format!("/v1/objects/{}{query}", escaped(object));
         unless_absent(self.fetch(&path).await?.about(Some(object), None)?)
+    }
+
+    /// An object's last entry at a cut, or the lack of one, still encoded. For auditors and operators.
+    pub async fn encoded_entry(&self, object: &str, at: &str) -> Result<bytes::Bytes, Error> {
+        let path = format!("/v1/objects/{}?encoded=true&at={}", escaped(object), escaped(at));
+        Ok(self.fetch(&path).await?.success()?.body)
     }
 
     /// One page of an object's history. It is empty if the object was never created.
@@ -56,21 +70,55 @@ impl Client {
 
     /// An object's whole history at the cut `at`, or else as of now.
     pub async fn history(&self, object: &str, at: Option<&str>) -> Result<Vec<Entry>, Error> {
+        self.history_between(object, None, None, Page { at, ..Page::default() }).await
+    }
+
+    /// All of a history that [`Self::history_page_between`] would page through, up to `part.limit`
+    /// entries. Entries are numbered without gaps, so several pages are asked for at a time.
+    pub async fn history_between(
+        &self,
+        object: &str,
+        from: Option<&str>,
+        to: Option<&str>,
+        part: Page<'_>,
+    ) -> Result<Vec<Entry>, Error> {
         // Without one cut for every page, a busy object's history would never end.
-        let at = match at {
+        let at = match part.at {
             Some(at) => at.to_owned(),
             None => self.now().await?,
         };
-        let mut entries: Vec<Entry> = Vec::new();
-        loop {
-            let after = entries.last().map_or(0, |entry| entry.seq);
-            let page = Page { after, limit: Some(1000), at: Some(&at) };
-            let more = self.history_page(object, page).await?;
-            if more.is_empty() {
-                return Ok(entries);
+        let limit = part.limit.map_or(usize::MAX, |limit| limit as usize);
+        let ask = |after: u64| {
+            let (client, object, at) = (self.clone(), object.to_owned(), at.clone());
+            let (from, to) = (from.map(String::from), to.map(String::from));
+            let page = tokio::spawn(async move {
+                let limit = Some(limit.min(PAGE_ENTRIES) as u32);
+                let page = Page { after, limit, at: Some(&at) };
+                client.history_page_between(&object, from.as_deref(), to.as_deref(), page).await
+            });
+            (after, AbortOnDropHandle::new(page))
+        };
+        let (mut entries, mut last) = (Vec::<Entry>::new(), part.after);
+        let (mut pages, mut pages_read) = (VecDeque::from([ask(last)]), 0);
+        while entries.len() < limit
+            && let Some((_, page)) = pages.pop_front()
+        {
+            let page = page.await.map_err(lost)??;
+            let Some(end) = page.last().map(|entry| entry.seq) else { break };
+            let length = page.len();
+            entries.extend(page);
+            (last, pages_read) = (end, pages_read + 1);
+            // The guesses were wrong if a page was short, or passed over another member's entries.
+            if pages.front().is_some_and(|(after, _)| *after != last) {
+                (pages, pages_read) = (VecDeque::new(), 1);
             }
-            entries.extend(more);
+            let pages_left = limit.saturating_sub(entries.len()).div_ceil(length);
+            while pages.len() < (2 * pages_read - 1).min(PAGES_AT_ONCE).min(pages_left) {
+                pages.push_back(ask(pages.back().map_or(last, |it| it.0 + length as u64)));
+            }
         }
+        entries.truncate(limit);
+        Ok(entries)
     }
 
     /// The stored answer to this caller's request with `key`: committed or refused. `None` if it has
@@ -151,7 +199,7 @@ pub fn dated_id(kind: &str, milliseconds: u64, name: &str) -> String {
     format!("{kind}:~{milliseconds}-{name}")
 }
 
-fn unless_absent<T: DeserializeOwned>(response: Response) -> Result<Option<T>, Error> {
+pub(crate) fn unless_absent<T: DeserializeOwned>(response: Response) -> Result<Option<T>, Error> {
     match response.success() {
         Ok(found) => found.json().map(Some),
         // Any other 404, such as a proxy's or a misspelt kind's, must not pass for absence.

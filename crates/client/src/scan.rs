@@ -20,9 +20,9 @@ pub struct Cursor<'a> {
 
 /// A page of the change feed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FeedPage {
+pub struct FeedPage<T = Transaction> {
     /// In identifier order.
-    pub transactions: Vec<Transaction>,
+    pub transactions: Vec<T>,
     /// Where the next page starts.
     pub next: String,
     /// Whether the page reaches the cut.
@@ -154,7 +154,7 @@ struct OwnedRange {
 
 impl Client {
     /// The transactions that follow `cursor`. Following `next` from page to page gives every
-    /// transaction once, whichever nodes answer.
+    /// transaction once, whichever nodes answer. [`Self::read_feed`] does that, and far faster.
     pub async fn feed(&self, cursor: Cursor<'_>) -> Result<FeedPage, Error> {
         self.fetch(&format!("/v1/feed?{}", cursor.query())).await?.success()?.json()
     }

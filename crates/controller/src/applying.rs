@@ -96,10 +96,13 @@ impl<S: Store> Replica<S> {
                 Event::Checkpoint(checkpoint) => {
                     let memory = self.state.save();
                     self.group.note_checkpoint_size(memory.len());
-                    let may_compress = view.catalog().may_use(COMPRESSION_PROTOCOL);
-                    let compressed = may_compress.then(|| compress_checkpoint(&memory)).flatten();
-                    let memory = compressed.map_or(memory, Bytes::from);
-                    self.store.begin_checkpoint(Checkpoint { memory, ..checkpoint })?;
+                    let checkpoint = Checkpoint { memory, ..checkpoint };
+                    match view.catalog().may_use(COMPRESSION_PROTOCOL) {
+                        true => {
+                            self.store.begin_checkpoint_with(checkpoint, compress_checkpoint)?
+                        }
+                        false => self.store.begin_checkpoint(checkpoint)?,
+                    }
                 }
             }
         }
@@ -206,7 +209,7 @@ impl<S: Store> Replica<S> {
             };
             let report =
                 Report { from: self.controller, attempt, status, applied: self.group.applied() };
-            out.send(asker.address.node, asker.address.task.report(report));
+            out.report(asker.address, report, view);
         }
     }
 }

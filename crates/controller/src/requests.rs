@@ -3,8 +3,8 @@
 
 use hopwire_model::{Moment, NodeId, Store, StoreResult};
 use hopwire_protocol::{
-    Address, AttemptStatus, Counter, LeaderRequest, Message, Portion, ReplyTo, Report, ToNode,
-    ToReplica,
+    Address, AttemptStatus, Counter, LeaderRequest, Message, Portion, ReplyTo, Report,
+    RequestBundle, ToNode, ToReplica,
 };
 use hopwire_task::{Outputs, View};
 
@@ -27,6 +27,21 @@ impl<S: Store> Replica<S> {
         if let Some(leading) = &self.leading {
             leading.locks.anticipate(requests, &self.state, &self.store);
         }
+    }
+
+    pub fn handle_requests(
+        &mut self,
+        from: NodeId,
+        mut bundle: RequestBundle,
+        view: &View,
+        out: &mut Outputs,
+    ) -> StoreResult<()> {
+        // A leader passes no seal or outcome on, and logs what is due before any of them.
+        if self.leading.is_some() {
+            self.witness.note_due(std::mem::take(&mut bundle.positions));
+        }
+        let sender = bundle.sender;
+        bundle.into_requests().try_for_each(|it| self.handle_request(from, sender, it, view, out))
     }
 
     pub fn handle_request(

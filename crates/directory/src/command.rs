@@ -235,6 +235,12 @@ impl Command {
         Some(&program.module)
     }
 
+    /// Whether a deployment would be obeyed, if nothing else came first. It is applied to a copy.
+    pub fn rehearse(self, catalog: &Catalog) -> Result<(), Rejection> {
+        assert!(self.module().is_some(), "only a deployment is rehearsed");
+        catalog.clone().apply(self.check(catalog)?, catalog.version())
+    }
+
     pub(crate) fn check(self, catalog: &Catalog) -> Result<Change, Rejection> {
         match &self {
             Self::Deploy(program) | Self::DeployOneWay(program) => {

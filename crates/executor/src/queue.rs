@@ -20,6 +20,8 @@ use hopwire_task::fuel;
 const ACTIVE_FOR: Duration = Duration::from_secs(2);
 /// Fewer jobs than this are done before another thread would have woken.
 const JOBS_PER_THREAD: usize = 8;
+/// No job waits more than this many times the [`Queue::delay`], or its gateway would launch it again.
+const LONGEST_WAIT_OVER_DELAY: u32 = 3;
 
 pub struct Queue<T = Job> {
     threads: usize,
@@ -34,6 +36,8 @@ pub struct Queue<T = Job> {
     running: usize,
     running_heavy: usize,
     running_long: usize,
+    /// How many jobs have begun, and since when they have been counted.
+    begun: (u32, Moment),
 }
 
 /// Which of the threads a caller's next job may have.
@@ -89,6 +93,7 @@ impl<T> Queue<T> {
             running: 0,
             running_heavy: 0,
             running_long: 0,
+            begun: Default::default(),
         }
     }
 
@@ -116,6 +121,7 @@ impl<T> Queue<T> {
         account.known_long = account.known_long.saturating_sub(1);
         let (queued_at, job) = self.waiting.pop(&place).expect("it is in the order");
         self.running += 1;
+        self.begun.0 = self.begun.0.saturating_add(1);
         self.running_heavy += usize::from(class == Class::Heavy);
         self.running_long += usize::from(class == Class::Long);
         account.running += 1;
@@ -152,12 +158,22 @@ impl<T> Queue<T> {
         self.next().map_or(0, |_| self.waiting().div_ceil(JOBS_PER_THREAD).min(self.free_threads()))
     }
 
-    /// The longest wait. Admission counts requests, so it would answer a heavy caller's queue by
-    /// refusing whoever sends many light ones. Therefore that queue does not count.
-    pub fn delay(&self, now: Moment) -> Duration {
-        let light = self.waiting.payers().filter(|&&it| self.accounts[it].class() == Class::Light);
-        let oldest = light.filter_map(|place| Some(self.waiting.front(place)?.0)).min();
-        oldest.map_or(Duration::ZERO, |since| now.since(since))
+    /// How long the waiting jobs will take, at the pace since the last call.
+    ///
+    /// The longest wait would say too much: the busiest caller goes last, so its jobs wait several
+    /// times as long as the queue is, and go on ageing while the queue drains.
+    ///
+    /// Admission counts requests, so it would answer a heavy caller's queue by refusing whoever sends
+    /// many light ones. Therefore that queue does not count.
+    pub fn delay(&mut self, now: Moment) -> Duration {
+        let (begun, since) = std::mem::replace(&mut self.begun, (0, now));
+        let is_light = |place: &&usize| self.accounts[**place].class() == Class::Light;
+        let light = || self.waiting.payers().filter(is_light);
+        let waiting = light().map(|place| self.waiting.len_of(place)).sum::<usize>();
+        let oldest = light().filter_map(|place| Some(self.waiting.front(place)?.0)).min();
+        let longest = oldest.map_or(Duration::ZERO, |since| now.since(since));
+        let to_drain = now.since(since).saturating_mul(waiting as u32).checked_div(begun);
+        to_drain.unwrap_or(longest).clamp(longest / LONGEST_WAIT_OVER_DELAY, longest)
     }
 
     pub fn forget_idle_callers(&mut self, catalog: &Catalog, now: Moment) {

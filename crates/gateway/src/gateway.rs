@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use hopwire_model::{HistoryId, Moment};
-use hopwire_protocol::{Journey, Query, Reader, ToGateway};
+use hopwire_protocol::{Ending, Journey, Query, Reader, RunResult, ToGateway};
+use hopwire_task::fuel::LONG;
 use hopwire_task::timing::TICK;
 use hopwire_task::{Footprint, Local, Outputs, View};
 
@@ -102,6 +103,15 @@ impl Gateway {
 
     /// It may be put off until the end of the turn.
     pub fn handle_message(&mut self, message: ToGateway, view: &View, out: &mut Outputs) {
+        match message {
+            ToGateway::Reports(bundle) => bundle
+                .into_reports()
+                .for_each(|report| self.put_in_inbox(ToGateway::Report(report), view, out)),
+            message => self.put_in_inbox(message, view, out),
+        }
+    }
+
+    fn put_in_inbox(&mut self, message: ToGateway, view: &View, out: &mut Outputs) {
         self.inbox.push(message);
         if self.inbox.len() == MESSAGES_AT_ONCE {
             self.empty_inbox(view, out);
@@ -130,15 +140,17 @@ impl Gateway {
                 queries.handle_run_result(*result, view, out)
             }
             ToGateway::RunResult(result) => {
-                charge_delivery(&result.journey, out);
+                charge_delivery(&result, out);
                 transactions.handle_run_result(*result, &mut Turn { memory, view, out });
             }
             ToGateway::Report(report) => {
                 transactions.handle_report(report, &mut Turn { memory, view, out })
             }
+            ToGateway::Reports(_) => unreachable!("a bundle is opened before the inbox"),
             ToGateway::LaneReply(id, reply) => {
                 transactions.handle_lane_reply(id, reply, &mut Turn { memory, view, out })
             }
+            ToGateway::LaneNews(news) => memory.lanes.news.hear(*news, memory.index, view, out),
             ToGateway::Found { read, found, .. } => reads.handle_found(read, *found, view.now),
             ToGateway::Misrouted { read } => reads.handle_misrouted(read, view.now),
             ToGateway::HeldUp { read, by } => reads.handle_held_up(read, by),
@@ -179,6 +191,7 @@ impl Gateway {
             self.next_tick = view.now + TICK;
             memory.lanes.throttle.forget(view.now);
             memory.lanes.lost_votes.forget(view.now);
+            memory.lanes.news.forget(view.now);
             view.peers.note_usual_hops(memory.trips.usual_hops());
             transactions.tick(&mut Turn { memory, view, out });
             reads.tick(memory, view, out);
@@ -223,9 +236,16 @@ impl Gateway {
 
 /// Every run of a delivery comes home to its dispatcher's node, even one that nobody waits for. Its
 /// first stop is the letter's owner.
-fn charge_delivery(Journey { poster, stops, cost, gathered, .. }: &Journey, out: &mut Outputs) {
+fn charge_delivery(RunResult { journey, ending }: &RunResult, out: &mut Outputs) {
+    let Journey { poster, stops, cost, gathered, .. } = journey;
     if let Some((poster, first)) = poster.as_deref().zip(stops.first()) {
         let fuel = cost.saturating_add(*gathered);
-        out.tell(Local::Spent { to: first.controller, poster: poster.clone(), fuel });
+        let long = match ending {
+            Ending::Finished { invocation, .. } if journey.fuel >= LONG => {
+                Some(invocation.call.object.clone())
+            }
+            _ => None,
+        };
+        out.tell(Local::Spent { to: first.controller, poster: poster.clone(), fuel, long });
     }
 }

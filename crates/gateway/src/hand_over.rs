@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_lane::{Ask, HandOver, HandOverId, LaneId, ProgramId, Reservation, Reserve};
+use hopwire_lane::{Ask, HandOver, HandOverId, InLine, LaneId, ProgramId, Reservation, Reserve};
 use hopwire_model::{ControllerId, Digest, Moment, NodeId, ObjectId, Subject};
 use hopwire_protocol::{Address, Counter, Failure, LeaderRequest, Message, ToLane};
 use hopwire_task::{Outputs, View};
 
 use crate::commit::Plan;
+use crate::lane_news::LaneNews;
 use crate::lost_votes::LostVotes;
 use crate::throttle::Throttle;
 use crate::transaction::Turn;
@@ -15,12 +16,22 @@ use crate::transaction::Turn;
 const RESERVED_AHEAD_MAX: usize = 500;
 const GUESSES_PROTOCOL: u32 = 27;
 
+/// How a transaction comes to its lane.
+#[derive(Clone, Copy)]
+pub enum Arrives {
+    Dated,
+    /// With its token, if it has one.
+    OnAGuess(Option<Digest>),
+    InLine(InLine),
+}
+
 /// What a gateway has heard of lanes. A wrong hint costs only time.
 #[derive(Default)]
 pub struct LaneHints {
     avoided_until: BTreeMap<ControllerId, Moment>,
     pub throttle: Throttle,
     pub lost_votes: LostVotes,
+    pub news: LaneNews,
 }
 
 impl LaneHints {
@@ -42,6 +53,18 @@ impl LaneHints {
         is_unable && leader != Some(node)
     }
 
+    fn is_avoided(&self, host: ControllerId, view: &View) -> bool {
+        self.avoided_until.get(&host).is_some_and(|&until| view.now < until)
+            || view.suspects_of(host) > 1
+    }
+
+    /// The side lane beside the leader of `host`, unless that seems lost.
+    fn find_side(&self, program: ProgramId, host: ControllerId, view: &View) -> Option<LaneId> {
+        let is_usable = view.placement().has_controller(host) && !self.is_avoided(host, view);
+        let node = is_usable.then(|| view.leader_or_alive(host))??;
+        Some(LaneId { program: program.beside(host), host, node })
+    }
+
     /// If a host's leader seems dead, another of its replicas is tried, which can name the next.
     fn find(
         &self,
@@ -49,13 +72,9 @@ impl LaneHints {
         passed_over: &[ControllerId],
         view: &View,
     ) -> Option<LaneId> {
-        let is_avoided = |host: &ControllerId| {
-            self.avoided_until.get(host).is_some_and(|&until| view.now < until)
-                || view.suspects_of(*host) > 1
-        };
         let hosts = || program.hosts(view.placement());
         let lane = |host| Some(LaneId { program, host, node: view.leader_or_alive(host)? });
-        let preferred = || hosts().filter(|host| !is_avoided(host));
+        let preferred = || hosts().filter(|&host| !self.is_avoided(host, view));
         let untried = preferred().filter(|host| !passed_over.contains(host));
         untried.chain(preferred()).chain(hosts()).find_map(lane)
     }
@@ -70,7 +89,10 @@ pub fn may_be_a_guess(
 ) -> bool {
     let (catalog, placement) = (view.catalog(), view.placement());
     let program = catalog.program(invocation.program).map(|it| ProgramId::named(&it.schema.name));
-    let Some(LaneId { host, .. }) = program.and_then(|it| hints.find(it, &[], view)) else {
+    let side = program
+        .and_then(|it| hints.news.side(it, (&invocation.call, &finished.claims)))
+        .map(|(host, _)| host);
+    let Some(host) = side.or_else(|| Some(hints.find(program?, &[], view)?.host)) else {
         return false;
     };
     // The next run may give what it creates another name.
@@ -78,14 +100,14 @@ pub fn may_be_a_guess(
     catalog.may_use(GUESSES_PROTOCOL) && lasting.any(|claim| placement.owner(&claim.object) != host)
 }
 
-/// Returns the hand-over, and the lane that it was sent to. A `guess` comes with its token, if any.
+/// Returns the hand-over, the lane that it was sent to, and its program.
 pub fn hand_over(
     plan: Plan,
     cause: ObjectId,
-    (attempts, guess): (u16, Option<Option<Digest>>),
+    (attempts, arrives): (u16, Arrives),
     passed_over: &[ControllerId],
     Turn { memory, view, out }: &mut Turn,
-) -> Result<(HandOverId, LaneId), Failure> {
+) -> Result<(HandOverId, LaneId, ProgramId), Failure> {
     plan.learn_leaders(view);
     let Plan { invocation, finished, journey } = plan;
     // A letter is tried for as long as the fault lasts, and would keep the rest of its objects reserved.
@@ -98,15 +120,26 @@ pub fn hand_over(
     let (sent, time) = view.passed_time().zip(view.attempt_time()).ok_or(Failure::NoClock)?;
     let deployed = view.catalog().program(invocation.program).ok_or(Failure::OutOfDate)?;
     let program = ProgramId::named(&deployed.schema.name);
-    let lane = memory
-        .lanes
-        .find(program, passed_over, view)
+    let hints = &mut memory.lanes;
+    let side = hints.news.side(program, (&invocation.call, &finished.claims)).and_then(
+        |(host, object)| {
+            let lane = hints.find_side(program, host, view);
+            match lane {
+                Some(_) => hints.news.note_hand_over(program, object),
+                None => hints.news.note_stuck(program),
+            }
+            lane
+        },
+    );
+    let lane = side
+        .or_else(|| hints.find(program, passed_over, view))
         .ok_or_else(|| Failure::Contended(cause.clone()))?;
     let key = (Subject::Receipt(invocation.call.receipt_key()), Reservation::Exclusive);
     let needs: Vec<_> = Reservation::all_for(&finished, invocation.time).chain([key]).collect();
     // What is reserved for a transaction that is then shed would only get in others' way. And so much
     // as a large one needs is reserved only once the lane has found that its payer has room.
-    if !memory.lanes.throttle.is_active() && needs.len() <= RESERVED_AHEAD_MAX {
+    let is_busy = hints.throttle.is_active() || hints.news.is_crowded(lane.program);
+    if !is_busy && needs.len() <= RESERVED_AHEAD_MAX {
         reserve(lane, &needs, &invocation.call.object, memory.address(view), view, out);
     }
     let id = HandOverId {
@@ -120,7 +153,7 @@ pub fn hand_over(
         id,
         sent,
         wanted_until: journey.deadline,
-        program,
+        program: lane.program,
         payer: journey.poster.as_deref().unwrap_or(&invocation.call.caller).clone(),
         invocation,
         cause,
@@ -135,12 +168,13 @@ pub fn hand_over(
         hops: journey.hops(),
     };
     out.count(Counter::HandedOver);
-    let message = match guess {
-        Some(token) => ToLane::Guess(hand_over.into(), token),
-        None => ToLane::HandOver(hand_over.into()),
+    let message = match arrives {
+        Arrives::Dated => ToLane::HandOver(hand_over.into()),
+        Arrives::OnAGuess(token) => ToLane::Guess(hand_over.into(), token),
+        Arrives::InLine(in_line) => ToLane::Letter(hand_over.into(), in_line),
     };
     out.send(lane.node, Message::Lane(lane.host, message));
-    Ok((id, lane))
+    Ok((id, lane, program))
 }
 
 /// The grants go to the lane, and reach it half a round trip sooner than if it had asked.

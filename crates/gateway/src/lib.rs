@@ -16,6 +16,7 @@ mod coordinator;
 mod dating;
 mod gateway;
 mod hand_over;
+mod lane_news;
 mod lanes;
 mod leasing;
 mod leftovers;

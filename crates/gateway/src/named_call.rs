@@ -8,6 +8,7 @@ use std::ops::Deref;
 
 use bytes::Bytes;
 use hopwire_directory::{Catalog, Program};
+use hopwire_lane::InLine;
 use hopwire_model::json::check_shape;
 use hopwire_model::schema::{ArgumentError, Field, Message, Senders};
 use hopwire_model::{
@@ -32,6 +33,9 @@ pub struct NamedCall {
     pub not_before: Time,
     /// For a delivery: another poster's letters wait behind its own.
     pub holds_up_others: bool,
+    pub in_line: Option<InLine>,
+    /// For a delivery: it is beyond the places that every poster has.
+    pub is_earned: bool,
     /// It was admitted only for work at other controllers than these.
     pub barred: Vec<ControllerId>,
     is_query: bool,
@@ -68,6 +72,8 @@ impl NamedCall {
             sent: None,
             not_before: Time(0),
             holds_up_others: false,
+            in_line: None,
+            is_earned: false,
             barred: Vec::new(),
             is_query: false,
             json: Some(json.into()),
@@ -86,6 +92,8 @@ impl NamedCall {
             call: letter::delivery(&delivery.letter, delivery.retries),
             not_before: delivery.not_before,
             holds_up_others: delivery.holds_up_others,
+            in_line: delivery.in_line,
+            is_earned: delivery.is_earned,
             barred: Vec::new(),
             token: None,
             sent: None,

@@ -1,5 +1,6 @@
 //! Who is waiting for a request's answer.
 
+use hopwire_model::letter::Bounce;
 use hopwire_model::{ControllerId, Moment};
 use hopwire_protocol::trace::{Event, Trace};
 use hopwire_protocol::{Answer, Failure, Ticket};
@@ -32,8 +33,16 @@ impl Requester {
                 out.answer(ticket, answer, trace);
             }
             Self::Dispatcher(to, serial) => {
-                let result =
-                    if let Answer::Failed(failure) = answer { Err(failure) } else { Ok(()) };
+                let result = match answer {
+                    Answer::Failed(failure) => Err(failure),
+                    Answer::Settled { receipt, route }
+                        if !route.is_empty() && Bounce::code_in(&receipt.record).is_some() =>
+                    {
+                        out.note_possible_bounce(receipt);
+                        Ok(())
+                    }
+                    _ => Ok(()),
+                };
                 out.tell(Local::Delivered { to, serial, result });
             }
         }

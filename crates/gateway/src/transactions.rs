@@ -49,6 +49,8 @@ impl Transactions {
         let place = self.places.entry(call.caller.clone()).or_default();
         // No caller may hold more places than it leaves free.
         let own = Arc::strong_count(place) - 1;
+        // All deliveries have one caller, so one poster's backlog must leave places for others' letters.
+        let own = if call.is_earned { own + own / 2 } else { own };
         if self.open.len() + self.leftovers.count() + own >= view.limits.transactions {
             let owner = view.placement().owner(&call.object);
             return requester.fail(Failure::Overloaded(Some(owner)), view.now, turn.out);

@@ -12,10 +12,12 @@
 //! A transaction that touches something new is run speculatively, to find out what to reserve, and
 //! those that depend on it speculate behind it. So they all wait for their grants together.
 //!
+//! A crowded lane reserves only what is contended, and sends unrelated busy objects to side lanes.
+//!
 //! A lane has no log and decides nothing. Reservations and copies are hints that make a No rare,
-//! and the vote validates a batch like any attempt. Only three things here bear on safety: a
-//! request is taken once ([`Intake`]), it is never in a batch after it was returned, and a batch is
-//! dated as its requests demand.
+//! and the vote validates a batch like any attempt. Only four things here bear on safety: a
+//! request is taken once ([`Intake`]), it is never in a batch after it was returned, a batch is
+//! dated as its requests demand, and letters that are [`InLine`] keep their order.
 //!
 //! There is no I/O, and no ambient time. Nothing may depend on the order of a hash map.
 
@@ -33,7 +35,8 @@ pub use batch::{Batch, Executed};
 pub use intake::Intake;
 pub use lane::{Lane, Note, Output, Round, Runner, Scout, Setback, Ticket};
 pub use message::{
-    Ask, Grant, Grants, HandOver, HandOverId, LaneId, ProgramId, Reply, Reserve, Return,
+    Ask, GatewayId, Grant, Grants, HandOver, HandOverId, InLine, LaneId, News, ProgramId, Reply,
+    Reserve, Return, Usage,
 };
 pub use reservation::{Allowance, Reservation};
 pub use settings::{Limits, Timing};

@@ -1,5 +1,7 @@
 //! What gateways, lanes and leaders say to each other. Any of it may be lost, late or repeated.
 
+use std::collections::BTreeMap;
+
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{
     AttemptId, Caller, ControllerId, HistoryId, NodeId, ObjectId, Placement, ReceiptKey, Record,
@@ -17,6 +19,11 @@ pub struct ProgramId(u32);
 impl ProgramId {
     pub fn named(name: &str) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32)
+    }
+
+    /// Stands for the program's side lane beside the leader of `host`.
+    pub fn beside(self, host: ControllerId) -> Self {
+        Self(self.0 ^ (u32::from(host.0) + 1).wrapping_mul(0x9e37_79b9))
     }
 
     /// The controllers whose leaders may run its lane. Gateways use the first that they can reach.
@@ -90,6 +97,13 @@ pub struct HandOver {
     pub hops: u16,
 }
 
+/// A delivery that goes together with others of its line. Only a lane may commit it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InLine {
+    /// The delivery of the letter before it, unless it is the first that waits.
+    pub ahead: Option<ReceiptKey>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Reply {
     Committed(HistoryId, Box<Record>),
@@ -121,6 +135,30 @@ pub enum Return {
     DiskFull(ControllerId),
     /// Its payer has all of the node's memory that it may.
     OverMemoryShare,
+}
+
+/// A node, and the index of one of its gateways.
+pub type GatewayId = (NodeId, u8);
+
+/// From a busy lane to the gateways that use it. Since protocol 27.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct News {
+    pub lane: LaneId,
+    /// It reserves little, so nothing should be reserved on its behalf.
+    pub is_crowded: bool,
+    /// Each busy object, with the host of its side lane if it has one. Empty if none has.
+    pub busy: BTreeMap<ObjectId, Option<ControllerId>>,
+}
+
+/// A gateway's answer to [`News`] of side lanes. Since protocol 27.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Usage {
+    pub program: ProgramId,
+    pub gateway: GatewayId,
+    /// How many transactions it has sent to side lanes since the last news, for each object.
+    pub hand_overs: BTreeMap<ObjectId, u32>,
+    /// One of its transactions may get nowhere until all are in one lane again.
+    pub is_stuck: bool,
 }
 
 /// To a leader: all that has changed in what a lane wants there.

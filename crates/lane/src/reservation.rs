@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_model::{Claim, Subject, TallyClaim, Time, Version};
+use hopwire_model::{Claim, Revision, Subject, TallyClaim, Time, Version};
 use hopwire_vm::Finished;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 /// A tally is shared only while its room is this many times what the lane would take.
 const COMFORT: i128 = 4;
+/// And it goes unreserved only while its room is this many times what one transaction takes.
+const AMPLE: i128 = 256;
 /// A grant allows up to this many times what was asked, so that it lasts until its renewal.
 const GENEROSITY: i128 = 64;
 
@@ -75,7 +77,7 @@ impl Reservation {
     }
 
     pub fn may_write(&self) -> bool {
-        *self == Self::Exclusive
+        matches!(self, Self::Exclusive)
     }
 
     /// Whether it is for more than reading.
@@ -107,22 +109,25 @@ impl Reservation {
     /// Whether a transaction that needs this can hardly share the object with another of its sort:
     /// it writes, or what it does with a tally depends on the value.
     pub fn is_possessive(&self, version: &Version) -> bool {
-        let only_looks = |allowance: &Allowance| (allowance.debit, allowance.credit) == (0, 0);
-        !self.is_comfortable(version) || self.allowances().iter().any(only_looks)
+        !self.is_comfortable(version) || self.allowances().iter().any(Allowance::only_looks)
+    }
+
+    /// Whether it only reads, adds with ample room, or creates.
+    pub(crate) fn is_harmless(&self, version: &Version) -> bool {
+        let is_ample = |it: &Allowance| !it.only_looks() && it.has_room(AMPLE, version);
+        match self {
+            Self::Exclusive => version.revision == Revision::UNBORN,
+            Self::Shared(allowances) => allowances.iter().all(is_ample),
+        }
     }
 
     /// Whether it is shared, and every tally is far from its bounds.
     pub(crate) fn is_comfortable(&self, version: &Version) -> bool {
-        let has_room = |allowance: &Allowance| {
-            let value = i128::from(version.tally(allowance.index));
-            value - i128::from(allowance.min) >= COMFORT * i128::from(allowance.debit)
-                && i128::from(allowance.max) - value >= COMFORT * i128::from(allowance.credit)
-        };
-        *self != Self::Exclusive && self.allowances().iter().all(has_room)
+        !self.may_write() && self.allowances().iter().all(|it| it.has_room(COMFORT, version))
     }
 
     /// Makes it cover `other` as well, in either order.
-    pub(crate) fn merge(&mut self, other: &Self) {
+    pub fn merge(&mut self, other: &Self) {
         let (Self::Shared(own), Self::Shared(others)) = (&mut *self, other) else {
             *self = Self::Exclusive;
             return;
@@ -177,6 +182,17 @@ impl Allowance {
     fn of(&TallyClaim { index, min, max, delta }: &TallyClaim) -> Self {
         let (debit, credit) = (delta.min(0).unsigned_abs(), delta.max(0).unsigned_abs());
         Self { index, min, max, debit, credit }
+    }
+
+    fn only_looks(&self) -> bool {
+        (self.debit, self.credit) == (0, 0)
+    }
+
+    /// Whether the tally could take it so many `times` over.
+    fn has_room(&self, times: i128, version: &Version) -> bool {
+        let value = i128::from(version.tally(self.index));
+        value - i128::from(self.min) >= times * i128::from(self.debit)
+            && i128::from(self.max) - value >= times * i128::from(self.credit)
     }
 
     fn covers(&self, need: &Self) -> bool {

@@ -24,6 +24,8 @@ pub struct Limits {
     /// A batch is closed once it has this many transactions, or this many bytes.
     pub batch_transactions: u16,
     pub batch_bytes: usize,
+    /// With this many transactions it is crowded, and reserves only what is contended.
+    pub crowd: usize,
 }
 
 impl Default for Timing {
@@ -39,6 +41,11 @@ impl Default for Timing {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { capacity: 150_000_000, batch_transactions: 2_048, batch_bytes: 2 << 20 }
+        Self {
+            capacity: 150_000_000,
+            batch_transactions: 2_048,
+            batch_bytes: 2 << 20,
+            crowd: 1_024,
+        }
     }
 }

@@ -11,7 +11,7 @@ use hopwire_model::Moment;
 use crate::Limits;
 
 /// The most by which a quick lane exceeds its usual limits.
-const BATCH_GROWTH_MAX: f64 = 4.0;
+const BATCH_GROWTH_MAX: f64 = 8.0;
 const CAPACITY_GROWTH_MAX: u64 = 16;
 /// The best batch fades over about this long.
 const FADES_IN: Duration = Duration::from_secs(4);
@@ -62,13 +62,14 @@ impl Speed {
     }
 
     pub fn limits(&self, usual: Limits) -> Limits {
-        let Limits { capacity, batch_transactions, batch_bytes } = usual;
+        let Limits { capacity, batch_transactions, batch_bytes, crowd } = usual;
         let growth =
             (self.transactions / f64::from(batch_transactions)).clamp(1.0, BATCH_GROWTH_MAX);
         Limits {
             capacity: (self.work as u64).clamp(capacity, CAPACITY_GROWTH_MAX * capacity),
             batch_transactions: (growth * f64::from(batch_transactions)) as u16,
             batch_bytes: (growth * batch_bytes as f64) as usize,
+            crowd,
         }
     }
 }

@@ -6,7 +6,9 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use hopwire_client::Client;
-use hopwire_machine::config::{ArchiveConfig, ClusterConfig, NodeConfig};
+use hopwire_machine::config::{
+    ArchiveConfig, ArchiveUrl, ClusterConfig, NodeConfig, PersonalConfig,
+};
 use hopwire_model::NodeId;
 use rustix::process::Signal;
 
@@ -284,6 +286,7 @@ fn found(
     let (config, token) = ClusterConfig::generate(&placement, shape.layout, address_of)?;
     let mut config =
         ClusterConfig { link_delay: shape.link_delay, rehearsal: true, archive, ..config };
+    config.personal = Some(PersonalConfig { url: ArchiveUrl::Folder("personal".into()) });
     config.trust_wall_clocks = Some(true);
     config.dated_id_window = shape.dated_id_window;
     config.lease_reads_per_second =

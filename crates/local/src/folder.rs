@@ -105,6 +105,9 @@ impl ClusterFolder {
     pub fn finish_founding(&self, config: &ClusterConfig, token: &str) -> Result<(), LocalError> {
         write_privately(&self.token_path(), format!("{token}\n").as_bytes())?;
         self.create_archive(config);
+        if let Some(folder) = self.personal_folder(config).filter(|_| crate::is_local(config)) {
+            drop(create_private_dir(&folder));
+        }
         // Last, because it is what marks the folder as founded.
         Ok(config.save(&self.config_path())?)
     }
@@ -121,6 +124,11 @@ impl ClusterFolder {
     pub fn archive_folder(&self, config: &ClusterConfig) -> Option<PathBuf> {
         let ArchiveUrl::Folder(folder) = &config.archive.as_ref()?.url else { return None };
         Some(self.0.join(folder).join(config.cluster_id.to_string()))
+    }
+
+    /// Where the nodes keep personal data, if that is a folder. They never make it.
+    pub fn personal_folder(&self, config: &ClusterConfig) -> Option<PathBuf> {
+        config.personal.as_ref()?.folder(&self.0)
     }
 
     /// Gives every node a key and a fresh certificate, if the cluster uses TLS.

@@ -92,12 +92,22 @@ pub struct ClusterConfig {
     pub dated_id_window: Duration,
     /// Without one, all history stays on the nodes. It can be added later, but not taken away.
     pub archive: Option<ArchiveConfig>,
+    /// Without one, the nodes take no personal data.
+    pub personal: Option<PersonalConfig>,
     /// In order of id. With `controllers` and `placement`, their names and regions decide where every
     /// replica starts, so none of these may be edited once the cluster is founded.
     pub nodes: Vec<NodeConfig>,
     /// Of the nodes that came later, those that run with this copy of the file.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub joined: Vec<NodeConfig>,
+}
+
+/// The `[personal]` table: where [personal data](crate::personal) is kept.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PersonalConfig {
+    #[serde(with = "as_text")]
+    pub url: ArchiveUrl,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,6 +213,7 @@ impl ClusterConfig {
             lease_reads_per_second: lease_reads_per_second_default(),
             dated_id_window: hopwire_model::DATED_ID_WINDOW_DEFAULT,
             archive: None,
+            personal: None,
             nodes: placement.nodes().map(describe).collect(),
             joined: Vec::new(),
         };

@@ -4,6 +4,7 @@
 //! stamp, stamp-HEX   the cluster and node that it belongs to, and its format
 //! protocol-N         an empty file: only a build that speaks the highest N may run here
 //! catalog            a cache of the directory's catalog
+//! programs/HASH      each version of a program in it, which is written only once
 //! addresses          those in `cluster.toml`, by which an edit is noticed
 //! landmark           how far the directory had come
 //! certificate        the latest that it was given, and the file that this replaced; losing it is harmless
@@ -25,6 +26,7 @@
 //! The log's files and the manifests name their owner too, so lost stamps cost nothing.
 
 mod anchor;
+mod catalog;
 mod landmark;
 mod left;
 mod offline;
@@ -46,7 +48,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use hopwire_consensus::Found;
-use hopwire_directory::{Catalog, CatalogVersion, Landmark};
+use hopwire_directory::Landmark;
 use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, NodeId, SavedLog, StoreError};
 use hopwire_storage::fs::FileSystem;
 use hopwire_storage::{Options, Owner, Room, Storage, Wal, WalOptions};
@@ -55,6 +57,7 @@ use serde::Serialize;
 use tracing::warn;
 
 use self::anchor::Anchor;
+use self::catalog::Saved;
 pub use self::offline::{Copies, StoppedDir};
 use self::outlived::Runs;
 pub use self::protocol::check_not_outdated;
@@ -78,8 +81,7 @@ pub struct DataDir {
     path: PathBuf,
     anchor: Arc<Anchor>,
     stamps: Stamps,
-    /// The last catalog that this process has saved.
-    cached: Mutex<Option<CatalogVersion>>,
+    cached: Mutex<Saved>,
     /// What `--gone` said at this start.
     gone: OnceLock<Vec<String>>,
 }
@@ -222,20 +224,6 @@ impl DataDir {
         Ok(entries.flatten().filter_map(|entry| group_of(&entry.path())).collect())
     }
 
-    /// Lets a restarted node find replaced machines, and replay its log, before the directory answers.
-    pub fn cached_catalog(&self) -> Option<Catalog> {
-        frame::decode(&fs::read(self.path.join(CATALOG)).ok()?).ok()
-    }
-
-    /// Returns whether this or a later one is now safe on the disk.
-    pub fn cache_catalog(&self, catalog: &Catalog) -> bool {
-        let (mut cached, version) = (self.cached.lock(), Some(catalog.version()));
-        if *cached < version && self.cache(CATALOG, catalog) {
-            *cached = version;
-        }
-        *cached >= version
-    }
-
     pub fn cached_addresses(&self) -> Option<FileAddresses> {
         frame::decode(&fs::read(self.path.join(ADDRESSES)).ok()?).ok()
     }
@@ -334,9 +322,7 @@ impl DataDir {
             Some(_) => StoreError::Failed(cause.to_string()).into(),
             None => self.unusable(cause),
         })?;
-        if !self.path.join(CATALOG).exists() {
-            *self.cached.lock() = None;
-        }
+        self.cached.lock().forget_deleted(&self.path);
         if self.stamps.count()? < 2 {
             warn!("found damage: a stamp is unreadable; writing it again");
             self.stamps.write()?;

@@ -15,6 +15,7 @@ pub mod frame;
 pub mod joining;
 pub mod memory;
 pub mod notes;
+pub mod personal;
 pub mod retries;
 pub mod s3;
 pub mod tls;

@@ -33,12 +33,16 @@ fn settings_from_variables() -> AmazonS3Builder {
     settings.fold(AmazonS3Builder::new(), |builder, (key, value)| builder.with_config(key, value))
 }
 
-/// The usual `AWS_` variables give the credentials, the region and the endpoint.
-pub(crate) fn configure(given: AmazonS3Builder, bucket: &str) -> AmazonS3Builder {
-    // Only this client takes the process's default. Unlike a node's own TLS, it offers P-384.
+/// Only the clients of other systems take the process's default. Unlike a node's own TLS, it offers P-384.
+pub fn install_default_tls() {
     let mut provider = Arc::unwrap_or_clone(crate::tls::provider());
     provider.kx_groups.push(rustls::crypto::ring::kx_group::SECP384R1);
     let _ = provider.install_default();
+}
+
+/// The usual `AWS_` variables give the credentials, the region and the endpoint.
+pub(crate) fn configure(given: AmazonS3Builder, bucket: &str) -> AmazonS3Builder {
+    install_default_tls();
     let backoff = BackoffConfig {
         init_backoff: RETRY_PAUSE_MIN,
         max_backoff: 2 * RETRY_PAUSE_MIN,

@@ -113,11 +113,18 @@ pub struct Bounce<'a> {
 
 impl<'a> Bounce<'a> {
     pub fn of(record: &'a Record, entries: &[(ObjectId, Entry)]) -> Option<Self> {
-        let (Verdict::Returned(result), [(_, entry)]) = (&record.verdict, entries) else {
+        let [(_, entry)] = entries else { return None };
+        let code = Self::code_in(record)?;
+        Some(Self { code, letter: Letter::decode(&entry.version.state.as_ref()?.plain)? })
+    }
+
+    /// The code, if this is a bounce. Only its entry can tell a bounce from a handler that has changed
+    /// nothing and returned a string.
+    pub fn code_in(record: &'a Record) -> Option<&'a str> {
+        let (Verdict::Returned(result), [_]) = (&record.verdict, &record.appended[..]) else {
             return None;
         };
-        let state = entry.version.state.as_ref().filter(|_| record.call.is_delivery())?;
-        Some(Self { code: text(&mut Reader::new(result))?, letter: Letter::decode(&state.plain)? })
+        text(&mut Reader::new(result)).filter(|_| record.call.is_delivery())
     }
 }
 

@@ -62,6 +62,14 @@ impl ObjectId {
     pub fn key(&self) -> Key {
         self.letter_address().map_or_else(|| Key::of(&self.0, self.home()), |address| address.key)
     }
+
+    /// The same for an id that is still text, and is seldom worth copying.
+    pub fn key_of(text: &str) -> Key {
+        match text.starts_with(crate::letter::KIND) {
+            true => Self(text.into()).key(),
+            false => Key::of(text, split_at(text, b'@').map(|(_, home)| home)),
+        }
+    }
 }
 
 impl FromStr for ObjectId {

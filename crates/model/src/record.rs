@@ -119,6 +119,9 @@ pub enum Verdict {
 }
 
 impl Verdict {
+    /// The codes of a program that has failed, as against one that has said no.
+    pub const CRASHES: [&str; 4] = ["trapped", "out_of_fuel", "out_of_memory", "stack_overflow"];
+
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
         match self {

@@ -54,6 +54,9 @@ pub struct Kind {
     pub renamed: Vec<Renamed>,
     #[serde(default, skip_serializing_if = "Vec::is_empty", with = "conserved::only_in_json")]
     pub conserved: Vec<Conserved>,
+    /// The kind of the objects that hold its [memos](crate::memo), if it has statements.
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "conserved::only_in_json")]
+    pub memos: Option<CompactString>,
 }
 
 /// A name that a field had in an earlier version.

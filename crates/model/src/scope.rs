@@ -33,12 +33,14 @@ pub enum Scope {
     Deploy,
     /// Issue narrower tokens under its own name, and list and revoke those.
     Tokens,
+    /// Store, read and erase personal data.
+    Personal,
 }
 
 #[derive(Debug, thiserror::Error)]
 #[error(
     "\"{}\" is not a scope; the scopes are send, send:KIND, send:KIND.MESSAGE, read, read:KIND, \
-     list, list:KIND, changes, audit, backup, status, operate, deploy and tokens",
+     list, list:KIND, changes, audit, backup, status, operate, deploy, tokens and personal",
     .0.escape_default()
 )]
 pub struct InvalidScope(String);
@@ -89,7 +91,7 @@ impl Scope {
             (role, self),
             (Role::Operator, _)
                 | (_, Tokens)
-                | (Role::Member, Send(_) | SendMessage { .. } | Read(_) | List(_))
+                | (Role::Member, Send(_) | SendMessage { .. } | Read(_) | List(_) | Personal)
                 | (Role::Auditor, Read(_) | List(_) | Changes | Audit)
                 | (Role::Monitor, Status)
         )
@@ -129,6 +131,7 @@ impl FromStr for Scope {
                     "operate" => Self::Operate,
                     "deploy" => Self::Deploy,
                     "tokens" => Self::Tokens,
+                    "personal" => Self::Personal,
                     _ => return None,
                 },
             })
@@ -151,6 +154,7 @@ impl fmt::Display for Scope {
             Self::Operate => ("operate", &None),
             Self::Deploy => ("deploy", &None),
             Self::Tokens => ("tokens", &None),
+            Self::Personal => ("personal", &None),
         };
         f.write_str(word)?;
         kind.iter().try_for_each(|kind| write!(f, ":{kind}"))
@@ -223,6 +227,7 @@ mod tests {
         ("operate", &["status"]),
         ("deploy", &[]),
         ("tokens", &[]),
+        ("personal", &[]),
     ];
 
     #[test]

@@ -205,11 +205,23 @@ pub struct Chunk {
     pub is_last: bool,
 }
 
+/// Gives a shorter form of a checkpoint's memory, or `None` to leave it as it is.
+pub type Compress = fn(&[u8]) -> Option<Vec<u8>>;
+
 /// Makes checkpoints durable, and moves them between replicas.
 pub trait Checkpoints {
     /// Starts saving `checkpoint` with the archive as it is now. Appends may go on meanwhile.
     /// Not called again until [`Self::checkpointed`] has reached it, or an import has passed it.
-    fn begin_checkpoint(&mut self, checkpoint: Checkpoint) -> StoreResult<()>;
+    fn begin_checkpoint(&mut self, checkpoint: Checkpoint) -> StoreResult<()> {
+        self.begin_checkpoint_with(checkpoint, |_| None)
+    }
+
+    /// The same, but its memory is saved as `compress` gives it. That runs off the replica's thread.
+    fn begin_checkpoint_with(
+        &mut self,
+        checkpoint: Checkpoint,
+        compress: Compress,
+    ) -> StoreResult<()>;
 
     /// The position of the newest durable checkpoint; the default if there is none.
     fn checkpointed(&mut self) -> StoreResult<LogPosition>;

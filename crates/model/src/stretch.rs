@@ -8,7 +8,7 @@ use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Malformed, decode_prefix, encode_into};
-use crate::{Entry, HistoryId, KeyRange, ObjectId, Record, Retentions, Time};
+use crate::{Entry, HistoryId, Key, KeyRange, ObjectId, Record, Retentions, Time};
 
 /// One thing that a transaction left on one controller.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +108,11 @@ impl Stretch {
         Ok(rows)
     }
 
+    /// The size of its rows.
+    pub fn bytes(&self) -> usize {
+        self.rows.len()
+    }
+
     /// Of two ranges, as far as both reach.
     pub fn join(&self, other: &Self, bytes_max: usize) -> Result<Self, Malformed> {
         let through = self.through.min(other.through);
@@ -149,6 +154,8 @@ pub struct Gathering {
     data: Vec<u8>,
     /// Each item's place in `data`, and how many bytes it counts as.
     rows: Vec<(HistoryId, Range<usize>, usize)>,
+    /// What all of those count as.
+    bytes: usize,
 }
 
 impl Gathering {
@@ -161,6 +168,7 @@ impl Gathering {
             bytes_max,
             data: Vec::new(),
             rows: Vec::new(),
+            bytes: 0,
         }
     }
 
@@ -182,7 +190,11 @@ impl Gathering {
     }
 
     pub fn wants_item(&self, item: &Item) -> bool {
-        self.keys.contains(item.object().key())
+        self.wants_key(item.object().key())
+    }
+
+    pub fn wants_key(&self, key: Key) -> bool {
+        self.keys.contains(key)
     }
 
     /// Whether any identifier from `lowest` to `highest` still belongs in the stretch.
@@ -197,19 +209,24 @@ impl Gathering {
             encode_into(&(id, item.len()), &mut self.data);
             self.data.extend_from_slice(item);
             self.rows.push((id, start..self.data.len(), self.data.len() - start));
+            self.bytes += self.data.len() - start;
         }
     }
 
-    /// For an item of other keys or kinds. It counts too, or one page of a half with little past of its own
-    /// would read all of the other's.
+    /// For items of other keys or kinds, the latest of which is `id`. They count too, or one page of a half
+    /// with little past of its own would read all of the other's.
     pub fn pass_over(&mut self, id: HistoryId, bytes: usize) {
         if self.wants(id, id) {
             self.rows.push((id, 0..0, bytes.div_ceil(PASSED_OVER_DISCOUNT)));
+            self.bytes += bytes.div_ceil(PASSED_OVER_DISCOUNT);
         }
     }
 
     /// Lowers the stretch's end until it fits, so that less is wanted from now on.
     pub fn trim(&mut self) {
+        if self.bytes < self.bytes_max {
+            return;
+        }
         self.rows.sort_by_key(|(id, ..)| *id);
         let mut bytes = 0;
         let last = self.rows.iter().find(|(.., counts_as)| {
@@ -219,11 +236,13 @@ impl Gathering {
         if let Some(&(last, ..)) = last {
             self.through = last;
             self.rows.truncate(self.rows.partition_point(|(id, ..)| *id <= last));
+            self.bytes = self.rows.iter().map(|(.., counts_as)| counts_as).sum();
         }
     }
 
     pub fn finish(mut self) -> Stretch {
         self.trim();
+        self.rows.sort_by_key(|(id, ..)| *id);
         let rows: Vec<_> = self.rows.into_iter().map(|(_, row, _)| &self.data[row]).collect();
         Stretch {
             through: self.through,

@@ -70,7 +70,13 @@ impl Balancing {
         Self { balancer: Balancer::new(rules), last_round: now, held_back: (Duration::ZERO, now) }
     }
 
-    pub fn note_admission(&mut self, has_threshold: bool, now: Moment) {
+    pub fn note_admission(
+        &mut self,
+        has_threshold: bool,
+        laggards: impl Iterator<Item = NodeId>,
+        now: Moment,
+    ) {
+        laggards.for_each(|node| self.balancer.note_lag(node));
         let (span, noted_at) = &mut self.held_back;
         *span += now.since(std::mem::replace(noted_at, now)) * u32::from(has_threshold);
     }

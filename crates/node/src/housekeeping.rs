@@ -31,6 +31,8 @@ use crate::{Io, Node, Output, Request, Settings, Threshold};
 const REMEMBER_EVERY: Duration = Duration::from_millis(250);
 /// and otherwise.
 const IDLE_REMEMBER_EVERY: Duration = Duration::from_secs(5);
+/// Admission brings a lag down for a second or two at a time, and the next is then on its way.
+const OVERLOAD_LASTS: Duration = Duration::from_secs(3);
 
 pub struct Housekeeping {
     subscriber: Subscriber,
@@ -576,18 +578,23 @@ impl Housekeeping {
         self.lag.note_program_wait(program_wait * u32::from(node.is_loaded()), peers, view, out);
         let others = [arrears, view.now.since(self.next_measurement)];
         let turn_wait = waits.chain(others).max().unwrap_or_default();
-        self.lag.note_turn_wait(turn_wait);
-        let sample = turn_wait.max(program_wait);
+        self.lag.note_own(turn_wait, program_wait, view.now);
         let notable = node.settings.tolerance.lag / 4;
-        let is_heard = self.service.is_heard();
-        self.lag.note_own(sample, notable, self.liveness.peers().filter(|_| is_heard), view, out);
-        if is_heard && self.lag.own() >= node.settings.tolerance.lag / 2 {
-            out.count(Counter::Lagged);
+        if let Some(lag) = self.lag.news(self.service.hearing(), notable) {
+            let peers = self.liveness.peers();
+            peers.for_each(|peer| out.send(peer, Message::Node(ToNode::Lag(view.me, lag))));
+            if lag >= node.settings.tolerance.lag / 2 {
+                out.count(Counter::Lagged);
+            }
         }
         self.lag.note_laggards(node.settings.tolerance.lag / 2, view);
+        if node.is_loaded() && self.lag.worst() >= node.settings.tolerance.lag {
+            view.peers.note_overload(view.now + OVERLOAD_LASTS);
+        }
         let (threshold, is_busy) = node.admission.steer(&self.lag, view);
         node.pace.steer(self.lag.worst() >= notable, view.now);
-        self.balancing.note_admission(threshold.is_some(), view.now);
+        let laggards = self.lag.laggards(node.settings.tolerance.lag, view.me);
+        self.balancing.note_admission(threshold.is_some(), laggards, view.now);
         if std::mem::replace(&mut self.threshold, threshold) != threshold {
             io.obey(Output::Threshold(threshold));
         }

@@ -105,6 +105,9 @@ pub trait Io {
     /// Is shown what a task sends to its own node.
     fn overhear(&mut self, _message: &Message) {}
 
+    /// Is shown each delivery whose target may have refused the letter, for the metrics.
+    fn note_possible_bounce(&mut self, _receipt: Box<hopwire_protocol::Receipt>) {}
+
     /// Which of so many ready tasks goes next. Threads overtake each other, so any will do.
     fn choose(&mut self, _ready: usize) -> usize {
         0

@@ -6,7 +6,7 @@ use hopwire_consensus::{Aim, Group, Scheme, Tenure};
 use hopwire_controller::{ANTICIPATED_AT_ONCE, Replica};
 use hopwire_directory::{Directory, DirectoryEvent};
 use hopwire_model::{GroupId, Moment, NodeId, Placement, ReplicaId, Step, Store, StoreResult};
-use hopwire_protocol::{Message, ReplicaStatus, ToNode, ToReplica};
+use hopwire_protocol::{LeaderRequest, Message, ReplicaStatus, ToNode, ToReplica};
 use hopwire_task::{Local, Outputs, View};
 
 use crate::liveness::PeerNews;
@@ -98,9 +98,8 @@ impl<S: Store> Hosted<S> {
         let aim: Aim = view.placement().replicas(self.id).into();
         self.group_mut().aim_at(aim);
         let mut inputs = inputs.drain(..);
-        while let Some(batch) = inputs.as_slice().chunks(ANTICIPATED_AT_ONCE).next() {
-            self.anticipate(batch);
-            let mut batch = inputs.by_ref().take(ANTICIPATED_AT_ONCE);
+        while let count @ 1.. = self.anticipate(inputs.as_slice()) {
+            let mut batch = inputs.by_ref().take(count);
             batch.try_for_each(|input| self.handle_input(input, view, out))?;
         }
         let (store, group) = self.duty.store_and_group();
@@ -126,14 +125,18 @@ impl<S: Store> Hosted<S> {
         Ok(wakeup.min(self.repairer.next_wakeup()).min(self.confirm_order(view, out)))
     }
 
-    fn anticipate(&self, inputs: &[Input]) {
-        let Some(replica) = self.controller() else { return };
-        replica.anticipate_requests(inputs.iter().filter_map(|input| match input {
-            Input::Message(_, Message::Replica(_, ToReplica::ForLeader { request, .. })) => {
-                Some(request)
-            }
-            _ => None,
-        }));
+    /// Prefetches for the first few of `inputs`, and returns how many those are.
+    fn anticipate(&self, inputs: &[Input]) -> usize {
+        let mut requests = 0;
+        let has_room = |input: &&Input| {
+            requests += requests_in(input).len();
+            requests - requests_in(input).len() < ANTICIPATED_AT_ONCE
+        };
+        let count = inputs.iter().take_while(has_room).count();
+        if let Some(replica) = self.controller() {
+            replica.anticipate_requests(inputs[..count].iter().flat_map(requests_in));
+        }
+        count
     }
 
     /// It repeats this until the map shows that it was heard. Returns when.
@@ -174,8 +177,8 @@ impl<S: Store> Hosted<S> {
             (Input::Local(Local::Delivered { serial, result, .. }), Duty::Controller(replica)) => {
                 replica.handle_delivered(serial, result, view, out)
             }
-            (Input::Local(Local::Spent { poster, fuel, .. }), Duty::Controller(replica)) => {
-                replica.handle_spent(&poster, fuel, view)
+            (Input::Local(Local::Spent { poster, fuel, long, .. }), Duty::Controller(replica)) => {
+                replica.handle_spent(&poster, fuel, long.as_ref(), view)
             }
             (Input::Local(Local::FromDirectory(_, reply)), Duty::Controller(replica)) => {
                 replica.handle_directory_reply(*reply, view, out)?
@@ -208,6 +211,9 @@ impl<S: Store> Hosted<S> {
             }
             (ToReplica::ForLeader { sender, request }, Duty::Controller(replica)) => {
                 replica.handle_request(from, sender, request, view, out)
+            }
+            (ToReplica::Requests(bundle), Duty::Controller(replica)) => {
+                replica.handle_requests(from, bundle, view, out)
             }
             (ToReplica::Report(report), Duty::Controller(replica)) => {
                 replica.handle_report(report, view, out)
@@ -337,6 +343,11 @@ impl<S: Store> Duty<S> {
             Self::Directory(directory, store) => (store, directory.group_mut()),
         }
     }
+}
+
+fn requests_in(input: &Input) -> &[LeaderRequest] {
+    let Input::Message(_, Message::Replica(_, message)) = input else { return &[] };
+    message.requests()
 }
 
 /// How many controllers before this one prefer the same node as their leader.

@@ -54,6 +54,8 @@ pub struct Slot<S> {
     pub takes_part: AtomicBool,
     /// It is far behind a leader that it hears.
     pub is_catching_up: AtomicBool,
+    /// Its store is reading its heads into memory.
+    pub is_warming: AtomicBool,
     pub meter: Meter,
     /// It has met damage, and has not started again.
     pub has_stopped: AtomicBool,
@@ -100,6 +102,7 @@ impl<S> Slots<S> {
                 is_ready: false.into(),
                 takes_part: false.into(),
                 is_catching_up: false.into(),
+                is_warming: false.into(),
                 meter: Meter::default(),
                 has_stopped: false.into(),
                 birth: Mutex::default(),

@@ -6,7 +6,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 
 use hopwire_model::GroupId;
-use hopwire_protocol::{Job, Message, ToNode, ToReplica};
+use hopwire_protocol::{Job, Message, RequestBundle, ToNode, ToReplica};
 use hopwire_task::{Local, Outputs, View};
 
 use crate::Node;
@@ -42,7 +42,9 @@ pub fn pass_on(group: GroupId, input: Input, view: &View, out: &mut Outputs) {
         return;
     };
     match &message {
-        ToReplica::ForLeader { sender, .. } if sender.node == from => {
+        ToReplica::ForLeader { sender, .. } | ToReplica::Requests(RequestBundle { sender, .. })
+            if sender.node == from =>
+        {
             out.send(from, Message::Node(ToNode::LeaderIs(controller, next)));
         }
         ToReplica::Read(read) if read.node == from => {}

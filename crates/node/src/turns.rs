@@ -67,9 +67,15 @@ impl<S: Store> Node<S> {
         self.carry_out(&mut worker.out, io);
         self.scheduler.end_turn(task, wakeup);
         let took = io.now().since(began);
-        self.meter.add_time(took);
-        if let Kind::Replica(group) = self.tasks.kind(task) {
-            self.slots.get(group).inspect(|slot| slot.meter.add_time(took));
+        let slot = match self.tasks.kind(task) {
+            Kind::Replica(group) => self.slots.get(group),
+            _ => None,
+        };
+        // A store that fills its caches takes a whole thread, however little work it has. The balancer
+        // would split its controller for that, and each part would do the same.
+        if !slot.is_some_and(|slot| slot.is_warming.load(Relaxed)) {
+            self.meter.add_time(took);
+            slot.inspect(|slot| slot.meter.add_time(took));
         }
         true
     }
@@ -207,6 +213,7 @@ impl<S: Store> Node<S> {
                 slot.is_disk_stalled.store(is_stalled, Relaxed);
                 let has_a_leader = consensus.leader(view.now).is_some();
                 slot.is_catching_up.store(has_a_leader && consensus.is_far_behind(), Relaxed);
+                slot.is_warming.store(consensus.is_warming(), Relaxed);
                 slot.leads.store(hosted.leads(view.now), Relaxed);
                 slot.takes_part.store(consensus.is_taking_part(view.now), Relaxed);
                 slot.is_ready.store(hosted.counts(view.now), Relaxed);

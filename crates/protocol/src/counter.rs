@@ -102,6 +102,8 @@ pub enum Counter {
     GuessDropped,
     /// Work has waited so long that it may be held back. A busy node looks 40 times a second.
     Lagged,
+    /// Since protocol 27, and never counted before. An earlier node could not read it in a status.
+    LetterFollowed,
 }
 
 pub type Counters = BTreeMap<Counter, u64>;

@@ -5,6 +5,7 @@
 //! conflict it is handed to a lane, whose messages are in `hopwire_lane`.
 
 mod api;
+mod bundle;
 mod counter;
 mod fetch;
 mod lease;
@@ -19,6 +20,7 @@ mod vote;
 mod weight;
 
 pub use api::{Answer, Failure, Misfit, Receipt, Ticket};
+pub use bundle::{ReportBundle, RequestBundle};
 pub use counter::{Counter, Counters};
 pub use fetch::{Fetch, FetchId, Fetched, ObjectCopy};
 pub use lease::{Lease, LeaseNews, LeaseTable, LeaseUse, Leasing, Recall, Standing};

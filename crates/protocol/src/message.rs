@@ -1,13 +1,15 @@
 //! Every message, by the task that it is for.
 
 use bytes::Bytes;
-use hopwire_lane::{Grants, HandOver, HandOverId, Reply};
-use hopwire_model::{Archived, Caller, ControllerId, Digest, FileId, GroupId, NodeId, Piece};
+use hopwire_lane::{Grants, HandOver, HandOverId, News, Reply, Usage};
+use hopwire_model::{
+    Archived, Caller, ControllerId, Digest, FileId, GroupId, LogPosition, NodeId, Piece,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Fetch, Fetched, Forwarded, Found, LeaderRequest, LeaseNews, Participants, Read, Report, Run,
-    RunResult, Stay, ToNode,
+    Fetch, Fetched, Forwarded, Found, LeaderRequest, LeaseNews, Participants, Read, Report,
+    ReportBundle, RequestBundle, Run, RunResult, Stay, ToNode,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +78,10 @@ pub enum ToGateway {
     Misrouted {
         read: u64,
     },
+    /// Since protocol 27.
+    LaneNews(Box<News>),
+    /// Since protocol 27.
+    Reports(ReportBundle),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +94,10 @@ pub enum ToLane {
     /// A hand-over whose time, version and token are guesses, with that token's hash. The lane must get
     /// a date for it. Since protocol 27.
     Guess(Box<HandOver>, Option<Digest>),
+    /// Since protocol 27.
+    Letter(Box<HandOver>, hopwire_lane::InLine),
+    /// Since protocol 27.
+    Usage(Box<Usage>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,6 +122,8 @@ pub enum ToReplica {
     Witnessed(Vec<hopwire_model::LogPosition>),
     /// These nodes have yet to say that. The sender may restart before they do.
     UnheardWitnesses(Vec<hopwire_model::NodeId>),
+    /// Each is as a [`Self::ForLeader`]. Since protocol 27.
+    Requests(RequestBundle),
 }
 
 /// Between the replicas of one group.
@@ -152,11 +164,13 @@ pub enum Task {
 }
 
 impl Message {
-    pub fn report(&self) -> Option<&Report> {
+    /// For a message that reports on attempts: how far the reporter's log had been applied.
+    pub fn reported_position(&self) -> Option<(ControllerId, LogPosition)> {
         match self {
             Self::Gateway(_, ToGateway::Report(report))
             | Self::Lane(_, ToLane::Report(report))
-            | Self::Replica(_, ToReplica::Report(report)) => Some(report),
+            | Self::Replica(_, ToReplica::Report(report)) => Some((report.from, report.applied)),
+            Self::Gateway(_, ToGateway::Reports(bundle)) => Some((bundle.from, bundle.applied)),
             _ => None,
         }
     }
@@ -171,6 +185,17 @@ impl Message {
             }
             Self::Forwarded(forwarded) => forwarded.is_bulk,
             _ => false,
+        }
+    }
+}
+
+impl ToReplica {
+    /// Those that it has for the leader.
+    pub fn requests(&self) -> &[LeaderRequest] {
+        match self {
+            Self::ForLeader { request, .. } => std::slice::from_ref(request),
+            Self::Requests(bundle) => &bundle.requests,
+            _ => &[],
         }
     }
 }

@@ -73,6 +73,8 @@ pub enum Scan {
     Kind { kind: String, after: Option<ObjectId>, limit: u32 },
     /// A stretch with only the entries of these kinds.
     Entries { after: HistoryId, bytes: u32, kinds: Vec<CompactString> },
+    /// As `Kind` for letters, but it passes over many that cannot have been refused. Since protocol 27.
+    RefusedLetters { after: Option<ObjectId>, limit: u32 },
 }
 
 impl Scan {

@@ -7,8 +7,8 @@ use hopwire_model::{Call, Caller, Claim, ControllerId, NodeId, Record, Verdict, 
 use hopwire_vm::{Finished, Need};
 
 use crate::{
-    Ending, Failure, Fetched, Job, LeaderRequest, Message, Part, Pool, Portion, Run, RunResult,
-    Stay, ToGateway, ToLane, ToReplica,
+    AttemptStatus, Ending, Failure, Fetched, Job, LeaderRequest, Message, Part, Pool, Portion,
+    Report, Run, RunResult, Stay, ToGateway, ToLane, ToReplica,
 };
 
 /// Whatever waits counts as at least this much, so no payer can fill a queue with small things.
@@ -17,6 +17,8 @@ pub const BYTES_PER_WAITER: usize = 8 << 10;
 pub const UNCOUNTED_BYTES_MAX: usize = 16 << 10;
 /// An object's name and bookkeeping.
 const BYTES_PER_OBJECT: usize = 128;
+/// An attempt's name, and a time or an identifier.
+const BYTES_PER_BUNDLED: usize = 64;
 
 impl Run {
     pub fn bytes(&self) -> usize {
@@ -119,9 +121,12 @@ impl Message {
             Self::Gateway(_, ToGateway::LaneReply(_, Reply::Committed(_, record))) => {
                 Some(&record.call.caller)
             }
-            Self::Lane(_, ToLane::HandOver(hand_over) | ToLane::Guess(hand_over, _)) => {
-                Some(&hand_over.payer)
-            }
+            Self::Lane(
+                _,
+                ToLane::HandOver(hand_over)
+                | ToLane::Guess(hand_over, _)
+                | ToLane::Letter(hand_over, _),
+            ) => Some(&hand_over.payer),
             Self::Replica(_, ToReplica::ForLeader { request, .. }) => request.payer(),
             Self::Forwarded(forwarded) => forwarded.payer.as_ref(),
             _ => None,
@@ -151,12 +156,37 @@ impl LeaderRequest {
         Some((self.payer(), bytes))
     }
 
+    /// About what it adds to a bundle.
+    pub fn bundled_bytes(&self) -> usize {
+        let unweighed = match self {
+            Self::Prepare(prepare) => {
+                let receipts = prepare.parts.iter().filter_map(|part| part.receipt.as_deref());
+                BYTES_PER_OBJECT + receipts.map(|it| of_leased(&it.record)).sum::<usize>()
+            }
+            Self::CommitSnapshot(_, record, _) => BYTES_PER_OBJECT + of_leased(record),
+            _ => 0,
+        };
+        BYTES_PER_BUNDLED + unweighed + self.weight().map_or(0, |(_, bytes)| bytes)
+    }
+
     fn payer(&self) -> Option<&Caller> {
         match self {
             Self::Prepare(it) if it.lane().is_none() => Some(&it.parts.first()?.payer.caller),
             Self::CommitSnapshot(_, record, _) => Some(&record.call.caller),
             _ => None,
         }
+    }
+}
+
+impl Report {
+    /// About what it adds to a bundle.
+    pub fn bundled_bytes(&self) -> usize {
+        let reasons = match &self.status {
+            AttemptStatus::Aborted(objections) => objections.len(),
+            AttemptStatus::Misrouted(places) => places.len(),
+            _ => 0,
+        };
+        BYTES_PER_BUNDLED + BYTES_PER_OBJECT * reasons
     }
 }
 
@@ -194,6 +224,10 @@ fn of_record(Record { call, verdict, appended, .. }: &Record) -> usize {
         Verdict::Refused { message, .. } => message.len(),
     };
     call.arguments.len() + answer + BYTES_PER_OBJECT * appended.len()
+}
+
+fn of_leased(record: &Record) -> usize {
+    record.leased.iter().map(|read| read.object.as_str().len() + size_of_val(&read.seq)).sum()
 }
 
 fn of_version(version: &Version) -> usize {

@@ -8,6 +8,7 @@ mod naming;
 mod objects;
 mod openapi;
 mod operator;
+mod personal;
 mod privacy;
 mod problem;
 mod routes;
@@ -69,6 +70,7 @@ pub struct Api {
     renderers: Renderers,
     inspector: Inspector,
     searches: Searches,
+    personal: personal::Store,
     watchers: objects::watch::Hub,
     backup: operator::backup::Reported,
     went_back: operator::backup_landmark::WentBack,
@@ -103,6 +105,7 @@ impl Api {
         let slow_start = SlowStart::new(capacity.threads, move || linked.is_far());
         Arc::new(Self {
             me,
+            personal: personal::Store::open(&config, &folders.config),
             config,
             folders,
             node: node.clone(),

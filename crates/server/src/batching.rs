@@ -23,6 +23,7 @@ struct Pace {
 
 const NEAR: Pace = Pace { calm: Duration::from_micros(500), busy_percents: &[50] };
 const FAR: Pace = Pace { calm: Duration::from_millis(1), busy_percents: &[25, 40, 60] };
+const FAR_WHILE_HOLDING_BACK: Duration = Duration::from_millis(16);
 const LONG_ROUND_TRIP: Duration = Duration::from_millis(20);
 
 /// A doubling lasts down to this part of its share. The gap is wider than what it saves, so a steady
@@ -42,6 +43,7 @@ pub struct Cadence {
     is_far: AtomicBool,
     doublings: AtomicUsize,
     doublings_for_writes: AtomicUsize,
+    is_holding_back: AtomicBool,
     /// To peers' sockets.
     writes: Counter,
     review: Review,
@@ -70,6 +72,7 @@ impl Default for Cadence {
             is_far,
             doublings,
             doublings_for_writes,
+            is_holding_back: false.into(),
             writes,
             review,
         }
@@ -84,6 +87,14 @@ impl Cadence {
     /// Takes the time to another region and back.
     pub fn follow(&self, round_trip: Duration) {
         self.is_far.store(round_trip >= LONG_ROUND_TRIP, Relaxed);
+    }
+
+    /// Requests are held back, since this node or a peer lags. Both pay for each packet between them,
+    /// so beside a long link the interval is then the longest of all, however little this node has to do.
+    pub fn note_admission(&self, is_holding_back: bool) {
+        if self.is_holding_back.load(Relaxed) != is_holding_back {
+            self.is_holding_back.store(is_holding_back, Relaxed);
+        }
     }
 
     /// One of `threads` has been at work since `began`. That includes any time that it waited for
@@ -118,6 +129,9 @@ impl Cadence {
     }
 
     pub fn interval(&self) -> Interval {
+        if self.is_far() && self.is_holding_back.load(Relaxed) {
+            return Interval { nanos: FAR_WHILE_HOLDING_BACK.as_nanos() as u64, phase: self.phase };
+        }
         let calm = self.pace().calm.as_nanos() as u64;
         let doublings = self.doublings.load(Relaxed).max(self.doublings_for_writes.load(Relaxed));
         Interval { nanos: calm << doublings, phase: self.phase }
@@ -265,6 +279,18 @@ mod tests {
             }
             assert_eq!(cadence.interval().span().as_millis(), millis, "{peers}");
         }
+    }
+
+    #[test]
+    fn beside_a_long_link_ticks_are_longest_while_requests_are_held_back() {
+        let cadence = Cadence::default();
+        let micros = |is_holding_back| {
+            cadence.note_admission(is_holding_back);
+            cadence.interval().span().as_micros()
+        };
+        assert_eq!(micros(true), 500);
+        cadence.follow(Duration::from_millis(60));
+        assert_eq!([true, false].map(micros), [16_000, 1_000]);
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hopwire_directory::Landmark;
 use hopwire_model::{Moment, NodeId, Time};
 use hopwire_node::{Io, Node, Output, Threshold};
+use hopwire_protocol::{Answer, Receipt};
 use hopwire_storage::FileStore;
 use parking_lot::Mutex;
 
@@ -21,6 +22,7 @@ use crate::pool::{Job, Pool, SocketId};
 use crate::readiness::Readiness;
 use crate::renewal::Renewal;
 use crate::replicas::{Order, Orders, Stopped};
+use crate::verdicts::Verdicts;
 use crate::wire::{Console, Wire};
 use hopwire_machine::clock;
 
@@ -44,6 +46,7 @@ pub struct Host {
     pub gatherings: Mutex<Gatherings>,
     pub index_mail: IndexMail,
     pub metrics: Arc<Metrics>,
+    pub verdicts: Verdicts,
 }
 
 pub struct Worker {
@@ -176,11 +179,20 @@ impl Io for ThreadIo<'_> {
             Output::ForIndexer { from, message } => host.index_mail.handle_encoded(from, &message),
             Output::Write { group, write } => host.log.write(group, write),
             Output::Answer { ticket, answer, trace } => {
+                // A resend that is answered from its receipt has no route.
+                if let Answer::Settled { receipt, route } = &answer
+                    && !route.is_empty()
+                {
+                    host.verdicts.note_send(receipt, host);
+                }
                 host.answers.push(ticket, (answer, trace), host.cadence.interval());
             }
             Output::Remember(landmark) => *host.unsaved_landmark.lock() = Some(landmark),
             Output::CatalogChanged(catalog) => host.peers.follow(&catalog),
-            Output::Threshold(threshold) => *host.threshold.lock() = threshold,
+            Output::Threshold(threshold) => {
+                host.cadence.note_admission(threshold.is_some_and(|it| it.is_for_all));
+                *host.threshold.lock() = threshold;
+            }
             Output::Stopped { group, error, has_forgotten_nothing } => {
                 let stopped = Stopped { group, error, has_forgotten_nothing };
                 drop(host.orders.send(Order::Restart(stopped)));
@@ -188,6 +200,10 @@ impl Io for ThreadIo<'_> {
             Output::Open(group) => drop(host.orders.send(Order::Open(group))),
             Output::Delete(group) => drop(host.orders.send(Order::Delete(group))),
         }
+    }
+
+    fn note_possible_bounce(&mut self, receipt: Box<Receipt>) {
+        self.host.verdicts.note_possible_bounce(receipt);
     }
 
     fn end_outputs(&mut self) {

@@ -29,6 +29,7 @@ mod host;
 mod http_threads;
 mod indexing;
 mod listener;
+mod log_ration;
 mod log_thread;
 mod metrics;
 mod observe;
@@ -42,6 +43,7 @@ mod renewal;
 mod replica_sizes;
 mod replicas;
 pub mod stderr;
+mod verdicts;
 mod wire;
 
 pub use api::{error_codes, forbid_caching};

@@ -1,5 +1,6 @@
 //! What a node measures, in Prometheus's text format.
 
+mod messages;
 mod replicas;
 mod scrubs;
 mod sends;
@@ -15,6 +16,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
+pub use self::messages::MessageLabels;
+use self::messages::Messages;
 use self::scrubs::Scrubs;
 use self::sends::Sends;
 pub use self::sends::{Ending, SendCounts, send_buckets};
@@ -54,6 +57,7 @@ pub struct Metrics {
     pub backup_lag_ms: Mutex<Option<u64>>,
     /// When the authority of this node's certificate ends.
     pub authority_expires: Mutex<Option<Time>>,
+    pub messages: Messages,
     scrubs: Mutex<Scrubs>,
     sends: Sends,
 }
@@ -92,6 +96,7 @@ impl Default for Metrics {
             backup_lag_ms: Mutex::default(),
             service: Mutex::default(),
             authority_expires: Mutex::default(),
+            messages: Messages::default(),
             scrubs: Mutex::default(),
             sends: Sends::default(),
         }
@@ -102,6 +107,7 @@ impl Metrics {
     pub fn render(&self, status: &Status, placement: &Placement) -> String {
         let mut registry = Registry::with_prefix("hopwire");
         self.register(&mut registry);
+        self.messages.register(&mut registry);
         register_process(&mut registry, status);
         register_node(&mut registry, status, placement);
         register_service(&mut registry, *self.service.lock());

@@ -54,6 +54,8 @@ const LOG_MEMORY_DIVISOR: u64 = 8;
 /// A request for each trade takes a fifth of its work, which would fill one thread beside four cores.
 const CORES_PER_HTTP_THREAD: usize = 3;
 const HTTP_THREADS_MAX: usize = 8;
+/// The balancer sees only the workers' time. The rest goes to clients, storage and the network.
+const WORKERS_PART_OF_CPU: f64 = 2.0 / 3.0;
 const STORAGE_THREADS: usize = 4;
 /// These mostly wait for answers.
 const ARCHIVE_THREADS: usize = 16;
@@ -199,7 +201,9 @@ impl Running {
             ..Timing::default()
         };
         let usual = Settings::new(me, &config.founding_catalog(), rand::random(), workers);
-        let balancing = Rules { replace_after: config.replace_after, ..usual.balancing };
+        let near_limit = usual.balancing.near_limit * WORKERS_PART_OF_CPU;
+        let balancing =
+            Rules { replace_after: config.replace_after, near_limit, ..usual.balancing };
         let lease = LeaseLimits::from_rate(config.lease_reads_per_second);
         let limits = Limits { lease, ..usual.limits };
         let other = |name: &String| {
@@ -264,6 +268,7 @@ impl Running {
         });
         let (orders, ordered) = std::sync::mpsc::channel();
         let (index_mail, index_questions) = indexing::IndexMail::new();
+        let (verdicts, possible_bounces) = crate::verdicts::Verdicts::new();
         let host = Arc::new(Host {
             node: Node::start(settings, catalog, found, clock::now()),
             pool,
@@ -281,6 +286,7 @@ impl Running {
             renewal,
             gatherings: Default::default(),
             index_mail,
+            verdicts,
             metrics: metrics.clone(),
         });
         later_host.get_or_init(|| Arc::downgrade(&host));
@@ -315,6 +321,7 @@ impl Running {
         if let Some(confirmation) = &options.confirmation {
             http.first().spawn(confirming::confirm(host.clone(), confirmation.clone()));
         }
+        http.first().spawn(crate::verdicts::examine_bounces(host.clone(), possible_bounces));
         let capacity = api::Capacity { threads: cores, memory_bytes };
         let folders =
             api::Folders { config: options.config_folder.clone(), keys: options.keys.clone() };
@@ -474,7 +481,10 @@ fn open_storage(
     host: Arc<OnceLock<Weak<Host>>>,
 ) -> Result<Storage, NodeError> {
     let NodeOptions { config, config_folder, .. } = options;
+    let may_have_old_nodes =
+        move || host.get().and_then(Weak::upgrade).is_none_or(|it| !it.node.catalog().may_use(27));
     let mut storage = hopwire_storage::Options {
+        may_have_old_peers: Arc::new(may_have_old_nodes.clone()),
         // Fewer cost under a second in all, even if each is read by itself.
         warm_from_rows: Some(50_000),
         owner: Some(directory.owner()),
@@ -490,9 +500,6 @@ fn open_storage(
     };
     if let Some(archive) = &config.archive {
         let bucket = ObjectArchive::open(&archive.url, config_folder, config.cluster_id);
-        let may_have_old_nodes = move || {
-            host.get().and_then(Weak::upgrade).is_none_or(|it| !it.node.catalog().may_use(27))
-        };
         storage.bucket =
             Some(Arc::new(bucket.map_err(NodeError::Archive)?.escaping_while(may_have_old_nodes)));
         storage.drops_archived = archive.drop_local_copies;

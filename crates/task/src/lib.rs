@@ -7,6 +7,7 @@
 //! The simulator replays tasks from a seed, so nothing in one may depend on the order of a hash map.
 //! Hash maps are for lookups; whatever is walked is ordered.
 
+mod bundling;
 mod choice;
 mod dates;
 pub mod fuel;

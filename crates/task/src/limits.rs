@@ -31,6 +31,12 @@ pub struct Limits {
     /// Beyond those, for as many again that are slow, and one each for posters that have none. So it
     /// takes hundreds of firms with slow letters to shut another out.
     pub spare_deliveries: usize,
+    /// Beyond those too, and to all controllers together, for posters whose deliveries are quick. They
+    /// are shared out by the same rule.
+    pub earned_deliveries: usize,
+    /// From this many, the letters of a line go together, and not each after the last has arrived. With
+    /// zero, even a single one goes to its lane.
+    pub long_line: usize,
     /// A new leader of a busy controller inherits thousands of votes. Asking about all of them at
     /// once would bury it in the answers.
     pub inquiries_per_tick: usize,
@@ -99,6 +105,8 @@ impl Default for Limits {
             backlog_bytes: 64 << 20,
             deliveries: 64,
             spare_deliveries: 448,
+            earned_deliveries: 12_288,
+            long_line: 2,
             inquiries_per_tick: 64,
             votes_without_time: 1_000_000,
             entry_bytes: 1 << 20,

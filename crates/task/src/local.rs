@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use hopwire_consensus::{GroupReply, GroupRequest};
 use hopwire_directory::{CatalogVersion, Decisions, Referral, SettledMark};
+use hopwire_lane::InLine;
 use hopwire_model::{
     Caller, ControllerId, Digest, GroupId, ObjectId, Step, StoredBytes, Subject, Time,
 };
@@ -35,6 +36,8 @@ pub enum Local {
         to: ControllerId,
         poster: Caller,
         fuel: u64,
+        /// Its letter, if the run was long.
+        long: Option<ObjectId>,
     },
     Delivered {
         to: ControllerId,
@@ -91,6 +94,9 @@ pub struct Delivery {
     pub not_before: Time,
     /// Another poster's letters wait behind this one.
     pub holds_up_others: bool,
+    pub in_line: Option<InLine>,
+    /// It is beyond the places that every poster has.
+    pub is_earned: bool,
 }
 
 /// What keeps a replica from serving a program or a read just now.

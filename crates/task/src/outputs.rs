@@ -7,15 +7,18 @@ use std::sync::atomic::Ordering::Relaxed;
 use hopwire_model::{ControllerId, GroupId, LogWrite, NodeId};
 use hopwire_protocol::trace::Trace;
 use hopwire_protocol::{
-    Address, Answer, Counter, Counters, LeaderRequest, Message, Ticket, ToReplica,
+    Address, Answer, Counter, Counters, LeaderRequest, Message, Receipt, Report, Task, Ticket,
+    ToReplica,
 };
 
+use crate::bundling::{BUNDLES_PROTOCOL, OpenBundles, Way, add_report, add_request};
 use crate::{Local, View};
 
 /// Each thread has its own, which the node empties after every turn.
 #[derive(Default)]
 pub struct Outputs {
     effects: Vec<Effect>,
+    bundles: OpenBundles,
     counts: Arc<Counts>,
     fuel_burnt: u64,
 }
@@ -31,6 +34,8 @@ pub enum Effect {
     Local(Local),
     Write(GroupId, LogWrite),
     Answer(Ticket, Box<Answer>, Option<Box<Trace>>),
+    /// A delivery of this node's has settled, and its target may have refused the letter.
+    MayHaveBounced(Box<Receipt>),
 }
 
 /// One thread's counters. Any thread may read them.
@@ -69,8 +74,26 @@ impl Outputs {
     ) {
         let to = view.leader_or_alive(controller).unwrap_or(view.leader(controller));
         let via = follower.filter(|&via| via != view.me && via != to && !view.is_near(to));
+        if let Task::Gateway(gateway) = sender.task
+            && view.catalog().may_use(BUNDLES_PROTOCOL)
+            && let way = (Way::Requests { gateway: (sender.node, gateway), controller, to, via })
+            && let Some(open) = self.bundles.find(way, request.bundled_bytes(), &mut self.effects)
+        {
+            return add_request(open, request);
+        }
         let message = Message::Replica(controller.into(), ToReplica::ForLeader { sender, request });
         self.effects.push(Effect::Send { to, via, message });
+    }
+
+    pub fn report(&mut self, asker: Address, report: Report, view: &View) {
+        if let Task::Gateway(gateway) = asker.task
+            && view.catalog().may_use(BUNDLES_PROTOCOL)
+            && let way = (Way::Reports { gateway: (asker.node, gateway), from: report.from })
+            && let Some(open) = self.bundles.find(way, report.bundled_bytes(), &mut self.effects)
+        {
+            return add_report(open, report);
+        }
+        self.send(asker.node, asker.task.report(report));
     }
 
     pub fn write(&mut self, group: GroupId, write: LogWrite) {
@@ -79,6 +102,10 @@ impl Outputs {
 
     pub fn answer(&mut self, ticket: Ticket, answer: Answer, trace: Option<Box<Trace>>) {
         self.effects.push(Effect::Answer(ticket, Box::new(answer), trace));
+    }
+
+    pub fn note_possible_bounce(&mut self, receipt: Box<Receipt>) {
+        self.effects.push(Effect::MayHaveBounced(receipt));
     }
 
     pub fn count(&mut self, counter: Counter) {
@@ -99,8 +126,9 @@ impl Outputs {
         &self.counts
     }
 
-    /// In the order in which they were made.
+    /// In the order in which they were made. A bundle has the place of its first member.
     pub fn effects(&mut self) -> &mut Vec<Effect> {
+        self.bundles.close_all();
         &mut self.effects
     }
 }

@@ -1,5 +1,5 @@
-//! How the waits in [`Timing`](crate::Timing) grow on long links and slow disks. None of it bears
-//! on safety.
+//! How the waits in [`Timing`](crate::Timing) grow on long links, on slow disks and in an overload.
+//! None of it bears on safety.
 
 use std::time::Duration;
 
@@ -60,11 +60,22 @@ impl View<'_> {
     /// trips, and one to spare: to its leader, to its follower and to the directory. It also needs four
     /// syncs in a row, and each may wait for one that is under way. Syncs vary, so those eight get half
     /// as long again.
+    ///
+    /// In an overload it also waits in a queue at each step. To withdraw it then would throw away work
+    /// when there is least to spare, and its retry would lengthen those queues.
     pub fn short_vote(&self) -> Duration {
+        if self.peers.is_overloaded(self.now) {
+            return SHORT_VOTE_MAX;
+        }
         let syncs = (12 * self.peers.usual_sync()).min(VOTE_SYNCS_MAX);
         // A witness whose clock is wrong can make the links seem shorter than they are.
         let round_trip = self.round_trip().max(self.peers.ping());
         (4 * round_trip.min(ROUND_TRIP_MAX) + syncs).min(SHORT_VOTE_MAX)
+    }
+
+    /// How long a program may be away before a second copy is launched.
+    pub fn relaunch_patience(&self) -> Duration {
+        self.timing.relaunch_after * if self.peers.is_overloaded(self.now) { 2 } else { 1 }
     }
 
     /// The least that a gateway waits for a run at a cut. Beside a busy lane that run waits for a whole

@@ -124,7 +124,8 @@ pub struct Timing {
 /// Leases are of use only if `term` outlasts `renew_every`, a commit and `margin` together.
 #[derive(Clone, Copy, Debug)]
 pub struct LeaseTiming {
-    /// How far ahead a renewal puts the end, and so the longest that a writer waits for it.
+    /// The furthest ahead that a renewal puts the end, and so the longest that a writer waits for it.
+    /// While readers are quick it is three fifths of this.
     pub term: Duration,
     pub renew_every: Duration,
     /// What must be left of a lease when it is read, for the rest of the run and the vote.
@@ -180,7 +181,7 @@ impl Default for Timing {
             lane: hopwire_lane::Timing::default(),
             lease: LeaseTiming {
                 term: ms(1_000),
-                renew_every: ms(250),
+                renew_every: ms(150),
                 margin: ms(100),
                 reader_patience: ms(700),
                 writer_patience: ms(1_000),

@@ -1,5 +1,8 @@
 //! Plays a test's steps, and says where the program first did something else.
 
+mod calls;
+mod job;
+
 use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
@@ -11,6 +14,7 @@ use hopwire_model::{Call, Caller, HistoryId, ObjectId, Role, Schema, Verdict};
 use hopwire_vm::{EngineFailure, InvalidModule, inspect};
 use serde_json::Value as Json;
 
+use crate::Costs;
 use crate::listing::Listing;
 use crate::script::{Action, Expected, Line, Pairs, Script, Test, operator};
 use crate::stage::{DELIVERIES_MAX, Stage, Travel};
@@ -75,6 +79,16 @@ impl Tester {
         Ok(self.stage.travel)
     }
 
+    /// From now on each transaction runs twice, to learn its cost.
+    pub fn measure_costs(&mut self) {
+        self.stage.costs.get_or_insert_default();
+    }
+
+    /// Of every test since [`Self::measure_costs`].
+    pub fn costs(&self) -> Option<&Costs> {
+        self.stage.costs.as_ref()
+    }
+
     /// What the program has given to `console` in the last test.
     pub fn logged(&self) -> &[String] {
         &self.stage.logged
@@ -87,6 +101,14 @@ impl Tester {
                 let run = if *is_query { Stage::query } else { Stage::transact };
                 let verdict = run(&mut self.stage, call.clone())?;
                 self.check_verdict(&call, expected, verdict)?;
+                self.wait(Duration::ZERO)?;
+            }
+            Action::Answer { endpoint, key, args, answer } => {
+                self.answer_call(endpoint, key, args, answer)?;
+                self.wait(Duration::ZERO)?;
+            }
+            Action::Job { kind, name, arguments, expected } => {
+                self.run_job(kind, name, arguments, expected)?;
                 self.wait(Duration::ZERO)?;
             }
             Action::Get { object, fields } => self.check_object(object, fields.as_ref())?,

@@ -46,6 +46,20 @@ pub(crate) enum Action {
         arguments: Pairs,
         expected: Expected,
     },
+    /// Ends a call to another system. Null gives it up.
+    Answer {
+        endpoint: String,
+        key: String,
+        args: Json,
+        answer: Json,
+    },
+    /// One whole run.
+    Job {
+        kind: String,
+        name: String,
+        arguments: Pairs,
+        expected: Expected,
+    },
     /// With no fields, the object must not exist.
     Get {
         object: ObjectId,
@@ -122,6 +136,17 @@ fn action(text: &str) -> Result<Action, String> {
             arguments: pairs(arguments)?,
             expected: expected(outcome)?,
         },
+        (["call", endpoint, key, args], [_, answer]) => Action::Answer {
+            endpoint: (*endpoint).into(),
+            key: (*key).into(),
+            args: parse_value(args),
+            answer: if *answer == "unknown" { Json::Null } else { parse_value(answer) },
+        },
+        (["job", job, arguments @ ..], outcome) => {
+            let (kind, name) = job.split_once('.').ok_or(usage(Some("job")))?;
+            let (arguments, expected) = (pairs(arguments)?, expected(outcome)?);
+            Action::Job { kind: kind.into(), name: name.into(), arguments, expected }
+        }
         (["get", object], [_, "absent"]) => Action::Get { object: id(object)?, fields: None },
         (["get", object], [_, fields @ ..]) => {
             Action::Get { object: id(object)?, fields: Some(pairs(fields)?) }
@@ -160,6 +185,8 @@ fn usage(verb: Option<&str>) -> &'static str {
     match verb {
         Some("send") => "write `send OBJECT MESSAGE NAME=VALUE ...`",
         Some("query") => "write `query OBJECT QUERY NAME=VALUE ... => VALUE`",
+        Some("job") => "write `job KIND.JOB NAME=VALUE ...`",
+        Some("call") => "write `call ENDPOINT KEY BODY => ANSWER`, or `... => unknown`",
         Some("get") => "write `get OBJECT => NAME=VALUE ...`, or `get OBJECT => absent`",
         Some("list") => "write `list KIND INDEX VALUE ... => ID ...`, or `... => nothing`",
         Some("as") => "write `as MEMBER`, `as auditor NAME`, or `as operator`",
@@ -167,7 +194,9 @@ fn usage(verb: Option<&str>) -> &'static str {
         Some("mark") => "write `mark NAME`",
         Some("bounced") => "write `bounced CODE`",
         Some("test") => "say what the test shows: `test a jar starts empty`",
-        _ => "a line starts with test, send, query, get, list, as, wait, mark or bounced",
+        _ => {
+            "a line starts with test, send, query, job, call, get, list, as, wait, mark or bounced"
+        }
     }
 }
 

@@ -10,6 +10,8 @@ use hopwire_model::{
 };
 use hopwire_vm::{EngineFailure, Finished, InvalidModule, Invocation, Machine, Need, Step, World};
 
+use crate::Costs;
+
 /// The first moment of 2030. Every test starts then, so that it ends the same way every time.
 const START: Time = Time(1_893_456_000_000_000_000);
 /// Time stops in 2286, at the last date that a letter's id can bear.
@@ -37,6 +39,17 @@ pub(crate) struct Stage {
     pub travel: Travel,
     /// Lines from the program's `console`.
     pub logged: Vec<String>,
+    /// Of all tests so far, if they are measured.
+    pub costs: Option<Costs>,
+}
+
+/// Has all that a run has read, so that a second run makes no hop.
+struct Everything<'a>(BTreeMap<&'a Need, &'a Version>);
+
+impl World for Everything<'_> {
+    fn read(&mut self, need: &Need) -> Option<Version> {
+        self.0.get(need).copied().cloned()
+    }
 }
 
 /// One stop on a program's way, where it finds only the object that it came for.
@@ -64,8 +77,8 @@ impl Stage {
         let mut machines = [Machine::new(), Machine::new()];
         machines.iter_mut().try_for_each(|machine| machine.load(program, module))?;
         let latest = HistoryId { time: START, serial: 0 };
-        let (histories, mailbag, bounced, travel, logged) = Default::default();
-        Ok(Self { program, machines, histories, latest, mailbag, bounced, travel, logged })
+        let (histories, mailbag, bounced, travel, logged, costs) = Default::default();
+        Ok(Self { program, machines, histories, latest, mailbag, bounced, travel, logged, costs })
     }
 
     pub fn clear(&mut self) {
@@ -148,7 +161,10 @@ impl Stage {
             here.start(invocation, revision, &mut Visit(Some(&self.histories), &mut self.logged));
         loop {
             let bytes = match step {
-                Step::Finished(finished) => return Ok(finished),
+                Step::Finished(finished) => {
+                    self.measure(invocation, &finished);
+                    return Ok(finished);
+                }
                 Step::Suspended { continuation, .. } => encode(&continuation),
                 Step::Interrupted(_) => unreachable!("its world allows any fuel"),
                 Step::Failed(failure) => return Err(failure),
@@ -165,6 +181,22 @@ impl Stage {
             );
             step = resumed.expect("a module from an SDK rewinds as it unwound");
         }
+    }
+
+    /// Hops burn fuel that no limit counts, so the program runs again without any.
+    fn measure(&mut self, invocation: &Invocation, finished: &Finished) {
+        let Call { object, message, .. } = &invocation.call;
+        let name = match self.letter(object) {
+            Some(letter) => format!("{}.{}", letter.target.kind(), letter.message),
+            None => format!("{}.{message}", object.kind()),
+        };
+        // A letter that was cancelled runs no handler.
+        let is_cancelled = object.is_letter() && self.state(object).is_none();
+        let Some(costs) = self.costs.as_mut().filter(|_| !is_cancelled) else { return };
+        let reads = finished.reads.iter().map(|(need, version)| (need, version));
+        let [machine, _] = &mut self.machines;
+        machine.start(invocation, Revision::UNBORN, &mut Everything(reads.collect()));
+        costs.entry(name).or_default().add(finished, machine.fuel_of_last_turn());
     }
 
     fn commit(&mut self, claims: &[Claim]) {

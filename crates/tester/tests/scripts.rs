@@ -119,3 +119,20 @@ fn a_wait_past_the_end_of_time_does_not_panic() {
         send account:a pay to=account:b amount=30";
     play(steps).unwrap();
 }
+
+#[test]
+fn a_cost_is_the_most_of_any_run_and_leaves_out_the_fuel_of_hops() {
+    let costs = |steps: &str| {
+        let script = Script::parse(&format!("{SETUP}\n{steps}")).unwrap();
+        let mut tester = Tester::new(FIXTURE).unwrap();
+        tester.measure_costs();
+        tester.run(&script, &script.tests[0]).unwrap();
+        tester.costs().unwrap()["account.pay"].clone()
+    };
+    let pay = "send account:a pay to=account:b amount=30";
+    let (once, twice) = (costs(pay), costs(&format!("{pay}\n{pay}")));
+    assert_eq!((once.runs, twice.runs, twice.objects), (1, 2, 2));
+    assert_eq!((once.fuel, once.stored_bytes), (twice.fuel, twice.stored_bytes));
+    // The host charges 4,000 for each turn, which no limit counts.
+    assert!((100..4000).contains(&once.fuel) && once.stored_bytes > 0, "{once:?}");
+}

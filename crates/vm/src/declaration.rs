@@ -28,10 +28,22 @@ pub fn parse(section: &[u8], conserves: bool) -> Result<Schema, InvalidModule> {
     let mut schema: Schema =
         serde_json::from_slice(section).map_err(|e| InvalidModule::Schema(e.to_string()))?;
     if !conserves {
+        // The builds that run such a module without protocol 27 could not decode this type.
+        if schema.kinds.iter().any(uses_personal) {
+            let needed = crate::limits::CONSERVING_ABI_VERSION;
+            return Err(InvalidModule::Schema(format!("personal data needs ABI version {needed}")));
+        }
         schema.forget_conservation();
+        schema.kinds.iter_mut().for_each(|kind| kind.memos = None);
     }
     check_schema(&schema).map_err(InvalidModule::Schema)?;
     Ok(schema)
+}
+
+fn uses_personal(kind: &Kind) -> bool {
+    let fields = kind.fields.iter().chain(kind.handlers().flat_map(|it| &it.parameters));
+    let results = kind.handlers().flat_map(|it| &it.result);
+    fields.map(|field| &field.r#type).chain(results).any(Type::holds_personal)
 }
 
 fn require(holds: bool, otherwise: impl FnOnce() -> String) -> Checked {
@@ -70,6 +82,10 @@ fn check_kind(kind: &Kind, schema: &Schema) -> Checked {
     kind.check_indexes()?;
     check_renamed(kind)?;
     check_conserved(kind, schema)?;
+    require(
+        kind.memos.iter().all(|memos| memos != letter::KIND && schema.kind(memos).is_some()),
+        || "its memos must be of a kind that the program declares".into(),
+    )?;
     for name in kind.shared.iter().flatten() {
         let is_it = |field: &Field| field.name == *name && field.r#type == Type::Tally;
         require(kind.fields.iter().any(is_it), || {
@@ -164,7 +180,7 @@ fn check_default(field: &Field) -> Checked {
 fn check_type(r#type: &Type, schema: &Schema, depth: usize) -> Checked {
     match r#type {
         Type::Bool | Type::I32 | Type::I64 | Type::String => Ok(()),
-        Type::I128 | Type::Decimal | Type::Time => Ok(()),
+        Type::I128 | Type::Decimal | Type::Time | Type::Personal => Ok(()),
         Type::Ref(kind) | Type::Id(kind) => {
             require(schema.kind(kind).is_some(), || format!("no kind {kind:?}"))
         }
@@ -199,4 +215,15 @@ fn check_names<'a>(names: impl IntoIterator<Item = &'a str>) -> Checked {
         require(seen.insert(name), || format!("{name} is declared twice"))?;
     }
     require(seen.len() <= MEMBERS_MAX, || format!("more than {MEMBERS_MAX} names in one list"))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_a_module_that_needs_protocol_27_can_declare_personal_data() {
+        let schema = br#"{"name": "p", "kinds": [{"name": "k", "fields": [], "messages": [
+            {"name": "m", "creates": false, "parameters": [{"name": "a", "type": {"array": "personal"}}]}
+        ]}]}"#;
+        assert!(super::parse(schema, true).is_ok() && super::parse(schema, false).is_err());
+    }
 }

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 
 use crate::index::Index;
 use crate::limits::{FOOTPRINT_BYTES_MAX, OBJECT_BYTES_MAX, OBJECTS_MAX};
-use crate::read_ahead::rest_of_list;
+use crate::read_ahead::{rest_of_count, rest_of_list};
 use crate::refusal::Refusal;
 use crate::tally::{self, Overflow, Tally};
 use crate::{Finished, Invocation, Need};
@@ -87,11 +87,14 @@ impl Footprint {
         }
     }
 
-    /// Prefetches the rest of a long list that has `need`, in `arguments` or in an object read.
+    /// Prefetches the rest of a long list that has `need`, in `arguments` or in an object read. Or else
+    /// the next ids, if it has been counting through them.
     pub fn read_ahead(&mut self, need: &Need, arguments: &[u8]) {
         let fields = self.objects.iter().filter_map(Touched::plain_as_read);
         let mut values = std::iter::once(arguments).chain(fields);
-        if let Some(rest) = values.find_map(|values| rest_of_list(values, &need.object)) {
+        let listed = values.find_map(|values| rest_of_list(values, &need.object));
+        let counted = || rest_of_count(self.objects.iter().map(Touched::id), &need.object);
+        if let Some(rest) = listed.or_else(counted) {
             let needs = rest.into_iter().map(|object| Need { object, at: need.at });
             self.prefetched = needs.take(OBJECTS_MAX).collect();
             self.prune_prefetched();

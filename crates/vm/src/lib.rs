@@ -54,7 +54,7 @@ pub use declaration::parse as parse_schema;
 pub use engine::{keep_compiled_code_in, obstacle_to_native_code};
 pub use machine::{Interruption, Machine};
 pub use module::InvalidModule;
-pub use program::{Program, inspect, is_compiled, protocol_needed, reread_schema};
+pub use program::{Program, fuel_max, inspect, is_compiled, protocol_needed, reread_schema};
 pub use script::{is_script, module_of_script};
 
 /// All that a program's run depends on, besides the objects it reads.

@@ -23,6 +23,7 @@ use crate::{
 pub struct Machine {
     programs: BTreeMap<Digest, (Arc<Program>, Guest)>,
     fuel_burnt: u64,
+    fuel_of_last_turn: u64,
 }
 
 /// One call of [`Machine::start`] or [`Machine::resume`].
@@ -30,6 +31,7 @@ struct Turn<'a> {
     program: &'a Program,
     guest: &'a mut Guest,
     fuel_burnt: &'a mut u64,
+    own_fuel: &'a mut u64,
     world: &'a mut dyn World,
 }
 
@@ -105,6 +107,12 @@ impl Machine {
     /// depends on where the program was suspended, so it may decide no verdict.
     pub fn take_fuel_burnt(&mut self) -> u64 {
         std::mem::take(&mut self.fuel_burnt)
+    }
+
+    /// What the program itself burnt when it was last started or resumed. For a run that was never
+    /// suspended, that is what its limit counts.
+    pub fn fuel_of_last_turn(&self) -> u64 {
+        self.fuel_of_last_turn
     }
 
     /// If the program ends here, its writes bear `revision`. The program never sees it. Whoever
@@ -192,7 +200,9 @@ impl Machine {
         world: &'a mut dyn World,
     ) -> Option<Turn<'a>> {
         let (program, guest) = self.programs.get_mut(&invocation.program)?;
-        Some(Turn { program, guest, fuel_burnt: &mut self.fuel_burnt, world })
+        self.fuel_of_last_turn = 0;
+        let (fuel_burnt, own_fuel) = (&mut self.fuel_burnt, &mut self.fuel_of_last_turn);
+        Some(Turn { program, guest, fuel_burnt, own_fuel, world })
     }
 }
 
@@ -277,10 +287,11 @@ impl<'a> Turn<'a> {
         entry: Entry,
         go: impl FnOnce(&mut Run, &mut dyn Instance) -> Option<Ending>,
     ) -> Option<Step> {
-        let Self { program, guest, fuel_burnt, world } = self;
+        let Self { program, guest, fuel_burnt, own_fuel, world } = self;
         let mut run = Run::new(program, transaction, world);
         let ending = guest.take_turn(program, fuel_burnt, |instance| go(&mut run, instance));
         *fuel_burnt += run.fuel_burnt;
+        *own_fuel = run.fuel_burnt;
         let Run { mut transaction, phase, .. } = run;
         Some(match ending.unwrap_or_else(|failure| Some(Ending::Failed(failure)))? {
             Ending::Finished(ending) => {

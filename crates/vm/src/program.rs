@@ -54,6 +54,11 @@ pub fn reread_schema(module: &[u8]) -> Option<Schema> {
     serde_json::from_slice(declared).ok()
 }
 
+/// The most fuel that one transaction of a valid module may burn.
+pub fn fuel_max(module: &[u8]) -> u64 {
+    if crate::is_script(module) { limits::SCRIPT_FUEL_MAX } else { limits::FUEL_MAX }
+}
+
 /// Whether this is a valid module of WebAssembly that gets native code. Others are interpreted.
 pub fn is_compiled(module: &[u8]) -> bool {
     Module::parse(module).is_ok_and(|module| !module.is_slow_to_compile)

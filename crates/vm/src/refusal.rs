@@ -121,7 +121,7 @@ impl Refusal {
 
     /// Whether the program's author needs a line number to make sense of it.
     pub fn is_crash(&self) -> bool {
-        matches!(self.code(), "trapped" | "out_of_fuel" | "out_of_memory" | "stack_overflow")
+        Verdict::CRASHES.contains(&self.code())
     }
 
     /// The time of the identifier that was too late to read at.

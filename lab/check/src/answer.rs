@@ -165,6 +165,7 @@ impl Answer {
 fn parse(call: &Call, status: u16, body: &Value) -> Option<Answer> {
     let outcome = body["outcome"].as_str();
     Some(match (call, status, outcome) {
+        (_, 503, Some("aborted")) if body["code"] == "not_ready" => Answer::Aborted,
         (_, 429 | 503, Some("aborted")) => {
             let code = body["code"].as_str()?;
             ["contended", "unreachable", "overloaded", "archive_unavailable", "too_old"]

@@ -102,9 +102,10 @@ fn draw_timing(vote: Duration, random: &mut impl Rng) -> Timing {
 fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
     let usual = Limits::default();
     let deliveries = random.pick(&[1, 2, usual.deliveries]);
+    let earned_deliveries = [0, 4].get(deliveries - 1).copied().unwrap_or(usual.earned_deliveries);
     let limits = Limits {
         // Letters alone must not fill a gateway, or a healed cluster could turn a call away.
-        transactions: deliveries * controllers * controllers
+        transactions: (deliveries * controllers + earned_deliveries) * controllers
             + random.pick(&[1, 4, usual.transactions]),
         reads: random.pick(&[2, 4, usual.reads]),
         early_reports: random.pick(&[1, usual.early_reports]),
@@ -114,6 +115,8 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         backlog_bytes: random.pick(&[1, 4_000, usual.backlog_bytes]),
         deliveries,
         spare_deliveries: if deliveries == usual.deliveries { usual.spare_deliveries } else { 0 },
+        earned_deliveries,
+        long_line: usual.long_line,
         inquiries_per_tick: random.pick(&[1, usual.inquiries_per_tick]),
         votes_without_time: random.pick(&[1, 4, usual.votes_without_time]),
         entry_bytes: random.pick(&[1, 1_000, usual.entry_bytes]),
@@ -125,13 +128,19 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
             capacity: random.pick(&[SMALL_LANE, usual.lane.capacity, usual.lane.capacity]),
             batch_transactions: random.pick(&[1, 3, usual.lane.batch_transactions]),
             batch_bytes: random.pick(&[500, usual.lane.batch_bytes]),
+            crowd: usual.lane.crowd,
         },
         lease: usual.lease,
     };
+    // In one seed of six, two transactions crowd a lane, and six have it look for side lanes.
+    let is_crowded = limits.inquiries_per_tick == 1 && limits.reads_between_turns == 0;
+    let crowd = if is_crowded { 2 } else { usual.lane.crowd };
     // Where eight may wait at each replica, a payer has room for twelve on the whole node.
     Limits {
         waiting_bytes: if limits.waiters == 8 { 200_000 } else { usual.waiting_bytes },
+        long_line: if limits.inquiries_per_tick == 1 { 0 } else { usual.long_line },
         unbroken_fuel: (limits.early_reports == 1).then_some(10_000),
+        lane: hopwire_lane::Limits { crowd, ..limits.lane },
         ..limits
     }
 }

@@ -24,6 +24,7 @@ pub mod forgetting;
 pub mod granted;
 pub mod hand_over;
 pub mod leases;
+pub mod lines;
 mod logs;
 pub mod orders;
 pub mod outgrown;

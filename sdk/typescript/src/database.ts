@@ -7,6 +7,7 @@ import {
   withFirstItems,
 } from "./collections/fields.js";
 import { engine } from "./engine.js";
+import { jobsOf } from "./jobs/declare.js";
 import { type Handlers, type Kind, type StoredWith, declareKind } from "./kinds.js";
 import type { Frozen, Id, Ins } from "./types.js";
 
@@ -96,8 +97,9 @@ export function schema<S extends Kinds>(declared: S): Database<S> {
   const holders = new Map<string, Collections>();
   for (const [name, kind] of Object.entries(declared)) {
     const { handlers, collections } = declareKind(name, kind);
-    kinds[name] = handlers;
+    kinds[name] = { ...handlers, ...jobsOf(name, () => objects, schema) };
     if (collections.size > 0) holders.set(name, collections);
   }
-  return { kinds, ...(holders.size > 0 ? withHolders(holders) : PLAIN) } as unknown as Database<S>;
+  const objects = holders.size > 0 ? withHolders(holders) : PLAIN;
+  return { kinds, ...objects } as unknown as Database<S>;
 }

@@ -16,6 +16,8 @@ export interface Layout {
   of?: string | readonly string[] | MemberLayout[] | Layout | undefined;
   /** The most elements of an array. */
   most?: number;
+  /** What a retired field stores, if its sort does not say. */
+  blank?: unknown;
 }
 
 export interface MemberLayout {

@@ -3,9 +3,11 @@
 import { DeclaredCollection } from "./collections/declared.js";
 import { type Collections, withCollections, withFirstItems } from "./collections/fields.js";
 import { Items } from "./collections/items.js";
-import { engine } from "./engine.js";
+import { type MemberLayout, engine } from "./engine.js";
 import { type Index, schemaOfIndexes } from "./indexes.js";
 import { finishLoading } from "./lacking.js";
+import { DeclaredRetired, hidden } from "./retired.js";
+import { declareStatements, naming } from "./statements.js";
 import { declared, membersOf, record, schemaOf } from "./types.js";
 import type {
   AnyType,
@@ -16,6 +18,7 @@ import type {
   Infer,
   Ins,
   Outs,
+  RetiredType,
   Shape,
   ValueShape,
   ValueType,
@@ -29,6 +32,7 @@ export interface Kind<
   readonly fields: Fields;
   readonly indexes: Indexes;
   readonly watched: Watched;
+  readonly statements: boolean;
 }
 
 /** The order of the fields is their order on disk. Add new ones at the end, with a default or as optional. */
@@ -43,20 +47,25 @@ export function kind<
     indexes?: Indexes;
     /** Whether members can follow its changes, at `/v1/watch`. */
     watched?: Watched;
+    /** Whether handlers can `post` to its tallies. Every later version must keep this. */
+    statements?: boolean;
   } = {},
 ): NoInfer<Kind<Fields, Indexes, Watched>> {
-  const { indexes = {} as Indexes, watched = false as Watched } = options;
-  return { fields, indexes, watched };
+  const { indexes = {} as Indexes, watched = false as Watched, statements = false } = options;
+  return { fields, indexes, watched, statements };
 }
 
 /** Tallies and collections, which take no default. Their methods change them, and they cannot be assigned. */
 type FixedIn<F extends Shape> = {
-  [N in keyof F]: F[N] extends { default: unknown } ? never : N;
+  [N in keyof F]: F[N] extends { default: unknown } | RetiredType ? never : N;
 }[keyof F];
+type RetiredIn<F extends Shape> = { [N in keyof F]: F[N] extends RetiredType ? N : never }[keyof F];
 
 /** Change it as any other object, at any depth. What differs when the handler returns is saved. */
 export type StoredWith<K extends string, F extends Shape> = Flat<
-  { readonly id: Id<K> } & Outs<Omit<F, FixedIn<F>>> & { readonly [N in FixedIn<F>]: Infer<F[N]> }
+  { readonly id: Id<K> } & Outs<Omit<F, FixedIn<F> | RetiredIn<F>>> & {
+      readonly [N in FixedIn<F>]: Infer<F[N]>;
+    }
 >;
 
 /** A declared message. `send` takes one that is `posted`. */
@@ -102,6 +111,26 @@ interface Options<From, Args, P> {
 type Returned<R> = R extends AnyType ? Given<R> : void | undefined;
 type None = Record<never, never>;
 
+export interface JobOptions<Args> {
+  args?: Args;
+  /** When a run is due, such as `"0 22 * * *"`. Without it, the job runs only on demand. */
+  cron?: string;
+  /** The time zone of `cron`, such as `"Europe/London"`. It is UTC unless given. */
+  zone?: string;
+  /** The conserved totals that it may raise or lower. */
+  issues?: readonly string[];
+}
+
+/** What a job's handler is told of its run. */
+export interface JobRun<Past> {
+  /** Such as `account.accrue.3`. */
+  readonly name: string;
+  /** The run visits the objects that existed just before this time. */
+  readonly cut: Date;
+  /** The object that is being visited, as it was then. */
+  atCut(): Past;
+}
+
 export interface Handlers<K extends string, F extends Shape> {
   /** One transaction, on an object that exists. */
   message<
@@ -139,6 +168,23 @@ export interface Handlers<K extends string, F extends Shape> {
     },
     handler: (self: Frozen<StoredWith<K, F>>, args: Outs<A>) => NoInfer<Given<R>>,
   ): Query<K, Name, Ins<A>, Infer<R>>;
+
+  /**
+   * Each run gives the handler every object of the kind, exactly once. Many objects share a transaction.
+   * An object for which the handler refuses is listed as a failure, and the run goes on.
+   */
+  job<A extends ValueShape = None>(
+    name: string,
+    options: JobOptions<A>,
+    handler: (
+      self: StoredWith<K, F>,
+      args: Frozen<Outs<A>>,
+      run: JobRun<Frozen<StoredWith<K, F>>>,
+    ) => void | undefined,
+  ): void;
+
+  /** Call this when you remove a kind's last job. It declares the kinds that hold the old runs. */
+  keepJobs(): void;
 }
 
 /** @internal What a `Message` really is. */
@@ -148,18 +194,35 @@ export class DeclaredMessage {
     readonly number: number,
     /** As the module's schema has it. */
     readonly schema: { name: string; posted: boolean },
+    /** As they were given. */
+    readonly args: object,
   ) {}
 }
 
 type AnyOptions = Options<string, object, Posted> & { returns?: unknown };
 
-const kinds: { schema: object; messages: DeclaredMessage[]; queries: DeclaredMessage[] }[] = [];
+const kinds: {
+  schema: { name: string };
+  messages: DeclaredMessage[];
+  queries: DeclaredMessage[];
+}[] = [];
+
+/** @internal */
+export function postedMessage(of: string, name: string): DeclaredMessage | undefined {
+  const messages = kinds.find(({ schema }) => schema.name === of)?.messages;
+  return messages?.find(({ schema }) => schema.posted && schema.name === name);
+}
+
+/** @internal */
+export function millisecondsOf(span: Duration): number {
+  const unit = /[a-z]*$/.exec(span)?.[0] as keyof typeof MILLISECONDS;
+  return Math.round(parseFloat(span) * MILLISECONDS[unit]);
+}
 
 function policyOf(posted: Posted): object | undefined {
   if (typeof posted === "boolean") return undefined;
   const { every, times } = posted.retry;
-  const unit = /[a-z]*$/.exec(every)?.[0] as keyof typeof MILLISECONDS;
-  return { every_ms: Math.round(parseFloat(every) * MILLISECONDS[unit]), times };
+  return { every_ms: millisecondsOf(every), times };
 }
 
 function declareMessage(
@@ -190,7 +253,7 @@ function declareMessage(
     retry: policyOf(posted),
     issues: options.issues,
   };
-  return new DeclaredMessage(number, schema);
+  return new DeclaredMessage(number, schema, args);
 }
 
 type AnyHandler = (addressed: never, args: unknown) => object;
@@ -210,13 +273,18 @@ export function declareKind(
 ): { handlers: object; collections: Collections } {
   const collections = new Map<string, Items>();
   const fields: Record<string, unknown> = { ...given.fields };
+  const retired = new Set<unknown>();
   for (const [position, [field, type]] of Object.entries(fields).entries()) {
+    if (type instanceof DeclaredRetired) {
+      retired.add(field);
+      fields[field] = type.type;
+    }
     if (!(type instanceof DeclaredCollection)) continue;
     const items = new Items(name, field, position, type);
     collections.set(field, items);
     fields[field] = items.field;
   }
-  const handlers = declareStored(name, { ...given, fields: fields as Shape }, collections);
+  const handlers = declareStored(name, { ...given, fields: fields as Shape }, collections, retired);
   for (const { pageKind, pageFields } of collections.values())
     declareStored(pageKind, kind(pageFields as unknown as Shape), new Map());
   return { handlers, collections };
@@ -224,8 +292,9 @@ export function declareKind(
 
 function declareStored(
   name: string,
-  { fields, indexes, watched }: Kind,
+  { fields, indexes, watched, statements }: Kind,
   collections: Collections,
+  retired: ReadonlySet<unknown> = new Set(),
 ): object {
   const members = membersOf(fields);
   const named = (role: string): string[] =>
@@ -233,9 +302,16 @@ function declareStored(
   if ("id" in fields)
     throw new TypeError(`${name} cannot have a field named id, as every object has`);
   if (named("owner").length > 1) throw new TypeError(`${name} has more than one t.owner`);
-  const number = engine.declareKind(name, record(fields).layout);
+  if (members.some(([, { rule }]) => retired.has(rule?.by)))
+    throw new TypeError(`${name} cannot retire a field by which it conserves a tally`);
+  const { layout } = record(fields);
+  const of = (layout.of as MemberLayout[]).map((it) => (retired.has(it.name) ? hidden(it) : it));
+  const number = engine.declareKind(name, { ...layout, of });
+  const tallies = members.filter(([, type]) => type.schema === "tally").map(([field]) => field);
+  const memos = statements ? declareStatements(name, tallies) : undefined;
   const schema = {
     name,
+    memos: memos?.[0],
     fields: schemaOf(members),
     renamed: members.flatMap(([field, type]) => type.earlierNames.map((was) => ({ field, was }))),
     indexes: schemaOfIndexes(indexes, fields),
@@ -247,10 +323,11 @@ function declareStored(
   const messages: DeclaredMessage[] = [];
   const queries: DeclaredMessage[] = [];
   kinds.push({ schema, messages, queries });
+  if (memos) declareStored(memos[0], kind(memos[1]), new Map());
   const declarer =
     (list: DeclaredMessage[], creates = false) =>
     (called: string, options: AnyOptions, given: AnyHandler): DeclaredMessage => {
-      const handler = handlerFor(collections, creates, given);
+      const handler = naming(called, handlerFor(collections, creates, given));
       const message = declareMessage(number, creates, called, options, handler);
       list.push(message);
       return message;

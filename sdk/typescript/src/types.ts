@@ -3,9 +3,13 @@
 import { DeclaredCollection, queueOf, sortedOf } from "./collections/declared.js";
 import type { By, CollectionType, KeyIn, PageOptions, Queue, Sorted } from "./collections/types.js";
 import { type Layout, SORTS } from "./engine.js";
+import { DeclaredRetired } from "./retired.js";
 
 /** An id is a plain string, so `===`, `Map` and JSON work on it. */
 export type Id<Kind extends string = string> = `${Kind}:${string}`;
+
+/** A reference to personal data that is kept outside the record. A handler can only copy one. */
+export type Personal = `personal:${string}`;
 
 /** It is read as `Out`, and may be given as `In`. `Key` is what an index holds of it, if one can. */
 export interface Type<Out, In = Out, Needed extends boolean = true, Key = unknown> {
@@ -59,6 +63,12 @@ export interface TallyType extends Pick<FieldType<Tally, bigint, false>, "~"> {
   was(name: string): this;
 }
 
+export interface RetiredType {
+  readonly "~": FieldType<unknown, never, false>["~"] & { retired: true };
+  /** Renames a field of a kind. Every later version must keep this. */
+  was(name: string): this;
+}
+
 export type AnyType = {
   readonly "~": { out: unknown; in: unknown; needed: boolean; key: unknown };
 };
@@ -92,6 +102,8 @@ interface Types {
   decimal: Type<string>;
   /** In JSON it is RFC 3339, as `"2027-01-08T10:15:00.000Z"`. */
   time: Sortable<Date>;
+  /** A reference to personal data, which can be erased. Anything else is rejected before it is recorded. */
+  personal: Type<Personal>;
   enum<const Words extends readonly [string, ...string[]]>(
     ...words: Words
   ): Sortable<Words[number]>;
@@ -117,6 +129,8 @@ interface Types {
     item: T,
     options?: PageOptions,
   ): CollectionType<Queue<Infer<T>, Given<T>>, Given<T>>;
+  /** Hides a field from handlers, and keeps its place. Give the type and the default that it had. */
+  retired(type: ValueType): RetiredType;
   /** A member's transaction may call `tryAdd` on it only if that member may read the object. */
   tally: TallyType;
   /** Any member's transaction may call `tryAdd` on it, and so can find out its value. */
@@ -168,6 +182,8 @@ export function declared(type: unknown, what: string): Declared {
   if (type instanceof Declared) return type;
   if (type instanceof DeclaredCollection)
     throw new TypeError(`${what} cannot be a collection: only a field of a kind can`);
+  if (type instanceof DeclaredRetired)
+    throw new TypeError(`${what} cannot be retired: only a field of a kind can`);
   throw new TypeError(`${what} needs a type from t, such as t.string`);
 }
 
@@ -249,6 +265,13 @@ export function enumeration(...words: string[]): Declared {
   return new Declared({ enum: words }, layout("enum", `one of "${words.join('", "')}"`, words));
 }
 
+function retired(given: unknown): DeclaredRetired {
+  const type = declared(given, "what t.retired is given");
+  if (type.role || type.schema === "tally" || type.schema === "readers")
+    throw new TypeError("a tally, an owner and readers cannot be retired");
+  return new DeclaredRetired(type);
+}
+
 const text = layout("string", "a string of whole characters");
 const names = { ...layout("array", "an array of up to 16 names", text), most: 16 };
 const tally = layout("tally", "a field of a kind");
@@ -265,6 +288,10 @@ export const t = {
     layout("decimal", 'a string such as "12.5", of up to 38 digits'),
   ),
   time: new Declared("time", layout("time", "a valid Date in the years 1 to 9999")),
+  personal: new Declared("personal", {
+    ...layout("string", "a reference to personal data"),
+    blank: `personal:retired@retired/retired/${"0".repeat(64)}`,
+  }),
   enum: enumeration,
   id: (kind: string) =>
     new Declared({ id: kind }, layout("id", `an id such as "${kind}:name"`, `${kind}:`)),
@@ -276,6 +303,7 @@ export const t = {
     sortedOf(declared(item, "the item of t.sorted"), order, options),
   queue: (item: unknown, options?: PageOptions) =>
     queueOf(declared(item, "the item of t.queue"), options),
+  retired,
   tally: new Declared("tally", tally),
   sharedTally: new Declared("tally", tally, undefined, "shared"),
   owner: new Declared("string", text, undefined, "owner"),

@@ -7,9 +7,11 @@ from ._answers import (
     Cut,
     Entry,
     Event,
+    Line,
     Object,
     Page,
     Queried,
+    StatementEntry,
     Transaction,
 )
 from ._async_client import AsyncClient, Search
@@ -27,12 +29,14 @@ __all__ = [
     "Entry",
     "Event",
     "HopwireError",
+    "Line",
     "Object",
     "Page",
     "Queried",
     "Refused",
     "Rejected",
     "Search",
+    "StatementEntry",
     "Transaction",
     "Unknown",
 ]

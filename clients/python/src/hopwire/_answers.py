@@ -102,6 +102,30 @@ class Event(Generic[State]):
 
 
 @dataclass(frozen=True, slots=True)
+class Line:
+    """One amount that was added to a tally. Only `post` gives it the last three."""
+
+    tally: str
+    amount: int
+    #: The tally after this line.
+    balance: int
+    message: str | None
+    counterparty: str | None
+    ref: str | None
+
+
+@dataclass(frozen=True, slots=True)
+class StatementEntry:
+    """An entry of a history. `lines` is None if the caller may not read the entry before."""
+
+    seq: int
+    history_id: str
+    time: datetime
+    request: str
+    lines: tuple[Line, ...] | None
+
+
+@dataclass(frozen=True, slots=True)
 class Append:
     """An entry that a transaction in the feed added to the history of `object`."""
 
@@ -130,12 +154,22 @@ class Transaction:
     code: str | None = None
     #: Only for a letter that was refused: its `target`, `message`, `refused`, `tries` and `again`.
     delivery: dict[str, Any] | None = None
+    #: The text of the refusal that `code` names.
+    reason: str | None = None
+
+
+_NAMES: dict[type, tuple[str, ...]] = {}
+
+
+def _names_in(answer: Any) -> tuple[str, ...]:
+    if answer not in _NAMES:
+        _NAMES[answer] = tuple(field.name for field in dataclasses.fields(answer))
+    return _NAMES[answer]
 
 
 def build(answer: type[Answer], body: dict[str, Any], **known: Any) -> Answer:
     """Passes over the members that a newer node may have added."""
-    names = (field.name for field in dataclasses.fields(answer))
-    members = {name: body[name] for name in names if name in body}
+    members = {name: body[name] for name in _names_in(answer) if name in body}
     for name in members.keys() & {"time", "committed_at"}:
         members[name] = datetime.fromisoformat(members[name])
     return answer(**members | known)

@@ -2,24 +2,28 @@
 
 import asyncio
 import secrets
-from collections.abc import AsyncIterator, Iterable, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable, Mapping, Sequence
+from contextlib import aclosing
 from typing import Any, Self, TypedDict, Unpack
 
+from . import _feed
 from ._answers import (
-    Append,
     Committed,
     Cut,
     Entry,
     Event,
+    Line,
     Object,
     Page,
     Queried,
+    StatementEntry,
     Transaction,
     build,
 )
 from ._cluster import Cluster, Options
 from ._errors import HopwireError, Rejected
 from ._http import Request, header_text, path
+from ._personal import AsyncPersonal
 from ._values import encode
 from ._watch import Opening, watch
 
@@ -60,6 +64,8 @@ class AsyncClient:
         **options: Unpack[Options],
     ) -> None:
         self._cluster = Cluster(urls, token, options)
+        #: For storing, reading and erasing personal data.
+        self.personal = AsyncPersonal(self._cluster)
         #: The places of new streams, while they are asked for. Later sends must come after those.
         self._openings: set[Opening] = set()
 
@@ -162,24 +168,58 @@ class AsyncClient:
                 yield build(Entry, entry)
             after, at = page["entries"][-1]["seq"], page["at"]
 
+    async def statement(
+        self,
+        object: str,
+        *,
+        descending: bool = False,
+        at: Cut | None = None,
+        start: Cut | None = None,
+        stop: Cut | None = None,
+    ) -> AsyncIterator[StatementEntry]:
+        """An object's entries, each with the amounts that it added to the tallies.
+
+        With `start` and `stop`, only those between the two cuts.
+        """
+        order, cursor = ("desc", "before") if descending else ("asc", "after")
+        part: dict[str, Any] = {"order": order, "from": start, "to": stop, "at": at}
+        while True:
+            wanted = path("objects", object, "history", "changes", limit=_PAGE, **part)
+            page = await self._fetch(wanted, "entries", "at", object=object)
+            if not page["entries"]:
+                return
+            for entry in page["entries"]:
+                lines = entry["lines"]
+                lines = None if lines is None else tuple(build(Line, line) for line in lines)
+                yield build(StatementEntry, entry, lines=lines)
+            part |= {cursor: page["entries"][-1]["seq"], "at": page["at"]}
+
     async def feed(
-        self, *, after: Cut | None = None, at: Cut | None = None
+        self,
+        *,
+        after: Cut | None = None,
+        at: Cut | None = None,
+        kinds: Iterable[str] | None = None,
+        follow: bool = False,
     ) -> AsyncIterator[Transaction]:
         """Every transaction beyond `after`, once and in order, up to `at` or else to now.
 
-        To go on later, give the last `history_id` that you dealt with. For auditors and operators.
+        With `follow` and no `at`, it goes on past now and waits for news. With `kinds`, it has only
+        the transactions that addressed or changed an object of one of those. To go on later, give
+        the last `history_id` that you dealt with. For auditors and operators.
         """
-        at = at or await self.now()
-        while True:
-            page = await self._fetch(
-                path("feed", after=after, at=at), "transactions", "next", "caught_up"
-            )
-            for transaction in page["transactions"]:
-                entries = tuple(build(Append, entry) for entry in transaction["entries"])
-                yield build(Transaction, transaction, entries=entries)
-            if page["caught_up"]:
-                return
-            after = page["next"]
+        async with aclosing(self._feed_pages(after, at, kinds, follow)) as pages:
+            async for page in pages:
+                for transaction in page:
+                    yield transaction
+
+    async def _feed_pages(
+        self, after: Cut | None, at: Cut | None, kinds: Iterable[str] | None, follow: bool
+    ) -> AsyncGenerator[Sequence[Transaction], None]:
+        end = at or (None if follow else await self.now())
+        async with aclosing(_feed.pages(self._cluster, after, end, kinds)) as pages:
+            async for page in pages:
+                yield page
 
     async def list(self, kind: str, *, at: Cut | None = None) -> AsyncIterator[Object]:
         """The objects of a kind at one cut, in order of id. For auditors and operators."""

@@ -6,11 +6,23 @@ import threading
 import weakref
 from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator, Mapping
 from concurrent.futures import Future
+from itertools import chain
 from typing import Any, Self, TypeVar, Unpack
 
-from ._answers import Committed, Cut, Entry, Event, Object, Page, Queried, Transaction
+from ._answers import (
+    Committed,
+    Cut,
+    Entry,
+    Event,
+    Object,
+    Page,
+    Queried,
+    StatementEntry,
+    Transaction,
+)
 from ._async_client import AsyncClient, Search
 from ._cluster import Options
+from ._personal import Personal
 
 T = TypeVar("T")
 
@@ -35,6 +47,11 @@ class Client:
         # Held to start a call, so that none is left on a loop that has stopped.
         self._starting = threading.Lock()
         self._stop = weakref.finalize(self, _stop, self._loop, thread)
+
+    @property
+    def personal(self) -> Personal:
+        """For storing, reading and erasing personal data."""
+        return Personal(self._client.personal, self._run)
 
     def send(
         self,
@@ -110,12 +127,40 @@ class Client:
             self._client.history(object, after=after, at=at, start=start, stop=stop)
         )
 
-    def feed(self, *, after: Cut | None = None, at: Cut | None = None) -> Iterator[Transaction]:
+    def statement(
+        self,
+        object: str,
+        *,
+        descending: bool = False,
+        at: Cut | None = None,
+        start: Cut | None = None,
+        stop: Cut | None = None,
+    ) -> Iterator[StatementEntry]:
+        """An object's entries, each with the amounts that it added to the tallies.
+
+        With `start` and `stop`, only those between the two cuts.
+        """
+        return self._iterate(
+            self._client.statement(object, descending=descending, at=at, start=start, stop=stop)
+        )
+
+    def feed(
+        self,
+        *,
+        after: Cut | None = None,
+        at: Cut | None = None,
+        kinds: Iterable[str] | None = None,
+        follow: bool = False,
+    ) -> Iterator[Transaction]:
         """Every transaction beyond `after`, once and in order, up to `at` or else to now.
 
-        To go on later, give the last `history_id` that you dealt with. For auditors and operators.
+        With `follow` and no `at`, it goes on past now and waits for news. With `kinds`, it has only
+        the transactions that addressed or changed an object of one of those. To go on later, give
+        the last `history_id` that you dealt with. For auditors and operators.
         """
-        return self._iterate(self._client.feed(after=after, at=at))
+        # Each step goes to the client's thread and back, so it takes a whole page.
+        pages = self._client._feed_pages(after, at, kinds, follow)
+        return chain.from_iterable(self._iterate(pages))
 
     def list(self, kind: str, *, at: Cut | None = None) -> Iterator[Object]:
         """The objects of a kind at one cut, in order of id. For auditors and operators."""

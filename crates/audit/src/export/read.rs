@@ -331,6 +331,10 @@ fn find_stray(dir: &Path, manifest: &Manifest) -> Result<Option<Finding>> {
     let files = manifest.files();
     for folder in [""].into_iter().chain(FOLDERS) {
         let listed = dir.join(folder);
+        // An export with no transactions has no programs, and S3 keeps no empty folder.
+        if folder == super::PROGRAMS && !fs::exists(&listed).at(&listed)? {
+            continue;
+        }
         for entry in fs::read_dir(&listed).at(&listed)? {
             let entry = entry.at(&listed)?;
             let path = Path::new(folder).join(entry.file_name());

@@ -73,7 +73,7 @@ fn record_cells(id: HistoryId, record: &Record, bounced: Option<&str>, programs:
     let (outcome, result, code) = match &record.verdict {
         Verdict::Returned(result) => (
             "committed",
-            json(programs.result(record, result)),
+            json(programs.result(record.program, &record.call, result)),
             bounced.map_or(Cell::Null, Cell::text),
         ),
         Verdict::Refused { code, .. } => ("refused", Cell::Null, Cell::text(code)),

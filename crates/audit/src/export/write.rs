@@ -1,13 +1,17 @@
 //! Writing an export.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::Write;
 use std::mem;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::panic::resume_unwind;
 use std::path::{Path, PathBuf};
+use std::thread::{self, JoinHandle};
 
 use hopwire_model::{Digest, HistoryId, Retentions, Transaction};
 use hopwire_storage::fs::{FileSystem, OsFileSystem};
+use rayon::prelude::*;
 use serde::Serialize;
 
 use super::manifest::{FirstRuns, Manifest, Part};
@@ -17,13 +21,30 @@ use crate::error::At;
 use crate::source::Pass;
 use crate::{Error, Migration, Programs, Result, Source, Watcher};
 
+/// Each holds a few hundred megabytes.
+const PARTS_AT_ONCE_MAX: usize = 3;
+/// So many threads make rows as fast as one encodes them.
+const THREADS_PER_PART: usize = 3;
+
 pub struct Exporter {
     dir: PathBuf,
     programs: Programs,
     manifest: Manifest,
     /// Of the part being filled.
     rows: Rows,
+    /// The full parts that are not in the manifest yet, oldest first. One thread does most of each.
+    writing: Writing,
     exported: Exported,
+}
+
+/// It waits for its threads when it is dropped, since the folder may then be emptied.
+#[derive(Default)]
+struct Writing(VecDeque<JoinHandle<Result<Part>>>);
+
+impl Drop for Writing {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(|thread| drop(thread.join()));
+    }
 }
 
 #[derive(Default, Serialize)]
@@ -76,11 +97,12 @@ impl Exporter {
         (exporter.manifest.after, exporter.manifest.versions) =
             (after, earlier.unwrap_or_default());
         Pass::new(end, watcher).read_well_formed(source, (after, end), |window| {
-            exporter.add(&window.transactions)?;
+            exporter.begin_adding(&window.transactions)?;
             let Self { manifest, programs, exported, .. } = &mut exporter;
             exported.retentions.extend(window.retentions.iter());
             let is_named =
                 has_every_version || manifest.versions.name_all_in(&window.transactions, programs);
+            window.transactions.into_par_iter().for_each(drop);
             is_named.then_some(()).ok_or(Error::UnnamedField)
         })?;
         exporter.finish(end)
@@ -96,12 +118,18 @@ impl Exporter {
         for folder in FOLDERS {
             private.create(dir.join(folder)).at(dir)?;
         }
-        let (manifest, rows, exported) = Default::default();
-        Ok(Self { dir: dir.into(), programs, manifest, rows, exported })
+        let (manifest, rows, writing, exported) = Default::default();
+        Ok(Self { dir: dir.into(), programs, manifest, rows, writing, exported })
     }
 
     /// `transactions` are in order, and follow those added before.
     pub fn add(&mut self, transactions: &[Transaction]) -> Result<()> {
+        self.begin_adding(transactions)?;
+        self.await_parts(0)
+    }
+
+    /// The parts that they fill may still be on their way to the disk.
+    fn begin_adding(&mut self, transactions: &[Transaction]) -> Result<()> {
         let each =
             Rows::of_each(transactions, &self.programs, &mut self.manifest.versions, usize::MAX);
         for later in each.at(&self.dir)? {
@@ -114,8 +142,10 @@ impl Exporter {
     }
 
     pub fn finish(mut self, cut: HistoryId) -> Result<Exported> {
+        self.await_parts(0)?;
         if self.manifest.cut() < cut {
             self.end_part(cut)?;
+            self.await_parts(0)?;
         }
         for hash in self.manifest.modules() {
             let missing = || Error::Program { hash, reason: "is missing".into() };
@@ -140,26 +170,44 @@ impl Exporter {
         let parts = self.manifest.parts.iter().enumerate().flat_map(|(number, part)| {
             TABLES.map(|table| part_path(&table, number)).into_iter().zip(part.hashes)
         });
-        for (file, hash) in parts.chain(self.manifest.modules().map(|it| (module_path(it), it))) {
+        let files =
+            Vec::from_iter(parts.chain(self.manifest.modules().map(|it| (module_path(it), it))));
+        files.into_par_iter().try_for_each(|(file, hash)| {
             let path = self.dir.join(file);
-            if Digest::of(&fs::read(&path).at(&path)?) != hash {
-                return Err("it has changed since it was written; export to a new folder")
-                    .at(&path);
+            match Digest::of(&fs::read(&path).at(&path)?) == hash {
+                true => Ok(()),
+                false => {
+                    Err("it has changed since it was written; export to a new folder").at(&path)
+                }
             }
-        }
-        Ok(())
+        })
     }
 
     fn end_part(&mut self, through: HistoryId) -> Result<()> {
         let rows = mem::take(&mut self.rows);
         self.exported.transactions += rows.records.len();
         self.exported.entries += rows.entries.len();
-        let files = rows.encode().at(&self.dir)?;
-        rows.free();
-        for (table, file) in TABLES.iter().zip(&files) {
-            write(&self.dir.join(part_path(table, self.manifest.parts.len())), file)?;
+        let at_once = rayon::current_num_threads().div_ceil(THREADS_PER_PART);
+        self.await_parts(at_once.min(PARTS_AT_ONCE_MAX) - 1)?;
+        let (dir, number) = (self.dir.clone(), self.manifest.parts.len() + self.writing.0.len());
+        self.writing.0.push_back(thread::spawn(move || {
+            let files = rows.encode().at(&dir)?;
+            rows.free();
+            for (table, file) in TABLES.iter().zip(&files) {
+                write(&dir.join(part_path(table, number)), file)?;
+            }
+            Ok(Part { through, hashes: files.map(|file| Digest::of(&file)) })
+        }));
+        Ok(())
+    }
+
+    /// Until at most `left` are being written.
+    fn await_parts(&mut self, left: usize) -> Result<()> {
+        while self.writing.0.len() > left
+            && let Some(thread) = self.writing.0.pop_front()
+        {
+            self.manifest.parts.push(thread.join().unwrap_or_else(|it| resume_unwind(it))?);
         }
-        self.manifest.parts.push(Part { through, hashes: files.map(|file| Digest::of(&file)) });
         Ok(())
     }
 }

@@ -54,6 +54,7 @@ fn member_in(array: &Field) -> Option<Field> {
 pub fn without_pages(kinds: &[Kind]) -> Vec<Kind> {
     let fields = kinds.iter().flat_map(|kind| &kind.fields);
     let collections = fields.filter_map(|field| Collection::in_field(field, kinds));
-    let pages = Vec::from_iter(collections.map(|collection| collection.page_kind));
+    let memos = kinds.iter().filter_map(|kind| kind.memos.as_deref());
+    let pages = Vec::from_iter(collections.map(|collection| collection.page_kind).chain(memos));
     kinds.iter().filter(|kind| !pages.contains(&kind.name.as_str())).cloned().collect()
 }

@@ -84,6 +84,7 @@ fn spell(r#type: &Type, direction: Direction) -> String {
         Type::Bool => "boolean".into(),
         Type::I32 => "number".into(),
         Type::I64 | Type::I128 | Type::Tally => "bigint".into(),
+        Type::Personal => "`personal:${string}`".into(),
         Type::String | Type::Decimal => "string".into(),
         Type::Time => "Date".into(),
         Type::Readers => "string[]".into(),

@@ -47,6 +47,7 @@ fn kind(kind: &Kind, all: &[Kind]) -> String {
     let options = [
         (!indexes.is_empty()).then(|| format!("indexes: {{ {indexes} }}")),
         kind.watched.then(|| "watched: true".into()),
+        kind.memos.is_some().then(|| "statements: true".into()),
     ];
     let options = if options.iter().any(Option::is_some) {
         format!(", {}", object(options))
@@ -134,6 +135,7 @@ fn spell(r#type: &Type) -> String {
         Type::I64 => "t.i64".into(),
         Type::I128 => "t.i128".into(),
         Type::String => "t.string".into(),
+        Type::Personal => "t.personal".into(),
         Type::Decimal => "t.decimal".into(),
         Type::Time => "t.time".into(),
         Type::Tally => "t.tally".into(),

@@ -228,7 +228,7 @@ impl Module {
         match r#type {
             Type::Bool => "bool".into(),
             Type::I32 | Type::I64 | Type::I128 | Type::Tally => "int".into(),
-            Type::String | Type::Id(_) => "str".into(),
+            Type::String | Type::Id(_) | Type::Personal => "str".into(),
             Type::Ref(_) => "str | None".into(),
             Type::Readers => "list[str]".into(),
             Type::Decimal => self.import("Decimal").into(),

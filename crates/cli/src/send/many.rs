@@ -14,6 +14,8 @@ use hopwire_progress::Progress;
 use serde::Serialize;
 
 use super::file::{self, Listed};
+use super::messages::Messages;
+use super::table;
 use crate::exit;
 use crate::output::say_json;
 
@@ -37,15 +39,27 @@ struct Answer<'a> {
     key: &'a str,
 }
 
-pub async fn run(client: &Client, path: &Path, as_json: bool) -> Result<ExitCode> {
+pub async fn run(
+    client: &Client,
+    path: &Path,
+    only_checks: bool,
+    as_json: bool,
+) -> Result<ExitCode> {
     let is_input = path == Path::new("-");
     let text = if is_input { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
-    let text = text.map(file::without_empty_fractions);
+    let text = match text.map(|text| (table::delimiter_of(&text), text)) {
+        Ok((Some(delimiter), text)) => {
+            table::to_json_lines(&text, delimiter, &Messages::of(client).await?)
+        }
+        Ok((None, text)) => Ok(file::without_empty_fractions(text)),
+        Err(error) => Err(error.into()),
+    };
     let sends = match &text {
         Ok(text) => file::parse(text).map_err(|error| error.to_string()),
-        Err(error) => Err(error.to_string()),
+        Err(error) => Err(format!("{error:#}")),
     };
     let counts = match sends {
+        Ok(sends) if only_checks => return Ok(check_all(&Messages::of(client).await?, &sends)),
         Ok(sends) => send_all(client, &sends, as_json).await?,
         Err(error) => {
             eprintln!("error: {}: {error}\nNothing was sent.", path.display());
@@ -72,6 +86,18 @@ pub async fn run(client: &Client, path: &Path, as_json: bool) -> Result<ExitCode
         eprintln!("Send the same file again to finish. What has settled will not run twice.");
     }
     Ok(counts.exit_code())
+}
+
+fn check_all(messages: &Messages, sends: &[Listed]) -> ExitCode {
+    let mut faults = 0;
+    for send @ Listed { line, object, key, .. } in sends {
+        if let Err(error) = messages.check(send) {
+            say!("line {line}, {object}, key {key:?}: {error:#}");
+            faults += 1;
+        }
+    }
+    say!("{} well formed, {faults} would be rejected. Nothing was sent.", sends.len() - faults);
+    if faults == 0 { ExitCode::SUCCESS } else { exit::REJECTED.into() }
 }
 
 /// Answers are printed in the order of the file, but no send waits for an earlier one.

@@ -109,8 +109,8 @@ impl S3 {
         files_below(&self.bucket())
     }
 
-    /// Three nodes, which have this server's key in their environment, and keep history for seconds.
-    async fn cluster(&self) -> TestCluster {
+    /// A `hopwire` that has this server's key in its environment.
+    pub fn binary(&self) -> PathBuf {
         let (binary, port) = (self.dir.path().join("hopwire"), self.port);
         let script = format!(
             "#!/bin/sh\nexport AWS_ENDPOINT=http://127.0.0.1:{port} AWS_ALLOW_HTTP=true \
@@ -120,17 +120,22 @@ impl S3 {
         // the file open, and it could not be run.
         run(Command::new("sh").args(["-c", "printf %s \"$0\" >\"$1\"", &script]).arg(&binary));
         fs::set_permissions(&binary, fs::Permissions::from_mode(0o700)).unwrap();
+        binary
+    }
+
+    /// Three nodes, which keep history for seconds.
+    async fn cluster(&self) -> TestCluster {
         let archive = ArchiveConfig {
             url: "s3://bucket/hopwire".parse().unwrap(),
             seal_every: Duration::from_millis(300),
             close_index_every: Duration::from_secs(1),
             drop_local_copies: true,
         };
-        TestCluster::start_with(&binary, packed(3), Some(archive)).await
+        TestCluster::start_with(&self.binary(), packed(3), Some(archive)).await
     }
 }
 
-fn files_below(dir: &Path) -> Vec<PathBuf> {
+pub fn files_below(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
     paths.flat_map(|path| if path.is_dir() { files_below(&path) } else { vec![path] }).collect()
 }

@@ -120,7 +120,12 @@ async fn outlast_the_retention() -> usize {
     cluster.wait_ready().await.unwrap();
 
     let (payer, payment) = open_payer(&cluster).await;
-    let Some(keys) = leave_in_doubt(&cluster, &payer, &payment).await else { return 0 };
+    let Some(mut keys) = leave_in_doubt(&cluster, &payer, &payment).await else { return 0 };
+    // A payment whose answer alone was lost has its receipt now, and that rightly expires during the wait.
+    let client = cluster.client_of("east-2").with_patience(Duration::ZERO);
+    let mut receipts =
+        join_all(keys.iter().map(|key| client.receipt(&payer, key))).await.into_iter();
+    keys.retain(|_| !matches!(receipts.next(), Some(Ok(Some(_)))));
     let (other, since) = (cluster.open_account(0, "other", 0).await, Instant::now());
     while since.elapsed() < Duration::from_secs(90) {
         cluster.commit(&other, "freeze", json!({})).await;

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::future::join_all;
-use hopwire_client::{Client, Cursor, Method, Transaction};
+use hopwire_client::{Client, Cursor, FeedOptions, Method, Transaction};
 use serde_json::{Value, json};
+use tokio::sync::oneshot;
 
-use crate::harness::{TestCluster, apart, compile, eventually};
+use crate::harness::{TestCluster, apart, compile, eventually, run};
 use crate::ledger::Ledger;
 
 /// Reads at the very edge of the present, where a transaction is easiest to miss.
@@ -27,6 +28,20 @@ pub async fn follow(client: Client, limit: u32, ending: Arc<AtomicBool>) -> Vec<
     }
 }
 
+/// The same with the reader that asks for pages side by side, and waits for news.
+async fn follow_until(client: Client, mut end: oneshot::Receiver<String>) -> Vec<Transaction> {
+    let mut feed = client.read_feed(FeedOptions { follow: true, ..FeedOptions::default() });
+    let (mut all, mut last) = (Vec::new(), None);
+    loop {
+        let page = feed.next().await.unwrap().expect("it follows for ever");
+        all.extend(page.transactions);
+        last = last.or_else(|| end.try_recv().ok());
+        if last.as_ref().is_some_and(|last| page.next >= *last) {
+            return all;
+        }
+    }
+}
+
 #[tokio::test]
 async fn the_feed_has_no_gap_or_repeat_while_nodes_are_killed() {
     let cluster = TestCluster::start_shaped(apart(3)).await;
@@ -34,6 +49,8 @@ async fn the_feed_has_no_gap_or_repeat_while_nodes_are_killed() {
     let traffic = ledger.start_traffic(&cluster.client, 12);
     let ending = Arc::new(AtomicBool::new(false));
     let follower = tokio::spawn(follow(cluster.client.clone(), 1000, ending.clone()));
+    let (tell_end, end) = oneshot::channel();
+    let waiting = tokio::spawn(follow_until(cluster.client.clone(), end));
 
     // The client prefers the first node, so the feed loses its own node as well as leaders.
     for group in [Some(0), None, Some(1), Some(2)] {
@@ -51,6 +68,8 @@ async fn the_feed_has_no_gap_or_repeat_while_nodes_are_killed() {
     traffic.stop().await;
     ending.store(true, Ordering::Relaxed);
     let live = follower.await.unwrap();
+    tell_end.send(live.last().unwrap().history_id.clone()).unwrap();
+    assert!(waiting.await.unwrap().starts_with(&live), "the reader that waits differs");
 
     assert!(live.is_sorted_by(|a, b| a.history_id < b.history_id));
     let mut histories = BTreeMap::<_, Vec<_>>::new();
@@ -118,6 +137,38 @@ async fn a_list_has_exactly_the_objects_that_lived_at_its_cut() {
     }
     let unknown = cluster.client.list("cel", Cursor::default()).await.unwrap_err();
     assert_eq!(unknown.problem().unwrap().code, "unknown_kind");
+}
+
+#[tokio::test]
+async fn a_reader_of_some_kinds_waits_for_them_and_gets_their_whole_transactions() {
+    let cluster = TestCluster::start_with_probe().await;
+    cluster.commit("account:a", "open", json!({"balance": 5})).await;
+    let first = cluster.commit("cell:a", "open", json!({"value": 1})).await.history_id;
+    // The node waits for half of this, so no page is empty for lack of time.
+    let patient = cluster.client.clone().with_timeout(std::time::Duration::from_secs(60));
+    let options = FeedOptions { after: Some(&first), at: None, kinds: &["cell"], follow: true };
+    let mut feed = patient.read_feed(options);
+    let news = async {
+        cluster.commit("account:b", "open", json!({"balance": 0})).await;
+        cluster.commit("account:a", "pay", json!({"to": "account:b", "amount": 2})).await;
+        cluster.commit("cell:b", "open", json!({"value": 2})).await.history_id
+    };
+    let (page, second) = tokio::join!(feed.next(), news);
+    let page = page.unwrap().unwrap();
+    assert_eq!(Vec::from_iter(page.transactions.iter().map(|it| &it.history_id)), [&second]);
+
+    let printed = |line: &str| {
+        let ran = run(&mut cluster.hopwire(line.split(' '))).expect_code(0);
+        Vec::from_iter(
+            ran.stdout.lines().map(|it| serde_json::from_str::<Transaction>(it).unwrap()),
+        )
+    };
+    let all = cluster.client.feed(Cursor::default()).await.unwrap().transactions;
+    assert_eq!(printed("feed"), all);
+    assert_eq!(printed("feed --kinds account,cell"), all);
+    assert_eq!(printed(&format!("feed --kinds account --after {first}")), all[2..4]);
+    assert_eq!(printed(&format!("feed --at {first}")), all[..2]);
+    run(&mut cluster.hopwire(["feed", "--kinds", "cel"])).expect_code(2).expect_text("cel");
 }
 
 #[tokio::test]

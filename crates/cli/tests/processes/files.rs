@@ -84,3 +84,24 @@ async fn a_file_or_a_chosen_key_that_is_sent_again_after_the_retention_pays_noth
     send_file(&payment("dated", 1)).expect_code(4).expect_text("this key was used before");
     assert_eq!(cluster.field("account:b", "balance").await, 58);
 }
+
+#[tokio::test]
+async fn a_check_sends_nothing_and_a_table_runs_once_as_its_json_would() {
+    let (cluster, dir) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());
+    let send = |text: &str, flags: &[&str]| {
+        let file = dir.path().join("sends");
+        std::fs::write(&file, text).unwrap();
+        run(cluster.hopwire(["send", "--patience", "90s", "--file"]).arg(file).args(flags))
+    };
+    let open =
+        r#"{"object": "account:a", "message": "open", "arguments": {"balance": 7}, "key": "k"}"#;
+    let faulty = format!("{open}\n{}", open.replace("balance", "balanse").replace(":a", ":b"));
+    send(&faulty, &["--check"]).expect_code(2).expect_text("line 2").expect_text("1 well formed");
+    let table = "object;message;key;balance\r\naccount:a;open;k;7\r\n";
+    send(table, &["--check"]).expect_code(0);
+    send(&format!("{table}account:b;open;k;7,5"), &[]).expect_code(2).expect_text("line 3");
+    assert_eq!(cluster.client.get("account:a", None).await.unwrap(), None);
+    send(table, &[]).expect_code(0);
+    assert_eq!(send(open, &["--json"]).expect_code(0).json()["from_receipt"], true);
+    assert_eq!(cluster.field("account:a", "balance").await, 7);
+}

@@ -170,6 +170,12 @@ impl TestCluster {
         self.manifest().client_of(name).unwrap().with_patience(PATIENCE)
     }
 
+    /// With a new token, for all the nodes.
+    pub async fn client_as(&self, role: &str, name: &str) -> Client {
+        let issued = self.client.issue_tokens(role, &[name], None).await.unwrap();
+        self.client.clone().with_token(&issued[0].token).unwrap()
+    }
+
     pub fn names(&self) -> Vec<String> {
         self.manifest().nodes.into_iter().map(|node| node.name).collect()
     }

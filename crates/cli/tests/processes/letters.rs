@@ -1,5 +1,6 @@
 //! Messages that programs send.
 
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -9,7 +10,7 @@ use hopwire_local::{Layout, Shape};
 use serde_json::{Value, json};
 
 use crate::audits::audit;
-use crate::harness::{TestCluster, committed, compile, eventually, run};
+use crate::harness::{PYTHON, TestCluster, committed, compile, eventually, run};
 use crate::members::client_for;
 
 /// Cluster time in milliseconds, which a history identifier begins with in nanoseconds.
@@ -50,6 +51,38 @@ async fn letters_arrive_once_and_in_order_while_the_leaders_of_both_ends_are_kil
     let causes: Vec<_> = history[1..].iter().map(|entry| json!(entry.request)).collect();
     assert_eq!(causes, sent);
     assert!(audit(&cluster, &[])["replayed"].as_u64().unwrap() >= 134);
+}
+
+#[tokio::test]
+async fn only_a_terminal_is_spared_the_letters_beyond_the_first_thousand() {
+    let cluster = TestCluster::start().await;
+    cluster.client.deploy(MODULE).await.unwrap();
+    cluster.commit("cell:own", OPEN, json!({"tag": 0, "steps": []})).await;
+    let steps = vec!["post cell:own 3600000 read cell:own"; 101];
+    for tag in 1..=10 {
+        cluster.commit("cell:own", RUN, json!({"tag": tag, "steps": steps})).await;
+    }
+    let letters = |flags: &[&str]| {
+        let mut command = cluster.hopwire(["letters", "--patience", "90s"]);
+        command.args(flags);
+        command
+    };
+    let rows =
+        |command: &mut Command| run(command).expect_code(0).stdout.matches("letter:").count();
+    assert_eq!(rows(&mut letters(&[])), 1_010);
+    assert_eq!(rows(&mut in_a_terminal(&letters(&[]))), 1_000);
+    assert_eq!(rows(&mut in_a_terminal(&letters(&["--all"]))), 1_010);
+    let listed = run(&mut in_a_terminal(&letters(&["--json"]))).expect_code(0).json();
+    assert_eq!(listed["letters"].as_array().unwrap().len(), 1_010);
+}
+
+fn in_a_terminal(command: &Command) -> Command {
+    let spawn = "import os, pty, sys; sys.exit(os.waitstatus_to_exitcode(pty.spawn(sys.argv[1:])))";
+    let mut python = Command::new(PYTHON);
+    python.args(["-c", spawn]).arg(command.get_program()).args(command.get_args());
+    python.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    python.stdin(Stdio::null());
+    python
 }
 
 #[tokio::test]

@@ -14,7 +14,10 @@ const ONLY_IN_TROUBLE: [&str; 2] = ["hopwire_replica_problem", "hopwire_wrong_cl
 
 #[test]
 fn promtool_passes_the_alert_rules_and_their_tests() {
-    for line in ["check rules --lint-fatal alerts.yml", "test rules alerts.test.yml"] {
+    for line in [
+        "check rules --lint-fatal alerts.yml worker-alerts.yml",
+        "test rules alerts.test.yml worker-alerts.test.yml",
+    ] {
         run(tool("promtool").args(line.split(' ')).current_dir(FILES)).expect_code(0);
     }
 }

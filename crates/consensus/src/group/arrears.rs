@@ -35,6 +35,10 @@ impl Group {
         self.arrears.is_warming = is_warming;
     }
 
+    pub fn is_warming(&self) -> bool {
+        self.arrears.is_warming
+    }
+
     /// A stranded follower is left out, since no effort of its own would help.
     pub fn is_far_behind(&self) -> bool {
         self.arrears.is_far_behind

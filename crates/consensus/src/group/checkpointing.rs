@@ -21,6 +21,8 @@ const SMALL_CHECKPOINT_BYTES: u64 = 1 << 20;
 
 pub(super) struct CheckpointSchedule {
     every: Duration,
+    /// How many times `every` may pass between two.
+    intervals: u32,
     every_bytes: u64,
     /// The size of the last that it began.
     saved_bytes: u64,
@@ -43,6 +45,7 @@ impl CheckpointSchedule {
         let percent: u32 = random.random_range(75..=125);
         Self {
             every: (tuning.checkpoint_every / 100).saturating_mul(percent),
+            intervals: 1,
             every_bytes: tuning.checkpoint_every_bytes.saturating_mul(percent.into()) / 100,
             saved_bytes: 0,
             durable,
@@ -81,7 +84,8 @@ impl CheckpointSchedule {
             let excess = self.saved_bytes.saturating_sub(SMALL_CHECKPOINT_BYTES);
             let enough = self.every_bytes.saturating_add(LOG_BYTES_PER_BYTE_SAVED * excess);
             let is_enough = self.applied_bytes >= enough.min(self.allowance() / 2);
-            self.due_at = self.due_at.min(if is_enough { now } else { now + self.every });
+            self.due_at =
+                self.due_at.min(if is_enough { now } else { now + self.every * self.intervals });
         }
     }
 
@@ -132,6 +136,12 @@ impl Group {
     /// applied meanwhile without applying it too.
     pub fn hold_checkpoints(&mut self, is_held: bool) {
         self.checkpoints.is_held = is_held;
+    }
+
+    /// For an owner whose checkpoint is large and whose log is slight. Time alone then brings the next
+    /// checkpoint only after so many of the usual intervals.
+    pub fn space_checkpoints(&mut self, intervals: u32) {
+        self.checkpoints.intervals = intervals;
     }
 
     /// What the owner has put into the checkpoint that it was asked for.
@@ -210,6 +220,18 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+
+    #[test]
+    fn spaced_checkpoints_wait_longer_unless_they_are_hastened() {
+        let (random, now) = (&mut ChaCha8Rng::seed_from_u64(1), Moment(1));
+        let mut schedule =
+            CheckpointSchedule::new(LogPosition::default(), &Tuning::default(), random);
+        schedule.intervals = 25;
+        schedule.note_applied(100, now);
+        assert_eq!(schedule.wakeup(), now + 25 * schedule.every);
+        schedule.hasten(now);
+        assert_eq!(schedule.wakeup(), now);
+    }
 
     #[test]
     fn a_large_checkpoint_puts_the_next_off_as_far_as_the_budget_allows() {

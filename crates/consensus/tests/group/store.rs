@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use hopwire_model::{
-    Checkpoint, Checkpoints, Chunk, LogEntry, LogPosition, ReplicaId, StoreResult,
+    Checkpoint, Checkpoints, Chunk, Compress, LogEntry, LogPosition, ReplicaId, StoreResult,
 };
 
 #[derive(Default)]
@@ -46,7 +46,7 @@ impl MemoryStore {
 }
 
 impl Checkpoints for MemoryStore {
-    fn begin_checkpoint(&mut self, checkpoint: Checkpoint) -> StoreResult<()> {
+    fn begin_checkpoint_with(&mut self, checkpoint: Checkpoint, _: Compress) -> StoreResult<()> {
         assert!(checkpoint.position > self.durable.position);
         assert!(self.saving.replace(checkpoint).is_none(), "two checkpoints at once");
         Ok(())

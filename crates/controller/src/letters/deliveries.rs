@@ -17,6 +17,7 @@ pub struct Deliveries {
     by_age: BTreeMap<Moment, BTreeSet<ObjectId>>,
 }
 
+#[derive(Default)]
 struct Delivery {
     /// When the letter's turn came.
     since: Moment,
@@ -24,6 +25,10 @@ struct Delivery {
     deadline: Option<Moment>,
     timeouts: u32,
     obstacle: Option<Obstacle>,
+    /// Its last try went to the lane in line, and has not failed.
+    may_be_followed: bool,
+    /// When its try was answered as settled. The outbox learns that a little later.
+    settled_at: Option<Moment>,
 }
 
 pub enum Obstacle {
@@ -40,8 +45,15 @@ impl Deliveries {
     ///
     /// Earlier leaders' timeouts are not known, so it gets at least the time that it was `overdue` when
     /// this one took over.
-    pub fn begin(&mut self, letter: &ObjectId, overdue: Duration, view: &View) -> Duration {
+    pub fn begin(
+        &mut self,
+        letter: &ObjectId,
+        overdue: Duration,
+        is_in_line: bool,
+        view: &View,
+    ) -> Duration {
         let delivery = self.of(letter, view.now);
+        (delivery.may_be_followed, delivery.settled_at) = (is_in_line, None);
         let after =
             |timeouts: u32| view.timing.delivery_timeout * (1 << timeouts.min(DOUBLINGS_MAX));
         while delivery.timeouts < DOUBLINGS_MAX && after(delivery.timeouts) < overdue {
@@ -56,6 +68,21 @@ impl Deliveries {
         self.by_letter.get(letter).is_some_and(|delivery| delivery.deadline.is_some())
     }
 
+    pub fn may_be_followed(&self, letter: &ObjectId) -> bool {
+        self.by_letter.get(letter).is_some_and(|delivery| delivery.may_be_followed)
+    }
+
+    pub fn has_failed(&self, letter: &ObjectId) -> bool {
+        let obstacle = self.by_letter.get(letter).and_then(|delivery| delivery.obstacle.as_ref());
+        matches!(obstacle, Some(Obstacle::Failed(_) | Obstacle::TimedOut))
+    }
+
+    /// Whether it was settled so lately that the outbox may only have yet to hear of that.
+    pub fn is_just_settled(&self, letter: &ObjectId, view: &View) -> bool {
+        let settled_at = self.by_letter.get(letter).and_then(|delivery| delivery.settled_at);
+        settled_at.is_some_and(|at| view.now < at + view.timing.resend_after)
+    }
+
     pub fn awaits_a_vote(&self, letter: &ObjectId) -> bool {
         let obstacle = self.by_letter.get(letter).and_then(|delivery| delivery.obstacle.as_ref());
         matches!(obstacle, Some(Obstacle::EarlierVote))
@@ -68,7 +95,8 @@ impl Deliveries {
     pub fn note_answer(&mut self, letter: &ObjectId, result: &Result<(), Failure>, now: Moment) {
         let Some(delivery) = self.by_letter.get_mut(letter) else { return };
         let has_timed_out = delivery.deadline.take().is_some_and(|deadline| now >= deadline);
-        let Err(failure) = result else { return };
+        let Err(failure) = result else { return delivery.settled_at = Some(now) };
+        delivery.may_be_followed = false;
         delivery.timeouts += u32::from(has_timed_out);
         delivery.obstacle = Some(if has_timed_out {
             Obstacle::TimedOut
@@ -77,13 +105,15 @@ impl Deliveries {
         });
     }
 
-    pub fn end(&mut self, letter: &ObjectId) {
-        let Some(Delivery { since, .. }) = self.by_letter.remove(letter) else { return };
+    /// Returns when its turn came, if it has.
+    pub fn end(&mut self, letter: &ObjectId) -> Option<Moment> {
+        let Delivery { since, .. } = self.by_letter.remove(letter)?;
         let letters = self.by_age.entry(since).or_default();
         letters.remove(letter);
         if letters.is_empty() {
             self.by_age.remove(&since);
         }
+        Some(since)
     }
 
     /// How many have been held up for `patience` or longer, and the oldest `listed` of them.
@@ -113,7 +143,7 @@ impl Deliveries {
     fn of(&mut self, letter: &ObjectId, now: Moment) -> &mut Delivery {
         self.by_letter.entry(letter.clone()).or_insert_with(|| {
             self.by_age.entry(now).or_default().insert(letter.clone());
-            Delivery { since: now, deadline: None, timeouts: 0, obstacle: None }
+            Delivery { since: now, ..Delivery::default() }
         })
     }
 }

@@ -6,25 +6,31 @@
 //! A timer goes once its time has passed. An immediate letter goes once it is the first of its
 //! line and no pending vote could put another before it; a vote yet to be cast cannot, since the
 //! letter's commit raised the closed timestamp. Both facts stay true, so a deposed leader does no harm.
+//!
+//! The letters of a long line do not wait to be first. Each *follows* the one before it to their program's
+//! lane, and names it. The lane keeps them in that order, and commits many in one batch.
 
 mod agenda;
 mod deliveries;
+mod lines;
 mod pacing;
+mod round;
+mod windows;
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::iter::successors;
 use std::time::Duration;
 
-use hopwire_model::letter::Line;
-use hopwire_model::{Caller, ControllerId, HistoryId, Moment, ObjectId, Shares, StoreResult, Time};
+use hopwire_lane::InLine;
+use hopwire_model::letter::delivery;
+use hopwire_model::{Caller, ControllerId, Moment, ObjectId, StoreResult, Time};
 use hopwire_protocol::{BlockedLetter, Counter, Failure};
 use hopwire_task::timing::TICK;
 use hopwire_task::{Delivery, Footprint, Local, Outputs, View};
 
-use self::agenda::Agenda;
 use self::deliveries::{Deliveries, Obstacle};
-use self::pacing::Pacing;
+use self::lines::{Lines, place};
+use self::round::{Out, Posters, Round};
 use crate::state::Vote;
 use crate::state::outbox::{self, Outbox, Poster, Waiting};
 
@@ -36,41 +42,13 @@ const BLOCKED_LISTED_MAX: usize = 20;
 
 #[derive(Default)]
 pub struct Dispatcher {
-    /// Immediate letters, in the order in which they must arrive.
-    lines: BTreeMap<Place, ObjectId>,
-    /// Each line's letters by their posters, kept so that nothing need walk the lines.
-    lengths: BTreeMap<Line, Shares<Poster>>,
+    lines: Lines,
     /// By the controller of the target, or else the one that the letter's delivery last lacked.
     rounds: BTreeMap<ControllerId, Round>,
     tried: Deliveries,
-    pacing: Pacing,
+    posters: Posters,
     /// The first time that this leader could tell.
     took_over: Option<Time>,
-}
-
-/// A line, the transaction that sent the letter, and the letter's number in that transaction.
-type Place = (Line, HistoryId, u16);
-
-#[derive(Default)]
-struct Round {
-    /// When to look at each letter next. One that has gone, or must wait its turn, is then dropped.
-    agenda: Agenda,
-    out: BTreeMap<u64, Out>,
-    /// Of those that are out, and have not stepped aside.
-    shares: Shares<Poster>,
-    /// Of those that have, since they are slow.
-    slow: Shares<Poster>,
-    /// After a delivery has found the controller, or the gateway, unable to take it.
-    resume_at: Time,
-}
-
-struct Out {
-    letter: ObjectId,
-    poster: Poster,
-    /// Its poster, unless it went out of turn.
-    place_of: Poster,
-    /// When it may step aside, or `None` if it has.
-    slow_at: Option<Moment>,
 }
 
 impl Dispatcher {
@@ -98,20 +76,18 @@ impl Dispatcher {
                 round.agenda.remove(first_look(waiting), letter.clone(), waiting.poster);
             }
         }
-        self.tried.end(letter);
+        let turn_came = self.tried.end(letter);
         let Some(place) = place(letter, waiting) else { return };
-        if self.lines.remove(&place).is_some()
-            && let Entry::Occupied(mut length) = self.lengths.entry(place.0)
-        {
-            length.get_mut().remove(&waiting.poster, 1);
-            if length.get().total() == 0 {
-                length.remove();
+        let was_prompt =
+            turn_came.is_some_and(|at| view.now < at + view.timing.delivery_timeout / 2);
+        self.lines.remove(place, waiting.poster, was_prompt);
+        // If a letter is cancelled, the next may now follow another.
+        let next = self.lines.after(place).cloned();
+        let first = self.lines.first(place.0).filter(|&it| Some(it) != next.as_ref()).cloned();
+        for letter in first.into_iter().chain(next) {
+            if let Some(waiting) = outbox.get(&letter) {
+                self.add(&letter, waiting, view);
             }
-        }
-        if let Some(next) = first_in(&self.lines, place.0).cloned()
-            && let Some(waiting) = outbox.get(&next)
-        {
-            self.add(&next, waiting, view);
         }
     }
 
@@ -122,12 +98,12 @@ impl Dispatcher {
         outbox: &Outbox,
         view: &View,
     ) -> StoreResult<()> {
-        if self.lines.is_empty() {
+        if self.lines.count() == 0 {
             return Ok(());
         }
         for append in vote.appends().filter(|it| it.is_write && it.object().is_letter()) {
             if let Some(line) = outbox::line_sent_on(&append.claim()?)
-                && let Some(first) = first_in(&self.lines, line).cloned()
+                && let Some(first) = self.lines.first(line).cloned()
                 && self.tried.awaits_a_vote(&first)
                 && let Some(waiting) = outbox.get(&first)
             {
@@ -138,27 +114,22 @@ impl Dispatcher {
     }
 
     fn add(&mut self, letter: &ObjectId, waiting: &Waiting, view: &View) {
+        let time = first_look(waiting);
         if let Some(place) = place(letter, waiting) {
-            let posters = self.lengths.entry(place.0).or_default();
-            let was_shared = posters.holder_count() > 1;
-            if self.lines.insert(place, letter.clone()).is_none() {
-                posters.add(&waiting.poster, 1);
-            }
-            let first = first_in(&self.lines, place.0).expect("it has this one").clone();
-            let is_first = first == *letter;
-            if posters.holder_count() > 1 && (is_first || !was_shared) {
+            let was_shared = self.lines.shared(place.0).is_some();
+            self.lines.insert(place, letter, waiting.poster);
+            let ahead = self.lines.before(place);
+            let may_go = ahead.is_none_or(|ahead| self.tried.may_be_followed(ahead));
+            if self.lines.shared(place.0).is_some() && (ahead.is_none() || !was_shared) {
+                let first = self.lines.first(place.0).expect("it has this one").clone();
                 // The letters of a line all have one target.
-                self.round(waiting, view).agenda.insert(first_look(waiting), first, Poster::SHARED);
+                self.round(waiting, view).agenda.insert(time, first, Poster::SHARED);
             }
-            if !is_first {
+            if !may_go {
                 return;
             }
         }
-        self.round(waiting, view).agenda.insert(
-            first_look(waiting),
-            letter.clone(),
-            waiting.poster,
-        );
+        self.round(waiting, view).agenda.insert(time, letter.clone(), waiting.poster);
     }
 
     fn round(&mut self, waiting: &Waiting, view: &View) -> &mut Round {
@@ -166,7 +137,13 @@ impl Dispatcher {
     }
 
     pub fn charge(&mut self, poster: &Caller, fuel: u64, view: &View) {
-        self.pacing.charge(poster, fuel, view);
+        self.posters.pacing.charge(poster, fuel, view);
+    }
+
+    pub fn note_long_run(&mut self, letter: &ObjectId, fuel: u64, outbox: &Outbox) {
+        if let Some((line, ..)) = outbox.get(letter).and_then(|waiting| place(letter, waiting)) {
+            self.lines.note_long_run(line, fuel);
+        }
     }
 
     /// Whatever the answer, only the state machine can say that a letter is done with. Returns the
@@ -180,22 +157,25 @@ impl Dispatcher {
         out: &mut Outputs,
     ) -> Option<ObjectId> {
         let ended = self.rounds.iter_mut().find_map(|(&controller, round)| {
-            let Out { letter, poster, place_of, slow_at } = round.out.remove(&serial)?;
-            if slow_at.is_some() { &mut round.shares } else { &mut round.slow }
-                .remove(&place_of, 1);
-            Some((controller, letter, poster))
+            Some((controller, round.end(serial, result.is_ok(), &mut self.posters.windows, view)?))
         });
-        let (controller, letter, poster) = ended?;
+        let (controller, Out { letter, poster, is_follower, is_earned, .. }) = ended?;
         let settled = result.is_ok().then(|| letter.clone());
-        self.tried.note_answer(&letter, &result, view.now);
+        match result {
+            // The fault was probably with a letter ahead, and its own turn is still to come.
+            Err(_) if is_follower => _ = self.tried.end(&letter),
+            _ => self.tried.note_answer(&letter, &result, view.now),
+        }
         let now = view.passed_time().unwrap_or_default();
         let again_at = now + view.timing.resend_after;
         let (lacked, resume_at) = match result {
+            // Its poster's window has shrunk for that, and nobody else need wait.
+            Err(Failure::Overloaded(_)) if is_earned => (None, Time::default()),
             Err(Failure::Overloaded(lacked) | Failure::DiskFull(lacked)) => (lacked, again_at),
             Err(Failure::Splitting(lacked)) => (Some(lacked), again_at),
             // That is its poster's trouble alone.
             Err(Failure::OverMemoryShare(_) | Failure::OverDiskShare(_)) => {
-                self.pacing.hold(poster, view.now + view.timing.resend_after);
+                self.posters.pacing.hold(poster, view.now + view.timing.resend_after);
                 (None, Time::default())
             }
             Err(Failure::Unreachable(lacked)) => {
@@ -221,67 +201,129 @@ impl Dispatcher {
 
     /// Begins the deliveries that are due.
     pub fn set_out(&mut self, from: ControllerId, outbox: &Outbox, view: &View, out: &mut Outputs) {
-        self.rounds.retain(|_, round| !round.agenda.is_empty() || !round.out.is_empty());
-        self.pacing.release_due(view);
+        self.rounds.retain(|_, round| !round.is_empty());
+        self.posters.pacing.release_due(view);
+        self.posters.windows.forget(view.now);
         let Some(now) = view.passed_time() else { return };
-        let took_over = *self.took_over.get_or_insert(now);
-        for round in self.rounds.values_mut() {
+        self.took_over.get_or_insert(now);
+        let mut rounds = std::mem::take(&mut self.rounds);
+        for round in rounds.values_mut() {
             round.set_slow_aside(view);
             for _ in 0..LOOKS_PER_TURN {
-                let Some((letter, place_of)) = round.pop_due(now, &self.pacing, view) else {
+                let Some((letter, place_of)) = round.pop_due(now, &self.posters, view) else {
                     break;
                 };
                 let Some(waiting) = outbox.get(&letter) else { continue };
-                // The answer to an earlier try has put it here, before the time of this one.
-                if waiting.retries > 0 && first_look(waiting) > now {
-                    round.agenda.insert(first_look(waiting), letter, waiting.poster);
-                    continue;
+                let look = Look { letter, waiting, place_of, now };
+                if self.may_go(&look, round, outbox, view, out) {
+                    let (serial, delivery) = self.begin(look, round, outbox, view, out);
+                    out.tell(Local::Deliver { from, serial, delivery });
                 }
-                let line = place(&letter, waiting).map(|(line, ..)| line);
-                let is_behind =
-                    line.is_some_and(|line| first_in(&self.lines, line) != Some(&letter));
-                let posters = line.and_then(|line| self.lengths.get(&line));
-                let shared = posters.filter(|posters| posters.holder_count() > 1);
-                // The first of a shared line is watched, and goes out of turn if its poster is held
-                // back and another on the line is not.
-                if place_of == Poster::SHARED {
-                    let Some(posters) = shared.filter(|_| !is_behind) else { continue };
-                    round.agenda.insert(now + view.timing.relaunch_after, letter.clone(), place_of);
-                    let is_held = self.pacing.holds(waiting.poster) && !self.tried.is_out(&letter);
-                    if !is_held || !self.pacing.lets_go_for(posters, view) {
-                        continue;
-                    }
-                }
-                if is_behind || self.tried.is_out(&letter) {
-                    continue;
-                }
-                // With a catalog that is behind, an older version would be asked to deliver it.
-                if view.catalog().program(waiting.program).is_none() {
-                    self.tried.note_wait(&letter, Obstacle::UnknownProgram, view.now);
-                    out.count(Counter::LetterWaited);
-                    round.agenda.insert(now + TICK, letter, waiting.poster);
-                    continue;
-                }
-                if line.is_some_and(|line| outbox.may_be_overtaken(line, waiting.sent)) {
-                    self.tried.note_wait(&letter, Obstacle::EarlierVote, view.now);
-                    out.count(Counter::LetterWaited);
-                    continue;
-                }
-                let delivery = Delivery {
-                    letter: letter.clone(),
-                    retries: waiting.retries,
-                    timeout: self.tried.begin(&letter, took_over.since(first_look(waiting)), view),
-                    not_before: waiting.due.unwrap_or_default(),
-                    holds_up_others: shared.is_some(),
-                };
-                let serial = view.serial();
-                out.tell(Local::Deliver { from, serial, delivery });
-                // By then a node that met silence has found a whole controller to be lost.
-                let slow_at = Some(view.now + 2 * view.timing.relaunch_after);
-                round.out.insert(serial, Out { letter, poster: waiting.poster, place_of, slow_at });
-                round.shares.add(&place_of, 1);
             }
         }
+        self.rounds = rounds;
+    }
+
+    /// If not, the letter goes back on the agenda, unless something else will bring it there.
+    fn may_go(
+        &mut self,
+        &Look { ref letter, waiting, place_of, now }: &Look,
+        round: &mut Round,
+        outbox: &Outbox,
+        view: &View,
+        out: &mut Outputs,
+    ) -> bool {
+        let mut look_again = |time, poster| round.agenda.insert(time, letter.clone(), poster);
+        // The answer to an earlier try has put it here, before the time of this one.
+        if waiting.retries > 0 && first_look(waiting) > now {
+            look_again(first_look(waiting), waiting.poster);
+            return false;
+        }
+        let place = place(letter, waiting);
+        let ahead = place.and_then(|place| self.lines.before(place));
+        // The first of a shared line is watched, and goes out of turn if its poster is held
+        // back and another on the line is not.
+        if place_of == Poster::SHARED {
+            let shared = place.and_then(|(line, ..)| self.lines.shared(line));
+            let Some(posters) = shared.filter(|_| ahead.is_none()) else { return false };
+            look_again(now + view.timing.relaunch_after, place_of);
+            let pacing = &mut self.posters.pacing;
+            let is_held = pacing.holds(waiting.poster) && !self.tried.is_out(letter);
+            if !is_held || !pacing.lets_go_for(posters, view) {
+                return false;
+            }
+        }
+        // Once the first has failed, followers would run in vain, and take the places that it needs.
+        let may_follow = |ahead| {
+            let leader = place.and_then(|place| self.lines.leader(place));
+            waiting.adopted.is_none()
+                && self.tried.may_be_followed(ahead)
+                && leader.is_some_and(|leader| self.tried.may_be_followed(leader))
+        };
+        if !ahead.is_none_or(may_follow) || self.tried.is_out(letter) {
+            return false;
+        }
+        // With a catalog that is behind, an older version would be asked to deliver it.
+        let is_unknown = view.catalog().program(waiting.program).is_none();
+        let may_be_overtaken = place.is_some_and(|it| outbox.may_be_overtaken(it.0, waiting.sent));
+        if self.tried.is_just_settled(letter, view) {
+            look_again(now + view.timing.resend_after, waiting.poster);
+        } else if ahead.is_some() && (is_unknown || may_be_overtaken) {
+            look_again(now + TICK, waiting.poster);
+        } else if is_unknown {
+            self.tried.note_wait(letter, Obstacle::UnknownProgram, view.now);
+            out.count(Counter::LetterWaited);
+            look_again(now + TICK, waiting.poster);
+        } else if may_be_overtaken {
+            self.tried.note_wait(letter, Obstacle::EarlierVote, view.now);
+            out.count(Counter::LetterWaited);
+        } else {
+            return true;
+        }
+        false
+    }
+
+    /// Returns the delivery, with its serial.
+    fn begin(
+        &mut self,
+        Look { letter, waiting, place_of, now }: Look,
+        round: &mut Round,
+        outbox: &Outbox,
+        view: &View,
+        out: &mut Outputs,
+    ) -> (u64, Delivery) {
+        let place = place(&letter, waiting);
+        let ahead = place.and_then(|place| self.lines.before(place));
+        let may_lead = |line| {
+            self.lines.is_worth_a_lane(line, view)
+                && waiting.adopted.is_none()
+                && !self.tried.has_failed(&letter)
+        };
+        let in_line = (ahead.is_some() || place.is_some_and(|(line, ..)| may_lead(line)))
+            .then(|| InLine { ahead: ahead.map(|ahead| delivery(ahead, 0).receipt_key()) });
+        if let Some(next) = place.filter(|_| in_line.is_some()).and_then(|it| self.lines.after(it))
+            && let Some(waiting) = outbox.get(next)
+        {
+            round.agenda.insert(first_look(waiting), next.clone(), waiting.poster);
+        }
+        ahead.inspect(|_| out.count(Counter::LetterFollowed));
+        let is_earned = round.needs_earned_place(place_of, view);
+        let overdue = self.took_over.unwrap_or(now).since(first_look(waiting));
+        let delivery = Delivery {
+            letter: letter.clone(),
+            retries: waiting.retries,
+            timeout: self.tried.begin(&letter, overdue, in_line.is_some(), view),
+            not_before: waiting.due.unwrap_or_default(),
+            holds_up_others: place.is_some_and(|(line, ..)| self.lines.shared(line).is_some()),
+            in_line,
+            is_earned,
+        };
+        let (serial, poster, is_follower) = (view.serial(), waiting.poster, ahead.is_some());
+        let (since, has_stepped_aside) = (view.now, false);
+        let begun =
+            Out { letter, poster, place_of, is_follower, since, is_earned, has_stepped_aside };
+        round.begin(serial, begun, &mut self.posters.windows);
+        (serial, delivery)
     }
 
     /// How many letters have had their turn for too long, and the oldest of them.
@@ -293,89 +335,43 @@ impl Dispatcher {
     ) -> (u32, Vec<BlockedLetter>) {
         let behind = |letter: &ObjectId| {
             let place = outbox.get(letter).and_then(|waiting| place(letter, waiting));
-            place.map_or(0, |place| {
-                // It was first when it was tried, so few can be before it.
-                let up_to_it = self.lines.range((place.0, HistoryId::default(), 0)..=place).count();
-                self.lengths.get(&place.0).map_or(0, |length| length.total() - up_to_it)
-            })
+            place.map_or(0, |place| self.lines.count_behind(place))
         };
         self.tried.blocked((patience, BLOCKED_LISTED_MAX), behind, now)
     }
 
     /// The time that must pass before it has more to do.
     pub fn next_look(&self, view: &View) -> Option<Time> {
-        let next = self.rounds.values().filter_map(|it| it.next_look(&self.pacing, view)).min()?;
+        let next = self.rounds.values().filter_map(|it| it.next_look(&self.posters, view)).min()?;
         Some(view.passed_time().map_or(next, |passed| next.min(passed + LOOK_AHEAD)))
     }
 
     /// When a poster that is held back is next looked at.
     pub fn next_wakeup(&self) -> Moment {
-        self.pacing.next_wakeup()
+        self.posters.pacing.next_wakeup()
     }
 
     pub fn measure(&self, footprint: &mut Footprint) {
-        self.pacing.measure(footprint);
+        self.posters.pacing.measure(footprint);
         footprint.extend([
-            ("letters in lines", self.lines.len()),
-            ("lines", self.lengths.len()),
+            ("letters in lines", self.lines.letter_count()),
+            ("lines", self.lines.count()),
             ("letters tried", self.tried.count()),
-            ("deliveries", self.rounds.values().map(|round| round.out.len()).sum()),
+            ("deliveries", self.rounds.values().map(Round::count_out).sum()),
             ("letters on agendas", self.rounds.values().map(|round| round.agenda.letters()).sum()),
         ]);
     }
 }
 
-impl Round {
-    /// A try that has met silence may last for its whole timeout, while later ones would learn of the
-    /// loss at once. So slow ones move to as many places again, which are shared out in the same way.
-    fn set_slow_aside(&mut self, view: &View) {
-        let is_slow = |out: &&mut Out| out.slow_at.is_none_or(|slow_at| slow_at <= view.now);
-        for Out { place_of, slow_at, .. } in self.out.values_mut().take_while(is_slow) {
-            let has_place = self.slow.of(place_of) + self.slow.total() < view.limits.deliveries;
-            if has_place && slow_at.take().is_some() {
-                self.shares.remove(place_of, 1);
-                self.slow.add(place_of, 1);
-            }
-        }
-    }
-
-    fn next_look(&self, pacing: &Pacing, view: &View) -> Option<Time> {
-        if self.out.len() >= view.limits.deliveries + view.limits.spare_deliveries
-            || view.catalog().is_closed()
-        {
-            return None;
-        }
-        let time = self.agenda.next_time(|poster| may_go(poster, &self.shares, pacing, view))?;
-        Some(self.resume_at.max(time))
-    }
-
-    /// A letter, and whose turn it was.
-    fn pop_due(&mut self, now: Time, pacing: &Pacing, view: &View) -> Option<(ObjectId, Poster)> {
-        if self.next_look(pacing, view)? > now {
-            return None;
-        }
-        self.agenda.pop_due(now, |poster| may_go(poster, &self.shares, pacing, view))
-    }
-}
-
-/// A delivery may keep its place for minutes, so no caller takes more places than it leaves free. One
-/// that has none may have a spare one.
-fn may_go(poster: Poster, out: &Shares<Poster>, pacing: &Pacing, view: &View) -> bool {
-    let own = out.of(&poster);
-    (own == 0 || own + out.total() < view.limits.deliveries) && !pacing.holds(poster)
+/// A letter that has come up on an agenda.
+struct Look<'a> {
+    letter: ObjectId,
+    waiting: &'a Waiting,
+    /// Whose turn it was.
+    place_of: Poster,
+    now: Time,
 }
 
 fn first_look(waiting: &Waiting) -> Time {
     waiting.due.map_or(waiting.sent.time, |due| due.max(waiting.sent.time))
-}
-
-/// `None` for a timer.
-fn place(letter: &ObjectId, waiting: &Waiting) -> Option<Place> {
-    let address = letter.letter_address().filter(|_| waiting.due.is_none())?;
-    Some((waiting.adopted.map_or(address.line, |it| it.line), waiting.sent, address.number))
-}
-
-fn first_in(lines: &BTreeMap<Place, ObjectId>, line: Line) -> Option<&ObjectId> {
-    let (place, letter) = lines.range((line, HistoryId::default(), 0)..).next()?;
-    (place.0 == line).then_some(letter)
 }

@@ -8,7 +8,9 @@
 use std::time::Duration;
 
 use hopwire_directory::Switch;
-use hopwire_model::{HistoryStore, Moment, ObjectId, RequestKey, Seq, StoreResult, Time};
+use hopwire_model::{
+    ControllerId, HistoryStore, Moment, ObjectId, RequestKey, Seq, StoreResult, Time,
+};
 use hopwire_protocol::{Counter, LeaseTable, Objection, Prepare, Reason, Recall, Standing};
 use hopwire_slots::Table;
 use hopwire_task::{Footprint, Outputs, View};
@@ -23,6 +25,8 @@ const READS_COUNTED_MAX: usize = 64;
 const WRITERS_MAX: usize = 4;
 /// Two polls. That is the most by which the time that the witnesses have said should lag.
 const SAID_LAGS_BY: Duration = Duration::from_millis(500);
+/// A reader may wait in one at each of its hops.
+const QUEUES_PER_RUN: u32 = 8;
 
 pub struct Leases {
     /// Of those that are being renewed.
@@ -219,7 +223,7 @@ impl LockManager {
             self.consider(object, reads_per_second, passed, committed, view, out)?;
         }
         // A clock that has jumped must not keep writers waiting for as long.
-        let end = passed.min(view.said_time() + SAID_LAGS_BY) + view.timing.lease.term;
+        let end = passed.min(view.said_time() + SAID_LAGS_BY) + term(self.controller, view);
         let is_renewed = |row: &Row| row.standing == Standing::Renewed;
         // Renewals that take a whole term to commit arrive lapsed, and more would only fill the log.
         let keeps_up = self.leases.end <= committed.state.leases().end + view.timing.lease.term;
@@ -334,6 +338,15 @@ impl LockManager {
         let has_append = |row| self.pending.values().any(|held| held.append_rows.contains(&row));
         self.table.find(object).is_some_and(has_append)
     }
+}
+
+/// How far ahead a renewal puts the end. A writer waits for that long, and a reader's vote must come
+/// before then. So it is short unless links, disks or queues make readers slow.
+fn term(controller: ControllerId, view: &View) -> Duration {
+    let nodes = view.placement().replicas(controller).nodes();
+    let queue = nodes.map(|node| view.peers.program_wait(node, view.now)).max().unwrap_or_default();
+    let longest = view.timing.lease.term;
+    (2 * view.short_vote()).max(longest * 3 / 5).saturating_add(QUEUES_PER_RUN * queue).min(longest)
 }
 
 /// Whether appends that come so far apart are few enough, beside the reads, to be worth delaying.

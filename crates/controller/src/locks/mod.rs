@@ -385,8 +385,8 @@ impl LockManager {
             let (id, mode) = (used.row(), used.mode());
             self.table.pin_again(id);
             self.table[id].holds.take(&mode, origin.ahead().is_some());
-            if let Origin::Lane(_) | Origin::LaneBehind(..) = origin {
-                self.reservations.spend(self.table.object(id), &mode);
+            if let Origin::Lane(lane) | Origin::LaneBehind(lane, _) = origin {
+                self.reservations.spend(self.table.object(id), lane, &mode);
             }
             holds.push((id, mode));
         }

@@ -41,9 +41,10 @@ impl LockManager {
         committed: &mut Committed<impl HistoryStore>,
     ) -> StoreResult<bool> {
         let is_dated_above = prepare.now_ms.is_some_and(|now| read.at.millisecond() < now);
-        let wanted = self.reservations.wanted_by_another(&read.object, prepare.lane());
+        let mut wanted = self.reservations.wanted_by_others(&read.object, prepare.lane());
         let would_bar_a_lane = read.at > self.closed_timestamp
-            && wanted.is_some_and(|it| it.may_write() || read.saw_tallies && it.may_append());
+            && wanted.any(|it| it.may_write() || read.saw_tallies && it.may_append());
+        drop(wanted);
         Ok(is_dated_above
             && !would_bar_a_lane
             && self.version_at_cut_of(read, committed)?.is_some_and(|it| read.is_true_of(&it)))

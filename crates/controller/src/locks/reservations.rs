@@ -4,16 +4,20 @@
 //! have drained, it is granted, with the object's value. None of this is in the log, and none of it
 //! bears on safety: a lane's batch is validated whatever was granted, so a reservation that lapses,
 //! or is lost with its leader, costs one No.
+//!
+//! A program's main lane and its side lanes share an object if they can, and otherwise take turns. But
+//! two that go by the same id exist only around a fault, and then one ousts the other.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
-use hopwire_lane::{Allowance, Ask, Grant, Grants, LaneId, Reservation, Reserve};
+use hopwire_lane::{Allowance, Ask, Grant, Grants, LaneId, ProgramId, Reservation, Reserve};
 use hopwire_model::{
     AttemptId, HistoryStore, Moment, ObjectId, ReceiptKey, StoreResult, Subject, Version,
 };
 use hopwire_protocol::{Counter, Message, ToLane};
 use hopwire_task::{Footprint, Outputs, View};
+use smallvec::SmallVec;
 
 use super::LockManager;
 use super::escrow::Escrow;
@@ -25,7 +29,8 @@ const GRANT_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Reservations {
-    objects: HashMap<ObjectId, Entry>,
+    /// One for each of a program's lanes, in the order in which they came.
+    objects: HashMap<ObjectId, SmallVec<[Entry; 1]>>,
     keys: HashMap<ReceiptKey, Entry>,
     lanes: BTreeMap<LaneId, Contact>,
     /// Those that may now be granted.
@@ -40,6 +45,8 @@ struct Entry {
     /// What others must leave alone: what is wanted, with room to spare.
     set_aside: Reservation,
     is_granted: bool,
+    /// Until then: what it had been granted before it asked again.
+    earlier: Option<Box<Reservation>>,
     /// A gateway asked for it, the lane has yet to, and it will believe the grant.
     is_on_behalf: bool,
     /// The lane has asked for it. One that only a gateway has named may not exist.
@@ -58,27 +65,36 @@ struct Contact {
     expires: Moment,
 }
 
+impl Entry {
+    /// What its lane may be running transactions on.
+    fn relied_on(&self) -> Option<&Reservation> {
+        if self.is_granted { Some(&self.set_aside) } else { self.earlier.as_deref() }
+    }
+}
+
 impl Reservations {
-    /// What is reserved of `object` for any lane but `own`.
+    /// What is reserved of `object` against an attempt of the lane `own`, or of no lane. Those that wait
+    /// for a lane to finish with it are not in that lane's way.
     pub fn barring(&self, object: &ObjectId, own: Option<LaneId>) -> Option<Mode> {
-        self.objects
-            .get(object)
-            .filter(|entry| Some(entry.lane) != own)
-            .map(|entry| as_hold(&entry.set_aside))
+        let entries = self.objects.get(object)?;
+        let has_own = entries.iter().any(|entry| Some(entry.lane) == own);
+        let others = entries.iter().filter(|entry| Some(entry.lane) != own);
+        sum(others.filter_map(|it| if has_own { it.relied_on() } else { Some(&it.set_aside) }))
     }
 
     /// Whether a lane means to write or add to `object`.
     pub fn is_for_appends(&self, object: &ObjectId) -> bool {
-        self.wanted_by_another(object, None).is_some_and(Reservation::may_append)
+        self.wanted_by_others(object, None).any(Reservation::may_append)
     }
 
-    /// What any lane but `own` wants of `object`.
-    pub fn wanted_by_another(
+    /// What each lane but `own` wants of `object`.
+    pub fn wanted_by_others(
         &self,
         object: &ObjectId,
         own: Option<LaneId>,
-    ) -> Option<&Reservation> {
-        self.objects.get(object).filter(|it| Some(it.lane) != own).map(|it| &it.wanted)
+    ) -> impl Iterator<Item = &Reservation> {
+        let entries = self.objects.get(object).into_iter().flatten();
+        entries.filter(move |it| Some(it.lane) != own).map(|it| &it.wanted)
     }
 
     pub fn bars_key(&self, key: ReceiptKey, own: Option<LaneId>) -> bool {
@@ -96,9 +112,12 @@ impl Reservations {
         contacts.for_each(|contact| contact.batch = ahead);
     }
 
-    /// What a batch adds is now a hold, and no longer an allowance.
-    pub fn spend(&mut self, object: &ObjectId, mode: &Mode) {
-        if let Some(entry) = self.objects.get_mut(object) {
+    /// What a batch of `lane` adds is now a hold, and no longer an allowance.
+    pub fn spend(&mut self, object: &ObjectId, lane: ProgramId, mode: &Mode) {
+        if !mode.escrows().is_empty()
+            && let Some(entries) = self.objects.get_mut(object)
+            && let Some(entry) = entries.iter_mut().find(|it| it.lane.program == lane)
+        {
             mode.escrows()
                 .iter()
                 .for_each(|escrow| entry.set_aside.spend(escrow.index, escrow.net()));
@@ -107,7 +126,7 @@ impl Reservations {
 
     /// Someone has let go of `object`.
     pub fn stir_object(&mut self, object: &ObjectId) {
-        if self.objects.get(object).is_some_and(|entry| !entry.is_granted) {
+        if self.objects.get(object).is_some_and(|all| all.iter().any(|it| !it.is_granted)) {
             self.stirred.push(Subject::Object(object.clone()));
         }
     }
@@ -122,9 +141,7 @@ impl Reservations {
         while let Some((expires, subject)) =
             self.expiries.pop_front_if(|(expires, _)| *expires <= now)
         {
-            if self.get(&subject).is_some_and(|entry| entry.expires == expires) {
-                self.set(&subject, None);
-            }
+            self.remove(&subject, |entry| entry.expires == expires);
         }
         self.lanes.retain(|_, contact| now < contact.expires);
     }
@@ -141,20 +158,49 @@ impl Reservations {
         footprint.insert("reservations", self.objects.len() + self.keys.len());
     }
 
-    fn get(&mut self, subject: &Subject) -> Option<&mut Entry> {
+    fn entries(&mut self, subject: &Subject) -> &mut [Entry] {
         match subject {
-            Subject::Object(object) => self.objects.get_mut(object),
-            Subject::Receipt(key) => self.keys.get_mut(key),
+            Subject::Object(object) => self.objects.get_mut(object).map(|it| &mut it[..]),
+            Subject::Receipt(key) => self.keys.get_mut(key).map(std::slice::from_mut),
+        }
+        .unwrap_or_default()
+    }
+
+    /// The entry that one for `lane` would replace.
+    fn get(&mut self, subject: &Subject, lane: LaneId) -> Option<&mut Entry> {
+        let is_key = subject.object().is_none();
+        self.entries(subject).iter_mut().find(|it| is_key || it.lane.program == lane.program)
+    }
+
+    /// A lane that wants more than it has waits behind the others.
+    fn insert(&mut self, subject: &Subject, entry: Entry) {
+        match subject {
+            Subject::Object(object) => {
+                let entries = self.objects.entry(object.clone()).or_default();
+                entries.retain(|it| it.lane.program != entry.lane.program);
+                entries.push(entry);
+            }
+            Subject::Receipt(key) => _ = self.keys.insert(*key, entry),
         }
     }
 
-    fn set(&mut self, subject: &Subject, entry: Option<Entry>) {
-        match (subject, entry) {
-            (Subject::Object(object), Some(entry)) => self.objects.insert(object.clone(), entry),
-            (Subject::Object(object), None) => self.objects.remove(object),
-            (Subject::Receipt(key), Some(entry)) => self.keys.insert(*key, entry),
-            (Subject::Receipt(key), None) => self.keys.remove(key),
-        };
+    fn remove(&mut self, subject: &Subject, goes: impl Fn(&Entry) -> bool) {
+        match subject {
+            Subject::Object(object) => {
+                let Some(entries) = self.objects.get_mut(object) else { return };
+                let before = entries.len();
+                entries.retain(|entry| !goes(entry));
+                match entries.len() {
+                    0 => _ = self.objects.remove(object),
+                    left if left < before => self.stir_object(object),
+                    _ => {}
+                }
+            }
+            Subject::Receipt(key) if self.keys.get(key).is_some_and(goes) => {
+                self.keys.remove(key);
+            }
+            Subject::Receipt(_) => {}
+        }
     }
 
     fn handle_ask(
@@ -169,46 +215,50 @@ impl Reservations {
         let expires = view.now + view.timing.reservation_life;
         // A lane ignores a grant that may predate its last release, as any may if we have forgotten it.
         let is_lane_known = self.lanes.get(&lane).is_some_and(|contact| contact.heard > 0);
-        let (known, wanted) = match (self.get(&subject), wanted) {
-            (Some(entry), None) if entry.lane == lane => return self.set(&subject, None),
-            (_, None) => return,
-            (Some(_), _) if is_on_behalf => return,
-            (Some(entry), _)
+        let Some(wanted) = wanted else { return self.remove(&subject, |it| it.lane == lane) };
+        let known = match self.get(&subject, lane) {
+            Some(_) if is_on_behalf => return,
+            Some(entry)
                 if entry.lane != lane
                     && entry.is_confirmed
                     && entry.lane.precedes(lane, view.placement()) =>
             {
                 return;
             }
-            (Some(entry), Some(wanted)) if entry.lane != lane => {
+            Some(entry) if entry.lane != lane => {
                 out.count(Counter::LaneOusted);
-                (None, wanted)
+                None
             }
-            (known, Some(wanted)) => (known, wanted),
+            known => known,
         };
-        match known.filter(|entry| entry.set_aside.covers(&wanted)) {
+        match known {
             // The grant that the gateway asked for is on its way, or will be.
-            Some(entry) if entry.is_on_behalf => {
+            Some(entry) if entry.is_on_behalf && entry.set_aside.covers(&wanted) => {
                 (entry.is_on_behalf, entry.is_confirmed, entry.expires) = (false, true, expires)
             }
-            Some(entry) if is_renewal => {
-                (entry.set_aside, entry.is_confirmed, entry.expires) = (wanted, true, expires)
+            Some(entry) if is_renewal && entry.set_aside.covers(&wanted) => {
+                let is_lowered = entry.set_aside.may_write() && !wanted.may_write();
+                (entry.set_aside, entry.is_confirmed, entry.expires) = (wanted, true, expires);
+                subject.object().filter(|_| is_lowered).inspect(|it| self.stir_object(it));
             }
-            _ => {
-                let (set_aside, is_granted, is_confirmed) = (wanted.clone(), false, !is_on_behalf);
-                let is_on_behalf = is_on_behalf && is_lane_known;
-                self.set(
-                    &subject,
-                    Some(Entry {
-                        lane,
-                        wanted,
-                        set_aside,
-                        is_granted,
-                        is_on_behalf,
-                        is_confirmed,
-                        expires,
-                    }),
-                );
+            known => {
+                let earlier = known.as_deref().and_then(Entry::relied_on);
+                let is_lowered = |earlier: &Reservation| earlier.may_write() && !wanted.may_write();
+                let entry = Entry {
+                    lane,
+                    earlier: earlier
+                        .map(|it| if is_lowered(it) { &wanted } else { it }.clone().into()),
+                    set_aside: wanted.clone(),
+                    wanted,
+                    is_granted: false,
+                    is_on_behalf: is_on_behalf && is_lane_known,
+                    is_confirmed: !is_on_behalf,
+                    expires,
+                };
+                match known.filter(|it| it.wanted.may_write() || !entry.wanted.may_write()) {
+                    Some(known) => *known = entry,
+                    None => self.insert(&subject, entry),
+                }
                 self.stirred.push(subject.clone());
             }
         }
@@ -249,12 +299,15 @@ impl LockManager {
         out: &mut Outputs,
     ) -> StoreResult<()> {
         let mut messages = BTreeMap::<LaneId, (Grants, usize)>::new();
+        let mut waiting = Vec::new();
         for subject in std::mem::take(&mut self.reservations.stirred) {
-            let Some(entry) = self.reservations.get(&subject).filter(|entry| !entry.is_granted)
-            else {
+            let entries = self.reservations.entries(&subject).iter().filter(|it| !it.is_granted);
+            waiting.extend(entries.map(|entry| (subject.clone(), entry.lane)));
+        }
+        for (subject, lane) in waiting {
+            if self.reservations.get(&subject, lane).is_none_or(|entry| entry.is_granted) {
                 continue;
-            };
-            let lane = entry.lane;
+            }
             let heard = self.reservations.lanes.get(&lane).map_or(0, |contact| contact.heard);
             let empty = || {
                 (
@@ -271,7 +324,7 @@ impl LockManager {
                 Subject::Object(object) => self.grant_object(lane, object, committed)?,
                 Subject::Receipt(key) if self.receipts.contains_key(&key) => None,
                 Subject::Receipt(key) if committed.archive.has_receipt(key)? => {
-                    self.reservations.set(&subject, None);
+                    self.reservations.remove(&subject, |_| true);
                     messages.entry(lane).or_insert_with(empty).0.settled.push(key);
                     continue;
                 }
@@ -284,7 +337,8 @@ impl LockManager {
                 out.count(Counter::GrantWaited);
                 continue;
             };
-            self.reservations.get(&grant.subject).expect("it was just seen").is_granted = true;
+            let entry = self.reservations.get(&grant.subject, lane).expect("it was just seen");
+            (entry.is_granted, entry.earlier) = (true, None);
             let (message, bytes) = messages.entry(lane).or_insert_with(empty);
             *bytes += grant.version.state.as_ref().map_or(0, |state| state.plain.len());
             message.grants.push(grant);
@@ -319,7 +373,10 @@ impl LockManager {
         let changed_by = overlay.as_ref().and_then(|it| it.changed_by);
         let after = changed_by.map(|batch| Box::new((batch, expected.clone())));
         let own = last.and_then(|last| self.pending.get(&last));
-        let entry = self.reservations.objects.get_mut(&object).expect("it was just seen");
+        let entries = self.reservations.objects.get_mut(&object).expect("it was just seen");
+        let place = entries.iter().position(|it| it.lane == lane).expect("it was just seen");
+        let others = in_the_way(entries, place);
+        let entry = &mut entries[place];
         entry.set_aside =
             entry.wanted.with_room(|index| holds.spread_without(own_modes, index, expected));
         let own_reads =
@@ -328,11 +385,31 @@ impl LockManager {
             readers.count > own_reads.into()
                 && readers.bar_append_at(self.closed_timestamp.next(), entry.wanted.may_write())
         });
+        let mode = as_hold(&entry.set_aside);
         let is_free = !(is_read && entry.wanted.may_append())
-            && holds.admit_without(own_modes, &as_hold(&entry.set_aside), expected);
+            && holds.admit_without(own_modes, &mode, expected)
+            && others.is_none_or(|others| Holds::default().admit(&mode, Some(&others), expected));
         let reservation = entry.set_aside.clone();
         Ok(is_free.then(|| Grant { subject: Subject::Object(object), reservation, version, after }))
     }
+}
+
+/// What other lanes have of an object, and what those want that came before the one at `place`. One that
+/// only asks again for what it has waits for nobody.
+fn in_the_way(entries: &[Entry], place: usize) -> Option<Mode> {
+    let Entry { earlier, wanted, .. } = &entries[place];
+    let has_it = earlier.as_ref().is_some_and(|it| it.may_write() || !wanted.may_write());
+    let others = entries.iter().enumerate().filter(|&(other, _)| other != place);
+    sum(others.flat_map(|(other, entry)| {
+        let is_first = other < place && !entry.is_granted && !has_it;
+        entry.relied_on().into_iter().chain(is_first.then_some(&entry.set_aside))
+    }))
+}
+
+fn sum<'a>(mut all: impl Iterator<Item = &'a Reservation>) -> Option<Mode> {
+    let mut sum = all.next()?.clone();
+    all.for_each(|other| sum.merge(other));
+    Some(as_hold(&sum))
 }
 
 /// An allowance bounds the value throughout, and an escrow only at its start.

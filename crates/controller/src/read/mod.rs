@@ -4,7 +4,7 @@
 mod scan;
 
 use hopwire_model::{
-    Entry, HistoryId, Moment, Seq, Store, StoreError, StoreResult, Subject, value,
+    Entry, HistoryId, Moment, Seq, Store, StoreError, StoreResult, Subject, letter, value,
 };
 use hopwire_protocol::{
     Counter, Found, Message, Query, Read, Receipt, Scan, ToGateway, entry_bytes,
@@ -148,7 +148,20 @@ impl<S: Store> Replica<S> {
                 Found::Receipt(receipt.map(|(id, record)| Box::new(Receipt::abridged(id, record))))
             }
             Query::Scan(keys, Scan::Kind { kind, after, limit }) => {
-                scan::list((*keys, kind), after.as_ref(), *limit, cut, &mut self.store)?
+                scan::list((*keys, kind), after.as_ref(), *limit, cut, |_| false, &mut self.store)?
+            }
+            Query::Scan(keys, Scan::RefusedLetters { after, limit }) => {
+                // One that still waits for its first try was not refused at any earlier cut either.
+                let is_untried =
+                    |id: &_| self.state.outbox().get(id).is_some_and(|it| it.retries == 0);
+                scan::list(
+                    (*keys, letter::KIND),
+                    after.as_ref(),
+                    *limit,
+                    cut,
+                    is_untried,
+                    &mut self.store,
+                )?
             }
             Query::Scan(_, Scan::Stretch { after, bytes } | Scan::Entries { after, bytes, .. }) => {
                 self.scan_pages.begin(read, (*after, *bytes), &self.state, &mut self.store);
@@ -157,7 +170,9 @@ impl<S: Store> Replica<S> {
         };
         let lookups = match (&found, &read.query) {
             (Found::History(entries), _) => 1 + entries.len(),
-            (_, Query::Scan(_, Scan::Kind { limit, .. })) => 1 + *limit as usize,
+            (_, Query::Scan(_, Scan::Kind { limit, .. } | Scan::RefusedLetters { limit, .. })) => {
+                1 + *limit as usize
+            }
             _ => 1,
         };
         self.backlog.spend(BYTES_PER_LOOKUP * lookups + found.bytes());

@@ -14,6 +14,8 @@ use crate::state::StateMachine;
 
 /// Each may cost a read from disk.
 const OBJECTS_MAX: u32 = 256;
+/// Only their ids are read.
+const PASSED_OVER_MAX: usize = 32_768;
 const COLD_READS_AT_ONCE: usize = 32;
 /// Each may hold a block or two in memory, or a few more for a backup.
 const STRETCHES_MAX: usize = 32;
@@ -115,13 +117,20 @@ pub fn list(
     after: Option<&ObjectId>,
     limit: u32,
     cut: HistoryId,
+    is_unwanted: impl Fn(&ObjectId) -> bool,
     archive: &mut impl HistoryStore,
 ) -> StoreResult<Found> {
     let (prefix, limit) = (format!("{kind}:"), limit.clamp(1, OBJECTS_MAX) as usize);
     let after = after.map_or("", ObjectId::as_str).max(&prefix);
-    let mut ids = archive.objects(keys, after, limit, cut)?;
+    let (mut ids, mut asked) = (archive.objects(keys, after, limit, cut)?, limit);
+    if 2 * ids.iter().filter(|id| is_unwanted(id)).count() > limit {
+        (ids, asked) = (archive.objects(keys, after, PASSED_OVER_MAX, cut)?, PASSED_OVER_MAX);
+    }
     ids.retain(|id| id.kind() == kind);
-    let mut stopped_at = ids.get(limit - 1).cloned();
+    let last = ids.get(asked - 1).cloned();
+    ids.retain(|id| !is_unwanted(id));
+    ids.truncate(limit);
+    let mut stopped_at = ids.get(limit - 1).cloned().or(last);
     let (mut living, mut bytes) = (Vec::<(ObjectId, Entry)>::new(), 0);
     let mut pending = 0;
     for id in ids {

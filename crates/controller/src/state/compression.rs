@@ -33,7 +33,6 @@ const CHECKPOINT_MARK: [u8; 16] = [u8::MAX; 16];
 /// The upper ends bound what unpacking allocates. They are part of the format, so they may rise but never
 /// fall. An entry can be longer only if it is a single command.
 const ENTRY_BYTES: RangeInclusive<usize> = 512..=4 << 20;
-/// A longer one would also keep its replica silent for as long as a few heartbeats.
 const CHECKPOINT_BYTES: RangeInclusive<usize> = 512..=64 << 20;
 const ZSTD_LEVEL: i32 = 1;
 

@@ -159,3 +159,17 @@ fn a_heavy_members_long_queue_is_never_taken_for_the_nodes_lag() {
     assert_eq!(queue.delay(NOW + ACTIVE_FOR), Duration::ZERO);
     assert_eq!(start_all(&mut queue), "hh");
 }
+
+#[test]
+fn the_delay_is_the_time_to_drain_the_queue_and_not_the_busiest_callers_wait() {
+    let (mut queue, millis) = (Queue::new(1, 1_000), Duration::from_millis);
+    push(&mut queue, "a", 1, 110);
+    queue.delay(NOW);
+    run(&mut queue, 10);
+    assert_eq!(queue.delay(NOW + millis(100)), millis(100), "no job has waited longer");
+    run(&mut queue, 50);
+    assert_eq!(queue.delay(NOW + millis(190)), millis(90));
+    run(&mut queue, 49);
+    assert_eq!(queue.delay(NOW + millis(210)), millis(70), "a third of the longest wait");
+    assert_eq!(queue.delay(NOW + millis(300)), millis(300), "it stands still");
+}

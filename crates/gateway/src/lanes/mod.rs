@@ -12,11 +12,12 @@ use hopwire_lane::{
     HandOver, HandOverId, Intake, Lane, LaneId, Note, Output, ProgramId, Reply, Return, Runner,
     Scout,
 };
-use hopwire_model::{ControllerId, Digest, Moment, NodeId, ObjectId, RequestKey};
+use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, RequestKey};
 use hopwire_protocol::{
     Address, Counter, Ending, Failure, Job, Journey, LeaderRequest, Message, Portion, Run,
     RunResult, Task, ToGateway, ToLane, TransactionId, hand_over_bytes,
 };
+use hopwire_slots::prefetch;
 use hopwire_task::timing::TICK;
 use hopwire_task::{Footprint, Local, Outputs, View, fuel};
 use hopwire_vm::{Machine, Step, World};
@@ -25,6 +26,14 @@ use self::guesses::Guesses;
 use self::pause::Pause;
 use self::vote::Votes;
 use crate::coordinator::Reminders;
+use crate::hand_over::Arrives;
+
+const NEWS_PROTOCOL: u32 = 27;
+/// A turn is longer by one ration of fuel for each so many transactions that are ready to run.
+const BACKLOG_PER_RATION: usize = 64;
+const RATIONS_MAX: usize = 5;
+/// So many of a transaction's objects are drawn into the processor's cache before they are needed.
+const FETCHED_MAX: usize = 16;
 
 pub struct Lanes {
     host: ControllerId,
@@ -39,6 +48,8 @@ pub struct Lanes {
 struct Hosted {
     lane: Lane,
     votes: Votes,
+    /// It is no side lane, as its first hand-over shows.
+    is_main: Option<bool>,
     /// Of the large hand-overs, until their replies.
     portions: BTreeMap<HandOverId, Arc<Portion>>,
 }
@@ -51,9 +62,12 @@ impl Lanes {
 
     pub fn handle_message(&mut self, message: ToLane, view: &View, out: &mut Outputs) {
         match message {
-            ToLane::HandOver(request) => self.handle_hand_over(*request, None, view, out),
+            ToLane::HandOver(request) => self.handle_hand_over(*request, Arrives::Dated, view, out),
             ToLane::Guess(request, token) => {
-                self.handle_hand_over(*request, Some(token), view, out)
+                self.handle_hand_over(*request, Arrives::OnAGuess(token), view, out)
+            }
+            ToLane::Letter(request, in_line) => {
+                self.handle_hand_over(*request, Arrives::InLine(in_line), view, out)
             }
             ToLane::Grants(from, grants) if view.placement().has_controller(from) => {
                 if let Some(Hosted { lane, .. }) = self.open(grants.program, view) {
@@ -69,18 +83,25 @@ impl Lanes {
             ToLane::RunResult(result) if result.is_well_formed(view.placement()) => {
                 self.handle_scout(*result, view)
             }
+            ToLane::Usage(usage) => {
+                if let Some(Hosted { lane, .. }) = self.hosted.get_mut(&usage.program) {
+                    lane.handle_usage(*usage, view.now);
+                }
+            }
             ToLane::Grants(..) | ToLane::Report(_) | ToLane::RunResult(_) => {}
         }
     }
 
-    /// A `guess` comes with its token, if it has one.
     fn handle_hand_over(
         &mut self,
         request: HandOver,
-        guess: Option<Option<Digest>>,
+        arrives: Arrives,
         view: &View,
         out: &mut Outputs,
     ) {
+        // Another thread has decoded these.
+        request.needs.iter().take(FETCHED_MAX).for_each(prefetch);
+        request.copies.iter().take(FETCHED_MAX).for_each(prefetch);
         self.intake.tell_time(view.directory().started, view.passed_time(), view.now);
         if !self.intake.admits(&request, view.now) {
             return out.count(Counter::HandOverIgnored);
@@ -88,8 +109,12 @@ impl Lanes {
         if !view.programs.has(request.invocation.program) {
             out.tell(Local::Compile(request.invocation.program));
         } else if self.open(request.program, view).is_some() {
-            let Hosted { lane, portions, .. } =
+            let Hosted { lane, portions, is_main, .. } =
                 self.hosted.get_mut(&request.program).expect("it is open");
+            let program = || view.catalog().program(request.invocation.program);
+            *is_main = is_main
+                .or_else(|| Some(ProgramId::named(&program()?.schema.name) == request.program));
+            lane.allow_spreading(*is_main == Some(true) && view.catalog().may_use(NEWS_PROTOCOL));
             let Ok(portion) =
                 view.results().take_if_large(&request.payer, hand_over_bytes(&request))
             else {
@@ -97,7 +122,11 @@ impl Lanes {
                 return reply(request.id, Reply::Returned(Return::OverMemoryShare), out);
             };
             portions.extend(portion.map(|it| (request.id, it)));
-            let Some(token) = guess else { return lane.handle_hand_over(request, view.now) };
+            let token = match arrives {
+                Arrives::Dated => return lane.handle_hand_over(request, view.now),
+                Arrives::InLine(in_line) => return lane.handle_letter(request, in_line, view.now),
+                Arrives::OnAGuess(token) => token,
+            };
             let likely = view.attempt_time().unwrap_or_default() + view.crossing() / 2;
             let round = self.guesses.add(&request, token);
             return lane.handle_guess(request, round, likely, view.now);
@@ -124,6 +153,7 @@ impl Lanes {
         Some(self.hosted.entry(program).or_insert_with(|| Hosted {
             lane: Lane::new(id, view.placement().clone(), view.timing.lane, view.limits.lane, time),
             votes: Votes::new(id),
+            is_main: None,
             portions: BTreeMap::new(),
         }))
     }
@@ -136,7 +166,7 @@ impl Lanes {
         let time = view.attempt_time().filter(|_| is_leading);
         let me = Address { node: view.me, task: Task::Lanes(self.host) };
         let wrong = self.guesses.take_wrong(view);
-        for (&program, Hosted { lane, votes, portions }) in &mut self.hosted {
+        for (&program, Hosted { lane, votes, portions, .. }) in &mut self.hosted {
             let wrong =
                 BTreeSet::from_iter(wrong.iter().filter(|it| it.0 == program).map(|it| it.1));
             if !wrong.is_empty() {
@@ -151,8 +181,11 @@ impl Lanes {
             votes.advance(lane, self.guesses.dated(), &mut self.reminders, view, out);
             lane.allow_followers(votes.take_followers(view));
             if let Some(time) = time {
+                // Between turns it waits behind the node's other tasks, which a busy lane cannot afford.
+                let rations = (1 + lane.backlog() / BACKLOG_PER_RATION).min(RATIONS_MAX) as u64;
+                let left = view.limits.lane_fuel_per_turn.saturating_mul(rations);
                 lane.run(
-                    &mut Ration { machine, burnt: 0, pause: &mut self.pause, view, out },
+                    &mut Ration { machine, left, pause: &mut self.pause, view, out },
                     time,
                     view.now,
                 );
@@ -233,6 +266,10 @@ fn obey(output: Output, (program, me): (ProgramId, Address), view: &View, out: &
         Output::Reserve(owner, reserve) => {
             out.tell_leader(owner, me, LeaderRequest::Reserve(reserve), view)
         }
+        Output::News((node, index), news) if view.catalog().may_use(NEWS_PROTOCOL) => {
+            out.send(node, Message::Gateway(index, ToGateway::LaneNews(news.into())))
+        }
+        Output::News(..) => {}
         Output::Scout(scout) => {
             out.count(Counter::Scouted);
             let Scout { ticket, invocation, need, continuation, at_hand } = *scout;
@@ -263,7 +300,7 @@ fn obey(output: Output, (program, me): (ProgramId, Address), view: &View, out: &
 /// What one lane may burn in a turn, so that it hears of its votes and grants meanwhile.
 struct Ration<'a> {
     machine: &'a mut Machine,
-    burnt: u64,
+    left: u64,
     pause: &'a mut Pause,
     view: &'a View<'a>,
     out: &'a mut Outputs,
@@ -271,7 +308,7 @@ struct Ration<'a> {
 
 impl Runner for Ration<'_> {
     fn has_time(&self) -> bool {
-        self.burnt < self.view.limits.lane_fuel_per_turn
+        self.left > 0
     }
 
     fn has_time_for(&self, request: &HandOver) -> bool {
@@ -280,7 +317,7 @@ impl Runner for Ration<'_> {
 
     fn run(
         &mut self,
-        HandOver { invocation, payer, .. }: &HandOver,
+        HandOver { invocation, payer, fuel, .. }: &HandOver,
         world: &mut impl World,
     ) -> Step {
         if !self.view.programs.install(invocation.program, self.machine) {
@@ -291,11 +328,15 @@ impl Runner for Ration<'_> {
         let step = self.machine.start(invocation, self.view.draw_revision(invocation.time), world);
         let burnt = self.machine.take_fuel_burnt();
         let cost = burnt + fuel::for_data(&invocation.call, &step);
-        self.burnt += cost;
+        self.left = self.left.saturating_sub(cost);
         self.out.note_burnt(burnt);
         if !self.view.catalog().is_exempt_from_shares(payer) {
             self.pause.note_run(payer, burnt, self.view.now);
-            self.out.tell(Local::Charge(payer.clone(), cost));
+            // A letter's first run has counted against its poster's letters. Were this one to count
+            // against its requests, a backlog would use up the quota for those too.
+            let unpaid =
+                if invocation.call.is_delivery() { burnt.saturating_sub(*fuel) } else { cost };
+            self.out.tell(Local::Charge(payer.clone(), unpaid));
         }
         step
     }

@@ -11,9 +11,11 @@ use std::time::Duration;
 use hopwire_lane::{Batch, Executed, Lane, LaneId, Round, Setback};
 use hopwire_model::{AttemptId, Claim, ControllerId, Moment, Record, Time};
 use hopwire_protocol::{Address, Counter, Objection, Origin, Payer, Reason, Report, Task};
+use hopwire_slots::prefetch;
 use hopwire_task::{Outputs, View};
 use hopwire_vm::Invocation;
 
+use super::FETCHED_MAX;
 use super::guesses::Dated;
 use crate::coordinator::{
     Attempt, Coordinator, Decision, Reminders, Submission, owners, with_owners,
@@ -105,7 +107,10 @@ impl Votes {
         // The lane can always reach its own controller, and so can always learn how a batch ends.
         attempt.enlist(host);
         let mut records = Vec::with_capacity(transactions.len());
-        for (serial, transaction) in (id.serial..).zip(transactions) {
+        let (mut transactions, mut serials) = (transactions.into_iter(), id.serial..);
+        while let Some((transaction, serial)) = transactions.next().zip(serials.next()) {
+            let next_claims = transactions.as_slice().iter().take(1).flat_map(|next| &next.claims);
+            next_claims.take(FETCHED_MAX).for_each(prefetch);
             let Executed {
                 invocation,
                 verdict,

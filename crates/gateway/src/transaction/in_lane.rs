@@ -3,24 +3,32 @@
 use std::sync::Arc;
 
 use hopwire_directory::CatalogVersion;
-use hopwire_lane::{HandOverId, LaneId, Reply, Return};
+use hopwire_lane::{HandOverId, LaneId, ProgramId, Reply, Return};
 use hopwire_model::{Claim, ControllerId, Moment, ObjectId, Placement};
 use hopwire_protocol::trace::Event;
 use hopwire_protocol::{Counter, Failure};
-use hopwire_task::timing::FUTURE_SLACK;
+use hopwire_task::timing::{FUTURE_SLACK, TICK};
 
 use super::{Phase, Request, Turn, Undated, Voting};
 use crate::commit::{Commit, Plan};
-use crate::hand_over::{hand_over, may_be_a_guess};
+use crate::hand_over::{Arrives, hand_over, may_be_a_guess};
 use crate::leasing::Barrier;
+
+/// One of very many that wait for the same object looks at its lane less often than at every tick.
+const COMPANY_PER_TICK: usize = 32;
+const TICKS_SKIPPED_MAX: usize = 8;
 
 pub struct InLane {
     hand_over: HandOverId,
     lane: LaneId,
+    /// A side lane goes by another id.
+    program: ProgramId,
     deployment: CatalogVersion,
     until: Moment,
     /// Its place in the throttle's window.
-    _company: Arc<()>,
+    company: Arc<()>,
+    /// When it next looks whether its lane is still there.
+    pub due: Moment,
 }
 
 /// What a transaction's conflicts have taught it.
@@ -35,6 +43,8 @@ pub struct Contention {
     just_passed_over: Option<ControllerId>,
     /// The lanes that have left a hand-over unanswered. Their nodes may not be suspect.
     silent: Vec<LaneId>,
+    /// The last lane that could not have an object for it, and that object.
+    blocked_by: Option<(ProgramId, ObjectId)>,
     /// A run at a cut has failed for a reason that another would meet too.
     needs_a_lane: bool,
     was_handed_over: bool,
@@ -83,6 +93,9 @@ impl InLane {
             // Finding a lane's node lost is no try. Another lane has yet to be asked.
             request.patience.renew(view.now, view);
         } else if view.now < self.until {
+            let ticks =
+                (Arc::strong_count(&self.company) / COMPANY_PER_TICK).min(TICKS_SKIPPED_MAX);
+            self.due = view.now + TICK * ticks as u32;
             return Phase::InLane(self);
         } else if view.leader(self.lane.host) == self.lane.node
             && let Some(next) = view.alive_after(self.lane.host, self.lane.node)
@@ -92,6 +105,9 @@ impl InLane {
         }
         if !request.contention.silent.contains(&self.lane) {
             request.contention.silent.push(self.lane);
+        }
+        if self.lane.program != self.program {
+            turn.memory.lanes.news.note_stuck(self.program);
         }
         turn.out.count(Counter::HandOverUnanswered);
         request.look_for_receipt(turn)
@@ -140,7 +156,21 @@ impl InLane {
             Return::DiskFull(controller) => request.fail(Failure::DiskFull(Some(controller))),
             Return::OverMemoryShare => request.fail(Failure::OverMemoryShare(None)),
             Return::Splitting(controller) => request.rest(Failure::Splitting(controller), turn),
-            Return::Blocked(object) => request.rest(obstacle_at(object, view.placement()), turn),
+            Return::Blocked(object) => {
+                // Another of the program's lanes may be keeping it for good. But the main lane says the
+                // same of an object that it has just given to a side lane.
+                let obstacle = (self.lane.program, object.clone());
+                if request.contention.blocked_by.replace(obstacle.clone()) == Some(obstacle) {
+                    let news = &mut turn.memory.lanes.news;
+                    // A lone writer of what all the lanes read has no other to bear it out.
+                    let is_lone = self.lane.program == self.program
+                        && request.contention.object.as_ref() == Some(&object);
+                    if is_lone || news.has_kept_another(&object, view.now) {
+                        news.note_stuck(self.program);
+                    }
+                }
+                request.rest(obstacle_at(object, view.placement()), turn)
+            }
             Return::Leased(object, end) => {
                 request.await_leases(vec![Barrier::recalled((object, end))], turn)
             }
@@ -199,6 +229,14 @@ impl Request {
         }
     }
 
+    /// For a delivery that goes together with others of its line. They all contend for their target,
+    /// which is claimed after the letter.
+    pub(super) fn join_its_line(&mut self, plan: Plan, turn: &mut Turn) -> Phase {
+        let target = plan.finished.claims.get(1).map_or(&self.call.object, |it| &it.object).clone();
+        self.contention.object = Some(target.clone());
+        self.hand_over(plan, target, turn)
+    }
+
     /// A query would go to a cut, and what the throttle refuses would be answered. Both need the date.
     /// And a token that is about to expire could fell a batch.
     pub(super) fn may_hand_over_a_guess(&self, plan: &Plan, cause: &ObjectId, turn: &Turn) -> bool {
@@ -211,6 +249,7 @@ impl Request {
 
     /// Launches a request that has just come, unless its object's lane is known to have no room for it.
     pub(super) fn begin(&mut self, turn: &mut Turn) -> Phase {
+        self.contention.object = self.call.in_line.map(|_| self.call.object.clone());
         match turn.memory.lanes.throttle.forestalls(&self.call, turn.view.now) {
             true => self.throttle(self.call.object.clone(), turn),
             false => self.launch(None, turn),
@@ -235,20 +274,32 @@ impl Request {
 
     fn hand_over(&mut self, plan: Plan, cause: ObjectId, turn: &mut Turn) -> Phase {
         let view = turn.view;
-        let Some(_company) = turn.memory.lanes.throttle.pass(&cause, view.now) else {
+        let Some(company) = turn.memory.lanes.throttle.pass(&cause, view.now) else {
             turn.memory.lanes.throttle.note_refusal(&self.call, &cause);
             return self.throttle(cause, turn);
         };
         let changes = self.requester.is_traced().then(|| Claim::appended(&plan.finished.claims));
         let (deployment, passed_over) = (plan.journey.deployment, &self.contention.take_shunned());
-        let guess = self.times.is_guessing().then_some(self.call.token);
-        match hand_over(plan, cause.clone(), (self.attempts, guess), passed_over, turn) {
-            Ok((hand_over, lane)) => {
+        let arrives = match self.call.in_line {
+            Some(in_line) => Arrives::InLine(in_line),
+            None if self.times.is_guessing() => Arrives::OnAGuess(self.call.token),
+            None => Arrives::Dated,
+        };
+        match hand_over(plan, cause.clone(), (self.attempts, arrives), passed_over, turn) {
+            Ok((hand_over, lane, program)) => {
                 self.contention.was_handed_over = true;
                 let changes = changes.unwrap_or_default();
                 self.trace(turn, || Event::HandedOver { lane: lane.node, cause, changes });
                 let until = view.now + view.stretched(view.timing.lane_timeout);
-                Phase::InLane(InLane { hand_over, lane, deployment, until, _company })
+                Phase::InLane(InLane {
+                    hand_over,
+                    lane,
+                    program,
+                    deployment,
+                    until,
+                    company,
+                    due: view.now,
+                })
             }
             Err(failure) => self.rest(failure, turn),
         }

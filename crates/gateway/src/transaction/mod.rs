@@ -184,7 +184,8 @@ impl Transaction {
             Phase::Running(running) => times.asks_at(running.relaunch_at),
             Phase::Voting(voting) => voting.commit.next_due(),
             Phase::Refreshing | Phase::Undated(_) | Phase::Answered(_) => Moment::MAX,
-            Phase::Early(_) | Phase::InLane(_) | Phase::Failing(_) => Moment::default(),
+            Phase::InLane(in_lane) => in_lane.due,
+            Phase::Early(_) | Phase::Failing(_) => Moment::default(),
         })
     }
 

@@ -52,7 +52,9 @@ impl Request {
             (obstacle, _) => obstacle,
         };
         // A dispatcher tries again by itself, and meanwhile has a use for the place.
-        let is_futile = matches!(obstacle, Failure::Unreachable(_)) && self.call.is_delivery();
+        // Only a dispatcher knows whether a follower still has a letter ahead of it.
+        let is_futile = matches!(obstacle, Failure::Unreachable(_)) && self.call.is_delivery()
+            || self.call.in_line.is_some_and(|it| it.ahead.is_some());
         let resting = self.back_off(obstacle, turn);
         let is_over = is_futile || self.patience.is_used_up(&turn.memory.pauses, turn.view);
         if is_over { self.give_up() } else { resting }

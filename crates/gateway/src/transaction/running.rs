@@ -166,7 +166,7 @@ impl Request {
             return self.rest(Failure::Unreachable(owner), turn);
         };
         turn.out.send(first_stop, Message::Job(Job::Run(Box::new(run))));
-        let relaunch_at = view.now + view.timing.relaunch_after * (1 << times_lost.min(4));
+        let relaunch_at = view.now + view.relaunch_patience() * (1 << times_lost.min(4));
         let stopped = earlier.map_or(0, |it| it.stopped);
         Phase::Running(Running { first_launch, since, stopped, relaunch_at })
     }

@@ -188,6 +188,9 @@ impl Request {
         if !barriers.is_empty() {
             return self.await_leases(barriers, turn);
         }
+        if self.call.in_line.is_some() {
+            return self.join_its_line(plan, turn);
+        }
         if let Some(object) = doomed_by {
             turn.out.count(Counter::SkippedVote);
             return self.contend(plan, object, turn);
@@ -215,6 +218,7 @@ impl Request {
 
     /// Of the next attempt.
     pub(super) fn record(&mut self, plan: &Plan, attempt: AttemptId, turn: &mut Turn) -> Record {
+        assert!(self.call.in_line.is_none(), "only a lane keeps a letter in its line");
         self.attempts += 1;
         turn.memory.witnesses.foresee_said(attempt.time);
         if self.times.is_guessing() {

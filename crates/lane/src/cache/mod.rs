@@ -102,6 +102,16 @@ impl Cache {
         Some(&self.slots[self.slots.find_object(object)?].versions.as_ref()?.latest)
     }
 
+    /// Whether the lane has changed the object since a gateway took this `copy`, or may be about to.
+    /// Adds that have room do not count.
+    pub fn may_outdate(&self, object: &ObjectId, copy: &Version) -> bool {
+        self.slots.find_object(object).map(|id| &self.slots[id]).is_some_and(|slot| {
+            slot.is_possessed
+                || slot.held.as_ref().is_some_and(Reservation::may_write)
+                || slot.versions.as_ref().is_some_and(|it| it.latest.revision != copy.revision)
+        })
+    }
+
     /// Keeps the past of what is pinned from `time` on, unless it is kept already.
     pub fn keep_timeline(&mut self, object: &ObjectId, time: Time) {
         let slot = self.slots.find_object(object).map(|id| &mut self.slots[id]);
@@ -171,9 +181,7 @@ impl Cache {
     /// Another run has touched the same.
     pub fn pin_again(&mut self, ticket: Ticket, pin: &mut Pin, need: Reservation, now: Moment) {
         if pin.need != need {
-            let users = &mut self.slots[pin.slot].users;
-            users.remove(ticket, &pin.need);
-            users.add(ticket, &need);
+            self.slots[pin.slot].users.replace(ticket, &pin.need, &need);
         }
         (pin.need, pin.is_awaited) = (need, true);
         self.want(pin, now);
@@ -181,12 +189,13 @@ impl Cache {
 
     fn want(&mut self, pin: &mut Pin, now: Moment) {
         let slot = &mut self.slots[pin.slot];
+        let is_possessive = slot.is_possessive(&pin.need);
+        slot.is_possessed |= is_possessive;
         if let Subject::Object(object) = &pin.subject
-            && pin.need != Reservation::READ
+            && is_possessive
             && slot.users.count() > 1
             && !pin.has_met_a_rival
             && slot.marked_until + MARK_PER_MEETING <= now + MARKED_AHEAD_MAX
-            && slot.is_possessive(&pin.need)
             && slot.is_hot()
         {
             slot.marked_until = slot.marked_until.max(now) + MARK_PER_MEETING;
@@ -202,6 +211,7 @@ impl Cache {
     pub fn unpin(&mut self, ticket: Ticket, pin: &Pin) {
         let slot = &mut self.slots[pin.slot];
         slot.users.remove(ticket, &pin.need);
+        slot.is_possessed &= slot.users.count() > 0;
         if let Subject::Receipt(..) = pin.subject {
             // The key may just have been used, so its next user must ask.
             slot.void();
@@ -252,11 +262,8 @@ impl Cache {
         waiters
     }
 
-    /// A transaction has run on the latest version, and joined the open batch.
+    /// A transaction has run on the latest version, and joined the open batch. `claim` appends.
     pub fn apply(&mut self, claim: &Claim, read: &Version) {
-        if !claim.appends() {
-            return;
-        }
         let id = self.slots.find_object(&claim.object).expect("it was pinned");
         let slot = &mut self.slots[id];
         let versions = slot.versions.get_or_insert_with(|| Versions::new(read.clone()));

@@ -25,6 +25,8 @@ pub struct Slot {
     pub abandoned: usize,
     /// Those of them that wait for a grant of it.
     pub waiters: Vec<Ticket>,
+    /// One of them, or of those since it last had none, has needed it for itself.
+    pub is_possessed: bool,
     /// Some user has found `held` too weak.
     pub is_short: bool,
     pub is_changed: bool,
@@ -76,6 +78,7 @@ impl Slot {
             users: Users::default(),
             abandoned: 0,
             waiters: Vec::new(),
+            is_possessed: false,
             is_short: false,
             is_changed: false,
             due: Moment::default(),
@@ -124,9 +127,7 @@ impl Slot {
         if self.users.count() == self.abandoned {
             return None;
         }
-        let wanted = self.users.sum();
-        let is_tight = self.versions.as_ref().is_some_and(|v| !wanted.is_comfortable(&v.latest));
-        Some(if is_tight { Reservation::Exclusive } else { wanted })
+        Some(self.users.sum(self.versions.as_ref().map(|versions| &versions.latest)))
     }
 
     /// An object that is read again and again stays reserved in between. A release would often cross

@@ -43,6 +43,17 @@ impl Users {
         }
     }
 
+    pub fn replace(&mut self, ticket: Ticket, old: &Reservation, new: &Reservation) {
+        // To take one out of the middle would move thousands.
+        if !old.allowances().is_empty() && !new.allowances().is_empty() {
+            let place = self.place(ticket);
+            self.adders[place].1.clone_from(new);
+        } else {
+            self.remove(ticket, old);
+            self.add(ticket, new);
+        }
+    }
+
     /// Nearly all come at the back, and leave at the front.
     fn place(&self, ticket: Ticket) -> usize {
         match self.adders.front().zip(self.adders.back()) {
@@ -62,13 +73,20 @@ impl Users {
         self.adders.iter().filter(is_possessive).take(lacking).count() == lacking
     }
 
-    /// The weakest reservation that serves them all.
-    pub fn sum(&self) -> Reservation {
+    /// The weakest reservation that serves them all with room to spare, if the object is as in `version`.
+    pub fn sum(&self, version: Option<&Version>) -> Reservation {
         if self.writers > 0 {
             return Reservation::Exclusive;
         }
         let mut sum = Reservation::READ;
-        self.adders.iter().for_each(|(_, need)| sum.merge(need));
+        let is_tight = |sum: &Reservation| version.is_some_and(|it| !sum.is_comfortable(it));
+        for (count, (_, need)) in (1_usize..).zip(&self.adders) {
+            sum.merge(need);
+            // A tally that is near a bound is tight after the first few.
+            if (count.is_power_of_two() || count == self.adders.len()) && is_tight(&sum) {
+                return Reservation::Exclusive;
+            }
+        }
         sum
     }
 }

@@ -3,6 +3,7 @@
 mod appointments;
 mod flights;
 mod large;
+mod lines;
 mod postponed;
 mod queues;
 mod roomless;
@@ -10,6 +11,8 @@ mod running;
 mod scouting;
 mod silence;
 mod speculating;
+mod spreading;
+mod unreserved;
 mod voting;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,6 +30,7 @@ use hopwire_vm::Need;
 use self::appointments::Appointment;
 pub(crate) use self::flights::FLIGHTS_MAX;
 use self::large::Large;
+use self::lines::{Ahead, Lines};
 use self::postponed::Postponed;
 use self::queues::Queues;
 use self::roomless::Roomless;
@@ -35,13 +39,16 @@ pub use self::scouting::Scout;
 use self::scouting::Scouting;
 use self::silence::Silence;
 use self::speculating::Speculation;
+use self::spreading::Spreading;
+use self::unreserved::{Optimism, Unreserved};
 pub use self::voting::Setback;
 use self::voting::Votes;
 use crate::cache::{Cache, FETCHED_AT_ONCE, Pin};
 use crate::load::Load;
 use crate::speed::Speed;
 use crate::{
-    Grants, HandOver, HandOverId, LaneId, Limits, Reply, Reservation, Reserve, Return, Timing,
+    GatewayId, Grants, HandOver, HandOverId, LaneId, Limits, News, Reply, Reservation, Reserve,
+    Return, Timing,
 };
 
 /// Each message to the leaders sums up the needs of every busy object anew. So with this many
@@ -61,6 +68,7 @@ pub enum Output {
     Reserve(ControllerId, Reserve),
     /// Send this program on its way, and give what it reads to [`Lane::handle_copies`].
     Scout(Box<Scout>),
+    News(GatewayId, News),
     Note(Note),
 }
 
@@ -89,6 +97,7 @@ pub struct Lane {
     queues: Queues,
     load: Load,
     large: Large,
+    lines: Lines,
     /// Those that are not in a batch.
     waiting: BTreeMap<Ticket, Box<Member>>,
     /// Those of them that are worth a look.
@@ -104,6 +113,8 @@ pub struct Lane {
     votes: Votes,
     silence: Silence,
     roomless: Roomless,
+    optimism: Optimism,
+    spreading: Spreading,
     /// The latest that it has heard of. A transaction from before it would fell its batch.
     deployment: CatalogVersion,
     next_ticket: Ticket,
@@ -127,6 +138,7 @@ struct Member {
     work: u64,
     /// What any of its runs touched. All of it stays reserved until one counts.
     pins: Vec<Pin>,
+    unreserved: Unreserved,
     /// Its reads at a cut, which never change.
     past: BTreeMap<Need, Version>,
     appointment: Option<Appointment>,
@@ -176,6 +188,7 @@ impl Lane {
             queues: Queues::default(),
             load: Load::new(limits.capacity),
             large: Large::default(),
+            lines: Lines::default(),
             waiting: BTreeMap::new(),
             ready: VecDeque::new(),
             postponed: Postponed::default(),
@@ -185,6 +198,8 @@ impl Lane {
             votes: Votes::default(),
             silence: Silence::default(),
             roomless: Roomless::default(),
+            optimism: Optimism::default(),
+            spreading: Spreading::default(),
             deployment: CatalogVersion::default(),
             next_ticket: time.0,
             quiet_until: Moment::default(),
@@ -223,18 +238,23 @@ impl Lane {
         if self.keys.contains_key(&key) {
             return self.reply(request.id, Reply::Returned(Return::Blocked(call.object.clone())));
         }
+        if let Some(object) = self.misdirection(&request, now) {
+            return self.reply(request.id, Reply::Returned(Return::Blocked(object)));
+        }
         let ticket = self.next_ticket;
         if !self.load.admits(&request) || !self.large.admit(ticket, &request, self.keys.len()) {
             return self.reply(request.id, Reply::Returned(Return::Shed(request.cause)));
         }
+        let work = self.load.work(&request);
+        let unreserved = self.leave_unreserved(&mut request, now);
         self.cache.anticipate(request.needs.iter().map(|(subject, _)| subject));
         let mut copies = std::mem::take(&mut request.copies);
         copies.retain(|(need, _)| need.recent_cut(request.invocation.time).is_none());
         self.next_ticket += 1;
         self.keys.insert(key.clone(), ticket);
-        let work = self.load.work(&request);
         self.load.add(&request, work);
-        let must_speculate = copies.iter().any(|(need, _)| self.queues.has_queue(&need.object));
+        let must_speculate = self.optimism.expects_finds(now)
+            && copies.iter().any(|(need, _)| self.queues.has_queue(&need.object));
         let needs = std::mem::take(&mut request.needs);
         let (pins, past, speculation, scouting, behind) = Default::default();
         let (round, likely) = guess.unzip();
@@ -247,6 +267,7 @@ impl Lane {
             joined: now,
             work,
             pins,
+            unreserved,
             past,
             appointment: None,
             scout_took: Duration::ZERO,
@@ -266,6 +287,10 @@ impl Lane {
         self.waiting.insert(ticket, Box::new(member));
         self.need(ticket, needs, now);
         self.take_copies(ticket, copies, now);
+        // That is done before each run. But one that must wait for grants had better wait only once.
+        if self.waiting[&ticket].lacking(&self.cache).is_some() {
+            self.reserve_the_doubtful(ticket, now);
+        }
         self.consider(ticket);
     }
 
@@ -300,6 +325,8 @@ impl Lane {
         self.send_back_overdue(now);
         self.release_the_unwanted(now);
         self.ask_the_silent(now);
+        self.lines.forget(now);
+        self.spread_and_tell(now);
         let unvoted =
             self.waiting.keys().next().copied().into_iter().chain(self.votes.first_open());
         let news = self.cache.take_news(unvoted.min().unwrap_or(self.next_ticket), now);
@@ -315,21 +342,23 @@ impl Lane {
     /// When [`Self::advance`] is next wanted. While a transaction waits, its objects are renewed, so
     /// that is never far off.
     pub fn next_wakeup(&self) -> Moment {
-        self.cache.next_news().max(self.quiet_until).min(self.votes.next_wakeup())
+        let news = self.cache.next_news().max(self.quiet_until);
+        news.min(self.votes.next_wakeup()).min(self.spreading.next_wakeup())
     }
 
     /// Whether it has nothing at all, and so may be dropped.
     pub fn is_empty(&self) -> bool {
-        self.cache.len() == 0 && self.outputs.is_empty()
+        self.cache.len() + self.keys.len() + self.outputs.len() == 0 && !self.spreading.is_spread()
     }
 
     /// The entries in each of its tables, by name.
-    pub fn footprint(&self) -> [(&'static str, usize); 4] {
+    pub fn footprint(&self) -> [(&'static str, usize); 5] {
         [
             ("lane transactions", self.keys.len()),
             ("lane objects", self.cache.len()),
             ("lane queues", self.queues.len()),
             ("lane scouts", self.scouts.len()),
+            ("lane letters", self.lines.len()),
         ]
     }
 
@@ -385,6 +414,13 @@ impl Lane {
         }
     }
 
+    /// Reserves one more for a transaction's next run.
+    fn pin(&mut self, ticket: Ticket, need: (Subject, Reservation), now: Moment) {
+        let member = self.waiting.get_mut(&ticket).expect("it is waiting");
+        let home = self.placement.owner(&member.request.invocation.call.object);
+        member.pins.push(self.cache.pin(ticket, need, home, now));
+    }
+
     /// Makes it ready, if it has all that it waits for.
     fn consider(&mut self, ticket: Ticket) {
         if self.waiting.get(&ticket).is_some_and(|member| !member.is_busy) && self.may_run(ticket) {
@@ -396,6 +432,12 @@ impl Lane {
     /// If not, it will be considered again when that may have changed.
     fn may_run(&mut self, ticket: Ticket) -> bool {
         let member = &self.waiting[&ticket];
+        let has_speculated = member.speculation.is_some() && !member.must_speculate;
+        match self.ahead_of(ticket) {
+            Ahead::Awaited => return false,
+            Ahead::Speculating if has_speculated => return false,
+            Ahead::Speculating | Ahead::Passed => {}
+        }
         if member.must_speculate {
             return true;
         }
@@ -412,23 +454,30 @@ impl Lane {
         let old = self.waiting.iter().take_while(|(_, member)| now >= member.joined + patience);
         let overdue =
             old.filter(|(_, member)| !member.has_run || now >= member.joined + 2 * patience);
-        let reason = |member: &Member| match member.lacking(&self.cache).map(|pin| &pin.subject) {
-            _ if let Some(controller) = member.awaits => Return::Unreachable(controller),
-            Some(Subject::Object(object)) if !member.must_speculate => {
-                Return::Blocked(object.clone())
-            }
-            None | Some(Subject::Object(_)) if !member.has_run => {
-                Return::Shed(member.request.cause.clone())
-            }
-            _ => Return::Blocked(member.request.cause.clone()),
-        };
-        let overdue: Vec<_> = overdue.map(|(&ticket, member)| (ticket, reason(member))).collect();
+        let reason =
+            |ticket, member: &Member| match member.lacking(&self.cache).map(|pin| &pin.subject) {
+                _ if let Some(controller) = member.awaits => Return::Unreachable(controller),
+                _ if self.ahead_of(ticket) == Ahead::Awaited => {
+                    Return::Blocked(member.request.cause.clone())
+                }
+                Some(Subject::Object(object)) if !member.must_speculate => {
+                    Return::Blocked(object.clone())
+                }
+                None | Some(Subject::Object(_)) if !member.has_run => {
+                    Return::Shed(member.request.cause.clone())
+                }
+                _ => Return::Blocked(member.request.cause.clone()),
+            };
+        let overdue: Vec<_> =
+            overdue.map(|(&ticket, member)| (ticket, reason(ticket, member))).collect();
         overdue.into_iter().for_each(|(ticket, reason)| self.send_back(ticket, reason));
     }
 
     fn send_back(&mut self, ticket: Ticket, reason: Return) {
+        let follower = self.speculating_follower(ticket);
         let member = self.stop_waiting(ticket);
         self.dismiss(ticket, &member, Reply::Returned(reason));
+        self.speculate_again(Vec::from_iter(follower));
     }
 
     fn stop_waiting(&mut self, ticket: Ticket) -> Box<Member> {
@@ -444,6 +493,7 @@ impl Lane {
         member.pins.iter().for_each(|pin| self.cache.unpin(ticket, pin));
         self.keys.remove(&member.key);
         self.large.remove(ticket);
+        self.lines.remove(ticket);
         self.reply(member.request.id, reply);
     }
 
@@ -457,6 +507,11 @@ impl Lane {
 }
 
 impl Member {
+    fn anticipate(&self, cache: &Cache) {
+        cache.anticipate_pins(&self.pins);
+        self.unreserved.anticipate();
+    }
+
     /// Whose letters it may send, if it has touched any but the one that it delivers.
     fn poster(&self) -> Option<&CompactString> {
         let HandOver { invocation, payer, .. } = &self.request;
@@ -466,12 +521,14 @@ impl Member {
     }
 
     fn objects(&self) -> impl Iterator<Item = &ObjectId> {
-        self.pins.iter().filter_map(|pin| pin.subject.object())
+        let pinned = self.pins.iter().filter_map(|pin| pin.subject.object());
+        pinned.chain(self.unreserved.needs().map(|(object, _)| object))
     }
 
     fn may_append_to(&self, object: &ObjectId) -> bool {
         let mut appends = self.pins.iter().filter(|pin| pin.is_awaited && pin.need.may_append());
         appends.any(|pin| pin.subject.object() == Some(object))
+            || self.unreserved.needs().any(|(it, need)| it == object && need.may_append())
     }
 
     fn lacking(&self, cache: &Cache) -> Option<&Pin> {

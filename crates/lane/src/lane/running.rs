@@ -2,14 +2,16 @@
 
 use foldhash::HashSet;
 use hopwire_model::{Moment, ObjectId, Subject, Time, Version};
+use hopwire_slots::prefetch;
 use hopwire_vm::{Continuation, Finished, Invocation, Need, Step, World};
 
 use super::appointments::{Appointment, SLACK};
+use super::lines::Ahead;
 use super::postponed::Candidate;
 use super::queues::Queues;
 use super::{Lane, Member, Note, Ticket};
 use crate::cache::Cache;
-use crate::{HandOver, Reservation, Return};
+use crate::{HandOver, Return};
 
 /// Whatever runs programs for a lane.
 pub trait Runner {
@@ -42,8 +44,8 @@ impl Lane {
         self.resume_appointed(time, now);
         while self.backlog() > 0 && runner.has_time() {
             let ticket = self.ready.pop_front().expect("there is work");
+            self.anticipate_runs();
             let Some(member) = self.waiting.get_mut(&ticket) else { continue };
-            self.cache.anticipate_pins(&member.pins);
             // One that has run is let finish. Others have built on it.
             if !member.has_run && member.request.wanted_until < time {
                 let cause = member.request.cause.clone();
@@ -72,12 +74,20 @@ impl Lane {
             };
             (member.is_busy, member.request.invocation.now) = (false, told);
             let has_speculated = member.speculation.is_some() && !member.must_speculate;
+            self.reserve_the_doubtful(ticket, now);
             match (self.may_run(ticket), has_speculated) {
                 (false, _) => self.stop_scouting(ticket),
                 (true, true) => self.run_in_turn(ticket, runner, time, now),
                 (true, false) => self.run_afresh(ticket, runner, time, now),
             }
         }
+    }
+
+    /// Those that have waited are no longer in the processor's cache.
+    fn anticipate_runs(&self) {
+        let member = |place| Some(&**self.waiting.get(self.ready.get(place)?)?);
+        member(1).into_iter().for_each(prefetch);
+        member(0).inspect(|next| next.anticipate(&self.cache));
     }
 
     /// Runs it behind every speculation. The run counts at once if it met none, and touched only
@@ -102,7 +112,8 @@ impl Lane {
         self.reserve_for_run(ticket, &finished, &sought_by_time, time, now);
         let meets_a_queue =
             finished.claims.iter().any(|claim| self.queues.has_queue(&claim.object));
-        if meets_a_queue || self.waiting[&ticket].lacking(&self.cache).is_some() {
+        let is_early = meets_a_queue || self.ahead_of(ticket) != Ahead::Passed;
+        if is_early || self.waiting[&ticket].lacking(&self.cache).is_some() {
             self.speculate(ticket, finished, now);
         } else {
             self.join_batch(ticket, finished, now);
@@ -228,8 +239,10 @@ impl Lane {
         now: Moment,
     ) {
         let requested = self.waiting[&ticket].request.invocation.time;
-        let key = (self.waiting[&ticket].key.clone(), Reservation::Exclusive);
-        self.need(ticket, Reservation::all_for(run, requested).chain([key]), now);
+        let needs = self.needs_of(ticket, run, now);
+        let foreseen = self.waiting[&ticket].pins.len();
+        self.need(ticket, needs, now);
+        self.note_found(ticket, foreseen, now);
         for read in run.recent_reads(requested) {
             self.cache.keep_timeline(&read.object, time);
             self.votes.flights.note_recent_read(now);
@@ -256,11 +269,13 @@ struct View<'a> {
     /// Says what is being fetched, and so is known to be worth fetching.
     may_guess: Option<&'a dyn Fn(&Need) -> bool>,
     guessed: Vec<ObjectId>,
+    /// How many objects it has been asked for.
+    reads: usize,
 }
 
 impl<'a> View<'a> {
     fn new(cache: &'a Cache, queues: Option<&'a Queues>, member: &'a Member, time: Time) -> Self {
-        Self { cache, queues, member, time, may_guess: None, guessed: Vec::new() }
+        Self { cache, queues, member, time, may_guess: None, guessed: Vec::new(), reads: 0 }
     }
 }
 
@@ -270,6 +285,10 @@ impl World for View<'_> {
             let recent = need.recent_cut(self.member.request.invocation.time);
             let fetched = self.member.past.get(need).cloned();
             return fetched.or_else(|| self.cache.at(&need.object, recent?, self.time));
+        }
+        self.reads += 1;
+        if let Some(copy) = self.member.unreserved.copy(&need.object, self.reads - 1) {
+            return Some(copy.clone());
         }
         let expected = self.queues.and_then(|queues| queues.expected(&need.object));
         if let Some(known) = expected.or_else(|| self.cache.latest(&need.object)) {

@@ -53,7 +53,7 @@ impl Lane {
                 let news = copies.into_iter().enumerate().filter(|(place, (need, _))| {
                     need.at.is_none() || *place >= given && need.recent_cut(closed).is_none()
                 });
-                self.take_copies(ticket, news.map(|(_, copy)| copy).collect(), now);
+                self.take_copies(ticket, news.map(|(_, copy)| copy), now);
                 self.ready.push_front(ticket);
             }
             Err(Some(controller)) => self.send_back(ticket, Return::Unreachable(controller)),
@@ -64,7 +64,7 @@ impl Lane {
     pub(super) fn take_copies(
         &mut self,
         ticket: Ticket,
-        copies: Vec<(Need, Version)>,
+        copies: impl IntoIterator<Item = (Need, Version)>,
         now: Moment,
     ) {
         for (need, copy) in copies {

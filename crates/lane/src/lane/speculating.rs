@@ -37,9 +37,11 @@ impl Lane {
         let member = self.member(ticket);
         member.speculation = Some(Speculation { run: Some(run), made: now, queued });
         (member.must_speculate, member.has_run, member.has_fallen) = (false, true, false);
+        let key = member.key.clone();
         self.note(Note::Speculated);
         self.speculations.push_back((now, ticket));
         self.consider(ticket);
+        self.wake_follower(&key);
     }
 
     /// For a transaction that must wait for a scout. Others speculate as if it will change nothing.
@@ -84,7 +86,10 @@ impl Lane {
         let mut run = member.speculation.as_mut()?.run.take()?;
         let mut is_true = !run.called_now;
         let unpinned = run.reads.iter_mut().filter(|(need, _)| need.at.is_none());
-        for (claim, (_, read)) in run.claims.iter().zip(unpinned) {
+        for (turn, (claim, (_, read))) in run.claims.iter().zip(unpinned).enumerate() {
+            if member.unreserved.copy(&claim.object, turn).is_some() {
+                continue;
+            }
             match self.cache.latest(&claim.object).filter(|latest| claim.is_true_of(latest)) {
                 Some(latest) => *read = latest.clone(),
                 None => {
@@ -101,6 +106,7 @@ impl Lane {
         let mut next = 0;
         while let Some(&ticket) = all.get(next) {
             next += 1;
+            all.extend(self.speculating_follower(ticket));
             let member = self.member(ticket);
             member.must_speculate = true;
             for object in member.speculation.take().into_iter().flat_map(|s| s.queued) {
@@ -133,6 +139,7 @@ impl Lane {
             {
                 self.note(Note::AbandonedSpeculation);
                 self.leave_queues(ticket);
+                self.speculate_again(Vec::from_iter(self.speculating_follower(ticket)));
                 self.consider(ticket);
             }
         }

@@ -9,9 +9,9 @@ use hopwire_storage::Owner;
 
 use super::set_aside::SET_ASIDE;
 use super::stamps::Stamp;
-use super::{CATALOG, DATA, DataDir, LOG, group_of, landmark, origin, protocol};
+use super::{DATA, DataDir, LOG, catalog, group_of, landmark, origin, protocol};
+use crate::NodeError;
 use crate::config::{ClusterConfig, ClusterId};
-use crate::{NodeError, frame};
 
 /// No node can start in it for as long as this exists, and nothing here writes to it.
 pub struct StoppedDir {
@@ -72,7 +72,7 @@ impl StoppedDir {
     }
 
     pub fn catalog(&self) -> Option<Catalog> {
-        frame::decode(&fs::read(self.path.join(CATALOG)).ok()?).ok()
+        catalog::read(&self.path, drop)
     }
 
     pub fn landmark(&self) -> Option<Landmark> {

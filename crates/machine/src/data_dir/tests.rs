@@ -1,8 +1,9 @@
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{MetadataExt, symlink};
 
+use hopwire_directory::{Catalog, CatalogVersion, Program};
 use hopwire_disk::{Disk, Fault};
 use hopwire_model::encoding::FORMAT;
-use hopwire_model::{Checkpoint, Checkpoints, LogPosition, StoreError};
+use hopwire_model::{Checkpoint, Checkpoints, Digest, LogPosition, StoreError};
 use hopwire_storage::fs::OsFileSystem;
 
 use super::*;
@@ -263,6 +264,66 @@ fn a_catalog_beside_no_stamp_is_kept_and_is_used_only_once_it_is_put_back() {
     assert!(!has_catalog());
     fs::rename(empty.path().join("catalog.found-1"), empty.path().join(CATALOG)).unwrap();
     assert!(has_catalog());
+}
+
+fn catalog_with_programs(config: &ClusterConfig, version: u64) -> Catalog {
+    let program = |byte: u8| {
+        let module = bytes::Bytes::from(vec![byte; 100_000]);
+        (Program { hash: Digest::of(&module), schema: Default::default(), module }, false)
+    };
+    Catalog::restored(
+        config.placement().into(),
+        CatalogVersion(version),
+        [1, 2].map(program),
+        [],
+        [],
+    )
+}
+
+fn program_files(dir: &Path) -> Vec<PathBuf> {
+    fs::read_dir(dir.join("programs")).unwrap().map(|it| it.unwrap().path()).collect()
+}
+
+#[test]
+fn a_later_catalog_writes_no_module_again_even_after_a_restart() {
+    let (folder, config) = founded();
+    let written = [10, 20].map(|version| {
+        let (directory, _) = start(folder.path(), &config, NODE).unwrap();
+        let catalog = catalog_with_programs(&config, version);
+        assert!(directory.cached_catalog().is_some() && directory.cache_catalog(&catalog));
+        assert!(directory.cached_catalog() == Some(catalog));
+        assert!(folder.path().join(CATALOG).metadata().unwrap().len() < 10_000);
+        let files = program_files(folder.path()).into_iter();
+        BTreeMap::from_iter(files.map(|it| (it.metadata().unwrap().ino(), it)))
+    });
+    assert_eq!((written[0].len(), &written[0]), (2, &written[1]));
+}
+
+#[test]
+fn a_module_that_is_deleted_or_damaged_is_never_read_and_is_written_again() {
+    let (folder, config) = founded();
+    let catalog = catalog_with_programs(&config, 10);
+    let (directory, _) = start(folder.path(), &config, NODE).unwrap();
+    assert!(directory.cache_catalog(&catalog));
+    let files = program_files(folder.path());
+    fs::remove_file(&files[0]).unwrap();
+    directory.mend_stamps().unwrap();
+    assert!(directory.cache_catalog(&catalog) && files[0].exists());
+    drop(directory);
+
+    fs::copy(&files[0], &files[1]).unwrap();
+    let (directory, _) = start(folder.path(), &config, NODE).unwrap();
+    assert!(directory.cached_catalog().is_none());
+    assert!(directory.cache_catalog(&catalog) && directory.cached_catalog() == Some(catalog));
+}
+
+#[test]
+fn until_an_upgrade_is_finished_the_catalog_is_whole_for_the_earlier_build() {
+    let (folder, config) = founded();
+    let catalog = catalog_with_programs(&config, 10).founded_at(26);
+    assert!(start(folder.path(), &config, NODE).unwrap().0.cache_catalog(&catalog));
+    let file = fs::read(folder.path().join(CATALOG)).unwrap();
+    assert!(frame::decode::<Catalog>(&file).unwrap() == catalog);
 }
 
 #[test]

@@ -9,6 +9,7 @@ use serde_json::{Map, Value as Json};
 use super::scalars::{self, DECIMAL_DIGITS_MAX, TIMES};
 use super::{ArgumentError, Field};
 use crate::ObjectId;
+use crate::personal::Reference;
 use crate::value::{DEPTH_MAX, Reader, Token};
 
 pub const READERS_MAX: usize = 16;
@@ -48,6 +49,8 @@ pub enum Type {
     Record(#[serde(deserialize_with = "nested")] Vec<Field>),
     /// Only for a field of an object: an array of the members that may read it.
     Readers,
+    /// A string that is a [`Reference`] to personal data. From protocol 27.
+    Personal,
 }
 
 /// Decoding recurses once for each byte that says "array", and the binary encoding has no limit
@@ -94,6 +97,15 @@ impl Type {
         }
     }
 
+    /// Whether any part of it is [`Self::Personal`].
+    pub fn holds_personal(&self) -> bool {
+        match self {
+            Self::Optional(inner) | Self::Array(inner) | Self::Map(inner) => inner.holds_personal(),
+            Self::Record(members) => members.iter().any(|member| member.r#type.holds_personal()),
+            _ => *self == Self::Personal,
+        }
+    }
+
     /// What it is when it is not null.
     pub(super) fn required(&self) -> &Self {
         if let Self::Optional(inner) = self { inner } else { self }
@@ -116,6 +128,7 @@ impl Type {
             (Self::Decimal, Token::String(text)) => {
                 scalars::decimal(text).is_some_and(|it| it == text)
             }
+            (Self::Personal, Token::String(text)) => text.parse::<Reference>().is_ok(),
             (Self::Time, Token::Integer(time)) => TIMES.contains(&time),
             (Self::Optional(inner), _) => inner.admits_scalar(token),
             _ => false,
@@ -220,6 +233,9 @@ impl Type {
             Self::Record(members) => {
                 let names = Vec::from_iter(members.iter().map(|member| member.name.as_str()));
                 format!("an object with no members but {}", names.join(", "))
+            }
+            Self::Personal => {
+                "a reference to personal data, as `personal.put` answers, and not the data".into()
             }
             Self::Readers => format!("an array of up to {READERS_MAX} names"),
         }

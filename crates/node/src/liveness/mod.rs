@@ -36,6 +36,10 @@ const OWE_PONG_FOR: u32 = 20;
 const SUSPECT_SILENT_AFTER: u32 = 4;
 /// Rounds without a pong by any way, from a peer that still speaks.
 const SUSPECT_DEAF_AFTER: u32 = 12;
+/// A round that comes after so many rounds' time follows a stall.
+const LATE_ROUND: u32 = 3;
+/// Fewer links than this may well fail together.
+const UNANSWERED_AT_ONCE_MIN: usize = 6;
 /// The shortest round trip is taken over this many pongs, and as many before.
 const PONGS_PER_WINDOW: u32 = 100;
 
@@ -63,6 +67,7 @@ pub enum PeerNews {
 pub struct Liveness {
     incarnation: u64,
     rounds: u32,
+    last_round: Moment,
     is_disk_stalled: bool,
     watched: BTreeMap<NodeId, Peer>,
     /// To be sent as they are, with no detour added.
@@ -142,7 +147,15 @@ impl Traffic {
 impl Liveness {
     pub fn new(me: NodeId, placement: &Placement, incarnation: u64, now: Moment) -> Self {
         let (is_disk_stalled, watched, packets, news) = Default::default();
-        let mut liveness = Self { incarnation, rounds: 0, is_disk_stalled, watched, packets, news };
+        let mut liveness = Self {
+            incarnation,
+            rounds: 0,
+            last_round: now,
+            is_disk_stalled,
+            watched,
+            packets,
+            news,
+        };
         liveness.follow(me, placement, now);
         liveness
     }
@@ -207,7 +220,20 @@ impl Liveness {
                 Self::watch_groups_of(node, traffic, view);
             }
         }
+        self.excuse_own_stall(view);
         view.peers.set_ping(self.round_trip());
+    }
+
+    /// A machine that stands still holds up the pings that it has yet to write, and one whose network
+    /// does hears no pongs. Either would make all its links seem to have failed.
+    fn excuse_own_stall(&mut self, view: &View) {
+        let since_last = view.now.since(std::mem::replace(&mut self.last_round, view.now));
+        let unanswered = self.watched.values().filter(|it| it.way.is_unanswered()).count();
+        let is_network_still =
+            unanswered >= UNANSWERED_AT_ONCE_MIN && 4 * unanswered >= 3 * self.watched.len();
+        if is_network_still || since_last >= LATE_ROUND * view.timing.ping_every {
+            self.watched.values_mut().for_each(|peer| peer.way.note_own_stall(view.now));
+        }
     }
 
     /// Whether it has lost touch with all the other replicas of a group that it serves.

@@ -28,6 +28,8 @@ pub struct Way {
     last_pong: Option<Ping>,
     /// When the link's latest lapse began, and whether it followed another.
     lapse: Option<(Moment, bool)>,
+    /// When this node or its network last stood still.
+    stalled_at: Option<Moment>,
     bearer: Option<Bearer>,
     /// When the latest ping left that a detour has brought there.
     detoured_at: Moment,
@@ -97,6 +99,16 @@ impl Way {
         self.unanswered = self.unanswered.max(LEAVE_AFTER);
     }
 
+    /// Whether its pongs have stopped, and no detour has taken over.
+    pub fn is_unanswered(&self) -> bool {
+        self.bearer.is_none() && self.is_lost()
+    }
+
+    /// The pings that have left by `now` may have been held up at this end, where no detour would help.
+    pub fn note_own_stall(&mut self, now: Moment) {
+        self.stalled_at = Some(now);
+    }
+
     /// Its silence was no fault of the link.
     pub fn note_restart(&mut self) {
         (self.last_pong, self.lapse) = (None, None);
@@ -125,6 +137,7 @@ impl Way {
         // The peer's rounds may be shorter than ours.
         let took = rounds_in(Moment(next.clock).since(Moment(last.clock)), view);
         gap.min(took) >= LEAVE_AFTER
+            && self.stalled_at.is_none_or(|at| at < Moment(last.sent))
             && (was_held || self.unanswered >= LEAVE_AFTER)
             && (gap <= LAPSE_MAX || self.bearer.is_some())
     }

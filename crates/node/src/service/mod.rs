@@ -23,7 +23,7 @@ pub use self::gauges::Gauges;
 use self::gauges::Readings;
 use self::regulator::{Regulator, Signs, Weakness};
 use crate::Node;
-use crate::admission::Lag;
+use crate::admission::{Hearing, Lag};
 use crate::liveness::Liveness;
 
 /// The protocol from which nodes tell each other their vitals, and how long programs wait.
@@ -38,8 +38,8 @@ const START_LASTS: Duration = Duration::from_secs(10);
 /// A node that gets less than this percentage of its processor time asks how its peers do.
 const SPEED_IN_DOUBT: u8 = 85;
 /// A weak node has less than this fraction of the usual speed, and is so many points below it.
-const WEAK_SPEED: f32 = 0.75;
-const WEAK_SPEED_GAP: u8 = 20;
+const WEAK_SPEED: f32 = 0.85;
+const WEAK_SPEED_GAP: u8 = 12;
 /// A slow disk takes so many times the usual.
 const SLOW_DISK_TIMES: u32 = 3;
 
@@ -54,7 +54,7 @@ pub struct ServiceKeeper {
     last_round: Moment,
     /// Until then, unless it is ready first, it has yet to catch up from its start.
     starting_until: Moment,
-    is_heard: bool,
+    hearing: Hearing,
 }
 
 impl ServiceKeeper {
@@ -67,13 +67,12 @@ impl ServiceKeeper {
             announce_at: now,
             last_round: now,
             starting_until: now + START_LASTS,
-            is_heard: true,
+            hearing: Hearing::All,
         }
     }
 
-    /// Whether the governors should be told of this node's lag.
-    pub fn is_heard(&self) -> bool {
-        self.is_heard
+    pub fn hearing(&self) -> Hearing {
+        self.hearing
     }
 
     pub fn hear(&mut self, from: NodeId, vitals: Vitals, view: &View, out: &mut Outputs) {
@@ -109,7 +108,12 @@ impl ServiceKeeper {
         let signs = self.signs(node, peers, lag, view);
         self.regulator.step(signs, view.now);
         let service = self.regulator.service();
-        self.is_heard = self.regulator.is_heard(!service.is_full() && is_needed(node, view));
+        let need = if service.is_full() { Hearing::Nothing } else { need(node, view) };
+        self.hearing = match need {
+            _ if self.regulator.is_heard(false) => Hearing::All,
+            _ if self.regulator.is_heard(true) => need,
+            _ => Hearing::Nothing,
+        };
 
         view.peers.set_service(view.me, service);
         view.peers.set_out(view.me, service.state == ServiceState::Out);
@@ -161,10 +165,12 @@ impl ServiceKeeper {
         Signs {
             outage: (is_cut_off.then_some(Impairment::CutOff))
                 .or((is_far_behind || is_starting).then_some(Impairment::CatchingUp)),
-            weakness: self.weakness(node.settings.tuning.slow_sync),
+            weakness: self.weakness(node.settings.tuning.slow_sync, view),
             was_paused,
             is_loaded,
             has_cover: 2 * peers.iter().filter(in_full_service).count() >= peers.len().max(1),
+            have_peers_room: 4 * peers.iter().filter(|&&it| view.peers.lags(it, view.now)).count()
+                <= peers.len(),
             strain: lag.own_or_latest().div_duration_f32(tolerance.lag),
             turn_strain: lag.of_turns().div_duration_f32(tolerance.lag),
             preferred_leads: match self.regulator.leads() {
@@ -174,12 +180,17 @@ impl ServiceKeeper {
         }
     }
 
-    fn weakness(&self, slow_sync: Duration) -> Option<Weakness> {
+    fn weakness(&self, slow_sync: Duration, view: &View) -> Option<Weakness> {
         let peers = || self.heard.values().map(|(vitals, _)| vitals);
         let disk = || {
             let own = self.readings.best_sync().filter(|&it| it >= slow_sync)?;
-            let syncs = peers().filter_map(|it| it.sync);
-            (own / SLOW_DISK_TIMES >= median(syncs)?).then_some(Weakness::Disk)
+            let usual = median(peers().filter_map(|it| it.sync))?;
+            // Its work would go to the other replicas, whose disks may be as slow.
+            let map = view.placement();
+            let others = map.groups_on(view.me).flat_map(|it| map.replicas(it).other_than(view.me));
+            let quickest = others.filter_map(|it| self.heard.get(&it)?.0.sync).min();
+            (own / SLOW_DISK_TIMES >= usual.max(quickest.unwrap_or_default()))
+                .then_some(Weakness::Disk)
         };
         let cores = || {
             let own = self.readings.speed()?;
@@ -234,14 +245,19 @@ fn has_a_stand_in(group: GroupId, view: &View) -> bool {
     })
 }
 
-/// Whether some controller's transactions must pass through this node.
-fn is_needed<S>(node: &Node<S>, view: &View) -> bool {
+/// Which of this node's queues some controller's transactions must pass through.
+fn need<S>(node: &Node<S>, view: &View) -> Hearing {
     let map = view.placement();
     let leads = |group| node.slots.get(group).is_some_and(|it| it.leads.load(Relaxed));
-    let mut served = map
-        .groups_on(view.me)
-        .filter(|&it| it != GroupId::Directory && map.replicas(it).serves(view.me));
-    served.any(|group| leads(group) || !has_a_stand_in(group, view))
+    let serves = |&it: &GroupId| it != GroupId::Directory && map.replicas(it).serves(view.me);
+    let served = || map.groups_on(view.me).filter(serves);
+    if served().any(|group| !has_a_stand_in(group, view)) {
+        Hearing::All
+    } else if served().any(leads) {
+        Hearing::Turns
+    } else {
+        Hearing::Nothing
+    }
 }
 
 /// The greater of two in the middle. One peer alone is no measure of what is usual.

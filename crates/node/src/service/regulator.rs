@@ -44,6 +44,8 @@ pub struct Signs {
     pub is_loaded: bool,
     /// At least half of its peers are in full service, and so can take what it passes on.
     pub has_cover: bool,
+    /// At most a quarter of its peers lag.
+    pub have_peers_room: bool,
     /// Its lag, in multiples of the governor's target.
     pub strain: f32,
     /// The same without its program queue, which drains by itself once programs go elsewhere.
@@ -111,11 +113,14 @@ impl Regulator {
         if self.is_excused && (is_too_weak || self.are_turns_dire) {
             self.leads = Some(0);
         }
+        // A node that has been relieved no longer looks weak, but would lag again with its whole share.
+        let follows_its_lag =
+            self.is_excused || self.share < WHOLE && signs.has_cover && signs.have_peers_room;
         match weakness {
             // Votes and reads wait for a slow disk however little else the node does.
             Some(Weakness::Disk) => (self.share, self.leads) = (0.0, Some(0)),
-            _ if self.is_excused && signs.strain >= 0.5 => self.cut(weakness, signs.strain, now),
-            _ if self.is_excused && signs.strain >= 0.25 => {}
+            _ if follows_its_lag && signs.strain >= 0.5 => self.cut(weakness, signs.strain, now),
+            _ if follows_its_lag && signs.strain >= 0.25 => {}
             _ => self.restore(weakness.is_some(), signs.preferred_leads, now),
         }
         self.last_strain = signs.strain;

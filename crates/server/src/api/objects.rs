@@ -7,4 +7,5 @@ pub mod query;
 pub mod read;
 pub mod scan;
 pub mod send;
+pub mod statement;
 pub mod watch;

@@ -14,7 +14,7 @@ use utoipa::openapi::{
 use utoipa::{IntoParams, Modify, OpenApi};
 
 use super::input::{DoubtAfter, Seen, SentAfter, Timeout};
-use super::objects::{bulk, feed, query, read, scan, send, watch};
+use super::objects::{bulk, feed, query, read, scan, send, statement, watch};
 use super::operator::{
     activity, backup, barred, catalog, changes, closing, cluster, draining, machines, nodes,
     placement, quotas, splitting, switches, tokens, upgrading,
@@ -25,7 +25,8 @@ use super::operator::{
     info(title = "Hopwire", description = "Send messages to objects, and read their histories."),
     paths(
         document, send::send, bulk::sends, bulk::receipts::receipts, query::query,
-        read::object, read::history, read::receipt, read::owner, read::now, watch::watch,
+        read::object, read::history, statement::statement, read::receipt, read::owner, read::now, watch::watch,
+        super::personal::put, super::personal::get, super::personal::erase,
         catalog::programs, catalog::deploy, catalog::roll_back, catalog::version,
         machines::invite, machines::join, machines::relocate, machines::replace, machines::revoke_machine,
         tokens::issue, tokens::list, tokens::expire, tokens::revoke,

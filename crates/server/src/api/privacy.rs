@@ -137,7 +137,7 @@ fn out_of_time(Seq(after): Seq) -> Problem {
 }
 
 /// The number of a page's last entry, and those of its entries that the member may see.
-async fn own_entries(
+pub async fn own_entries(
     reading: &mut Reading,
     object: &ObjectId,
     page: (Seq, u32),

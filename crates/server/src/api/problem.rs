@@ -41,6 +41,8 @@ pub enum Code {
     UnknownIndex,
     NotWatched,
     CutExpired,
+    Erased,
+    NoPersonalStore,
     KeyReused,
     Overtaken,
     SeenRequired,
@@ -156,14 +158,14 @@ impl Code {
             NotFound | UnknownRoute | UnknownKind | UnknownMessage | UnknownQuery | UnknownNode => {
                 StatusCode::NOT_FOUND
             }
-            KeyReused | Overtaken | Unsafe => StatusCode::CONFLICT,
+            KeyReused | NoPersonalStore | Overtaken | Unsafe => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             SeenRequired => StatusCode::PRECONDITION_REQUIRED,
             Contended | Overloaded | TooOld => StatusCode::TOO_MANY_REQUESTS,
             Unreachable | NotReady | Closed | ArchiveUnavailable => StatusCode::SERVICE_UNAVAILABLE,
             UnknownIndex => StatusCode::NOT_FOUND,
             NotWatched => StatusCode::BAD_REQUEST,
-            CutExpired => StatusCode::GONE,
+            CutExpired | Erased => StatusCode::GONE,
             IndexBuilding | IndexTooLarge => StatusCode::SERVICE_UNAVAILABLE,
             UnsoundRecord => StatusCode::INTERNAL_SERVER_ERROR,
             Undecided => StatusCode::GATEWAY_TIMEOUT,

@@ -16,14 +16,14 @@ use tracing::Instrument;
 use super::access::{Authorized, Rule};
 use super::input::InPath;
 use super::naming::Addressed;
-use super::objects::{bulk, feed, index, query, read, scan, send, watch};
+use super::objects::{bulk, feed, index, query, read, scan, send, statement, watch};
 use super::operator::{
     activity, backup, barred, catalog, changes, closing, cluster, draining, machines, nodes,
     placement, quotas, splitting, switches, tokens, upgrading,
 };
 use super::problem::{Code, Limit, Problem};
 use super::scopes::Needs;
-use super::{Api, Reply, Shared, openapi, security_log};
+use super::{Api, Reply, Shared, openapi, personal, security_log};
 use crate::console;
 
 const GET: Method = Method::GET;
@@ -38,6 +38,7 @@ const DEPLOY: Needs = Needs::AnyOf(&[Scope::Deploy]);
 /// A rollback looks through the earlier versions.
 const MODULES: Needs = Needs::AnyOf(&[Scope::Audit, Scope::Deploy]);
 const OPERATE: Needs = Needs::AnyOf(&[Scope::Operate]);
+const PERSONAL: Needs = Needs::AnyOf(&[Scope::Personal]);
 const STATUS: Needs = Needs::AnyOf(&[Scope::Status]);
 const TOKENS: Needs = Needs::AnyOf(&[Scope::Tokens]);
 
@@ -60,6 +61,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(POST, "/v1/objects/{id}/queries/{name}", Callers, ReadObject, query::query),
         route(GET, "/v1/objects/{id}", Callers, ReadObject, read::object),
         route(GET, "/v1/objects/{id}/history", Callers, ReadObject, read::history),
+        route(GET, "/v1/objects/{id}/history/changes", Callers, ReadObject, statement::statement),
         route(GET, "/v1/objects/{id}/owner", Callers, ReadObject, read::owner),
         route(GET, "/v1/objects/{id}/requests/{key}", Callers, ReadObject, read::receipt),
         route(POST, "/v1/receipts", Callers, ReadingEach, bulk::receipts::receipts),
@@ -68,6 +70,9 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(GET, "/v1/nodes", Callers, Nothing, nodes::nodes),
         route(GET, "/v1/kinds/{kind}/objects", Callers, ListKind, index::objects),
         route(GET, "/v1/watch", Callers, ReadingKinds, watch::watch),
+        route(PUT, "/v1/personal/{person}/{label}", Senders, PERSONAL, personal::put),
+        route(GET, "/v1/personal/{person}/{label}/{hash}", Senders, PERSONAL, personal::get),
+        route(DELETE, "/v1/personal/{person}", Senders, PERSONAL, personal::erase),
         route(GET, "/v1/feed", Auditors, AUDIT, feed::feed),
         route(GET, "/v1/controllers", Auditors, AUDIT, placement::controllers),
         route(GET, "/v1/scan", Auditors, AUDIT, scan::page),

@@ -3,32 +3,22 @@
 //! Each line is written by the node that took the request. None holds a secret, nor anything that
 //! a stranger wrote: a token is named by its id, and only if the cluster knows it.
 
-use std::sync::{Arc, Mutex, PoisonError};
-use std::time::Duration;
+use std::sync::Arc;
 
 use hopwire_directory::{Catalog, Command, Credential, token_id};
-use hopwire_model::{Moment, Time};
+use hopwire_model::Time;
 use http::request::Parts;
 use tracing::{Span, info, info_span, warn};
 
 use super::problem::Problem;
 use super::transport::connections::ClientConnection;
 use super::{Api, access};
+use crate::log_ration::LogRation;
 use hopwire_machine::clock;
-
-const FAILURES_PER_WINDOW: u32 = 10;
-const WINDOW: Duration = Duration::from_secs(5);
 
 /// Anyone can fail to log in, and must not fill the disk by it.
 #[derive(Default)]
-pub struct FailedLogins(Mutex<Window>);
-
-#[derive(Default)]
-struct Window {
-    ends: Moment,
-    logged: u32,
-    skipped: u64,
-}
+pub struct FailedLogins(LogRation);
 
 /// What a command does, a line for each thing.
 pub struct Changes(Vec<String>);
@@ -49,24 +39,10 @@ pub fn span(api: &Api, request: &Parts) -> Span {
 impl FailedLogins {
     pub fn note(&self, api: &Api, request: &Parts, problem: &Problem) {
         api.metrics.failed_logins.inc();
-        if let Some(skipped) = self.take_turn(clock::now()) {
+        if let Some(skipped) = self.0.take_turn(clock::now()) {
             let reason = problem.message();
             span(api, request).in_scope(|| warn!(reason, skipped, "failed login"));
         }
-    }
-
-    /// With how many went unlogged since the last turn.
-    fn take_turn(&self, now: Moment) -> Option<u64> {
-        let mut window = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        if now >= window.ends {
-            (window.ends, window.logged) = (now + WINDOW, 0);
-        }
-        if window.logged == FAILURES_PER_WINDOW {
-            window.skipped += 1;
-            return None;
-        }
-        window.logged += 1;
-        Some(std::mem::take(&mut window.skipped))
     }
 }
 

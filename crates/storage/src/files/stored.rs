@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use hopwire_model::{Damage, Extent, FileId, Part, StoreError, StoreResult};
+use hopwire_model::{Damage, Digest, Extent, FileId, FileKind, Part, StoreError, StoreResult};
 
 use super::folder::{self, Folder, Name};
 use super::remote;
 use crate::format::contents::{Block, Contents, Description, fills};
 use crate::format::filter::{Filter, Probe};
+use crate::format::keyed::KeyedBlock;
 use crate::node::budget::{Charge, Use};
 use crate::node::cache::{Cached, Key};
 use crate::node::descriptors::Held;
@@ -153,7 +154,7 @@ impl Stored {
         }
         match self.folder.node.cache.get(&self.contents_key())? {
             Cached::Contents(contents) => Some(contents),
-            Cached::Block(_) => None,
+            _ => None,
         }
     }
 
@@ -210,6 +211,35 @@ impl Stored {
             cache_block(&self.folder, self.id(), number, block.clone());
         }
         Ok(blocks[0].clone())
+    }
+
+    /// A segment's block, for a scan.
+    pub fn keyed_block(
+        &self,
+        contents: &Contents,
+        number: usize,
+        reach: Reach,
+    ) -> StoreResult<Arc<KeyedBlock>> {
+        let (cache, segment) = (&self.folder.node.cache, self.description.digest);
+        let is_open = segment == Digest::default();
+        if is_open {
+            return KeyedBlock::of(self.block_in_scan(contents, number, reach)?).map(Arc::new);
+        }
+        let key = Key::Keyed { segment, block: number as u32 };
+        let keyed = |block| KeyedBlock::of(block).map(|it| Cached::Keyed(it.into()));
+        let cached = if self.local.is_some() {
+            // The parts of a split are read in step, so the others wait for the one that came first.
+            cache.get_or_insert_with(&key, || keyed(self.block_once(contents, number)?))?
+        } else if let Some(cached) = cache.get(&key) {
+            cached
+        } else {
+            // Nobody may be made to wait for the archive.
+            let read = keyed(self.block_in_scan(contents, number, reach)?)?;
+            cache.insert(key, read.clone());
+            read
+        };
+        let Cached::Keyed(block) = cached else { unreachable!("the key says what is kept") };
+        Ok(block)
     }
 
     /// As [`Self::block_in_scan`], for one that nobody is likely to want again.
@@ -307,7 +337,8 @@ impl Stored {
     }
 
     /// That the device has these blocks, and with block 0 the table of contents, under the file's name.
-    /// That is how the next start will find them.
+    /// That is how the next start will find them. A run's compressed blocks need only be as they were
+    /// written. If one never did unpack, its first reader finds that, and the run is made again.
     pub fn check_on_device(&self, blocks: &[Block], first: usize) -> StoreResult<()> {
         let local = self.local.as_ref().expect("only this disk is scrubbed");
         let file = self.folder.node.fs.open(&local.name.path).map_err(|it| self.unreadable(it))?;
@@ -316,13 +347,17 @@ impl Stored {
         if let Some(extent) = local.contents.filter(|_| first == 0) {
             self.decode_contents(&read(extent)?)?;
         }
-        let mut numbers = first..;
+        let (mut numbers, is_run) = (first.., FileKind::RUNS.contains(&self.id().kind));
         for adjoining in blocks.chunk_by(|a, b| a.extent.end() == b.extent.offset) {
             let length = adjoining.iter().map(|block| block.extent.length).sum();
             let mut bytes = Bytes::from(read(Extent { length, ..adjoining[0].extent })?);
             for (block, number) in adjoining.iter().zip(&mut numbers) {
                 let stored = bytes.split_to(block.extent.length as usize);
-                block.unpack(stored).ok_or_else(|| self.bad_block(number))?;
+                let is_sound = match is_run && block.is_compressed() {
+                    true => fills(block.extent, &stored),
+                    false => block.unpack(stored).is_some(),
+                };
+                is_sound.then_some(()).ok_or_else(|| self.bad_block(number))?;
             }
         }
         Ok(())
@@ -367,7 +402,7 @@ impl Stored {
 pub fn cached_block(folder: &Folder, file: FileId, block: u32) -> Option<Bytes> {
     match folder.node.cache.get(&Key::Block { folder: folder.serial, file, block })? {
         Cached::Block(bytes) => Some(bytes),
-        Cached::Contents(_) => None,
+        _ => None,
     }
 }
 

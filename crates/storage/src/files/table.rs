@@ -8,17 +8,15 @@ use hopwire_model::{FileKind, StoreResult};
 
 use super::folder::{Folder, Name};
 use super::stored::{Local, Reach, Resident, Stored};
-use crate::format::contents::{Block, Contents, Description, extent_of};
+use crate::format::contents::{Block, Contents, Description, extent_of, is_short_lived};
 use crate::format::filter::{Filter, Probe};
 use crate::format::page;
 use crate::fs::File;
 
-/// A run of tombstones of so many segments stays long, and has larger pages, which compress better.
-const LASTING_SEGMENTS: usize = 16;
 /// Runs of used keys grow long, so their pages are so many times the usual size.
 const USED_KEYS_STRETCH: usize = 8;
 const WRITE_BYTES: usize = 256 << 10;
-/// A walk reads so many pages at once.
+/// A walk reads twice as many pages each time, up to so many. A short one over many runs then reads little.
 const READ_AHEAD_PAGES: usize = 16;
 
 pub struct Writer {
@@ -37,17 +35,15 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(description: Description, folder: &Arc<Folder>) -> StoreResult<Self> {
-        let name = folder.fresh_name(description.id);
+        let (name, options) = (folder.fresh_name(description.id), &folder.node.options);
         // The digest covers the plain pages, so replicas and releases must agree on where those end.
         // They need not agree on which are compressed. The keys of the last two arms are hashes.
         let (stretch, compresses) = match description.id.kind {
-            FileKind::Index => (2, true),
-            FileKind::Tombstones if description.id.segments().len() >= LASTING_SEGMENTS => {
-                (2, true)
+            _ if is_short_lived(description.id) => {
+                (1, options.compresses_runs && !(options.may_have_old_peers)())
             }
-            FileKind::Heads | FileKind::Tombstones | FileKind::DatedTombstones => {
-                (1, folder.node.options.compresses_runs)
-            }
+            // Larger pages compress better.
+            FileKind::Index | FileKind::Tombstones => (2, true),
             FileKind::UsedKeys => (USED_KEYS_STRETCH, false),
             _ => (1, false),
         };
@@ -59,7 +55,7 @@ impl Writer {
             contents: Contents::default(),
             probes: Vec::new(),
             page: Vec::new(),
-            page_bytes: folder.node.options.page_bytes * stretch,
+            page_bytes: options.page_bytes * stretch,
             compresses,
             unwritten: Vec::new(),
             written: 0,
@@ -119,7 +115,7 @@ impl Writer {
     }
 
     fn add_block(&mut self, plain: &[u8], compresses: bool) -> StoreResult<()> {
-        let (block, stored) = Block::pack(plain, self.end(), compresses);
+        let (block, stored) = Block::pack(plain, self.description.id, self.end(), compresses);
         self.contents.blocks.push(block);
         self.unwritten.extend(stored);
         if self.unwritten.len() >= WRITE_BYTES { self.write() } else { Ok(()) }
@@ -164,6 +160,7 @@ pub struct Cursor {
     /// The pages that have been read, the current one last.
     pages: Vec<Bytes>,
     unread: Range<usize>,
+    read_ahead: usize,
     key: Range<usize>,
     value: Range<usize>,
 }
@@ -174,7 +171,10 @@ impl Cursor {
         let contents = file.contents(Reach::Archive)?;
         let fences = &contents.guide.fences;
         let unread = fences.page_of(after).unwrap_or(0)..fences.pages();
-        let mut cursor = Self { file, contents, pages: Vec::new(), unread, key: 0..0, value: 0..0 };
+        // The archive charges for each request.
+        let read_ahead = if file.local.is_some() { 2 } else { READ_AHEAD_PAGES };
+        let mut cursor =
+            Self { file, contents, pages: Vec::new(), unread, read_ahead, key: 0..0, value: 0..0 };
         cursor.advance()?;
         while cursor.key().is_some_and(|key| key <= after) {
             cursor.advance()?;
@@ -196,7 +196,8 @@ impl Cursor {
             self.value = 0..0;
         }
         if self.pages.is_empty() && !self.unread.is_empty() {
-            let end = self.unread.end.min(self.unread.start + READ_AHEAD_PAGES);
+            let end = self.unread.end.min(self.unread.start + self.read_ahead);
+            self.read_ahead = READ_AHEAD_PAGES.min(2 * self.read_ahead);
             self.pages = self.file.read_blocks(&self.contents, self.unread.start..end)?;
             self.pages.reverse();
             self.unread.start += self.pages.len();

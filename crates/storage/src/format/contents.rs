@@ -15,11 +15,25 @@ use zstd::bulk::{Compressor, Decompressor};
 
 /// Higher levels save 7% at four times the CPU.
 const ZSTD_LEVEL: i32 = 1;
+/// For small pages of short-lived files. It builds no code for single bytes, which on those takes two
+/// fifths of the time. A larger page holds a large object, whose text may shrink in no other way.
+const QUICK_ZSTD_LEVEL: i32 = -1;
+const SMALL_PAGE_BYTES: usize = 8 << 10;
+/// A run of tombstones of so many segments stays long.
+const LASTING_SEGMENTS: usize = 16;
 
 thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::default();
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+/// Whether a file holds heads or tombstones, and will soon be merged or dropped.
+pub fn is_short_lived(file: FileId) -> bool {
+    match file.kind {
+        FileKind::Heads | FileKind::DatedTombstones => true,
+        FileKind::Tombstones => file.segments().len() < LASTING_SEGMENTS,
+        _ => false,
+    }
 }
 
 /// The least and the greatest identifier in some rows. Rows come only roughly in that order.
@@ -48,9 +62,15 @@ pub struct Block {
 }
 
 impl Block {
-    /// The block and its stored bytes, to be written at `offset`.
-    pub fn pack(plain: &[u8], offset: u64, compresses: bool) -> (Self, Vec<u8>) {
-        let compress = || COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(plain).ok());
+    /// The block and its stored bytes, to be written at `offset` of `file`.
+    pub fn pack(plain: &[u8], file: FileId, offset: u64, compresses: bool) -> (Self, Vec<u8>) {
+        let is_quick = is_short_lived(file) && plain.len() < SMALL_PAGE_BYTES;
+        let level = if is_quick { QUICK_ZSTD_LEVEL } else { ZSTD_LEVEL };
+        let compress = || {
+            COMPRESSOR.with_borrow_mut(|zstd| {
+                zstd.set_compression_level(level).and_then(|()| zstd.compress(plain)).ok()
+            })
+        };
         let shorter = compresses.then(compress).flatten().filter(|it| it.len() < plain.len());
         let stored = shorter.unwrap_or_else(|| plain.to_vec());
         let (extent, plain_length) = (extent_of(&stored, offset), plain.len() as u32);

@@ -66,7 +66,7 @@ pub struct HeadRow<'a> {
 
 impl<'a> HeadRow<'a> {
     pub fn decode(mut value: &'a [u8]) -> StoreResult<Self> {
-        let head = match take::<&[u8]>(&mut value)? {
+        let head = match page::pop_bytes(&mut value)? {
             [] => Head::Destroyed { millisecond: take(&mut value)? },
             body => Head::Living(body),
         };

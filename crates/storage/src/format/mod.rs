@@ -10,6 +10,7 @@
 pub mod contents;
 pub mod filter;
 pub mod index;
+pub mod keyed;
 pub mod mend;
 pub mod page;
 pub mod row;
@@ -25,13 +26,10 @@ fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> StoreResult<T> {
             *bytes = rest;
             Ok(value)
         }
-        Err(_) => Err(StoreError::OtherVersion("a block is intact, but does not decode".into())),
+        Err(_) => Err(undecodable()),
     }
 }
 
-/// The values that lie end to end in `bytes`. It ends at the first that does not decode.
-fn take_each<'a, T: Deserialize<'a>>(mut bytes: &'a [u8]) -> impl Iterator<Item = StoreResult<T>> {
-    std::iter::from_fn(move || {
-        (!bytes.is_empty()).then(|| take(&mut bytes).inspect_err(|_| bytes = &[]))
-    })
+fn undecodable() -> StoreError {
+    StoreError::OtherVersion("a block is intact, but does not decode".into())
 }

@@ -6,12 +6,16 @@
 use bytes::Bytes;
 use hopwire_model::encoding::encode_into;
 use hopwire_model::{
-    Call, Change, EncodedRecord, Entry, HistoryId, Item, ObjectId, ReceiptKey, Record, Revision,
+    Call, Change, EncodedRecord, Entry, HistoryId, Key, ObjectId, ReceiptKey, Record, Revision,
     SendId, Seq, State, StoreResult, Time, Version,
 };
 use serde::{Deserialize, Serialize};
 
-use super::{page, take, take_each};
+use super::{page, take, undecodable};
+
+/// How the two sorts of item begin.
+const ITEM_ENTRY: u8 = 0;
+const ITEM_RECORD: u8 = 1;
 
 /// Which block of which segment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,8 +65,13 @@ pub fn receipt_time(id: HistoryId, is_undated: bool) -> Time {
     if is_undated { Time::MAX } else { id.time }
 }
 
-pub fn rows(block: &[u8]) -> impl Iterator<Item = StoreResult<Row<'_>>> {
-    take_each(block).map(|row| row.map(|(object, body)| Row { object, body }))
+/// It ends at the first that does not decode.
+pub fn rows(mut block: &[u8]) -> impl Iterator<Item = StoreResult<Row<'_>>> {
+    std::iter::from_fn(move || {
+        let row =
+            (!block.is_empty()).then(|| page::pop(&mut block).inspect_err(|_| block = &[]))?;
+        Some(row.map(|(object, body)| Row { object, body }))
+    })
 }
 
 /// The entries of one object in a block.
@@ -116,10 +125,29 @@ impl<'a> Row<'a> {
         Ok((call.receipt_key(), receipt_time(id, send.is_undated)))
     }
 
-    pub fn item(self) -> StoreResult<Item> {
-        match self.is_record() {
-            true => self.record().map(|(id, record)| Item::Record(id, record)),
-            false => Ok(Item::Entry(object_id(self.object)?, decode_entry(self.body)?)),
+    /// Of the object whose controller it belongs to.
+    pub fn key(mut self) -> StoreResult<Key> {
+        let object = match self.is_record() {
+            true => take::<(HistoryId, &str)>(&mut self.body)?.1,
+            false => str::from_utf8(self.object).map_err(|_| undecodable())?,
+        };
+        Ok(ObjectId::key_of(object))
+    }
+
+    /// Appends the encoding of its [`hopwire_model::Item`]. That has the same parts in another order, so
+    /// a state or a record is copied and not decoded.
+    pub fn encode_as_item(mut self, to: &mut Vec<u8>) -> StoreResult<()> {
+        if self.is_record() {
+            to.push(ITEM_RECORD);
+        } else {
+            let (Lead { id, seq, change, revision }, request): (_, &[u8]) = take(&mut self.body)?;
+            to.push(ITEM_ENTRY);
+            page::push_bytes(self.object, to);
+            encode_into(&(seq, id), to);
+            page::push_bytes(request, to);
+            encode_into(&(change, revision), to);
         }
+        to.extend_from_slice(self.body);
+        Ok(())
     }
 }

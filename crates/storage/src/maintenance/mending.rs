@@ -169,7 +169,7 @@ impl Mending {
         } else if let Some(plain) = copies.iter().find_map(|copy| unpack(copy)) {
             // Another version of zstd made that copy, and perhaps this replica's too.
             let end = contents.end_of_blocks().max(stored.size());
-            let (mut packed, bytes) = Block::pack(&plain, end, block.is_compressed());
+            let (mut packed, bytes) = Block::pack(&plain, stored.id(), end, block.is_compressed());
             if fills(block.extent, &bytes) {
                 packed = block;
             }

@@ -19,8 +19,10 @@ pub struct Merge {
     keys: KeyRange,
     writer: Writer,
     step_bytes: u64,
-    /// The inputs that are at the least key.
+    /// The inputs that are at the least key, oldest first.
     least: Vec<usize>,
+    /// The others that have rows left, in falling order of key and then of number.
+    waiting: Vec<usize>,
     places: Vec<Place>,
     value: Vec<u8>,
 }
@@ -38,18 +40,18 @@ impl Merge {
         let folder = runs[0].folder.clone();
         let mut writer = Writer::new(Description::new(id, span), &folder)?;
         writer.list(listed);
+        let carries_from = before.is_some().then(|| span.lowest.time.millisecond());
+        let inputs = before.into_iter().chain(runs).map(|it| Cursor::new(it, b""));
+        let inputs = inputs.collect::<StoreResult<Vec<_>>>()?;
         Ok(Self {
             kind: id.kind,
-            carries_from: before.is_some().then(|| span.lowest.time.millisecond()),
-            inputs: before
-                .into_iter()
-                .chain(runs)
-                .map(|it| Cursor::new(it, b""))
-                .collect::<StoreResult<_>>()?,
+            carries_from,
+            least: (0..inputs.len()).collect(),
+            waiting: Vec::new(),
+            inputs,
             keys: KeyRange::ALL,
             writer,
             step_bytes: folder.node.options.step_bytes,
-            least: Vec::new(),
             places: Vec::new(),
             value: Vec::new(),
         })
@@ -82,19 +84,17 @@ impl Merge {
         self.writer.finish()
     }
 
+    /// Those that were at the least key have moved on since.
     fn find_least(&mut self) {
-        self.least.clear();
-        let mut least: Option<&[u8]> = None;
-        for (input, cursor) in self.inputs.iter().enumerate() {
-            let Some(key) = cursor.key() else { continue };
-            let order = least.map_or(std::cmp::Ordering::Less, |least| key.cmp(least));
-            if order.is_lt() {
-                self.least.clear();
-                least = Some(key);
-            }
-            if order.is_le() {
-                self.least.push(input);
-            }
+        let Self { inputs, least, waiting, .. } = self;
+        let key = |input: usize| inputs[input].key();
+        for input in least.drain(..).filter(|&it| key(it).is_some()) {
+            let place = waiting.partition_point(|&other| (key(other), other) > (key(input), input));
+            waiting.insert(place, input);
+        }
+        least.extend(waiting.pop());
+        while let Some(same) = waiting.pop_if(|&mut other| key(other) == key(least[0])) {
+            least.push(same);
         }
     }
 

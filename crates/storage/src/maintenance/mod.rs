@@ -24,7 +24,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use hopwire_model::{
-    Archived, Checkpoint, FileId, FileKind, Part, Piece, Split, StoreResult, Time, Upkeep,
+    Archived, Checkpoint, Compress, FileId, FileKind, Part, Piece, Split, StoreResult, Time, Upkeep,
 };
 
 pub use self::adopt::Source;
@@ -48,6 +48,7 @@ pub enum Task {
     Split(Split, Option<Checkpoint>),
     Checkpoint {
         checkpoint: Checkpoint,
+        compress: Compress,
         tail: Bytes,
         expired_before: Time,
         is_importing: bool,
@@ -149,7 +150,10 @@ impl Maintainer {
             Task::Write(rows, span) => self.write_block(rows, span)?,
             Task::Upkeep(command) => self.upkeep(command, shared)?,
             Task::Split(split, first) => self.split(split, first, shared)?,
-            Task::Checkpoint { checkpoint, tail, expired_before, is_importing } => {
+            Task::Checkpoint { mut checkpoint, compress, tail, expired_before, is_importing } => {
+                if let Some(compressed) = compress(&checkpoint.memory) {
+                    checkpoint.memory = compressed.into();
+                }
                 let is_kept = |run: &Stored| run.description.span.highest.time >= expired_before;
                 self.catalog.retain(FileKind::Receipts, is_kept);
                 if let Some(window) = self.folder.node.options.dated_id_window {

@@ -2,6 +2,9 @@
 //!
 //! Four runs of one length are merged only if they begin at a multiple of their joint length. So
 //! replicas make the same runs at whatever pace each goes, and can repair and fill each other.
+//!
+//! Large runs skip the first of those merges. Sixteen of them make the same run in one merge as in five,
+//! and each row is written once less. See journal/fewer-merges.md.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,6 +24,8 @@ const RUN_KEYS_MAX: u64 = 12 << 20;
 const USED_KEYS_MAX: u64 = 16 * RUN_KEYS_MAX;
 /// Receipts and dated ids leave a run at a time, so a run spans no more than this part of their stay.
 const RETENTION_PARTS: u32 = 8;
+
+const WIDE_FAN_IN: u32 = FAN_IN * FAN_IN;
 
 /// At most one of each sort is under way.
 #[derive(Default)]
@@ -111,17 +116,34 @@ impl Maintainer {
         for kind in FileKind::RUNS {
             let origin = if kind == FileKind::Heads { self.catalog.progress.closed } else { 0 };
             let runs = self.catalog.within(kind, origin..u32::MAX).windows(FAN_IN as usize);
-            merges.extend(runs.filter_map(|runs| self.merge_of(runs, origin)));
+            let due = runs.filter_map(|runs| self.merge_of(runs, origin));
+            merges.extend(due.filter_map(|id| self.widened(id, origin)));
         }
         merges.sort_by_key(|id| id.end - id.first);
         merges
+    }
+
+    /// The merge to make in place of `id`, which is usually itself. `None` if it waits for more runs.
+    fn widened(&self, id: FileId, origin: u32) -> Option<FileId> {
+        let (options, indexed) = (&self.folder.node.options, self.catalog.progress.indexed);
+        let first = id.first - (id.first - origin) % WIDE_FAN_IN;
+        let wide = first..indexed.min(first + WIDE_FAN_IN);
+        let runs = self.catalog.within(id.kind, wide.clone());
+        let inputs = self.catalog.within(id.kind, id.segments());
+        let bytes: u64 = inputs.iter().map(|run| run.description.plain_bytes).sum();
+        let are_all_unmerged = id.end - id.first == FAN_IN && runs.len() == wide.len();
+        if !are_all_unmerged || bytes < options.large_merge_bytes || (options.may_have_old_peers)()
+        {
+            return Some(id);
+        }
+        (runs.len() == WIDE_FAN_IN as usize).then(|| self.merge_of(runs, origin).unwrap_or(id))
     }
 
     fn merge_of(&self, runs: &[Arc<Stored>], origin: u32) -> Option<FileId> {
         let id = FileId { end: runs.last()?.id().end, ..runs[0].id() };
         let length = id.end - id.first;
         let are_siblings = (id.first - origin).is_multiple_of(length)
-            && runs.iter().all(|run| (run.id().end - run.id().first) * FAN_IN == length);
+            && runs.iter().all(|run| run.id().segments().len() * runs.len() == length as usize);
         let span = runs.iter().map(|run| run.description.span).reduce(|a, b| a.join(b))?;
         let options = &self.folder.node.options;
         let stay = match id.kind {

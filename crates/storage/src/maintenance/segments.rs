@@ -21,7 +21,7 @@ impl Maintainer {
             None => self.create_segment(span)?,
         };
         let mut contents = Contents::clone(&*open.contents(Reach::Disk)?);
-        let (block, stored) = Block::pack(&rows, contents.end_of_blocks(), true);
+        let (block, stored) = Block::pack(&rows, open.id(), contents.end_of_blocks(), true);
         self.folder.write(&*self.writable(&mut open)?, &stored, block.extent.offset)?;
         open.description.span = open.description.span.join(span);
         open.description.plain_bytes += rows.len() as u64;

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::fast::FixedState;
-use hopwire_model::FileId;
+use hopwire_model::{Digest, FileId};
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::format::contents::Contents;
+use crate::format::keyed::KeyedBlock;
 
 /// Large enough for a closed index's contents.
 const SHARD_BYTES_MIN: usize = 8 << 20;
@@ -21,6 +22,11 @@ pub enum Key {
     Block {
         folder: u64,
         file: FileId,
+        block: u32,
+    },
+    /// Of a sealed segment, by that segment's digest, so that all the stores that have it share this.
+    Keyed {
+        segment: Digest,
         block: u32,
     },
     /// Copies of a file may lie differently, and a repair may move the blocks of one.
@@ -37,6 +43,7 @@ pub enum Key {
 #[derive(Clone)]
 pub enum Cached {
     Block(Bytes),
+    Keyed(Arc<KeyedBlock>),
     Contents(Arc<Contents>),
 }
 
@@ -47,6 +54,7 @@ impl Weighter<Key, Cached> for ByBytes {
     fn weight(&self, _: &Key, value: &Cached) -> u64 {
         let bytes = match value {
             Cached::Block(block) => block.len(),
+            Cached::Keyed(block) => block.memory_bytes(),
             Cached::Contents(contents) => contents.memory_bytes(),
         };
         (bytes + ITEM_OVERHEAD_BYTES) as u64

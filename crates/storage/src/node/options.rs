@@ -48,6 +48,11 @@ pub struct Options {
     /// Whether short-lived runs of heads and tombstones are compressed. Replicas may differ in this, and
     /// either sort reads both forms. An audit, whose limit is the processor, does without.
     pub compresses_runs: bool,
+    /// Four runs of single segments that hold so much in all wait for twelve more, and the sixteen are merged
+    /// at once. Replicas should agree on it, so that they have the same runs to repair each other from.
+    pub large_merge_bytes: u64,
+    /// Whether a peer may still run the release `c4310433`. Runs are then stored and merged as it does.
+    pub may_have_old_peers: Arc<dyn Fn() -> bool + Send + Sync>,
     /// A checkpoint goes to a peer in pieces of this size.
     pub chunk_bytes: u64,
     /// A job yields after about so many bytes.
@@ -81,6 +86,8 @@ impl Default for Options {
             block_bytes: 64 << 10,
             page_bytes: 4 << 10,
             compresses_runs: true,
+            large_merge_bytes: 4 << 20,
+            may_have_old_peers: Arc::new(|| false),
             chunk_bytes: 1 << 20,
             step_bytes: 1 << 20,
             scrub_bytes_per_second: None,

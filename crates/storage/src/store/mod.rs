@@ -24,9 +24,9 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use hopwire_model::encoding::encode;
 use hopwire_model::{
-    Birth, Checkpoint, Checkpoints, Chunk, Damage, FileKind, Health, LogEntry, LogPosition, Piece,
-    ReceiptKey, Repair, Repairs, ReplicaId, SharedHeads, Split, Splitting, StoreError, StoreResult,
-    Stretch, Time, Upkeep,
+    Birth, Checkpoint, Checkpoints, Chunk, Compress, Damage, FileKind, Health, LogEntry,
+    LogPosition, Piece, ReceiptKey, Repair, Repairs, ReplicaId, SharedHeads, Split, Splitting,
+    StoreError, StoreResult, Stretch, Time, Upkeep,
 };
 use hopwire_slots::Published;
 
@@ -183,7 +183,11 @@ impl Drop for FileStore {
 }
 
 impl Checkpoints for FileStore {
-    fn begin_checkpoint(&mut self, checkpoint: Checkpoint) -> StoreResult<()> {
+    fn begin_checkpoint_with(
+        &mut self,
+        checkpoint: Checkpoint,
+        compress: Compress,
+    ) -> StoreResult<()> {
         self.finish_replay()?;
         self.take_news()?;
         // If nothing could be read, nothing has been added either.
@@ -193,7 +197,13 @@ impl Checkpoints for FileStore {
         };
         self.import.take_if(|import| import.is_overtaken_by(checkpoint.position));
         let (expired_before, is_importing) = (self.expired_before, self.import.is_some());
-        self.shared.post(Task::Checkpoint { checkpoint, tail, expired_before, is_importing });
+        self.shared.post(Task::Checkpoint {
+            checkpoint,
+            compress,
+            tail,
+            expired_before,
+            is_importing,
+        });
         Ok(())
     }
 

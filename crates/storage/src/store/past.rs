@@ -8,7 +8,6 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use hopwire_model::encoding::encode_into;
 use hopwire_model::{
     Entry, FileKind, Gathering, HistoryId, KeyRange, ObjectId, Piece, ReceiptKey, Record, Seq,
     StoreError, StoreResult, Stretch, Time,
@@ -20,6 +19,7 @@ use crate::files::table::Cursor;
 use crate::format::contents::Span;
 use crate::format::filter::Probe;
 use crate::format::index::{Head, HeadRow, Place};
+use crate::format::keyed::KeyedBlock;
 use crate::format::row::{self, Address};
 
 pub const END_OF_TIME: HistoryId = HistoryId { time: Time::MAX, serial: u64::MAX };
@@ -228,10 +228,8 @@ impl Past {
                     let contents = segment.contents(self.reach)?;
                     for (block, &span) in contents.guide.spans.iter().enumerate() {
                         if wants(&gathering, span) {
-                            offer(
-                                &segment.block_in_scan(&contents, block, self.reach)?,
-                                &mut gathering,
-                            )?;
+                            let block = segment.keyed_block(&contents, block, self.reach)?;
+                            block.offer_to(&mut gathering)?;
                         }
                     }
                 }
@@ -239,7 +237,7 @@ impl Past {
         }
         for (_, block, span) in &self.blocks {
             if wants(&gathering, *span) {
-                offer(block, &mut gathering)?;
+                KeyedBlock::of(block.clone())?.offer_to(&mut gathering)?;
             }
         }
         Ok(gathering.finish())
@@ -295,29 +293,6 @@ pub fn record_in(block: &[u8], key: ReceiptKey) -> StoreResult<(HistoryId, Recor
     found
         .ok_or_else(|| StoreError::OtherVersion("a receipt's record is not in its block".into()))?
         .record()
-}
-
-fn offer(block: &[u8], gathering: &mut Gathering) -> StoreResult<()> {
-    let mut encoded = Vec::new();
-    for row in row::rows(block) {
-        let row = row?;
-        let id = row.id()?;
-        if !gathering.wants(id, id) {
-            continue;
-        }
-        if gathering.wants_kind_of(row.object)
-            && let item = row.item()?
-            && gathering.wants_item(&item)
-        {
-            encoded.clear();
-            encode_into(&item, &mut encoded);
-            gathering.offer(id, &encoded);
-        } else {
-            gathering.pass_over(id, row.object.len() + row.body.len());
-        }
-    }
-    gathering.trim();
-    Ok(())
 }
 
 /// Leaves out the indexes whose periods begin after `segment`.

@@ -8,6 +8,7 @@ mod dated;
 mod histories;
 mod holes;
 mod memory;
+mod merges;
 mod reference;
 mod repair;
 mod replica;

@@ -150,6 +150,36 @@ fn a_page_of_a_half_that_has_no_past_does_not_read_all_of_the_others() {
     assert!(empty <= 10 * usual, "{empty} reads of the archive, where {usual} are usual");
 }
 
+/// Reads of the archive are counted, so they show whether a block is read again.
+#[test]
+fn the_halves_on_one_node_read_their_common_past_once() {
+    let bucket = Arc::<MemoryBucket>::default();
+    let options = hopwire_storage::Options { memory_bytes: 64 << 20, ..bucket.options() };
+    let mut node = Replica::with(options.clone(), 1, 1);
+    for _ in 0..6 {
+        node.fill(800);
+        archive_all(&mut [&mut node]).unwrap();
+    }
+    apply_split(&mut node).unwrap();
+    let (lower, upper) = KeyRange::ALL.split_at(SPLIT.at).unwrap();
+    let gets_for_upper = |has_read_lower: bool| {
+        let reference = node.reference.within(upper);
+        let mut child =
+            Replica::open_in(CHILD_DIR, node.disk.snapshot(), options.clone(), reference, 7)
+                .unwrap();
+        let all = |keys| Gathering::new(id_at(0), id_at(1 << 40), usize::MAX).within(keys);
+        if has_read_lower {
+            let (mut parent, _) = child.storage.open(Path::new(DIR), || {}).unwrap();
+            parent.stretch(all(lower)).unwrap();
+        }
+        let before = child.storage.usage().archive_gets;
+        (child.store.stretch(all(upper)).unwrap(), child.storage.usage().archive_gets - before)
+    };
+    let [(alone, gets_alone), (second, gets_second)] = [false, true].map(gets_for_upper);
+    assert!(alone == second);
+    assert!(gets_second < gets_alone, "{gets_second} reads, and {gets_alone} with nothing shared");
+}
+
 /// More stores of `node`, which take the sender's checkpoint in step, as the parts of a split would.
 fn fill_parts(
     node: &mut Replica,

@@ -26,7 +26,6 @@ use histories::{Head, Histories, Sighting};
 use holdings::{Holdings, Layouts};
 pub use judge::Findings;
 use judge::Judge;
-use pages::Pages;
 use ranges::Range;
 use replay::Replay;
 
@@ -144,7 +143,7 @@ impl Check {
         let KeyRange { first, last } = range.keys;
         let keys = hopwire_client::KeyRange { first: first.to_string(), last: last.to_string() };
         let mut pages =
-            Pages::new(keys, clients.clone(), self.cut, self.eras.clone(), self.bourse.is_some());
+            pages::pages(keys, &clients, (self.cut, self.eras.clone()), self.bourse.is_some());
         let mut scan = Scan { histories: Histories::default(), replay: self.new_replay() };
         while let Some(pages) = pages.next().await? {
             let (this, range) = (self.clone(), range.clone());

@@ -187,6 +187,20 @@ fn a_status_outside_the_interface_is_caught() {
 }
 
 #[test]
+fn a_node_that_has_stepped_aside_may_say_so_but_only_as_the_interface_does() {
+    let is_allowed = |status, code| {
+        let mut record = record(1, CALLS, Flaw::None);
+        let now = record.exchanges.iter().find(|exchange| exchange.call == Call::Now).unwrap();
+        let reply = Reply::Http { status, body: json!({"outcome": "aborted", "code": code}) };
+        record.exchanges.push(Exchange { reply, ..now.clone() });
+        !check(&record).breaks(Promise::Interface)
+    };
+    assert!(is_allowed(503, "not_ready"));
+    assert!(!is_allowed(429, "not_ready"));
+    assert!(!is_allowed(503, "closed"));
+}
+
+#[test]
 fn a_strict_deployment_may_reject_a_new_request_but_not_a_settled_one() {
     let judge = |edition, key_ending| {
         let mut record = record(1, CALLS, Flaw::None);

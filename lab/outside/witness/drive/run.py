@@ -10,6 +10,7 @@ from random import Random
 from . import aftermath
 from .audits import Auditor
 from .changing_cluster import ChangingCluster
+from .children import note_children
 from .client import Client, Nodes, Unanswered, ask_once, insist
 from .crowd import LARGEST_FIRM, crowd
 from .dev_cluster import DevCluster
@@ -84,6 +85,7 @@ def drive(options, recorder, urls, token, do_harm):
     client = Client(Nodes(stage.urls), stage.tokens, recorder, Random(options.seed))
     prepare(stage, client, options.reshape)
     client.nodes.follow_moves(token, Random(options.seed))
+    note_children(client.nodes, token, recorder)
     auditor = Auditor(options.hopwire, stage, recorder) if options.hopwire else None
     with Load(stage, options.record, options.seed, options.processes):
         time.sleep(1)

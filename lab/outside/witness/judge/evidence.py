@@ -114,7 +114,7 @@ class Evidence:
     def controllers(self):
         """A split that gives up leaves a gap in their numbers."""
         later = (each["id"] for placement in self.all("placement") for each in placement["map"]["controllers"])
-        return {*range(self.stage["controllers"]), *later}
+        return {*range(self.stage["controllers"]), *later, *(child["id"] for child in self.all("child"))}
 
     @cached_property
     def calls(self):

@@ -69,20 +69,19 @@ def is_amid_a_split(evidence: Evidence, send: dict[str, Any]) -> bool:
 
 
 def is_amid_an_unasked_split(evidence: Evidence, send: dict[str, Any]) -> bool:
-    """The balancer's own show only as a child that is new in a placement, and that no command reported."""
+    """The balancer's own show only as a child that is new in the placement, and that no command reported."""
     ordered = {
         json.loads(change["output"])["id"]
         for change in evidence.all("change")
         if change["arguments"][0] == "split" and change["exit"] == 0
     }
-    controller, known, since = send["body"].get("controller"), ordered, evidence.stage["ended"]
-    for placement in sorted(evidence.all("placement"), key=lambda each: each["ended"]):
-        new = [each for each in placement["map"]["controllers"] if each["id"] not in known]
-        is_parent = any(each.get("parent") is not None and each["parent"] == controller for each in new)
-        if is_parent and since < send["ended"] and send["began"] < placement["ended"] + 2:
-            return True
-        known, since = known | {each["id"] for each in new}, placement["began"]
-    return False
+    return any(
+        child["id"] not in ordered
+        and child["parent"] == send["body"].get("controller")
+        and child["began"] - 5 < send["ended"]
+        and send["began"] < child["ended"] + 5
+        for child in evidence.all("child")
+    )
 
 
 def limits_are_true(evidence):

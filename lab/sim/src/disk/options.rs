@@ -81,7 +81,8 @@ pub fn options(plan: &Plan, archive: Arc<dyn Bucket>, life: u64) -> Options {
         block_bytes: storage.block_bytes,
         page_bytes: storage.page_bytes,
         // As while nodes are upgraded, and go back.
-        compresses_runs: !life.is_multiple_of(3),
+        may_have_old_peers: Arc::new(move || life.is_multiple_of(3)),
+        large_merge_bytes: storage.step_bytes / 8,
         chunk_bytes: plan.chunk_bytes as u64,
         step_bytes: storage.step_bytes,
         scrub_bytes_per_second: storage.scrub_bytes_per_second,

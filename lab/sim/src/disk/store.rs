@@ -14,10 +14,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use hopwire_model::encoding::encode;
 use hopwire_model::{
-    Archived, Archiving, Birth, Checkpoint, Checkpoints, Chunk, Claim, Damage, EncodedRecord,
-    Entry, FileId, Gathering, Health, HistoryId, HistoryStore, KeyRange, LogEntry, LogPosition,
-    Moment, ObjectId, Piece, ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq, SharedHeads,
-    Split, Splitting, StoreError, StoreResult, Stretch, Time, Upkeep, Version,
+    Archived, Archiving, Birth, Checkpoint, Checkpoints, Chunk, Claim, Compress, Damage,
+    EncodedRecord, Entry, FileId, Gathering, Health, HistoryId, HistoryStore, KeyRange, LogEntry,
+    LogPosition, Moment, ObjectId, Piece, ReceiptKey, Record, Repairs, ReplicaId, RequestKey, Seq,
+    SharedHeads, Split, Splitting, StoreError, StoreResult, Stretch, Time, Upkeep, Version,
 };
 use hopwire_storage::{FileStore, Options, Storage};
 
@@ -352,7 +352,11 @@ impl HistoryStore for CheckedStore {
 }
 
 impl Checkpoints for CheckedStore {
-    fn begin_checkpoint(&mut self, checkpoint: Checkpoint) -> StoreResult<()> {
+    fn begin_checkpoint_with(
+        &mut self,
+        checkpoint: Checkpoint,
+        compress: Compress,
+    ) -> StoreResult<()> {
         let (position, durable) = (checkpoint.position, self.checkpointed()?);
         let last = std::mem::replace(&mut self.expected.borrow_mut().checkpoint, position);
         assert_eq!(durable, last, "two checkpoints at once");
@@ -361,7 +365,7 @@ impl Checkpoints for CheckedStore {
             let length = *chronicle.checkpoints.entry(position).or_insert(it.length);
             assert_eq!(length, it.length, "replicas differ at {position:?}");
         });
-        self.real().begin_checkpoint(checkpoint)
+        self.real().begin_checkpoint_with(checkpoint, compress)
     }
 
     fn checkpointed(&mut self) -> StoreResult<LogPosition> {

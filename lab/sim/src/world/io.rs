@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Sign;
 use super::assumptions::Assumptions;
+use super::bundles::members;
 use super::durability::Landmarks;
 use super::sign::report_in;
 
@@ -21,6 +22,8 @@ pub struct SimulatedIo<'a> {
     /// The share of turns that go to any waiting task, and not to the first.
     pub overtaking: f64,
     pub is_traced: bool,
+    /// A fault is aimed at one step of the protocol, so the members of a bundle must go one by one.
+    pub opens_bundles: bool,
     pub assumptions: &'a mut Assumptions,
     pub landmarks: &'a mut Landmarks,
     pub deeds: VecDeque<Deed>,
@@ -30,7 +33,7 @@ pub struct SimulatedIo<'a> {
 
 pub struct Deed {
     pub sign: Option<Sign>,
-    /// `None` for a message from one task to another, which has arrived already.
+    /// `None` for a message from one task to another, which has arrived already, or one within a bundle.
     pub output: Option<Output>,
 }
 
@@ -44,6 +47,21 @@ impl Io for SimulatedIo<'_> {
     }
 
     fn obey(&mut self, output: Output) {
+        if let Output::Send { to, message } = &output
+            && !matches!(message, Message::Forwarded(it) if it.from != self.me || it.hops > 0)
+            && let Some(members) = members(message)
+        {
+            // False grants are aimed at reservations.
+            if self.opens_bundles || members.iter().any(|it| Sign::of(it) == Some(Sign::Reserve)) {
+                let to = *to;
+                return members
+                    .into_iter()
+                    .for_each(|message| self.obey(Output::Send { to, message }));
+            }
+            // Each is a step that its turn pays for. The bundle itself stands for the first.
+            let others = members[1..].iter().map(|it| Deed { sign: Sign::of(it), output: None });
+            self.deeds.extend(others);
+        }
         let sign = match &output {
             // A node that passes a message on vouches for nothing in it.
             Output::Send { message: Message::Forwarded(it), .. } if it.from != self.me => None,
@@ -65,6 +83,9 @@ impl Io for SimulatedIo<'_> {
     }
 
     fn overhear(&mut self, message: &Message) {
+        if let Some(members) = members(message) {
+            return members.iter().for_each(|member| self.overhear(member));
+        }
         if self.is_traced {
             println!("{:10} {:?} tells itself {message:?}", "", self.me);
         }
@@ -80,7 +101,11 @@ impl Io for SimulatedIo<'_> {
 }
 
 impl SimulatedIo<'_> {
+    /// A bundle has the sign of its first member.
     fn hear(&mut self, message: &Message) -> Option<Sign> {
+        if let Some(members) = members(message) {
+            return members.iter().map(|member| self.hear(member)).reduce(|first, _| first)?;
+        }
         self.assumptions.hear(message);
         self.landmarks.hear(message);
         self.reporters.extend(report_in(message).map(|report| report.from));

@@ -4,6 +4,7 @@
 //! run until there is something to [`Notice`].
 
 mod assumptions;
+mod bundles;
 mod clocks;
 mod commits;
 mod durability;
@@ -292,11 +293,16 @@ impl World {
         })
     }
 
-    /// The same, decoded. One that is being forwarded has its first sender and its last receiver.
+    /// The same, decoded and out of their bundles. One that is being forwarded has its first sender and
+    /// its last receiver.
     pub fn messages_in_flight(&self) -> impl Iterator<Item = (NodeId, NodeId, Message)> {
-        self.in_flight().filter_map(|(from, to, bytes)| match decode(bytes).ok()? {
+        let opened = self.in_flight().filter_map(|(from, to, bytes)| match decode(bytes).ok()? {
             Message::Forwarded(it) => Some((it.from, it.to, it.open()?)),
             message => Some((from, to, message)),
+        });
+        opened.flat_map(|(from, to, message)| {
+            let members = bundles::members(&message).unwrap_or_else(|| vec![message]);
+            members.into_iter().map(move |member| (from, to, member))
         })
     }
 

@@ -65,7 +65,9 @@ impl Sign {
             | Message::Fetched(_)
             | Message::Gateway(_, ToGateway::RunResult(_))
             | Message::Lane(_, ToLane::RunResult(_)) => Self::Hop,
-            Message::Lane(_, ToLane::HandOver(_) | ToLane::Guess(..)) => Self::HandOver,
+            Message::Lane(_, ToLane::HandOver(_) | ToLane::Guess(..) | ToLane::Letter(..)) => {
+                Self::HandOver
+            }
             Message::Lane(_, ToLane::Grants(..)) => Self::Grant,
             Message::Gateway(_, ToGateway::LaneReply(..)) => Self::LaneReply,
             Message::Leases(LeaseNews::Table(..)) => Self::LeaseTable,

@@ -124,6 +124,8 @@ impl World {
             random: &mut self.random,
             overtaking: self.plan.overtaking,
             is_traced: self.plan.is_traced,
+            opens_bundles: self.ambush.is_some()
+                || !(self.network.deaf_to.is_empty() && self.network.muted.is_empty()),
             assumptions: &mut self.assumptions,
             landmarks: &mut self.landmarks,
             deeds: std::mem::take(&mut process.outbox),

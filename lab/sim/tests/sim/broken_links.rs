@@ -252,6 +252,19 @@ fn a_node_that_is_only_late_is_not_taken_for_a_broken_link() {
     assert_eq!(world.coverage().times(Counter::FoundDetour), 0);
 }
 
+#[test]
+fn a_node_whose_network_stalls_now_and_then_does_not_go_round_its_links() {
+    let (mut world, stalling) = (stage(), DIRECTORY[0]);
+    let cells = open_cells(&mut world);
+    for _ in 0..3 {
+        world.isolate(&[stalling], Cut { until: world.now() + ms(400), holds_messages: true });
+        world.run_for(ms(1_500));
+    }
+    world.request(stalling, append(&cells.each_ref(), "after"));
+    let borne = borne_within(&mut world, 500);
+    assert!(borne.iter().all(|&(from, ..)| from != stalling), "{borne:?}");
+}
+
 fn envelope(from: NodeId, to: NodeId, message: &Message) -> Message {
     Message::Forwarded(Forwarded::wrap(from, to, message, false))
 }

@@ -75,7 +75,15 @@ pub fn id_of(play: &mut Play, gateway: NodeId, home: usize, steps: &[&str]) -> H
 
 #[test]
 fn a_writer_waits_outside_and_delays_nobody_else() {
-    let (mut play, gateway) = with_deaf_writer(eager(usual()));
+    // The lease lasts a second, so that two others can commit before the writer returns.
+    let mut plan = eager(usual());
+    (plan.timing.lease.term, plan.timing.lease.renew_every) = (ms(1_000) * 5 / 3, ms(250));
+    others_commit_while_a_writer_waits(plan, 2);
+    others_commit_while_a_writer_waits(eager(usual()), 1);
+}
+
+fn others_commit_while_a_writer_waits(plan: Plan, others: usize) {
+    let (mut play, gateway) = with_deaf_writer(plan);
     let neighbour = cells(&play.world, 0).nth(1).unwrap();
     settled(play.world.ask(GATEWAY, send(&neighbour, hopwire_check::probe::OPEN, &[], "open")));
     await_lease(&mut play);
@@ -94,7 +102,7 @@ fn a_writer_waits_outside_and_delays_nobody_else() {
     let writer = play.begin(gateway, 0, &["append $0", "append $2"]);
     // Until its one vote has been refused, and has let go of what it held.
     play.read_for(ms(100) + DATING + 2 * BACKING);
-    for _ in 0..2 {
+    for _ in 0..others {
         let took = other(&mut play);
         assert!(took < alone + ms(30), "{took:?}, and {alone:?} with no writer");
     }

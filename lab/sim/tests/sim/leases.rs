@@ -229,6 +229,18 @@ fn readers_wait_through_a_rare_write_and_stay_away_from_the_owner() {
 }
 
 #[test]
+fn a_write_takes_under_a_second_wherever_in_the_term_it_comes() {
+    for offset in [0, 50, 100] {
+        let mut play = Play::leased(eager(usual()));
+        play.read_for(ms(1_000 + offset));
+        let writer = play.begin(GATEWAY, 2, &["append $0"]);
+        play.read_for(ms(1_000));
+        assert!(play.is_answered(writer));
+        play.end();
+    }
+}
+
+#[test]
 fn a_write_that_is_not_rare_ends_the_lease() {
     let mut play = Play::leased(usual());
     let first = play.begin(GATEWAY, 0, &["append $0"]);

@@ -356,9 +356,7 @@ fn a_quiet_lane_beyond_a_detour_is_not_taken_for_dead() {
     }
 }
 
-/// Open: see journal/bugs/hot-objects-on-long-links.md.
 #[test]
-#[should_panic(expected = "the line fell behind")]
 fn a_line_keeps_up_with_three_letters_in_two_seconds() {
     let mut world = stage_far(Layout::Spread, 100);
     let [from, to, _] = open_cells(&mut world);

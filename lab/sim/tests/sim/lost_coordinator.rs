@@ -5,7 +5,7 @@ use hopwire_lane::ProgramId;
 use hopwire_model::encoding::encode;
 use hopwire_model::{ControllerId, Layout};
 use hopwire_node::{Request, Timing};
-use hopwire_protocol::{Answer, AttemptStatus, Found, LeaderRequest, Report, Task};
+use hopwire_protocol::{Answer, AttemptStatus, Counter, Found, LeaderRequest, Report, Task};
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use hopwire_sim::{Cluster, Plan};
 
@@ -50,15 +50,37 @@ fn count_pairs(world: &mut World) -> usize {
     firsts.into_iter().filter(|exists| *exists).count()
 }
 
-/// Returns how many transactions the participants committed by themselves.
-fn lose_coordinator_after(sign: Sign, times: u32) -> usize {
+/// Stops once all that the coordinator had sent has arrived.
+fn crash_coordinator_after(sign: Sign, times: u32) -> World {
     let mut world = stage();
-    let pairs = pairs(&world);
-    pairs.iter().for_each(|pair| assert!(world.request(GATEWAY, create(pair)).is_some()));
+    pairs(&world).iter().for_each(|pair| assert!(world.request(GATEWAY, create(pair)).is_some()));
     run_until_shown(&mut world, sign, times);
     world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
-
     world.run_for(ms(300));
+    world
+}
+
+/// How many each of the two participants has logged, the fewer first.
+fn seals(world: &World) -> [usize; 2] {
+    let counters = |controller| world.status(leader(world, controller)).unwrap().counters;
+    let mut seals = [0, 1].map(|controller| counters(controller)[&Counter::Sealed] as usize);
+    seals.sort();
+    seals
+}
+
+/// Seals leave a bundle at a time, so one participant is usually ahead. This is the first number from
+/// 3,500 on at which both have had as many.
+fn even_seals() -> usize {
+    seals(&crash_coordinator_after(Sign::Seal, 2 * 3_500))[1]
+}
+
+/// Returns how many transactions the participants committed by themselves.
+fn lose_coordinator_after(sign: Sign, times: u32) -> usize {
+    recover(crash_coordinator_after(sign, times))
+}
+
+fn recover(mut world: World) -> usize {
+    let pairs = pairs(&world);
     assert!(pending(&world, 0) >= 3_000 && pending(&world, 1) >= 3_000);
     world.run_for(ms(1_700));
     assert_eq!((pending(&world, 0), pending(&world, 1)), (0, 0));
@@ -77,14 +99,29 @@ fn amid_its_prepares_all_abort() {
 
 #[test]
 fn amid_its_seals_those_that_reached_every_participant_commit_and_the_rest_abort() {
-    assert_eq!(lose_coordinator_after(Sign::Seal, 2 * 3_500), 3_500);
+    let sealed = even_seals();
+    let world = crash_coordinator_after(Sign::Seal, 2 * sealed as u32);
+    assert!(seals(&world) == [sealed; 2] && sealed < TRANSACTIONS);
+    assert_eq!(recover(world), sealed);
 }
 
 /// That one goes the way of the first referral. The others are as before.
 #[test]
 fn one_whose_seal_reached_only_one_participant_has_one_outcome() {
-    let committed = lose_coordinator_after(Sign::Seal, 2 * 3_500 + 1);
-    assert!((3_500..=3_501).contains(&committed), "{committed}");
+    let sealed = even_seals();
+    let world = crash_coordinator_after(Sign::Seal, 2 * sealed as u32 + 1);
+    assert_eq!(seals(&world), [sealed, sealed + 1]);
+    let committed = recover(world);
+    assert!((sealed..=sealed + 1).contains(&committed), "{committed}");
+}
+
+#[test]
+fn so_has_each_of_a_bundle_whose_seals_reached_only_one_participant() {
+    let world = crash_coordinator_after(Sign::Seal, 2 * 3_500);
+    let [by_both, by_either] = seals(&world);
+    assert!(by_either > by_both + 1);
+    let committed = recover(world);
+    assert!((by_both..=by_either).contains(&committed), "{committed}");
 }
 
 #[test]

@@ -233,3 +233,59 @@ fn a_firms_full_share_of_letters_does_not_block_anothers_on_its_line() {
 fn nor_does_a_handler_that_would_take_all_the_room_that_is_left() {
     post_behind_a_full_share(20);
 }
+
+/// A line is held up until it has so many light letters, and behind them 300 that each burn over a million.
+/// In two seconds the quota allows 60 of those, and the 32 usual places may overshoot it.
+fn deliver_heavy_letters_behind(light: u64) {
+    let (mut world, [own, _, lost]) = stage_post(Plan::ordinary(1, 3));
+    cut_off(&mut world, 2);
+    let stuck = ("tell", json!({"target": own, "others": [lost]}));
+    let letters = [(stuck, 1), (("tell", json!({"target": own})), light)];
+    for (group, ((message, arguments), count)) in
+        letters.into_iter().chain([(("repeat", json!({"work": 100_000})), 300)]).enumerate()
+    {
+        for number in 0..count {
+            let key = format!("{group}-{number}");
+            world.request(GATEWAY, by("flood", &own, message, arguments.clone(), &key));
+            world.run_for(ms(5));
+        }
+        world.run_for(ms(1_000));
+    }
+    assert_eq!(heard(&mut world, &own), 300);
+    set_fuel_quota(&mut world, "flood", 20_000_000);
+    world.heal();
+    let before = 300 + 1 + light;
+    while heard(&mut world, &own) <= before {}
+    world.run_for(ms(2_000));
+    let heavy = heard(&mut world, &own) - before;
+    assert!(heavy <= 120, "the quota was overshot: {heavy} heavy letters");
+}
+
+#[test]
+fn a_backlog_of_heavy_letters_keeps_to_the_fuel_quota() {
+    deliver_heavy_letters_behind(0);
+}
+
+/// Open: see journal/bugs/light-letters-earn-a-heavy-burst.md.
+#[test]
+#[should_panic(expected = "the quota was overshot")]
+fn so_does_one_that_follows_light_letters() {
+    deliver_heavy_letters_behind(400);
+}
+
+/// A lane pauses after each such run, and so would return most of them.
+#[test]
+fn only_a_few_letters_that_run_long_go_together() {
+    let (mut world, [own, ..]) = stage_post(Plan::ordinary(1, 3));
+    for number in 0..40 {
+        let key = number.to_string();
+        world.request(GATEWAY, by("flood", &own, "repeat", json!({"work": 500_000}), &key));
+    }
+    world.run_for(ms(3_000));
+    let followed = world.coverage().times(Counter::LetterFollowed);
+    let before = heard(&mut world, &own);
+    world.run_for(ms(3_000));
+    let followed = world.coverage().times(Counter::LetterFollowed) - followed;
+    assert!(followed < 200, "{followed} followed");
+    assert!(heard(&mut world, &own) >= before + 10);
+}

@@ -59,8 +59,8 @@ function isOver(text: string, bytes: number): boolean {
   return text.length * 3 > bytes && bytesOf(text).length > bytes;
 }
 
-/** FNV-1a, as eight hexadecimal digits. */
-function hashOf(text: string): string {
+/** @internal FNV-1a, as eight hexadecimal digits. */
+export function hashOf(text: string): string {
   let hash = 0x811c_9dc5;
   for (const unit of text) hash = Math.imul(hash ^ unit.charCodeAt(0), 0x0100_0193);
   return (hash >>> 0).toString(16).padStart(8, "0");

@@ -9,6 +9,7 @@ const CALM: Signs = Signs {
     was_paused: false,
     is_loaded: true,
     has_cover: true,
+    have_peers_room: false,
     strain: 0.0,
     turn_strain: 0.0,
     preferred_leads: 3,
@@ -55,6 +56,18 @@ fn a_weak_node_carries_most_of_what_it_can_and_keeps_its_leads() {
     assert!((40.0..=52.0).contains(&mean), "it can carry 50%, and took {mean}%");
     assert!(rounds.iter().all(|(it, queue)| it.state == ServiceState::Serving && *queue < 0.2));
     assert!(!model.regulator.is_heard(true));
+}
+
+#[test]
+fn a_node_that_no_longer_looks_weak_takes_back_only_what_it_can_carry_unless_its_peers_lag_too() {
+    let is_back = |have_peers_room, load| {
+        let mut model = Model::default();
+        model.run(WEAK, 1.5, 20);
+        let rounds = model.run(Signs { have_peers_room, ..CALM }, load, 300);
+        assert!(model.regulator.is_heard(false));
+        rounds.iter().any(|(service, _)| service.is_full())
+    };
+    assert_eq!([is_back(true, 1.5), is_back(true, 0.9), is_back(false, 1.5)], [false, true, true]);
 }
 
 #[test]

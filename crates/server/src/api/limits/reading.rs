@@ -32,6 +32,8 @@ pub struct Reading {
     deadline: Instant,
     /// For what the replica finds.
     room: usize,
+    /// A scan's date covers reads up to this cut, so those need no date of their own.
+    scan_date: Option<HistoryId>,
     held: Held,
 }
 
@@ -53,7 +55,8 @@ impl Reading {
     ) -> Self {
         let held = Held { memory, _open: open, turn: None, scan: None };
         let deadline = Instant::now() + admitted.timeout;
-        Self { api, caller, priority: admitted.priority, deadline, room: BLOCK_BYTES, held }
+        let (priority, room) = (admitted.priority, BLOCK_BYTES);
+        Self { api, caller, priority, deadline, room, scan_date: None, held }
     }
 
     pub fn time_left(&self) -> Duration {
@@ -118,6 +121,9 @@ impl Reading {
         query: Query,
         at: Option<HistoryId>,
     ) -> Result<(HistoryId, Found), Problem> {
+        if let Some(at) = at.filter(|&at| Some(at) <= self.scan_date) {
+            return Ok((at, self.peek_undated(query, at, self.room).await?));
+        }
         // Scans are bounded by their number, and a page needs an answer from every controller.
         let priority = if self.held.scan.is_some() { Priority::FIRST } else { self.priority };
         let reader = Reader { caller: self.caller.clone(), room: self.room as u32 };
@@ -176,6 +182,18 @@ impl Reading {
             (self.held.turn, self.room) = (Some(Arc::new(turn)), bytes);
         }
         Ok(())
+    }
+
+    /// Takes one date for all of a scan's reads. Returns a cut that has passed: a fresh one, unless the
+    /// scan needs nothing later than `latest` and that is known to have passed.
+    pub async fn date_scan(&mut self, latest: Option<HistoryId>) -> Result<HistoryId, Problem> {
+        let said = HistoryId::cut_at(self.api.node.said_time());
+        let passed = match latest {
+            Some(latest) if latest <= said => self.confirm().await.map(|()| said)?,
+            _ => self.now().await?,
+        };
+        self.scan_date = Some(passed);
+        Ok(passed)
     }
 
     pub async fn wait_to_scan(&mut self) -> Result<(), Problem> {

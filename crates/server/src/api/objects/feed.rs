@@ -6,25 +6,29 @@
 //!
 //! A loss that FORMAT 12 accepted has left halves of transactions. A reader gets past one only by asking to.
 
+mod pace;
+mod selection;
+
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use hopwire_directory::Catalog;
-use hopwire_model::encoding::decode;
 use hopwire_model::letter::Bounce;
 use hopwire_model::schema::{Named, Shown};
 use hopwire_model::{
-    Caller, Change, Entry, Eras, HistoryId, Item, ObjectId, Record, Rfc3339, Stretch, Transaction,
-    Verdict,
+    Caller, Change, Entry, Eras, HistoryId, ObjectId, Record, Rfc3339, Transaction, Verdict,
 };
-use hopwire_protocol::{Found, SCAN_PAGE_BYTES, Scan, entry_bytes};
+use hopwire_protocol::{SCAN_PAGE_BYTES, Scan, entry_bytes};
 use http::StatusCode;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
+use self::pace::Pace;
+use self::selection::{Selected, Selection};
 use super::read;
 use super::scan;
 use crate::api::input::{self, InQuery, Timeout};
@@ -41,6 +45,9 @@ const TRANSACTION_BYTES: u32 = 1024;
 const SHARE_BYTES_MIN: u32 = 16 << 10;
 /// A transaction that is too long for a page is sent in pieces of about this size.
 const PIECE_BYTES: usize = 256 << 10;
+/// A request that waits for news looks again after a pause, which doubles from the first to the longest.
+const PAUSE_FIRST: Duration = Duration::from_millis(10);
+const PAUSE_MAX: Duration = Duration::from_millis(80);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -53,6 +60,11 @@ pub struct Wanted {
     at: Option<String>,
     /// 1000 unless given. A page may hold fewer, and never more than 10,000.
     limit: Option<u32>,
+    /// Kinds, with commas between: only the transactions that addressed or changed an object of one.
+    kinds: Option<String>,
+    /// Without `at`: if there is no news, wait for some, for up to half of the request's timeout.
+    #[serde(default)]
+    wait: bool,
     // Gains a feed that goes on past an accepted loss; there is no figure to measure. Off because a
     // reader that ignores the list would miss money that moved. Turn it on to settle what such a
     // loss left. See journal/bugs/feed-ends-at-an-accepted-loss.md.
@@ -71,6 +83,11 @@ struct FeedPage<'a> {
     next: String,
     /// Whether the page reaches the cut.
     caught_up: bool,
+    /// The cut: the one that was given as `at`, or else the present.
+    at: String,
+    /// Cuts after `next` at which later pages may end, so that they can be asked for side by side. They
+    /// rise, and go beyond `at` only if that is one of these cuts itself.
+    ahead: Vec<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -96,6 +113,9 @@ struct TransactionView<'a> {
     /// Why it was refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<&'a str>,
+    /// The text of that refusal.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'a str>,
     /// Only for the delivery of a letter that its target refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     delivery: Option<DeliveryView<'a>>,
@@ -162,35 +182,85 @@ struct AppendView<'a> {
     get, path = "/v1/feed", tag = "audit", params(Wanted, Timeout),
     responses((status = 200, body = FeedPage, description = "Empty if nothing has happened")),
 )]
-pub async fn feed(mut reading: Reading, InQuery(wanted): InQuery<Wanted>) -> Reply {
-    let after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
-    let limit = wanted.limit.unwrap_or(TRANSACTIONS_DEFAULT).clamp(1, TRANSACTIONS_MAX);
-    let share = limit * TRANSACTION_BYTES / scan::controller_count(&reading.api);
-    let wanted_of_each =
-        Scan::Stretch { after, bytes: share.clamp(SHARE_BYTES_MIN, SCAN_PAGE_BYTES) };
-    let at = scan::begin(&mut reading, after, wanted.at.as_deref()).await?;
-    let pages = scan::everywhere(&reading, wanted_of_each, at).await?;
-    let merged = move || merge(pages, limit as usize);
-    let (mut transactions, mut next) = reading.render(scan::PAGE_BYTES, merged).await?;
-    if !wanted.broken {
-        next = stop_before_broken(&mut transactions, &reading.eras().await?)?.unwrap_or(next);
+pub async fn feed(reading: Reading, InQuery(wanted): InQuery<Wanted>) -> Reply {
+    let mut after = reading.cut(wanted.after.as_deref()).await?.unwrap_or_default();
+    let kinds = kinds_in(&reading, wanted.kinds.as_deref()).await?;
+    let may_wait = wanted.wait && wanted.at.is_none();
+    let (give_up, mut pause) = (Instant::now() + reading.time_left() / 2, PAUSE_FIRST);
+    loop {
+        // The permit to scan goes with this copy, so a request holds none during a pause.
+        let mut scanning = reading.clone();
+        let contents = gather(&mut scanning, after, &wanted, kinds.clone()).await?;
+        let is_quiet = contents.caught_up && contents.transactions.is_empty();
+        if !(may_wait && is_quiet && Instant::now() + pause < give_up) {
+            return answer(scanning, contents.into()).await;
+        }
+        drop(scanning);
+        tokio::time::sleep(pause).await;
+        (after, pause) = (contents.next, PAUSE_MAX.min(2 * pause));
     }
-    let (catalog, memory) = (catalog_for(&reading, &transactions).await?, reading.reservation());
-    let contents = Arc::new(Contents {
+}
+
+/// A misspelt kind must not pass for one without news.
+async fn kinds_in(reading: &Reading, list: Option<&str>) -> Result<Option<Vec<String>>, Problem> {
+    let Some(list) = list else { return Ok(None) };
+    let kinds = list.split(',').map(str::trim).filter(|kind| !kind.is_empty());
+    let mut kinds = Vec::from_iter(kinds.map(String::from));
+    kinds.sort_unstable();
+    kinds.dedup();
+    if kinds.is_empty() {
+        return Err(Code::InvalidParameter.because("`kinds` must name at least one"));
+    }
+    for kind in &kinds {
+        scan::example_of(reading, kind).await?;
+    }
+    Ok(Some(kinds))
+}
+
+async fn gather(
+    reading: &mut Reading,
+    after: HistoryId,
+    wanted: &Wanted,
+    kinds: Option<Vec<String>>,
+) -> Result<Contents, Problem> {
+    let limit = wanted.limit.unwrap_or(TRANSACTIONS_DEFAULT).clamp(1, TRANSACTIONS_MAX);
+    // A page of some kinds may have to look through many transactions for each that it holds.
+    let looked_at = if kinds.is_some() { TRANSACTIONS_MAX } else { limit };
+    let share = looked_at * TRANSACTION_BYTES / scan::controller_count(&reading.api);
+    let share = share.clamp(SHARE_BYTES_MIN, SCAN_PAGE_BYTES);
+    let at = scan::begin(reading, after, wanted.at.as_deref()).await?;
+    let pages = scan::everywhere(reading, Scan::Stretch { after, bytes: share }, at).await?;
+    let stretches = Vec::from_iter(pages.into_iter().map(|page| scan::page_in(page).1));
+    let bytes = stretches.iter().map(|stretch| stretch.bytes()).sum();
+    let selection = Selection { after, at, kinds, limit: limit as usize, share: share as usize };
+    let Selected { mut transactions, mut through, pace } =
+        reading.render(bytes, move || selection.of(&stretches)).await?;
+    if !wanted.broken {
+        through = stop_before_broken(&mut transactions, &reading.eras().await?)?.unwrap_or(through);
+    }
+    Ok(Contents {
+        catalog: catalog_for(reading, &transactions).await?,
         transactions,
-        catalog,
         lists_broken: wanted.broken,
-        next: next.max(after),
-        caught_up: next == at,
-    });
-    let shared = contents.clone();
+        next: through.max(after),
+        caught_up: through == at,
+        at,
+        pace,
+        horizon: pace::horizon(at, reading.api.node.said_time()),
+    })
+}
+
+async fn answer(reading: Reading, contents: Arc<Contents>) -> Reply {
+    let memory = reading.reservation();
+    // The contents are freed on the renderer's thread too, unless they are still needed.
     let work = move || {
-        let json = pages::render_longest(shared.transactions.len(), |count| shared.page(count));
-        json.map(|json| rendered_in(memory, json)).transpose()
+        let count = contents.transactions.len();
+        let json = pages::render_longest(count, |count| contents.page(count));
+        Ok(json.map(|json| rendered_in(memory, json)).ok_or(contents))
     };
     match reading.render(scan::PAGE_BYTES, work).await? {
-        Some(answer) => Ok(answer),
-        None => first_in_pieces(reading, contents).await,
+        Ok(answer) => answer,
+        Err(contents) => first_in_pieces(reading, contents).await,
     }
 }
 
@@ -201,6 +271,9 @@ struct Contents {
     lists_broken: bool,
     next: HistoryId,
     caught_up: bool,
+    at: HistoryId,
+    pace: Pace,
+    horizon: HistoryId,
 }
 
 impl Contents {
@@ -210,11 +283,16 @@ impl Contents {
         let broken = shown.iter().filter(|it| record_if_whole(it).is_none());
         let broken = broken.map(|it| broken_view(it, &self.catalog));
         let next = if is_all { self.next } else { shown[count - 1].id };
+        let pace =
+            if is_all { self.pace } else { self.pace.shortened(count, self.transactions.len()) };
+        let publish = |id| self.catalog.eras().publish(id).to_string();
         FeedPage {
             transactions: shown.iter().filter_map(|it| view(it, &self.catalog)).collect(),
             broken: self.lists_broken.then(|| broken.collect()),
-            next: self.catalog.eras().publish(next).to_string(),
+            next: publish(next),
             caught_up: is_all && self.caught_up,
+            at: publish(self.at),
+            ahead: pace.cuts_between(next, self.horizon).map(publish).collect(),
         }
     }
 
@@ -296,26 +374,6 @@ impl Pieces {
     }
 }
 
-/// Up to `limit` transactions, and the identifier up to which there is no other.
-fn merge(pages: Vec<Found>, limit: usize) -> Result<(Vec<Transaction>, HistoryId), Problem> {
-    let stretches: Vec<Stretch> = pages.into_iter().map(|page| scan::page_in(page).1).collect();
-    let through = stretches.iter().map(|stretch| stretch.through).min().unwrap_or_default();
-    let mut rows = Vec::new();
-    for stretch in &stretches {
-        rows.extend(stretch.rows().map_err(unsound)?.into_iter().filter(|row| row.0 <= through));
-    }
-    rows.sort_by_key(|(id, _)| *id);
-    let mut transactions = Vec::<Transaction>::new();
-    for rows in rows.chunk_by(|a, b| a.0 == b.0) {
-        if let Some(last) = transactions.get(limit - 1).map(|last| last.id) {
-            return Ok((transactions, last));
-        }
-        let items: Result<Vec<Item>, _> = rows.iter().map(|(_, item)| decode(item)).collect();
-        transactions.push(Transaction::of(rows[0].0, items.map_err(unsound)?));
-    }
-    Ok((transactions, through))
-}
-
 /// Where the page now ends, if it had one that is not whole. It is an error if that is the first.
 fn stop_before_broken(
     page: &mut Vec<Transaction>,
@@ -354,11 +412,11 @@ fn view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Option<TransactionV
     let call = &record.call;
     let kind = catalog.program(record.program).and_then(|p| p.schema.kind(call.object.kind()));
     let message = kind.and_then(|kind| kind.message(&call.message));
-    let (outcome, result, code) = match &record.verdict {
+    let (outcome, result, refusal) = match &record.verdict {
         Verdict::Returned(result) => {
             ("committed", crate::api::operator::catalog::result_of(catalog, record, result), None)
         }
-        Verdict::Refused { code, .. } => ("refused", None, Some(code.as_str())),
+        Verdict::Refused { code, message } => ("refused", None, Some((&**code, &**message))),
     };
     let leased =
         record.leased.iter().map(|it| LeasedView { object: it.object.as_str(), seq: it.seq.0 });
@@ -373,7 +431,8 @@ fn view<'a>(found: &'a Transaction, catalog: &'a Catalog) -> Option<TransactionV
         program: record.program.to_string(),
         outcome,
         result,
-        code,
+        code: refusal.map(|(code, _)| code),
+        reason: refusal.map(|(_, reason)| reason),
         delivery: Bounce::of(record, &found.entries).map(DeliveryView::of),
         leased: leased.collect(),
         entries: appends(found, catalog),

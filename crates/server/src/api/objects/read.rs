@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use axum::response::IntoResponse;
 use hopwire_directory::Catalog;
 use hopwire_model::request_key::other_spelling;
 use hopwire_model::schema::Named;
@@ -21,7 +22,7 @@ use crate::api::operator::catalog;
 use crate::api::problem::{Code, Problem};
 use crate::api::{Reply, ok_in, privacy, rendered_in};
 
-const ENTRIES_DEFAULT: u32 = 100;
+pub const ENTRIES_DEFAULT: u32 = 100;
 pub const ENTRIES_MAX: u32 = 1000;
 /// A guess, which saves asking twice for an ordinary page.
 const ENTRY_BYTES: usize = 400;
@@ -38,17 +39,29 @@ pub struct At {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-pub struct Page {
-    /// Skips the entries up to this sequence number.
-    after: Option<u64>,
-    /// A date or a time: skips the entries before it. A history identifier skips its own too.
-    from: Option<String>,
-    /// A date, a time or a history identifier: the cut to read at, unless `at` or the present is earlier.
-    to: Option<String>,
-    /// 100 unless given. A page may hold fewer, and never more than 1000.
-    limit: Option<u32>,
+pub struct ObjectWanted {
     /// A history identifier, a date or a time: the cut to read at.
     at: Option<String>,
+    /// For auditors and operators: its last entry or the lack of one, in Hopwire's binary encoding, as
+    /// `hopwire replay` needs it. The answer is then `application/octet-stream`.
+    #[serde(default)]
+    encoded: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Page {
+    /// Skips the entries up to this sequence number.
+    pub after: Option<u64>,
+    /// A date or a time: skips the entries before it. A history identifier skips its own too.
+    pub from: Option<String>,
+    /// A date, a time or a history identifier: the cut to read at, unless `at` or the present is earlier.
+    pub to: Option<String>,
+    /// 100 unless given. A page may hold fewer, and never more than 1000.
+    pub limit: Option<u32>,
+    /// A history identifier, a date or a time: the cut to read at.
+    pub at: Option<String>,
 }
 
 /// A misspelt `caller` must not pass for a look among the asker's own keys.
@@ -88,7 +101,7 @@ struct HistoryView<'a> {
 }
 
 #[derive(Serialize, ToSchema)]
-struct EntryView<'a> {
+pub struct EntryView<'a> {
     /// From 1, with no gaps.
     seq: u64,
     history_id: String,
@@ -127,7 +140,7 @@ struct Now {
 
 /// An object's fields.
 #[utoipa::path(
-    get, path = "/v1/objects/{id}", tag = "objects", params(("id" = String, Path), At, Timeout),
+    get, path = "/v1/objects/{id}", tag = "objects", params(("id" = String, Path), ObjectWanted, Timeout),
     responses(
         (status = 200, body = ObjectView, description = "The object at the cut"),
         (status = 404, body = Problem, description = "It does not exist at the cut, or is another member's"),
@@ -136,9 +149,12 @@ struct Now {
 pub async fn object(
     mut reading: Reading,
     InPath(id): InPath<String>,
-    InQuery(At { at }): InQuery<At>,
+    InQuery(ObjectWanted { at, encoded }): InQuery<ObjectWanted>,
 ) -> Reply {
     let object = input::object_id(&id)?;
+    if encoded {
+        return encoded_entry(reading, object, at.as_deref()).await;
+    }
     let (is_member, given) =
         (reading.caller.role == Role::Member, reading.cut(at.as_deref()).await?);
     let query = if is_member { Query::Living } else { Query::Object }(object.clone());
@@ -174,6 +190,17 @@ pub async fn object(
     reading.render(bytes, work).await
 }
 
+/// A replay must tell an object that was destroyed from one that was never created.
+async fn encoded_entry(mut reading: Reading, object: ObjectId, at: Option<&str>) -> Reply {
+    if reading.caller.role == Role::Member {
+        return Err(Code::Forbidden.because("only auditors and operators may ask for `encoded`"));
+    }
+    let at = reading.cut(at).await?;
+    let entry = first_entry(reading.read(Query::Object(object), at).await?.1);
+    let body = reading.reservation().hold_until_sent(hopwire_model::encoding::encode(&entry))?;
+    Ok(([(http::header::CONTENT_TYPE, "application/octet-stream")], body).into_response())
+}
+
 /// A page of an object's history, oldest first.
 #[utoipa::path(
     get, path = "/v1/objects/{id}/history", tag = "objects",
@@ -187,28 +214,12 @@ pub async fn history(
 ) -> Reply {
     let object = input::object_id(&id)?;
     let limit = page.limit.unwrap_or(ENTRIES_DEFAULT).min(ENTRIES_MAX);
-    let Span { after, through: at, latest } = span_of(&reading, &object, &page).await?;
-    let (at, entries) = match reading.caller.role {
-        Role::Member => {
-            privacy::own_history(&mut reading, &object, (after, limit), at, latest).await?
-        }
-        Role::Monitor => return Err(privacy::not_found(&object)),
-        Role::Operator | Role::Auditor => {
-            entries(&mut reading, &object, (after, limit), at).await?
-        }
-    };
+    let span = span_of(&reading, &object, &page).await?;
+    let (at, entries) = first_visible(&mut reading, &object, span, limit).await?;
     let (catalog, entries) = catalog_for(&reading, &object, entries).await?;
     let (memory, bytes) = (reading.reservation(), bytes_of(&entries));
     let work = move || {
-        let views = entries.iter().map(|entry| EntryView {
-            seq: entry.seq.0,
-            history_id: catalog.eras().publish(entry.history_id).to_string(),
-            time: Rfc3339(entry.history_id.time),
-            request: &entry.request,
-            change: entry.change,
-            fields: fields(&catalog, &object, entry),
-            hash: entry.hash.to_string(),
-        });
+        let views = entries.iter().map(|entry| EntryView::of(entry, &object, &catalog));
         let page = |count| HistoryView {
             id: object.as_str(),
             entries: views.clone().take(count).collect(),
@@ -219,16 +230,47 @@ pub async fn history(
     reading.render(bytes, work).await
 }
 
+impl<'a> EntryView<'a> {
+    pub fn of(entry: &'a Entry, object: &ObjectId, catalog: &'a Catalog) -> Self {
+        Self {
+            seq: entry.seq.0,
+            history_id: catalog.eras().publish(entry.history_id).to_string(),
+            time: Rfc3339(entry.history_id.time),
+            request: &entry.request,
+            change: entry.change,
+            fields: fields(catalog, object, entry),
+            hash: entry.hash.to_string(),
+        }
+    }
+}
+
+/// The first entries of a span that the caller may see, and the cut at which to ask for more.
+pub async fn first_visible(
+    reading: &mut Reading,
+    object: &ObjectId,
+    Span { after, through, latest }: Span,
+    limit: u32,
+) -> Result<(HistoryId, Vec<Entry>), Problem> {
+    match reading.caller.role {
+        Role::Member => {
+            privacy::own_history(reading, object, (after, limit), through, latest).await
+        }
+        Role::Monitor => Err(privacy::not_found(object)),
+        Role::Operator | Role::Auditor => entries(reading, object, (after, limit), through).await,
+    }
+}
+
 /// Its cuts are `None` if they are simply a fresh one.
-struct Span {
+#[derive(Clone, Copy)]
+pub struct Span {
     /// The entry after which the page begins.
     after: Seq,
-    through: Option<HistoryId>,
+    pub through: Option<HistoryId>,
     /// The cut of the request, which `to` may end before.
     latest: Option<HistoryId>,
 }
 
-async fn span_of(reading: &Reading, object: &ObjectId, page: &Page) -> Result<Span, Problem> {
+pub async fn span_of(reading: &Reading, object: &ObjectId, page: &Page) -> Result<Span, Problem> {
     let (after, at) = (Seq(page.after.unwrap_or(0)), reading.cut(page.at.as_deref()).await?);
     let from = reading.cut(page.from.as_deref()).await?;
     let to = reading.cut(page.to.as_deref()).await?;

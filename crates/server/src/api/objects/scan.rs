@@ -1,6 +1,7 @@
 //! Reading more than one object: a kind's list, and the raw record that audits stream.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::response::IntoResponse;
 use futures_util::future::try_join_all;
@@ -9,10 +10,11 @@ use hopwire_model::encoding::encode;
 use hopwire_model::letter::Letter;
 use hopwire_model::schema::Named;
 use hopwire_model::{Entry, HistoryId, Key, KeyRange, NodeId, ObjectId, Rfc3339, Stretch};
-use hopwire_protocol::{Failure, Found, Query, SCAN_PAGE_BYTES, Scan};
+use hopwire_protocol::{Failure, Found, Query, SCAN_PAGE_BYTES, Scan, entry_bytes};
 use hopwire_task::timing::FUTURE_SLACK;
 use http::header;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{feed, read};
@@ -25,8 +27,13 @@ use crate::api::{Api, Reply, rendered_in};
 
 pub const OBJECTS_DEFAULT: u32 = 100;
 pub const OBJECTS_MAX: u32 = 1000;
+const OBJECTS_BY_ID_MAX: u32 = 10_000;
+/// A page of a list gets no further round once it holds this much, or has taken this long.
+const LIST_BYTES: usize = 2 << 20;
+const ROUNDS_LAST: Duration = Duration::from_millis(500);
 /// Ids do not fall on controllers quite evenly, so each looks a little beyond its share of a page.
 const SHARE_SLACK: u32 = 16;
+const REFUSED_LETTERS_PROTOCOL: u32 = 27;
 /// What a page counts for until it has been written. It is the permits that bound how much is loaded.
 pub const PAGE_BYTES: usize = 512 << 10;
 
@@ -36,7 +43,7 @@ pub const PAGE_BYTES: usize = 512 << 10;
 pub struct ListWanted {
     /// The last page's `next`.
     after: Option<String>,
-    /// 100 unless given. A page may hold fewer, even none, and never more than 1000.
+    /// 100 unless given. A page may hold fewer, even none, and never more than 10,000, or 1000 of an index.
     limit: Option<u32>,
     /// A history identifier, a date or a time: the cut to read at.
     at: Option<String>,
@@ -99,20 +106,20 @@ pub async fn kind(
     InPath(kind): InPath<String>,
     InQuery(wanted): InQuery<ListWanted>,
 ) -> Reply {
-    let api = reading.api.clone();
-    let example = input::object_id(&format!("{kind}:any"))?;
-    if catalog::kind_of(&api.node.catalog(), &example).is_err() {
-        catalog::kind_of(&*reading.refreshed().await?, &example)?;
-    }
+    let example = example_of(&reading, &kind).await?;
     if wanted.refused && !example.is_letter() {
         return Err(Code::InvalidParameter.because("`refused` is only for the kind `letter`"));
     }
     let after = wanted.after.as_deref().map(input::object_id).transpose()?;
-    let limit = wanted.limit.unwrap_or(OBJECTS_DEFAULT).clamp(1, OBJECTS_MAX);
-    let share = limit / controller_count(&api) + SHARE_SLACK;
-    let scan = Scan::Kind { kind, after, limit: share };
+    let limit = wanted.limit.unwrap_or(OBJECTS_DEFAULT).clamp(1, OBJECTS_BY_ID_MAX);
+    let only_refused =
+        wanted.refused && reading.api.node.catalog().may_use(REFUSED_LETTERS_PROTOCOL);
+    let scan = |after, limit| match only_refused {
+        true => Scan::RefusedLetters { after, limit },
+        false => Scan::Kind { kind: kind.clone(), after, limit },
+    };
     let at = begin(&mut reading, HistoryId::default(), wanted.at.as_deref()).await?;
-    let (mut living, next) = merge(everywhere(&reading, scan, at).await?, limit as usize);
+    let (mut living, next) = living_at(&reading, scan, (after, limit), at).await?;
     let refusal = |entry: &Entry| Letter::decode(&entry.version.state.as_ref()?.plain)?.refusal;
     living.retain(|(_, entry)| !wanted.refused || refusal(entry).is_some());
     let (ids, entries): (Vec<_>, Vec<_>) = living.into_iter().unzip();
@@ -123,6 +130,39 @@ pub async fn kind(
         last.map(ObjectId::to_string)
     };
     render_list(&reading, catalog, (ids, entries), at, next).await
+}
+
+/// An id of a kind that a caller has named. It fails unless some program has that kind.
+pub async fn example_of(reading: &Reading, kind: &str) -> Result<ObjectId, Problem> {
+    let example = input::object_id(&format!("{kind}:any"))?;
+    if catalog::kind_of(&reading.api.node.catalog(), &example).is_err() {
+        catalog::kind_of(&*reading.refreshed().await?, &example)?;
+    }
+    Ok(example)
+}
+
+/// Up to `limit` objects, and the last id that was looked at if there may be more. A replica looks at
+/// only a few hundred ids in one turn, so a long page takes several rounds, which share one date.
+async fn living_at(
+    reading: &Reading,
+    scan: impl Fn(Option<ObjectId>, u32) -> Scan,
+    (mut after, limit): (Option<ObjectId>, u32),
+    at: HistoryId,
+) -> Result<(Vec<(ObjectId, Entry)>, Option<ObjectId>), Problem> {
+    let (mut living, mut bytes) = (Vec::new(), 0);
+    let stop_at = Instant::now() + ROUNDS_LAST.min(reading.time_left() / 4);
+    loop {
+        let left = limit - living.len() as u32;
+        let share = left / controller_count(&reading.api) + SHARE_SLACK;
+        let (more, next) = merge(everywhere(reading, scan(after, share), at).await?, left as usize);
+        bytes += more.iter().map(|(_, entry)| entry_bytes(entry)).sum::<usize>();
+        living.extend(more);
+        let is_full = living.len() == limit as usize || bytes >= LIST_BYTES;
+        if next.is_none() || is_full || Instant::now() >= stop_at {
+            return Ok((living, next));
+        }
+        after = next;
+    }
 }
 
 /// `next` is given how many of the objects fit in the page.
@@ -237,21 +277,16 @@ pub async fn begin(
     after: HistoryId,
     given: Option<&str>,
 ) -> Result<HistoryId, Problem> {
-    let at = match reading.cut(given).await? {
-        Some(given) => given,
-        None => reading.now().await?,
-    };
+    let given = reading.cut(given).await?;
+    let passed = reading.date_scan(given.map(|at| at.max(after))).await?;
+    let at = given.unwrap_or(passed);
     // A reader whose place is in the future would miss all up to there, and be told that it had
     // caught up.
-    let latest = at.max(after).time;
-    if latest > reading.api.node.said_time() {
-        let now = reading.now().await?.time;
-        if latest > now + FUTURE_SLACK {
-            return Err(Failure::FutureCut.into());
-        }
-        if at.time > now {
-            tokio::time::sleep(at.time.since(now).min(reading.time_left())).await;
-        }
+    if at.max(after).time > passed.time + FUTURE_SLACK {
+        return Err(Failure::FutureCut.into());
+    }
+    if at > passed {
+        tokio::time::sleep(at.time.since(passed.time).min(reading.time_left())).await;
     }
     reading.wait_to_scan().await?;
     reading.reservation().make_room_for_answer(PAGE_BYTES)?;

@@ -87,6 +87,9 @@ pub struct Deployment {
     /// Whether it may conserve less than the version in force does.
     #[serde(default)]
     drop_rules: bool,
+    /// Answer as a deployment would, and change nothing.
+    #[serde(default)]
+    check: bool,
 }
 
 impl<'a> ProgramView<'a> {
@@ -124,7 +127,7 @@ pub async fn version(State(api): Shared) -> Reply {
 #[utoipa::path(
     post, path = "/v1/programs", tag = "programs", params(Deployment, input::Seen),
     request_body(content_type = "application/wasm", description = "From `hopwire build`"),
-    responses((status = 200, body = ProgramView, description = "It is in force")),
+    responses((status = 200, body = ProgramView, description = "It is in force, or with `check` it could be")),
 )]
 pub async fn deploy(
     State(api): Shared,
@@ -133,7 +136,7 @@ pub async fn deploy(
     body: Body,
 ) -> Reply {
     let module = input::body_within(UPLOAD_TIMEOUT, body, MODULE_BYTES_MAX, None).await?;
-    let InQuery(Deployment { one_way, drop_rules }) = terms?;
+    let InQuery(Deployment { one_way, drop_rules, check }) = terms?;
     let deploy = if one_way { Command::DeployOneWay } else { Command::Deploy };
     let seen = require_seen(&api, &headers).await?;
     let program = api.inspector.inspect(module.into(), &api.node.catalog()).await;
@@ -143,6 +146,11 @@ pub async fn deploy(
     }
     if !drop_rules {
         check_keeps_rules(&*at_least(&api, seen).await?, &program)?;
+    }
+    if check {
+        let catalog = refreshed(&api).await?;
+        deploy(program.clone()).rehearse(&catalog).map_err(DirectoryError::from)?;
+        return ok(&ProgramView { stored: None, ..ProgramView::of(&program, &catalog) });
     }
     put_in_force(&api, &headers, program.hash, deploy(program)).await
 }

@@ -282,7 +282,9 @@ fn welcome(api: &Api, catalog: &Catalog, node: NodeId) -> Reply {
     }
     let mut config = ClusterConfig { joined: Vec::new(), ..ClusterConfig::clone(&api.config) };
     // It is beside this node's configuration, not the newcomer's.
-    if let Some(ArchiveUrl::Folder(folder)) = config.archive.as_mut().map(|it| &mut it.url) {
+    let archive = config.archive.as_mut().map(|it| &mut it.url);
+    for url in archive.into_iter().chain(config.personal.as_mut().map(|it| &mut it.url)) {
+        let ArchiveUrl::Folder(folder) = url else { continue };
         // The archive itself may not have been made yet.
         let base = Path::new(".").join(&api.folders.config).canonicalize();
         *folder = base.map_err(|error| Code::NotReady.because(error))?.join(&*folder);

@@ -152,23 +152,25 @@ pub fn succeed(asked: Asked) -> Answer {
         Asked::Send { .. } => {
             Answer::Settled { receipt: receipt(call_of(caller("member")), ""), route: Vec::new() }
         }
-        Asked::Read { query, reader, .. } => found(match query {
-            Query::Archive { .. } => Found::Object(None),
-            Query::Object(_) | Query::Living(_) => Found::Object(Some(entry(1, "member"))),
-            Query::History { .. } => Found::History(vec![entry(1, "member")]),
-            Query::Receipt { .. } => Found::Receipt(Some(receipt(call_of(reader.caller), ""))),
-            Query::Scan(keys, Scan::Kind { .. }) => {
-                Found::Kind { keys, living: vec![], stopped_at: None }
-            }
-            Query::Scan(keys, Scan::Stretch { after, .. } | Scan::Entries { after, .. }) => {
-                Found::Stretch {
-                    keys,
-                    from: None,
-                    stretch: Gathering::new(after, after, 0).finish(),
-                    expired: Expired::default(),
+        Asked::Read { query, reader, .. } | Asked::ReadUndated { query, reader, .. } => {
+            found(match query {
+                Query::Archive { .. } => Found::Object(None),
+                Query::Object(_) | Query::Living(_) => Found::Object(Some(entry(1, "member"))),
+                Query::History { .. } => Found::History(vec![entry(1, "member")]),
+                Query::Receipt { .. } => Found::Receipt(Some(receipt(call_of(reader.caller), ""))),
+                Query::Scan(keys, Scan::Kind { .. } | Scan::RefusedLetters { .. }) => {
+                    Found::Kind { keys, living: vec![], stopped_at: None }
                 }
-            }
-        }),
+                Query::Scan(keys, Scan::Stretch { after, .. } | Scan::Entries { after, .. }) => {
+                    Found::Stretch {
+                        keys,
+                        from: None,
+                        stretch: Gathering::new(after, after, 0).finish(),
+                        expired: Expired::default(),
+                    }
+                }
+            })
+        }
         Asked::Now { .. } | Asked::Confirm { .. } => Answer::Now(HistoryId::default()),
         Asked::Query { .. } => {
             Answer::Queried { program: Digest::default(), verdict: Verdict::Returned(Bytes::new()) }
@@ -311,7 +313,10 @@ async fn auditors_whose_scans_hang_leave_permits_for_others_and_wait_for_their_o
         calls.extend((0..12).map(|_| node.call(token, &line)));
         let before = scanning.len();
         while let Some(asked) = node.asked().await {
-            scanning.push(asked);
+            match asked {
+                (date @ Asked::Confirm { .. }, reply) => reply.answer(succeed(date)),
+                read => scanning.push(read),
+            }
         }
         assert_eq!(scanning.len() - before, permits, "{token}");
     }

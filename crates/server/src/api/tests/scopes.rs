@@ -26,6 +26,7 @@ const SCOPES: &[&str] = &[
     "operate",
     "deploy",
     "tokens",
+    "personal",
 ];
 const SEND: &[&str] = &["send", "send:a"];
 const READ: &[&str] = &["read", "read:a", "audit", "backup"];
@@ -43,6 +44,7 @@ const ENOUGH: &[(&str, &[&str])] = &[
     ("POST /v1/objects/{id}/queries/{name}", READ),
     ("GET /v1/objects/{id}", READ),
     ("GET /v1/objects/{id}/history", READ),
+    ("GET /v1/objects/{id}/history/changes", READ),
     ("GET /v1/objects/{id}/owner", READ),
     ("GET /v1/objects/{id}/requests/{key}", READ),
     ("POST /v1/receipts", &["read", "read:a", "read:ab", "audit", "backup"]),
@@ -52,6 +54,9 @@ const ENOUGH: &[(&str, &[&str])] = &[
     ("GET /v1/programs", SCOPES),
     ("GET /v1/nodes", SCOPES),
     ("GET /v1/catalog", SCOPES),
+    ("PUT /v1/personal/{person}/{label}", &["personal"]),
+    ("GET /v1/personal/{person}/{label}/{hash}", &["personal"]),
+    ("DELETE /v1/personal/{person}", &["personal"]),
     ("GET /v1/feed", AUDIT),
     ("GET /v1/controllers", AUDIT),
     ("GET /v1/scan", AUDIT),

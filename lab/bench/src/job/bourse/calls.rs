@@ -74,7 +74,7 @@ pub struct Calls {
     giants: u16,
     run: RunName,
     random: StdRng,
-    /// Of queues or lockers.
+    /// Of queues, lockers, prices or giants.
     ranks: WeightedIndex<f64>,
     /// Slips whose deals were acknowledged, and when.
     slips: VecDeque<(String, Duration)>,
@@ -134,21 +134,26 @@ impl Calls {
             Shape::Giant => {
                 let turn = (now.as_secs() + FIRST_GIANT_SECONDS_GONE) / GIANT_SECONDS;
                 let giant = objects.giant((turn % u64::from(self.giants)) as u16);
-                match self.random.random_bool(GIANT_PAYS) {
-                    true => self.deal(me, giant, other, &[]),
-                    false => self.deal(me, sender, giant, &[]),
-                }
+                self.deal_with(me, giant, [sender, other], &[])
             }
+            Shape::Giants => {
+                let giant = objects.giant(self.random.sample(&self.ranks) as u16);
+                self.deal_with(me, giant, [sender, other], &[])
+            }
+            Shape::GiantMakers => {
+                let (giant, makers) = (objects.giant(0), [self.maker()]);
+                self.deal_with(me, giant, [sender, other], &makers)
+            }
+            Shape::RichGiant => self.deal_with(me, objects.rich_giant(), [sender, other], &[]),
             Shape::Zipf => self.rotation(),
             Shape::Queue | Shape::Fills => self.use_queue(me, sender, other, third),
             Shape::Deals => self.deal_or_redeem(me, sender, other, now),
             Shape::Counter => {
                 (sender, "bill", json!({"series": objects.series(), "amount": amount}))
             }
-            Shape::Price => {
-                let arguments =
-                    json!({"quote": objects.quote(), "seller": other, "demand": amount});
-                (sender, "purchase", arguments)
+            Shape::Price | Shape::Prices => {
+                let quote = objects.quote(self.random.sample(&self.ranks) as u16);
+                (sender, "purchase", json!({"quote": quote, "seller": other, "demand": amount}))
             }
             Shape::ThreeCounters => (sender, "allot", json!({"traders": self.busy(3)})),
             Shape::Payments => {
@@ -183,6 +188,19 @@ impl Calls {
                 (sender, "payAll", json!({"staff": self.traders(first, STAFF), "wage": amount}))
             }
             Shape::Bonus => (sender, "allotAll", json!({"traders": self.traders(0, MAKERS)})),
+        }
+    }
+
+    fn deal_with(
+        &mut self,
+        me: RequestNo,
+        giant: String,
+        [payer, payee]: [String; 2],
+        makers: &[String],
+    ) -> Draft {
+        match self.random.random_bool(GIANT_PAYS) {
+            true => self.deal(me, giant, payee, makers),
+            false => self.deal(me, payer, giant, makers),
         }
     }
 

@@ -60,8 +60,12 @@ impl Objects {
         self.hot("series", "invoices", 1)
     }
 
-    pub fn quote(&self) -> String {
-        self.hot("quote", "price", 2)
+    pub fn rich_giant(&self) -> String {
+        self.hot("trader", "rich", 0)
+    }
+
+    pub fn quote(&self, rank: u16) -> String {
+        self.hot("quote", "price", 2 + rank)
     }
 
     pub fn tariff(&self) -> String {
@@ -131,14 +135,19 @@ impl Objects {
             Shape::Zipf | Shape::Deals | Shape::Crossed | Shape::NowCold => Vec::new(),
             Shape::Payroll | Shape::Bonus => Vec::new(),
             Shape::Dry => vec![trader(self.dry(), 0)],
-            Shape::Giant => (0..queues).map(|place| trader(self.giant(place), 0)).collect(),
+            Shape::Giant | Shape::Giants | Shape::GiantMakers => {
+                (0..queues).map(|place| trader(self.giant(place), 0)).collect()
+            }
+            Shape::RichGiant => vec![trader(self.rich_giant(), OPENING_BALANCE)],
             Shape::Queue | Shape::Fills => {
                 (0..queues).map(|rank| bare(self.queue(shape, rank))).collect()
             }
             Shape::Counter => {
                 vec![(self.series(), json!({"prefix": format!("{}-", self.edition)}))]
             }
-            Shape::Price => vec![bare(self.quote())],
+            Shape::Price | Shape::Prices => {
+                (0..queues).map(|rank| bare(self.quote(rank))).collect()
+            }
             Shape::ThreeCounters | Shape::Payments | Shape::Sum => {
                 (0..BUSY_TRADERS).map(|place| trader(self.busy(place), OPENING_BALANCE)).collect()
             }

@@ -51,6 +51,14 @@ pub enum Shape {
     Payroll,
     /// Rewrites all 10,000 makers
     Bonus,
+    /// As giant, with four such accounts at once
+    Giants,
+    /// As giant, and each deal also rewrites one of the makers
+    GiantMakers,
+    /// As giant, but the account has ample funds, so that no deal needs a lane
+    RichGiant,
+    /// As price, with eight unrelated prices, drawn by Zipf 0.5
+    Prices,
 }
 
 impl Shape {
@@ -64,6 +72,8 @@ impl Shape {
         let (queues, skew) = match self {
             Self::Zipf => (1, 0.9),
             Self::Giant => (10, 0.0),
+            Self::Giants => (4, 0.0),
+            Self::Prices => (8, 0.5),
             Self::Queue => (20, 0.99),
             _ => (1, 0.99),
         };
@@ -83,7 +93,7 @@ pub struct Stream {
     pub shape: Shape,
     /// A second, over all generators.
     pub rate: f64,
-    /// Or giants, which take turns.
+    /// Or giants, or prices.
     pub queues: u16,
     /// The Zipf exponent by which queues or lockers are drawn.
     pub skew: f64,

@@ -2,7 +2,7 @@
 
 mod births;
 mod leases;
-mod reads;
+pub mod reads;
 mod service;
 mod votes;
 
@@ -58,7 +58,7 @@ fn stage_with_halves() -> (World, Cells) {
     (world, cells)
 }
 
-fn place(step: Step) -> Request {
+pub fn place(step: Step) -> Request {
     Request::Command(Command::Place(step), FOUNDER)
 }
 

@@ -7,7 +7,7 @@ use hopwire_protocol::{Found, Query, SCAN_PAGE_BYTES, Scan};
 
 use super::*;
 
-fn read(query: Query, at: Option<HistoryId>) -> Request {
+pub fn read(query: Query, at: Option<HistoryId>) -> Request {
     Request::Read {
         query,
         at,

@@ -1,0 +1,146 @@
+//! Calls to another system, through a flaky endpoint, lost workers, a lost node, a split and a restore.
+
+use std::collections::BTreeMap;
+
+use futures_util::future::join_all;
+use hopwire_client::{Cursor, Search};
+use hopwire_local::Shape;
+use serde_json::{Value, json};
+
+use crate::audits::audit;
+use crate::harness::{TestCluster, committed, eventually, hopwire, packed, run};
+use crate::receiver::{Behaviour, Receiver, install, signal, token_that_may};
+use crate::restoring::open_anyway;
+use crate::splitting::split;
+use crate::typescript::module;
+
+/// As docs/calls.md gives them, for two endpoints.
+const SCOPES: &str = "send:hopwire_lease,read:hopwire_lease,send:bank_call,list:bank_call,send:mute_call,list:mute_call";
+const ROUND: usize = 40;
+
+const PROGRAM: &str = "import { call, endpoint } from 'hopwire';
+    const db = schema({ payment: kind({ heard: t.array(t.string) }) });
+    const types = { args: t.record({ amount: t.i64 }), returns: t.record({ receipt: t.string }) };
+    const ends = { bank: endpoint('bank', { ...types, giveUpAfter: '1h' }), mute: endpoint('mute', { ...types, giveUpAfter: '1s' }) };
+    const hears = (to: 'bank' | 'mute') => db.kinds.payment.message(`${to}Said`, { posted: true, args: ends[to].reply }, (self, reply) => {
+      self.heard.push(`${reply.outcome} ${reply.answer?.receipt} for ${reply.caller.name}`);
+    });
+    const thens = { bank: hears('bank'), mute: hears('mute') };
+    db.kinds.payment.create('make', { from: 'members', args: { to: t.enum('bank', 'mute') } }, (id, { to }) => {
+      call(ends[to], { amount: 2n ** 60n + 1n }, { key: id, then: thens[to], on: id });
+      return { heard: [] };
+    });";
+
+#[derive(Default)]
+struct Bank {
+    /// How often it has been sent each key.
+    requests: BTreeMap<String, usize>,
+    is_down: bool,
+}
+
+impl Behaviour for Bank {
+    fn answer(&mut self, path: &str, key: &str, body: Value) -> (u16, String) {
+        assert_eq!(body, json!({"amount": (1_i64 << 60) + 1}));
+        assert!(["bank", "mute"].contains(&path), "a redirect was followed");
+        let tries = self.requests.entry(key.into()).or_default();
+        *tries += 1;
+        match (*tries, key.as_bytes()[key.len() - 1]) {
+            _ if self.is_down || path == "mute" => (503, String::new()),
+            (1, b'1') => (422, json!({"receipt": "no"}).to_string()),
+            (1, b'2') => (307, String::new()),
+            (1, b'3') => (200, "OK".into()),
+            _ => (200, json!({"receipt": key, "added": "later"}).to_string()),
+        }
+    }
+}
+
+fn payments(round: usize) -> impl Iterator<Item = String> {
+    (round * ROUND..(round + 1) * ROUND).map(|number| format!("payment:{number}"))
+}
+
+async fn heard(cluster: &TestCluster, id: &str) -> Value {
+    let has_heard = async || {
+        let heard = cluster.client.get(id, None).await.unwrap()?.fields["heard"].take();
+        (heard != json!([])).then_some(heard)
+    };
+    eventually("a letter", has_heard).await
+}
+
+async fn assert_answered(cluster: &TestCluster, rounds: std::ops::Range<usize>) {
+    for id in rounds.flat_map(payments) {
+        assert_eq!(heard(cluster, &id).await, json!([format!("answered {id} for acme")]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_call_ends_in_exactly_one_letter() {
+    let module = module(PROGRAM);
+    let cluster = TestCluster::start_shaped(Shape { is_empty: true, ..packed(2) }).await;
+    cluster.client.deploy(module).await.unwrap();
+    install(&cluster);
+    let bank = Receiver::start(Bank::default()).await;
+    let table = |name| format!("[endpoint.{name}]\nurl = 'URL/{name}'\nsecret_file = 'secret'\n");
+    let (file, token) =
+        (bank.config(&(table("bank") + &table("mute"))), token_that_may(&cluster, SCOPES));
+    let acme = cluster.client.clone().with_token(&cluster.token_for("acme").await).unwrap();
+    let make = async |id: String, to: &str| {
+        drop(committed(acme.send(&id, "make", &json!({"to": to})).await))
+    };
+    let make_round = async |round| drop(join_all(payments(round).map(|id| make(id, "bank"))).await);
+
+    make_round(0).await;
+    let page = async || {
+        cluster.client.page("bank_call", "waiting", &Search::default(), Cursor::default()).await
+    };
+    let waiting = page().await.unwrap().objects.remove(0).id;
+    assert!(acme.get(&waiting, None).await.unwrap().is_none());
+    assert_eq!(acme.send(&waiting, "answer", &json!({})).await.code(), Some("forbidden"));
+
+    let paused = file.start(&cluster, &token);
+    bank.until("a request", |bank| !bank.requests.is_empty()).await;
+    signal(&paused, "STOP");
+    let killed = file.start(&cluster, &token);
+    make_round(1).await;
+    assert_answered(&cluster, 0..2).await;
+    signal(&paused, "CONT");
+    make_round(2).await;
+    drop(killed);
+    cluster.kill("east-1").unwrap();
+    make("payment:mute".into(), "mute").await;
+    assert_answered(&cluster, 2..3).await;
+    assert_eq!(heard(&cluster, "payment:mute").await, json!(["unknown undefined for acme"]));
+    cluster.restart("east-1").unwrap();
+    cluster.wait_ready().await.unwrap();
+
+    bank.state().is_down = true;
+    make_round(3).await;
+    split(&cluster, 0).await;
+    let says_why =
+        || run(&mut cluster.hopwire(["worker", "status"])).stdout.contains("answered 503");
+    eventually("the failure to show", async || says_why().then_some(())).await;
+    let (backup, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    run(crate::backups::backup(&cluster, backup.path()).arg("--patience=90s")).expect_code(0);
+    bank.state().is_down = false;
+    assert_answered(&cluster, 3..4).await;
+    drop(paused);
+
+    run(hopwire(["restore", "--from"]).arg(backup.path()).arg("--dir").arg(dir.path()))
+        .expect_code(0);
+    let restored = cluster.start_another(dir).await;
+    drop(cluster);
+    open_anyway(&restored).await;
+    let _worker = file.start(&restored, &token);
+    assert_answered(&restored, 3..4).await;
+    let is_over = async || {
+        let calls = restored
+            .client
+            .page("bank_call", "waiting", &Search::default(), Cursor::default())
+            .await;
+        let letters =
+            restored.client.list("letter", Cursor { limit: Some(1000), ..Cursor::default() }).await;
+        (calls.ok()?.objects.is_empty() && letters.ok()?.objects.is_empty()).then_some(())
+    };
+    eventually("every call and letter to end", is_over).await;
+    assert_answered(&restored, 0..4).await;
+    audit(&restored, &[]);
+}

@@ -1,0 +1,304 @@
+//! Storing, reading and erasing personal data. It passes between a client and the store, and never
+//! reaches a program, a log or a replica, which have only references to it.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use bytes::Bytes;
+use hopwire_machine::config::ClusterConfig;
+use hopwire_machine::personal::PersonalStore;
+use hopwire_model::personal::{InvalidPersonal, Label, Person, Reference};
+use hopwire_model::schema::READERS_MAX;
+use hopwire_model::{Caller, Digest, Rfc3339, Role};
+use http::request::Parts;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+use tracing::{Instrument, info, warn};
+use utoipa::ToSchema;
+
+use super::access::{self, Authorized, Rule};
+use super::input::{self, InPath, Timeout};
+use super::limits::reading::Reading;
+use super::operator::catalog;
+use super::problem::{Code, Problem};
+use super::{Api, Reply, Shared, ok_in, render, security_log};
+use crate::log_ration::LogRation;
+
+const UPLOAD_BYTES_MAX: usize = 64 << 10;
+/// A change goes on after its client has gone, but not for ever.
+const CHANGE_WITHIN: Duration = Duration::from_secs(300);
+
+pub struct Store {
+    /// `None` if the configuration names none. A node serves transactions even if it cannot be opened.
+    opened: Option<Result<Arc<PersonalStore>, String>>,
+    failure_lines: LogRation,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Upload {
+    /// Any JSON. It is kept as it is written.
+    #[schema(value_type = Value)]
+    value: Box<RawValue>,
+    /// Up to 16 other members that may read it.
+    #[serde(default)]
+    readers: Vec<String>,
+}
+
+/// What the store holds under a label.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    /// Without it, nobody can test a guess at the value against the hash in a reference.
+    #[serde(with = "hex")]
+    salt: [u8; 32],
+    readers: Vec<String>,
+    value: Box<RawValue>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Uploaded {
+    /// What to give a program in place of the value.
+    reference: String,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Resolved<'a> {
+    reference: String,
+    #[schema(value_type = Value)]
+    value: &'a RawValue,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Erased {
+    person: String,
+    /// How many values this request deleted.
+    deleted: usize,
+}
+
+impl Store {
+    /// A relative folder is within `base`.
+    pub fn open(config: &ClusterConfig, base: &Path) -> Self {
+        let open =
+            |config| PersonalStore::open(config, base).map(Arc::new).map_err(|it| it.to_string());
+        let opened = config.personal.as_ref().map(open);
+        if let Some(Err(error)) = &opened {
+            warn!(error, "cannot open the store of personal data");
+        }
+        Self { opened, failure_lines: LogRation::default() }
+    }
+
+    /// The cause names the operator's machines and folders, so only the log has it.
+    fn failure(&self, code: Code, cause: impl std::fmt::Display) -> Problem {
+        if let Some(skipped) = self.failure_lines.take_turn(hopwire_machine::clock::now()) {
+            warn!(%cause, skipped, "the store of personal data is failing");
+        }
+        code.because(
+            "the store of personal data is failing, and this node's log says why; ask again",
+        )
+    }
+}
+
+impl Stored {
+    /// Nobody is told where it is malformed, since that could quote it.
+    fn decode(bytes: &[u8], api: &Api) -> Result<Self, Problem> {
+        serde_json::from_slice(bytes)
+            .map_err(|_| api.personal.failure(Code::NotReady, "a stored value is damaged"))
+    }
+
+    fn reference(&self, person: Person, label: Label) -> Reference {
+        let hash = blake3::keyed_hash(&self.salt, self.value.get().as_bytes());
+        Reference { person, label, hash: Digest(hash.into()) }
+    }
+
+    /// A client may write one value in another way when it sends it again.
+    fn is_same_as(&self, other: &Self) -> bool {
+        let [one, another] =
+            [self, other].map(|it| serde_json::from_str::<Value>(it.value.get()).ok());
+        let is_same = self.value.get() == other.value.get() || one.is_some() && one == another;
+        is_same && self.readers == other.readers
+    }
+}
+
+impl From<InvalidPersonal> for Problem {
+    fn from(invalid: InvalidPersonal) -> Self {
+        Code::InvalidParameter.because(invalid)
+    }
+}
+
+/// Stores one value about a person, outside the record. Repeating it gives the same reference.
+#[utoipa::path(
+    put, path = "/v1/personal/{person}/{label}", tag = "personal",
+    params(
+        ("person" = String, Path, description = "`NAME@FIRM`. A member may leave out its own firm"),
+        ("label" = String, Path, description = "New for each of that person's values; kept for resends"),
+        Timeout,
+    ),
+    request_body = Upload,
+    responses(
+        (status = 200, body = Uploaded, description = "It is stored"),
+        (status = 409, body = Problem, description = "The label has another value, or the cluster has no store"),
+        (status = 410, body = Problem, description = "The person has been erased"),
+    ),
+)]
+pub async fn put(
+    State(api): Shared,
+    sender: Authorized,
+    InPath((person, label)): InPath<(String, String)>,
+    head: Parts,
+    body: Body,
+) -> Reply {
+    let memory = api.reserve_for(&sender.caller)?;
+    let body = input::body(body, UPLOAD_BYTES_MAX, Some(&memory)).await?;
+    let (reading, store) = admit(&api, &sender, &head).await?;
+    let (person, label) = (own_person(&person, &sender.caller)?, label.parse::<Label>()?);
+    let given = to_store(&body)?;
+    let (names, contents) = ((person.clone(), label.clone()), Bytes::from(render(&given)));
+    let upload = async move {
+        let _counted_until_done = memory;
+        store.put(&names.0, &names.1, contents).await
+    };
+    let held = change(&reading, upload).await?.ok_or_else(|| {
+        Code::Erased
+            .because("this person has been erased for good; to start again, choose another name")
+    })?;
+    let held = Stored::decode(&held, &api)?;
+    if !held.is_same_as(&given) {
+        return Err(Code::KeyReused
+            .because("this label has another value or other readers; choose a new one"));
+    }
+    ok_in(reading.reservation(), &Uploaded { reference: held.reference(person, label).to_string() })
+}
+
+/// The value behind a reference, for the firm that stored it, its readers, and operators.
+///
+/// The path is `/v1/personal/`, and then what follows `personal:` in the reference.
+#[utoipa::path(
+    get, path = "/v1/personal/{person}/{label}/{hash}", tag = "personal",
+    params(("person" = String, Path), ("label" = String, Path), ("hash" = String, Path), Timeout),
+    responses(
+        (status = 200, body = Resolved, description = "It matches the reference's hash"),
+        (status = 404, body = Problem, description = "It was erased or never stored, or is not for this caller"),
+    ),
+)]
+pub async fn get(
+    State(api): Shared,
+    sender: Authorized,
+    InPath((person, label, hash)): InPath<(String, String, String)>,
+    head: Parts,
+) -> Reply {
+    let (reading, store) = admit(&api, &sender, &head).await?;
+    let wanted: Reference = format!("personal:{person}/{label}/{hash}").parse()?;
+    reading.reservation().make_room_for_answer(UPLOAD_BYTES_MAX)?;
+    let found = tokio::time::timeout(reading.time_left(), store.get(&wanted.person, &wanted.label));
+    let found = found.await.unwrap_or_else(|late| Err(late.into()));
+    let found = found.map_err(|cause| api.personal.failure(Code::NotReady, cause))?;
+    let is_for_caller = |stored: &Stored| {
+        let is_reader = stored.readers.iter().any(|reader| *reader == sender.caller.name);
+        (is_reader || acts_for(&sender.caller, &wanted.person))
+            && stored.reference(wanted.person.clone(), wanted.label.clone()) == wanted
+    };
+    let stored = found.map(|bytes| Stored::decode(&bytes, &api)).transpose()?.filter(is_for_caller);
+    let stored = stored.ok_or_else(|| {
+        Code::NotFound.because("no such value is there for you; it may have been erased")
+    })?;
+    ok_in(reading.reservation(), &Resolved { reference: wanted.to_string(), value: &stored.value })
+}
+
+/// Deletes all of a person's values for good, and refuses any more. It can be repeated.
+#[utoipa::path(
+    delete, path = "/v1/personal/{person}", tag = "personal",
+    params(("person" = String, Path, description = "`NAME@FIRM`. A member may leave out its own firm"), Timeout),
+    responses((status = 200, body = Erased, description = "The store has none of them any more")),
+)]
+pub async fn erase(
+    State(api): Shared,
+    sender: Authorized,
+    InPath(person): InPath<String>,
+    head: Parts,
+) -> Reply {
+    let (reading, store) = admit(&api, &sender, &head).await?;
+    let person = own_person(&person, &sender.caller)?;
+    let note = render(&json!({"by": sender.caller, "at": Rfc3339(api.node.said_time())}));
+    let erasure = async move {
+        let deleted = store.erase(&person, note.into()).await?;
+        info!(%person, deleted, "erased a person");
+        Ok(Erased { person: person.to_string(), deleted })
+    };
+    let erased = change(&reading, erasure.instrument(security_log::span(&api, &head))).await?;
+    ok_in(reading.reservation(), &erased)
+}
+
+/// No replica hears of these requests, so the witnesses vouch for the token before the store is asked.
+async fn admit(
+    api: &Arc<Api>,
+    sender: &Authorized,
+    head: &Parts,
+) -> Result<(Reading, Arc<PersonalStore>), Problem> {
+    input::timeout(&head.headers)?;
+    let Some(opened) = &api.personal.opened else {
+        return Err(
+            Code::NoPersonalStore.because("this node's cluster.toml has no [personal] table")
+        );
+    };
+    let reading = access::admit_read(api, sender.caller.clone(), head).await?;
+    reading.confirm().await?;
+    Rule::Senders.check_again(api, sender.token)?;
+    catalog::require_protocol(api, 27, "personal values").await?;
+    Ok((reading, opened.clone().map_err(|cause| api.personal.failure(Code::NotReady, cause))?))
+}
+
+/// It goes on if the client hangs up or its time runs out, and counts against that caller until it ends.
+async fn change<T: Send + 'static>(
+    reading: &Reading,
+    work: impl Future<Output = std::io::Result<T>> + Send + 'static,
+) -> Result<T, Problem> {
+    let counted = reading.clone();
+    let task = tokio::spawn(async move {
+        let done =
+            tokio::time::timeout(CHANGE_WITHIN, work).await.unwrap_or_else(|late| Err(late.into()));
+        done.map_err(|cause| counted.api.personal.failure(Code::Undecided, cause))
+    });
+    match tokio::time::timeout(reading.time_left(), task).await {
+        Ok(Ok(done)) => done,
+        _ => {
+            Err(Code::Undecided
+                .because("the store of personal data has not answered yet; ask again"))
+        }
+    }
+}
+
+fn acts_for(caller: &Caller, person: &Person) -> bool {
+    caller.role == Role::Operator || caller.name == person.firm()
+}
+
+fn own_person(text: &str, caller: &Caller) -> Result<Person, Problem> {
+    let person: Person = match caller.role == Role::Member && !text.contains('@') {
+        true => format!("{text}@{}", caller.name).parse()?,
+        false => text.parse()?,
+    };
+    let refusal =
+        || Code::Forbidden.because("a member stores and erases only its own firm's people");
+    acts_for(caller, &person).then_some(person).ok_or_else(refusal)
+}
+
+/// With a new salt. A parser's own complaint could quote the body.
+fn to_store(body: &[u8]) -> Result<Stored, Problem> {
+    input::parse_any_json(body)?;
+    let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let is_sound = |it: &Upload| {
+        it.readers.len() <= READERS_MAX && it.readers.iter().all(|name| Person::is_firm(name))
+    };
+    let Some(Upload { value, mut readers }) = serde_json::from_slice(text).ok().filter(is_sound)
+    else {
+        return Err(Code::InvalidArguments.because(format_args!(
+            "the body is an object with `value`, and perhaps `readers`, the names of up to {READERS_MAX} members"
+        )));
+    };
+    readers.sort();
+    readers.dedup();
+    Ok(Stored { salt: rand::random(), readers, value })
+}
