@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use hopwire_client::{Accepted, Client, Cursor, Search};
 
 use crate::build::build;
@@ -91,5 +91,7 @@ pub fn module_at(path: &Path) -> Result<Vec<u8>> {
         return fs::read(path).with_context(|| format!("cannot read {}", path.display()));
     }
     let program = Program::in_folder(path)?;
-    build(&program).context("nothing was deployed; to deploy a module as it is, name its file")
+    build(&program).map_err(|error| {
+        anyhow!("{error:#}\nSo nothing was deployed. To use a module that is built, name its file")
+    })
 }

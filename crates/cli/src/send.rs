@@ -91,7 +91,7 @@ pub fn describe(outcome: &Outcome, key: &str) {
                 say!("  ran at  {}", stops.join(" -> "));
             }
         }
-        Outcome::Refused(_) => say!("{outcome}"),
+        Outcome::Refused(refused) => say!("{outcome}\n  recorded at {}", refused.history_id),
         Outcome::Unknown(_) => eprintln!("{outcome}\nTo find out, send it again with --key {key}"),
         Outcome::Aborted(_) | Outcome::Rejected(_) => eprintln!("{outcome}"),
     }

@@ -139,6 +139,9 @@ async fn every_transaction_is_shown_and_replayed_after_a_split_a_rollback_and_a_
         .expect_text("amount=30")
         .expect_text("balance=130");
     ask(&restored, &["show", &short]).expect_code(0).expect_text("refused short");
+    let too_much = ["send", PAYER, "pay", &format!("to={PAYEE}"), "amount=999", "--key", "k"];
+    let refusal = ask(&restored, &[&too_much[..], &["--json"]].concat()).expect_code(3).json();
+    ask(&restored, &too_much).expect_code(3).expect_text(refusal["history_id"].as_str().unwrap());
     ask(&restored, &["replay", &paid])
         .expect_code(0)
         .expect_text("| paying 30n")
