@@ -30,8 +30,20 @@ A language model that was new to the project made all three, on `f3a44487`. It r
 | `init` said to keep `cluster.toml` private, and the manual did not. The table of settings lacked `secret` | Both are in the manual |
 | The command that confirms a history lacked the `--config` that the founding page's command has | It has it |
 | Nothing said how to practise a confirmation | [A section does](../docs/reboots.md#rehearsing-it) |
+| After a deployment had failed, `hopwire audit --sum wallet.cents` blamed the form of its argument | It says that no program has that tally |
 
-One thing was left: `hopwire audit --sum wallet.cents` says that this "is not a tally" also when no program has the kind `wallet`.
+## Reading the pages against each other
+
+The README, the promises, the limits, the threat model, the guide to upgrades and the tour were then read against each other, and a sample of their figures against the constants in the code.
+No figure in that sample was wrong, and dependencies do point down the table of crates. Every line of the known issues without a † was matched to a test or a case, by name and without running it.
+
+| Found | Mend |
+|---|---|
+| The README said that disks could lose 2 to 6 s unnoticed, and the promises said 2 s | It is 2 s, since [dates stay within the log](dates-within-the-log.md) |
+| One page still said that a request waits a second for admission | It points to the promise, which has the figure |
+| The promises and the tour said nothing of the worker, jobs, calls, conserved tallies or personal data | Each has a section for them |
+| The changelog had one row twice, with different advice, and one heading twice | It is ordered by reader |
+| It lacked steps for a proxy and `/v1/receipts`, `hopwire letters` at a terminal, the counts of messages, and two types of the Rust client | They are added. Comparing both binaries' `--help`, the routes, the error codes and the documented metrics showed no name that had gone |
 
 ## What was not tried
 

@@ -34,7 +34,7 @@ pub enum Error {
     ModuleLost { hash: Digest, transaction: PublicId },
     #[error("this transaction cannot be run again, since {0}")]
     CannotReplay(String),
-    #[error("{0:?} is not a tally: write KIND.FIELD, as in account.balance")]
+    #[error("{0:?} is not a tally of any program: write KIND.FIELD, as in account.balance")]
     NotATally(String),
     #[error(
         "--by names no field of {0} that holds a string, an enum or an id; list one for each kind"
