@@ -109,7 +109,7 @@ fn catalog_with(credentials: Vec<Credential>) -> Arc<Catalog> {
 impl Backend for TestNode {
     fn ask_holding(&self, _: Holdings, _: Option<Parent>, request: Asked) -> BoxFuture<'_, Answer> {
         Box::pin(std::future::ready(match (request, &self.answer) {
-            (Asked::Refresh, Answer::Failed(_)) => Answer::Directory(Ok(())),
+            (Asked::Refresh, Answer::Failed(_) | Answer::Survey(_)) => Answer::Directory(Ok(())),
             // A directory that is out of tokens has room for all else.
             (
                 Asked::Refresh | Asked::Command(Command::Curtail(_), _),

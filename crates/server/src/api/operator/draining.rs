@@ -55,8 +55,9 @@ pub async fn drain(
     if map.standing(node) == Standing::Active {
         let statuses = survey_patiently(&api, &before, node).await?;
         let is_up = |node| statuses.iter().any(|status| status.node == node);
-        // The parts of a split controller share files, so one may need no room at all.
-        let is_whole = |&it: &_| map.parent(it).is_none() && map.children(it).next().is_none();
+        // The parts of a split controller share files, so one may need no room at all. A status can
+        // name a child that is newer than the map.
+        let is_whole = |&it: &_| map.founding_range(it).is_some() && map.children(it).count() == 0;
         let disks = statuses.iter().flat_map(|it| &it.load.disk);
         let sizes = disks.flat_map(|it| &it.replica_bytes).filter(|(it, _)| is_whole(it));
         let sizes = BTreeSet::from_iter(sizes.map(|&(it, bytes)| (GroupId::from(it), bytes)));

@@ -1,6 +1,7 @@
 //! What the API makes of the nodes' accounts of themselves. In the example cluster, controller 0 is
 //! on nodes 3 to 5, which are east-2, west-2 and north-2.
 
+use hopwire_balancer::DiskUse;
 use hopwire_model::{Damage, GroupId, Layout, Part, Placement, Repair, ReplicaId};
 use hopwire_protocol::ReplicaStatus;
 
@@ -53,6 +54,15 @@ async fn placement_names_the_leader_of_the_latest_term_and_none_where_nobody_lea
         placement["directory"]["replicas"],
         json!(["east-1", "east-2", "west-1", "west-2", "north-1"])
     );
+}
+
+#[tokio::test]
+async fn a_drain_is_answered_though_a_node_reports_a_controller_that_was_split_off_meanwhile() {
+    let mut status = holding(3, []);
+    let replica_bytes = vec![(ControllerId(0), 1), (ControllerId(2), 1)];
+    status.load.disk = Some(DiskUse { replica_bytes, ..DiskUse::default() });
+    let told = ask("PUT /v1/nodes/east-2/drain", &[TOKEN, SEEN], "", Answer::Survey(vec![status]));
+    assert_eq!(told.await.body["code"], "unsafe");
 }
 
 #[tokio::test]
