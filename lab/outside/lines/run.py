@@ -15,7 +15,7 @@ from pathlib import Path
 from members.drive import run as members
 from members.drive.clients import FIRMS, order
 from witness.drive.changing_cluster import ChangingCluster
-from witness.drive.client import PATIENCE_SECONDS, Client, Unanswered, ask_once, with_query
+from witness.drive.client import PATIENCE_SECONDS, Client, Unanswered, ask_once
 from witness.drive.dev_cluster import DevCluster
 from witness.drive.faults import Faults
 from witness.drive.record import Recorder
@@ -152,23 +152,15 @@ class Run(members.Run):
         time.sleep(client.random.uniform(3, 7))
         client.send(order("operator", RULE, "amend"))
 
-    def split(self, client: Client, _cuts: list[str]) -> None:
-        time.sleep(client.random.uniform(4, 10))
-        if self.cluster.placement():
-            done = self.command("split", client.random.choice(self.cluster.controllers()))
-            self.recorder.write({"op": "split", "exit": done.returncode})
-
     def collect(self) -> None:
         """Waits for the letters, and then reads the whole feed."""
-        client, began, page = self.client, time.monotonic(), {}
+        began = time.monotonic()
         while self.waiting_letters() and time.monotonic() < began + PATIENCE_SECONDS:
             time.sleep(1)
         self.recorder.write({"op": "drained", "began": began})
         cut = self.now()
         audit = ["audit", "--to", cut, "--sum", f"pot.balance={sum(BALANCES.values())}"]
-        while not page.get("caught_up"):
-            page = operate(client, "GET", with_query("/v1/feed", after=page.get("next"), at=cut, limit=1000))
-            self.recorder.write({"op": "feed", **page})
+        self.read_feed(cut)
         done = self.command(*audit)
         self.recorder.write({"op": "audit", "exit": done.returncode, "output": done.stdout + done.stderr[-500:]})
 

@@ -33,5 +33,6 @@ def judge(folder: Path, options: Namespace) -> tuple[str, Verdicts, tuple[int, l
         f"{transactions:,} transactions, {len(record['fault'])} faults"
     )
     is_tested = options.self_test and verdicts.held
-    tried = len(corruptions.suited_to(record))
-    return description, verdicts, (tried, list(corruptions.escapes(record))) if is_tested else None
+    lies = corruptions.suited_to(record)
+    escapes = corruptions.uncaught(record, lies, promises.judge)
+    return description, verdicts, (len(lies), list(escapes)) if is_tested else None

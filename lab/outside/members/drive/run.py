@@ -66,7 +66,10 @@ class Run:
         self.token_ids: dict[str, str] = {}
         self.backup: Backup | None = None
         self.feed_place: str | None = None
-        self.modules = [self.build("plain", ""), self.build("indexed", 'all: { on: ["parties", "rank"] }, ')]
+        self.modules = self.build_modules()
+
+    def build_modules(self) -> list[Path]:
+        return [self.build("plain", ""), self.build("indexed", 'all: { on: ["parties", "rank"] }, ')]
 
     def build(self, name: str, index: str) -> Path:
         source = shutil.copytree(PROGRAM, self.folder / name) / "index.ts"
@@ -132,10 +135,12 @@ class Run:
         counts = re.findall(r"(?m)^hopwire_archive_gets_total (\d+)", "".join(page.get("text", "") for page in pages))
         self.recorder.write({"op": "archive", "gets": sum(map(int, counts))})
 
-    def command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+    def command_line(self, *arguments: object) -> list:
         where = ["--url", ",".join(self.client.nodes.urls), "--token", self.cluster.token, "--patience", "30s"]
-        command = [self.hopwire, *map(str, arguments), *([] if arguments[0] == "restore" else where)]
-        return subprocess.run(command, capture_output=True, text=True)
+        return [self.hopwire, *map(str, arguments), *([] if arguments[0] == "restore" else where)]
+
+    def command(self, *arguments: object) -> subprocess.CompletedProcess[str]:
+        return subprocess.run(self.command_line(*arguments), capture_output=True, text=True)
 
     def demand(self, *arguments: object) -> str:
         done = self.command(*arguments)
@@ -187,6 +192,12 @@ class Run:
         self.modules.reverse()
         self.recorder.write({"op": "deploy", "exit": self.command("deploy", self.modules[0]).returncode})
         time.sleep(client.random.uniform(1, 10))
+
+    def split(self, client: Client, _cuts: list[str]) -> None:
+        time.sleep(client.random.uniform(4, 10))
+        if self.cluster.placement():
+            done = self.command("split", client.random.choice(self.cluster.controllers()))
+            self.recorder.write({"op": "split", "exit": done.returncode})
 
     def follow_first_feed(self, client: Client, _cuts: list[str]) -> None:
         page = client.read("first_feed", "/v1/feed", "operator", {"after": self.feed_place, "limit": 1000})
@@ -246,6 +257,12 @@ class Run:
         report = self.demand("restore", "--json", *sources, *shape, "--port", free_ports(12))
         self.recorder.write({"op": "restore", "report": json.loads(report.splitlines()[-1])})
 
+    def read_feed(self, cut: str) -> None:
+        page = {}
+        while not page.get("caught_up"):
+            page = operate(self.client, "GET", with_query("/v1/feed", after=page.get("next"), at=cut, limit=1000))
+            self.recorder.write({"op": "feed", **page})
+
     def collect(self, watchers: list[streams.Watcher]) -> None:
         """Lets every letter through, and then reads the whole feed."""
         client, deadline = self.client, time.monotonic() + PATIENCE_SECONDS
@@ -253,10 +270,7 @@ class Run:
             insist(partial(client.send, order("operator", hatch, "set", shut=False)))
         while clients.letters(partial(operate, client, "GET")) and time.monotonic() < deadline:
             clients.retry_letters(client, self.cuts)
-        cut, page = self.now(), {}
-        while not page.get("caught_up"):
-            page = operate(client, "GET", with_query("/v1/feed", after=page.get("next"), at=cut, limit=1000))
-            self.recorder.write({"op": "feed", **page})
+        self.read_feed(cut := self.now())
         self.recorder.write({"op": "last_cut", "cut": cut})
         with ThreadPoolExecutor(len(watchers)) as threads:
             list(threads.map(lambda watcher: watcher.reach(self.another_client(), cut), watchers))

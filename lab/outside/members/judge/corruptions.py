@@ -1,9 +1,11 @@
 """Lies that are planted in a sound record, one at a time. The row that is named must catch each."""
 
+import pickle
 from collections.abc import Callable, Iterator
-from copy import deepcopy
 
-from .promises import Record, judge
+from verdicts import Verdicts
+
+from .promises import Record
 
 FIRST_CUT = "0" * 32
 
@@ -101,9 +103,10 @@ def suited_to(record: Record) -> list[Lie]:
     return LIES + BACKUP_LIES * bool(record["backup"])
 
 
-def escapes(record: Record) -> Iterator[str]:
-    for row, name, plant in suited_to(record):
-        corrupted = deepcopy(record)
+def uncaught(record: Record, lies: list[Lie], judge: Callable[[Record], Verdicts]) -> Iterator[str]:
+    sound = pickle.dumps(record)  # Several times as quick as `deepcopy`.
+    for row, name, plant in lies:
+        corrupted = pickle.loads(sound)
         try:
             plant(corrupted)
         except StopIteration:

@@ -20,8 +20,7 @@ def by_op(events: list[dict]) -> Record:
     return record
 
 
-def judge(record: Record) -> Verdicts:
-    check = Verdicts()
+def judge_the_run(record: Record, check: Verdicts) -> None:
     check("O1", bool(record["audit"]), "the run did not reach its end", *record["gave_up"])
     for event in record["fault"] + record["survivors"]:
         check("O1", not event["exits"], "a node exited by itself", event)
@@ -29,6 +28,11 @@ def judge(record: Record) -> Verdicts:
         check("O1", event["held"], event["otherwise"], event["said"])
     for audit in record["audit"]:
         check("O10", audit["exit"] == 0, "the audit failed", audit)
+
+
+def judge(record: Record) -> Verdicts:
+    check = Verdicts()
+    judge_the_run(record, check)
     if not record["backup"]:
         for restore in record["restore"]:
             check("R8", restore["report"]["whole"], "a restore from every disk was not called whole", restore)
@@ -76,6 +80,9 @@ class Judge:
         self.check(row, status in (200, *TRANSIENT) or is_excused, "a good request was turned away", call)
         return status == 200
 
+    def is_sent_by_clients(self, transaction: dict) -> bool:
+        return transaction["message"] != "deliver"
+
     def sends(self) -> None:
         check, ran, tries = self.check, {}, defaultdict(list)
         for send in self.record["send"]:
@@ -85,7 +92,7 @@ class Judge:
         for object, history in self.past.histories.items():
             check("P4", all(entry["seq"] == seq for seq, entry in enumerate(history, 1)), "a history has a gap", object)
         for each in self.past.feed:
-            if each["message"] != "deliver":
+            if self.is_sent_by_clients(each):
                 check("P6a", ran.setdefault(each["request"], each) is each, "a key ran twice", each)
                 outcomes = {send["body"].get("outcome") for send in tries[each["request"]]}
                 check("P11", bool(outcomes - {"aborted", "rejected"}), "it ran, though no send could have", each)

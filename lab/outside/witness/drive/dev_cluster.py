@@ -64,6 +64,11 @@ class Node:
         """From its next start."""
         self._command = [binary, *self._command[1:]]
 
+    def keep_boot_notes(self, folder):
+        """From its next start. To the node, a new folder is a reboot of its machine."""
+        self._command = [word for word in self._command if word != "--no-boot-notes"]
+        self._environment = {**self._environment, "HOPWIRE_BOOT_NOTES": str(folder)}
+
     def confine(self, cores):
         """Also after each restart."""
         self._cores = ",".join(map(str, cores))
