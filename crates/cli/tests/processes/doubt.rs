@@ -4,6 +4,7 @@
 //! The payers are spread over a payment's four round trips, but may fall into step. So the kill may find
 //! none that is sealed, or even none with a vote. Such a scene proves nothing, and is set again.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,7 @@ use hopwire_local::Shape;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, apart, committed, eventually};
+use crate::raw::{Raw, Told};
 
 const SCENES_MAX: usize = 10;
 
@@ -108,7 +110,7 @@ async fn a_doubt_that_outlasts_the_retention_lets_no_key_pay_twice() {
     panic!("no payment that was left in doubt committed");
 }
 
-/// Returns how many payments had committed before they were sent again.
+/// Returns how many of the payments that stayed in doubt had committed before they were sent again.
 async fn outlast_the_retention() -> usize {
     let cluster = start().await;
     cluster.kill_all();
@@ -120,17 +122,34 @@ async fn outlast_the_retention() -> usize {
     cluster.wait_ready().await.unwrap();
 
     let (payer, payment) = open_payer(&cluster).await;
+    let before_the_payments = cluster.client.time_told();
+    // Its answer is taken to have been lost, as a starved gateway can lose one.
+    let early = "early".to_string();
+    committed(cluster.client.send_with_key(&payer, "pay", &payment, &early).await);
     let Some(mut keys) = leave_in_doubt(&cluster, &payer, &payment).await else { return 0 };
-    // A payment whose answer alone was lost has its receipt now, and that rightly expires during the wait.
-    let client = cluster.client_of("east-2").with_patience(Duration::ZERO);
-    let mut receipts =
-        join_all(keys.iter().map(|key| client.receipt(&payer, key))).await.into_iter();
-    keys.retain(|_| !matches!(receipts.next(), Some(Ok(Some(_)))));
+    keys.push(early);
     let (other, since) = (cluster.open_account(0, "other", 0).await, Instant::now());
-    while since.elapsed() < Duration::from_secs(90) {
-        cluster.commit(&other, "freeze", json!({})).await;
-        tokio::time::sleep(Duration::from_secs(1)).await;
-    }
+    let is_waiting = || since.elapsed() < Duration::from_secs(90);
+    let freeze = async || cluster.client.send_with_key(&other, "freeze", &json!({}), "late").await;
+    committed(freeze().await);
+    let keep_busy = async {
+        while is_waiting() {
+            cluster.commit(&other, "freeze", json!({})).await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    // The keys whose outcome the payer's controller knew while the others were in doubt.
+    let mut known = BTreeSet::new();
+    let look_for_receipts = async {
+        let client = cluster.client_of("east-2").with_patience(Duration::ZERO);
+        while is_waiting() {
+            let receipts = join_all(keys.iter().map(|key| client.receipt(&payer, key))).await;
+            let found = keys.iter().zip(receipts).filter(|(_, it)| matches!(it, Ok(Some(_))));
+            known.extend(found.map(|(key, _)| key));
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::join!(keep_busy, look_for_receipts);
     assert!(has_doubt(&cluster).await);
     cluster.replicas(2).iter().for_each(|name| cluster.restart(name).unwrap());
     for name in cluster.replicas(0) {
@@ -140,16 +159,51 @@ async fn outlast_the_retention() -> usize {
 
     let before =
         eventually("the history", async || cluster.client.history(&payer, None).await.ok()).await;
-    let had_committed = |key: &String| before.iter().any(|entry| entry.request == *key);
+    let place_of = |key: &String| before.iter().position(|entry| entry.request == *key);
+    let doubted = Vec::from_iter(keys.iter().filter(|it| !known.contains(it)).filter_map(place_of));
+    // Only a receipt that was there, and is older than every doubt, has been free to expire.
+    let (free, kept): (Vec<_>, Vec<_>) = keys.iter().partition(|key| {
+        known.contains(key) && doubted.iter().all(|&doubt| place_of(key) < Some(doubt))
+    });
     let resend =
-        async |key: &String| cluster.client.send_with_key(&payer, "pay", &payment, key).await;
-    let resent: Vec<Outcome> = join_all(keys.iter().map(resend)).await;
-    for (key, outcome) in keys.iter().zip(resent) {
-        assert!(committed(outcome).from_receipt || !had_committed(key), "{key}");
+        async |key: &&String| cluster.client.send_with_key(&payer, "pay", &payment, key).await;
+    let resent: Vec<Outcome> = join_all(kept.iter().map(resend)).await;
+    for (key, outcome) in kept.iter().zip(resent) {
+        assert!(committed(outcome).from_receipt || place_of(key).is_none(), "{key}");
+    }
+    assert!(committed(freeze().await).from_receipt);
+    for key in free {
+        eventually("the first answer, or `too_old`", async || {
+            let Told { body, .. } =
+                resend_in_doubt(&cluster, &payer, &payment, key, before_the_payments);
+            assert_ne!(body["from_receipt"], false, "{key}");
+            (body["from_receipt"] == true || body["code"] == "too_old").then_some(())
+        })
+        .await;
     }
     let history = cluster.client.history(&payer, None).await.unwrap();
     for key in &keys {
         assert_eq!(history.iter().filter(|entry| entry.request == *key).count(), 1, "{key}");
     }
-    keys.iter().filter(|key| had_committed(key)).count()
+    doubted.len()
+}
+
+/// Sends as a client does that has been trying ever since the time `doubt`, and has just been told the time.
+fn resend_in_doubt(
+    cluster: &TestCluster,
+    payer: &str,
+    payment: &Value,
+    key: &str,
+    doubt: u64,
+) -> Told {
+    let (token, date, body) =
+        (cluster.manifest().token, cluster.client.time_told(), payment.to_string());
+    let mut raw = Raw::connect(cluster, "east-2");
+    raw.write(format!(
+        "POST /v1/objects/{payer}/pay HTTP/1.1\r\nhost: x\r\nauthorization: Bearer {token}\r\n\
+         idempotency-key: {key}\r\nhopwire-sent-after: {date}\r\nhopwire-doubt-after: {doubt}\r\n\
+         content-length: {}\r\n\r\n{body}",
+        body.len()
+    ));
+    raw.read()
 }
