@@ -295,6 +295,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | Stalls | Status |
 |---|---|
 | [With homed placement, the reboot of one region closes the whole cluster](homed-region-closes-the-cluster.md) | Open. That an operator is needed is a stated limit |
+| [Three bounds that the last release met](bounds-that-the-release-met.md) | Open. Each was given up for another gain |
 | [A rolling restart takes an index away](rolling-restart-takes-an-index-away.md) | Open |
 | [A lost controller locked objects on healthy ones](lost-controller-locks-objects.md) | Fixed |
 | [Behind one doubt, memory and disks filled and accounts stopped](adds-behind-a-doubt.md) | Fixed |
@@ -495,5 +496,5 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A time in the year 0 stopped a generated Python client](year-0-in-python.md) | Fixed |
 | [Several members' long runs take every thread](long-runs-take-every-thread.md) | Fixed |
 | [The checkers knew nothing of stepping aside, or of the balancer's splits](checker-knew-no-stepping-aside.md) | Fixed |
-| [A test of long doubts could resend a key that had rightly expired](test-resent-a-key-that-had-expired.md) | Fixed in the test |
+| [A test of long doubts could resend a key that had rightly expired](test-resent-a-key-that-had-expired.md) | Fixed in the test, and its cause reproduced |
 | [A job that was paused and resumed at once kept its old rate](quick-resume-keeps-the-old-rate.md) | Fixed |

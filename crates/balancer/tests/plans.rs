@@ -497,6 +497,21 @@ fn new_machines_are_filled_with_one_move_for_each_six_nodes_while_requests_are_h
     assert!(added.iter().all(|&node| cluster.controllers_on(node) >= 3));
 }
 
+/// Open: see journal/bugs/bounds-that-the-release-met.md.
+#[test]
+#[should_panic(expected = "are moving")]
+fn one_move_is_made_for_each_six_nodes_though_no_request_is_held_back() {
+    let mut cluster = Cluster::new(12, 60, Layout::Spread);
+    cluster.run(30);
+    let added = cluster.grow(4);
+    cluster.run(90);
+    added.iter().for_each(|&it| cluster.map.set_standing(it, Standing::Draining).unwrap());
+    for _ in 0..180 {
+        cluster.round();
+        assert!(cluster.controllers_moving() <= 2, "{} are moving", cluster.controllers_moving());
+    }
+}
+
 #[test]
 fn an_idle_cluster_spreads_its_replicas_by_number() {
     let mut cluster = Cluster::new(3, 12, Layout::Spread);

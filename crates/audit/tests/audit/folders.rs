@@ -183,3 +183,10 @@ fn an_export_that_has_lost_a_part_is_not_finished() {
     assert!(exporter.finish(record.end).is_err_and(|error| error.to_string().contains(part)));
     assert!(!dir.path().join("manifest.json").exists());
 }
+
+#[test]
+fn an_export_that_has_transactions_is_refused_without_its_programs() {
+    let (_dir, export) = unpacked("export");
+    fs::remove_dir_all(export.join("programs")).unwrap();
+    assert!(Export::open(&export, None).is_err_and(|error| error.to_string().contains("programs")));
+}

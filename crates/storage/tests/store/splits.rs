@@ -177,7 +177,10 @@ fn the_halves_on_one_node_read_their_common_past_once() {
     };
     let [(alone, gets_alone), (second, gets_second)] = [false, true].map(gets_for_upper);
     assert!(alone == second);
-    assert!(gets_second < gets_alone, "{gets_second} reads, and {gets_alone} with nothing shared");
+    assert!(
+        100 * gets_second < 55 * gets_alone,
+        "{gets_second} reads, and {gets_alone} with nothing shared"
+    );
 }
 
 /// More stores of `node`, which take the sender's checkpoint in step, as the parts of a split would.

@@ -4,10 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hopwire_check::{Programs, probe};
+use hopwire_directory::Command;
 use hopwire_lane::LaneId;
 use hopwire_model::{HistoryId, Layout};
+use hopwire_node::Request;
 use hopwire_protocol::{Answer, Counter, LeaderRequest, Ticket};
-use hopwire_sim::world::{Notice, World, request_in};
+use hopwire_sim::world::{FOUNDER, Notice, World, request_in};
 use hopwire_sim::{Cluster, Plan, await_drained, simulate_at_rate};
 
 use crate::stage::*;
@@ -87,6 +89,10 @@ impl Crowd {
         let end = self.world.now() + span;
         while let Some(notice) = self.world.run_until(end) {
             let Notice::Answered(ticket, answer) = notice else { continue };
+            if let Answer::Directory(outcome) = answer {
+                outcome.unwrap();
+                continue;
+            }
             let sending = self.open.remove(&ticket).unwrap();
             if let Answer::Settled { .. } = answer {
                 let waited = self.world.now() - sending.since;
@@ -101,6 +107,11 @@ impl Crowd {
     fn watch(&mut self, steps: impl Fn(usize, &[String; 3], &str) -> Vec<String>) {
         (self.lanes, self.reserved) = Default::default();
         self.offer(500, steps);
+    }
+
+    /// The sends go on meanwhile.
+    fn command(&mut self, command: Command) {
+        self.world.request(GATEWAY, Request::Command(command, FOUNDER));
     }
 
     fn falls(&self) -> u64 {
@@ -225,6 +236,24 @@ fn the_loss_of_any_lanes_node_costs_only_time() {
         crowd.world.start_now(lane.node);
         crowd.finish(ms(2_500));
     }
+}
+
+#[test]
+fn side_lanes_open_only_after_an_upgrade_and_outlast_the_split_of_a_host() {
+    let mut crowd = Crowd::on(Plan { founding_protocol: 26, ..Plan::ordinary(1, 3) });
+    crowd.command(Command::RequireProtocol(27));
+    crowd.offer(2_500, three_hot);
+    crowd.watch(three_hot);
+    assert_eq!(crowd.lanes.len(), 1);
+    crowd.command(Command::UseProtocol(27));
+    crowd.offer(2_000, three_hot);
+    crowd.watch(three_hot);
+    let host = crowd.lanes.iter().map(|lane| lane.host).next_back().unwrap();
+    assert_eq!(crowd.lanes.len(), 3);
+    crowd.command(Command::Place(crowd.world.placement().split_step(host, None)));
+    crowd.offer(2_000, three_hot);
+    assert!(crowd.world.coverage().times(Counter::SplitApplied) > 0);
+    crowd.finish(ms(3_000));
 }
 
 /// Giants and counters, beside rivals that rewrite and empty what their transactions only read and pay.

@@ -10,6 +10,7 @@ use hopwire_protocol::{
     Address, Answer, AttemptStatus, Counter, Failure, LeaderRequest, Message, Report, Task, Ticket,
     ToGateway, ToLane,
 };
+use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, Death, Notice, Sign, World};
 use serde_json::json;
 
@@ -251,27 +252,33 @@ fn a_hand_over_that_comes_after_its_deadline_is_not_run() {
 /// Their gateway dies, and so cannot say that they have ended.
 #[test]
 fn transactions_that_a_cut_held_back_for_seconds_hold_up_no_hot_cell() {
-    let (mut stream, lane) = Stream::begin();
-    stream.wait(ms(500));
-    let Stream { mut world, cells, .. } = stream;
-    let gateway = far_from(&world, lane);
-    let far = Vec::from_iter(
-        world.placement().nodes().filter(|&n| !world.placement().share_a_region(n, gateway)),
-    );
-    for number in 0..5 {
-        world.request(gateway, append(&cells.each_ref(), &format!("held {number}")));
-    }
-    let released = world.now() + ms(4_000);
-    world.sever(&[gateway], &far, Cut { until: released, holds_messages: true });
-    run_until_shown(&mut world, Sign::HandOver, 5);
-    world.crash(gateway, Death::PowerCut, FOR_GOOD);
-    // The new one has its date just after they have come.
-    world.run_for(released + ms(70) - DATING - world.now());
+    // At protocol 26 the held hand-overs wait for their dates. At 27 they leave at once, on a guess.
+    for (founding_protocol, dating) in [(26, DATING), (27, Duration::ZERO)] {
+        let world = stage_planned(Plan { founding_protocol, ..Plan::ordinary(1, 3) });
+        let (mut stream, lane) = Stream::begin_on(world);
+        stream.wait(ms(500));
+        let Stream { mut world, cells, .. } = stream;
+        let gateway = far_from(&world, lane);
+        let far = Vec::from_iter(
+            world.placement().nodes().filter(|&n| !world.placement().share_a_region(n, gateway)),
+        );
+        for number in 0..5 {
+            world.request(gateway, append(&cells.each_ref(), &format!("held {number}")));
+        }
+        world.run_for(dating / 2);
+        let released = world.now() + ms(4_000);
+        world.sever(&[gateway], &far, Cut { until: released, holds_messages: true });
+        run_until_shown(&mut world, Sign::HandOver, 5);
+        world.crash(gateway, Death::PowerCut, FOR_GOOD);
+        // The new one has its date just after they have come.
+        world.run_for(released + ms(70) - DATING - world.now());
 
-    let (asked_at, other) = (world.now(), DIRECTORY[usize::from(gateway.0 + 1) % 3]);
-    let answer = world.ask(other, append(&[&cells[0]], "new"));
-    assert!(is_committed(&answer), "{answer:?}");
-    assert!(world.now() - asked_at < DATING + ms(200), "it took {:?}", world.now() - asked_at);
+        let (asked_at, other) = (world.now(), DIRECTORY[usize::from(gateway.0 + 1) % 3]);
+        let answer = world.ask(other, append(&[&cells[0]], "new"));
+        assert!(is_committed(&answer), "{answer:?}");
+        let took = world.now() - asked_at;
+        assert!(took < DATING + ms(200), "it took {took:?}");
+    }
 }
 
 /// Stops the world when one is on its way, and returns it with its lane's node.

@@ -65,6 +65,19 @@ fn a_send_is_clearly_aborted_and_service_is_back_with_the_majority() {
     }
 }
 
+/// Open: see journal/bugs/bounds-that-the-release-met.md.
+#[test]
+#[should_panic(expected = "it took")]
+fn service_is_back_within_400_ms_after_a_pause() {
+    let (mut world, [pause, _]) = (stage(), absences());
+    let [cell, ..] = open_cells(&mut world);
+    pause(&mut world, 4_000);
+    world.run_for(ms(4_000));
+    let back = world.now();
+    settled(world.ask(gateway(), append(&[&cell], "afterwards")));
+    assert!(world.now() - back < ms(400), "it took {:?}", world.now() - back);
+}
+
 /// Open: see journal/bugs/short-loss-of-the-directory.md.
 #[test]
 #[should_panic(expected = "it did not carry on: Failed(NoClock)")]

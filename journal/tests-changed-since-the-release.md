@@ -1,0 +1,34 @@
+# Tests that changed after `c4310433`, read again
+
+A reader who had written none of the changes compared each of these tests with the release's. **Three had been loosened because the product no longer meets their bounds.** Those bounds are back as [expected failures](bugs/bounds-that-the-release-met.md).
+
+| Test | Verdict | What was done |
+|---|---|---|
+| `a_doubt_that_outlasts_the_retention…` | **Looser.** It left out every key that had a receipt | [It leaves none out](bugs/test-resent-a-key-that-had-expired.md), and the old failure was reproduced |
+| `a_caller_that_stays_over_its_share…` | **Looser.** It judged from 5 s, and not from 2 s | It also holds every wait to the promise, within 10 ms. The old test is an expected failure |
+| `a_caller_that_floods…` | **Looser, and needlessly.** It judged from 4 s, and not from 2 s | It judges both spans. The old one admits about 70 of the 199 that it allows |
+| The balancer's bounds of 6 and 18 moves at once | **Looser** than 2 and 6. The two scenes reach 6 and 8 | The old bound is an expected failure. Two tests already demand it while requests are held back |
+| `a_machine_that_lags_is_given_less…` | As strict. It was restored word for word, and only the way in which its scene reports lag has changed | |
+| `machines_that_lag_under_a_full_controller…` | Stricter. No machine may count as slow before the split either, where the old test expected three | |
+| `no_directory::a_send_is_clearly_aborted…` | As strict for a partition. **Looser** for a pause, at 1,049 ms for 400 | The old bound is an expected failure |
+| `transactions_that_a_cut_held_back…` | As strict in its limit. Its last request does wait for a date, and takes 183 ms at either protocol. But only guesses were still held back | It also plays the release's scene, at protocol 26 |
+| The benchmark's wait after `contended` | As strict for the tests and the sustained rate, since the wait of a second or more counts against the request's 2 s. **An easier load in an overload** | The results say so. The known issues have the collapse under clients that do not wait |
+| `holdings.rs` | As strict. A scan now asks for a date before it reads, and the test answers that and still counts the same permits | |
+| The case `splits_multiply…` | Rightly deleted, since a case that is expected to fail fails no run. But its successor passed if a single read was saved | That now demands under 55% of the reads, and finds 167 of 329. The old case passed once by hand, with 1.9 s and 3.7 s. No test bounds the processor time |
+| The simulator's `knobs.rs` | As strict. A gateway has the same room beyond what letters may take, and one seed in six gains a crowded lane | |
+| `test_openapi.py` | As strict. The drain has a node of its own, and the one read that the loop skips is made elsewhere with two answers | |
+| An export with no `programs/` | As strict. Each module that the manifest names is read before that check, and a link of that name is still a stray | A test demands that an export with transactions is refused without the folder |
+
+## Where the new changes meet
+
+The same reader then looked for faults between changes that nobody had tried to break. None was found.
+
+| Change | How it was tried |
+|---|---|
+| Side lanes and crowded lanes | 200 simulated runs at 200 sends a second, half of them founded at protocol 26 and upgraded under load. Each had six faults, drawn from splits, moves, changes of leader, kills and pauses of leaders. Every send settled once, and the histories were in the order of their identifiers. One such scene is kept in `crowds.rs` |
+| The merge of sixteen runs | Read only, against expiry, damage, rebuilding, a closing index and an upgrade. It keeps the inputs of one key oldest first, as the merge of four did |
+| Confirming a history by an identifier | Read only. The look for a named transaction goes through every controller's keys, so a split does not hide one |
+| Rolling back past conserved tallies | Read only. The default of a `by` field cannot change under objects that rely on it. A module that is read from beside the catalog regains its rules, and a later deployment overtakes a command that was judged before it |
+| Reading many receipts | Read in the server and all three clients. A read that is held back or refused ends as an error, and never as "no receipt" |
+
+**A wrong guess.** One simulated run seemed to have lost the last 62 entries of a history. The page was only shorter than its limit, as the promises allow.
