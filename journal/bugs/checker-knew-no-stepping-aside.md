@@ -10,6 +10,16 @@ We ran the same storm 42 times, six at once on eight cores of a busy machine. On
 The verdict had 12 answers outside the interface, and an audit that lacked seven histories. While the histories were read back, one node had [stepped aside](../stepping-aside.md), and answered `not_ready`.
 The checker's list of codes was older than stepping aside. It called the answer illegal, and so did not ask for those histories again. No promise about data was broken.
 
+`generated_programs_keep_every_promise_under_faults` then failed in CI too, on `d66c905a`, which lacked the fix. Its verdict was lost in the same way. So we ran that storm with fresh seeds, on a machine with a load of 100 to 480.
+
+| Build | Runs | Failed |
+|---|--:|---|
+| `d66c905a`, without the fix | 44 | 4, each on `not_ready` |
+| `15b25ec8`, with it | 95 | 0 |
+| The same, with every sync stalled for up to 3 s at times | 37 | 0 |
+
+The storms with leases, moves and an archive passed 67, 31 and 11 times on `15b25ec8`. Later runs of the earlier build were spoiled, since we deleted their folders by mistake, and are not counted.
+
 ## The fix
 
 | Option | Verdict |
@@ -25,6 +35,8 @@ One of ten runs of the storm with leases, on about one busy core, failed with 12
 Nothing promises a commit then, and no promise was broken. So such a storm is now followed by another, up to three in all, and each adds as many commits to what is needed.
 The floor of ten commits for each second of storm stays, but it now holds for the whole run and not for its first storm alone. Counting commits from a calm ending was rejected, since those meet no fault.
 A second reader found that this excused any thin storm. Now another follows only if a fault struck several nodes at once, or cut links. How long that left no majority is still not measured.
+
+**Both changes were then undone,** since the test was still looser than before. In the 241 runs above no storm needed another, and the thinnest had over four times the commits that are demanded.
 
 ## The witness knew only of splits that it had ordered
 

@@ -38,7 +38,7 @@ pub struct Args {
     /// How long a healed cluster may take to become ready and drop its holds
     #[arg(long, default_value = "60s", value_parser = hopwire_model::parse_span)]
     pub(crate) settle: Duration,
-    /// Fail with fewer commits for each storm than this, after up to three storms [default: 10 for each second]
+    /// Fail with fewer commits than this [default: 10 for each second]
     #[arg(long)]
     min_commits: Option<usize>,
     /// An empty folder for the record, the diary of faults and the nodes' logs [default: a new one]

@@ -23,8 +23,6 @@ pub struct Diary {
     pub clock: Clock,
     file: File,
     faults: Cell<usize>,
-    /// Whether a fault has struck several nodes or links at once, and so may have left no majority.
-    pub saw_an_outage: Cell<bool>,
     /// Each with when it began, for the record.
     deployments: RefCell<Vec<(Edition, u64)>>,
     failures: RefCell<Vec<String>>,
@@ -42,8 +40,8 @@ impl Diary {
         let file =
             File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
         let clock = Clock(Instant::now());
-        let (faults, saw_an_outage, deployments, failures) = Default::default();
-        let diary = Diary { clock, file, faults, saw_an_outage, deployments, failures };
+        let (faults, deployments, failures) = Default::default();
+        let diary = Diary { clock, file, faults, deployments, failures };
         // The nodes' logs go by the wall clock.
         diary.note(format_args!("it is {}", humantime::format_rfc3339_millis(SystemTime::now())));
         Ok(diary)

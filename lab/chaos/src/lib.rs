@@ -28,8 +28,6 @@ use verdict::Verdict;
 
 /// The load outlasts the faults, so that the record shows the healed cluster at work too.
 const CALM_ENDING: Duration = Duration::from_secs(1);
-/// A storm may draw faults that leave no majority for nearly all of its time. Another then follows, and as many commits more are needed.
-const STORMS_MAX: usize = 3;
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let verdict = match &args.check {
@@ -53,9 +51,9 @@ fn rehearse(args: &Args) -> Result<Verdict> {
 
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
-    let (record, storms) = match &args.token {
+    let record = match &args.token {
         Some(token) if !args.url.is_empty() => {
-            (runtime.block_on(drive_running_cluster(args, token, seed, shape, &diary))?, 1)
+            runtime.block_on(drive_running_cluster(args, token, seed, shape, &diary))?
         }
         _ => runtime.block_on(drive_own_cluster(args, &dir, seed, shape, &diary))?,
     };
@@ -63,7 +61,7 @@ fn rehearse(args: &Args) -> Result<Verdict> {
     record.write(create(&path)?).with_context(|| format!("cannot write {}", path.display()))?;
 
     let report = judge(&record, args)?;
-    let (committed, needed) = (report.counts.committed, storms * args.commits_needed());
+    let (committed, needed) = (report.counts.committed, args.commits_needed());
     if committed < needed {
         diary
             .fail(format_args!("{committed} commits are too few to judge by; {needed} are needed"));
@@ -77,14 +75,13 @@ fn rehearse(args: &Args) -> Result<Verdict> {
     Ok(verdict)
 }
 
-/// Also returns the number of storms.
 async fn drive_own_cluster(
     args: &Args,
     dir: &Path,
     seed: u64,
     shape: Shape,
     diary: &Diary,
-) -> Result<(Record, usize)> {
+) -> Result<Record> {
     let binary = std::env::current_exe()?;
     let (dir, has_archive) = (dir.join("cluster"), args.faults.contains(&FaultKind::Archive));
     let archive = has_archive.then(|| faults::archive::create(&dir)).transpose()?;
@@ -103,28 +100,18 @@ async fn drive_own_cluster(
     let modules = shape.modules();
     let mut load = Load::new(args, seed, shape, targets.collect::<Result<_>>()?, diary);
 
-    let mut storms = 0;
-    loop {
-        let faults = async {
-            let until = Instant::now() + args.duration();
-            let seed = seed.wrapping_add(storms as u64);
-            faults::inflict(&cluster, args, &modules, seed, until, diary).await;
-            sleep(CALM_ENDING).await;
-        };
-        load.run_during(faults).await;
-        storms += 1;
-        let is_excused = diary.saw_an_outage.take() && storms < STORMS_MAX;
-        if !is_excused || load.commits_heard() >= storms * args.commits_needed() {
-            break;
-        }
-        diary.note("that storm left too few commits to judge by, so another follows");
-    }
+    let faults = async {
+        let until = Instant::now() + args.duration();
+        faults::inflict(&cluster, args, &modules, seed, until, diary).await;
+        sleep(CALM_ENDING).await;
+    };
+    load.run_during(faults).await;
     let record = close(load, cluster.client(), args, diary).await;
     if has_archive {
         faults::archive::note_what_was_dropped(&cluster, diary);
     }
     cluster.take_exits().iter().for_each(|exit| diary.fail(exit));
-    Ok((record, storms))
+    Ok(record)
 }
 
 /// Faults come from outside, and must be healed within `--settle` of the load's end.

@@ -1,6 +1,5 @@
 //! Carries the workload's calls to nodes chosen at random, and brings back the replies as they are.
 
-use std::collections::HashSet;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -123,18 +122,6 @@ impl<'a> Load<'a> {
                 last_answer = Instant::now();
             }
         }
-    }
-
-    /// The audit may find more, whose answers were lost.
-    pub fn commits_heard(&self) -> usize {
-        let exchanges = self.workload.record().exchanges.iter();
-        let keys = exchanges.filter_map(|exchange| match (&exchange.call, &exchange.reply) {
-            (Call::Send { object, key, .. }, Reply::Http { status: 200, .. }) => {
-                Some((object, key))
-            }
-            _ => None,
-        });
-        keys.collect::<HashSet<_>>().len()
     }
 
     pub fn into_record(self) -> Record {

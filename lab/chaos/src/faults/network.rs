@@ -18,7 +18,6 @@ impl Nemesis<'_> {
             _ => ("<-/->", vec![(&inside, &outside), (&outside, &inside)]),
         };
         self.diary.fault(format_args!("cut {} {arrow} {}", inside.join(" "), outside.join(" ")));
-        self.diary.saw_an_outage.set(true);
         let orders = cuts.iter().flat_map(|&(senders, receivers)| {
             senders.iter().map(|sender| self.set_cuts(sender, receivers))
         });

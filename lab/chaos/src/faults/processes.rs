@@ -24,7 +24,6 @@ impl Nemesis<'_> {
     pub(super) async fn pause(&mut self) -> Result<()> {
         let victims = self.choose_victims().await;
         self.diary.fault(format_args!("pause {victims}"));
-        self.diary.saw_an_outage.update(|saw| saw || victims.names.len() > 1);
         victims.names.iter().try_for_each(|name| self.cluster.pause(name))?;
         self.linger().await;
         self.diary.note("resume them");
@@ -38,7 +37,6 @@ impl Nemesis<'_> {
         group.rotate_left(self.random.random_range(0..3));
         let (absent, peer) = (&group[..1], &group[1..2]);
         self.diary.fault(format_args!("kill {}, for long", absent[0]));
-        self.diary.saw_an_outage.set(true);
         self.kill_together(absent)?;
         sleep(Duration::from_millis(self.random.random_range(ABSENCE_MS))).await;
         if self.random.random_bool(0.3) {
@@ -57,7 +55,6 @@ impl Nemesis<'_> {
     pub(super) fn kill_together(&self, names: &[String]) -> Result<()> {
         // Killing a node that had already crashed would hide the crash.
         self.revive_the_fallen()?;
-        self.diary.saw_an_outage.update(|saw| saw || names.len() > 1);
         names.iter().try_for_each(|name| self.cluster.pause(name))?;
         Ok(names.iter().try_for_each(|name| self.cluster.kill(name))?)
     }
