@@ -36,7 +36,7 @@ Nothing promises a commit then, and no promise was broken. So such a storm is no
 The floor of ten commits for each second of storm stays, but it now holds for the whole run and not for its first storm alone. Counting commits from a calm ending was rejected, since those meet no fault.
 A second reader found that this excused any thin storm. Now another follows only if a fault struck several nodes at once, or cut links. How long that left no majority is still not measured.
 
-**Both changes were then undone,** since the test was still looser than before. In the 241 runs above no storm needed another, and the thinnest had over four times the commits that are demanded.
+**Both changes were then undone,** since the test was still looser than before. In the 241 runs above no storm needed another, and the thinnest had twice the commits that are demanded. Without stalled syncs it had over four times as many.
 
 ## The witness knew only of splits that it had ordered
 
