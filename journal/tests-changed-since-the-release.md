@@ -26,9 +26,9 @@ The same reader then looked for faults between changes that nobody had tried to 
 | Change | How it was tried |
 |---|---|
 | Side lanes and crowded lanes | 200 simulated runs at 200 sends a second, half of them founded at protocol 26 and upgraded under load. Each had six faults, drawn from splits, moves, changes of leader, kills and pauses of leaders. Every send settled once, and the histories were in the order of their identifiers. One such scene is kept in `crowds.rs` |
-| The merge of sixteen runs | Read only, against expiry, damage, rebuilding, a closing index and an upgrade. It keeps the inputs of one key oldest first, as the merge of four did |
-| Confirming a history by an identifier | Read only. The look for a named transaction goes through every controller's keys, so a split does not hide one |
-| Rolling back past conserved tallies | Read only. The default of a `by` field cannot change under objects that rely on it. A module that is read from beside the catalog regains its rules, and a later deployment overtakes a command that was judged before it |
-| Reading many receipts | Read in the server and all three clients. A read that is held back or refused ends as an error, and never as "no receipt" |
+| The merge of sixteen runs | All 140 tests of the store ran once with every merge made wide, so it met splits, transfers, damage, expiry and full disks. Six failed, and each of those expects a merge of four at some step. So a wide merge that meets damage in its inputs, or that runs out of room, was only read |
+| Confirming a history by an identifier | On processes, the power was cut four times under load, from 30 ms to 2.5 s after a split was ordered. Between 26 and 90 identifiers were named each time, with a refusal's and a probe's, and the disks were confirmed with every payment. Twice, one controller's disks alone went back to just before a payment that was named. The cluster stayed closed, and its status named that controller |
+| Rolling back past conserved tallies | On processes, commands that were begun before the rule came were refused at each node, and so were 30 rollbacks that raced with its return. A restored cluster kept the rule and refused to drop it. A second restore kept it dropped, and the audit passed |
+| Reading many receipts | The Rust client asked for 255,900 receipts with three tokens at once, through six splits and six kills of leaders. Each acknowledged send had its own receipt, no other caller or object had it, and no read failed. The Python and TypeScript clients were only read |
 
 **A wrong guess.** One simulated run seemed to have lost the last 62 entries of a history. The page was only shorter than its limit, as the promises allow.

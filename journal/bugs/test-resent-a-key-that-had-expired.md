@@ -34,3 +34,6 @@ The first mend left out the keys that had a receipt when the wait began. That wa
 
 The test now looks for receipts throughout the wait, and leaves no key out. One that was in doubt, or is later than one that was, is judged as it always had been.
 An older key whose receipt was seen is resent with `Hopwire-Doubt-After`, and must not run again. Every scene has one such key, and one that was settled after the doubts began.
+
+It passed five times of five on four cores, and failed twice of two with a planted bug that let receipts expire up to the newest doubt, and not the oldest.
+With four of its clusters on one core, three passed, and the fourth timed out while its cluster was being founded.
