@@ -18,6 +18,8 @@ A reader who had written none of the changes compared each of these tests with t
 | The simulator's `knobs.rs` | As strict. A gateway has the same room beyond what letters may take, and one seed in six gains a crowded lane | |
 | `test_openapi.py` | As strict. The drain has a node of its own, and the one read that the loop skips is made elsewhere with two answers | |
 | An export with no `programs/` | As strict. Each module that the manifest names is read before that check, and a link of that name is still a stray | A test demands that an export with transactions is refused without the folder |
+| The storms, after a thin one was again made to fail | As strict. They differ from the release's only in keeping each client to its node | |
+| The checker's leave for `not_ready` | Rightly wider. It takes that documented code only with 503, and still demands that such a send applied nothing | |
 
 ## Where the new changes meet
 
