@@ -1,12 +1,13 @@
 """Reading the feed side by side, from a node whose suggestions are as awkward as they may be."""
 
 import asyncio
+from contextlib import aclosing
 from typing import Any, cast
 from urllib.parse import parse_qsl, urlsplit
 
 import pytest
 
-from hopwire import _feed
+from hopwire import Rejected, _feed
 
 PRESENT, PAGE = 5000, 20
 #: Quiet spells and bursts take turns.
@@ -56,3 +57,34 @@ def test_no_suggestion_causes_a_gap_or_a_repeat(end: str | None) -> None:
 
     assert asyncio.run(read()) == expected
     assert node.most_open > 1
+
+
+class RestoredNode(Node):
+    """Its first page is the old cluster's, and suggests cuts that are above the restore's."""
+
+    CUT = 4000
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.is_restored = False
+
+    async def ask(self, request: Any) -> dict[str, Any]:
+        wanted = dict(parse_qsl(urlsplit(request.path).query))
+        if not self.is_restored:
+            self.is_restored = True
+            return await super().ask(request) | {"ahead": ["00004500", "00004600"]}
+        if max(int(wanted["after"]), int(wanted.get("at", 0))) > self.CUT:
+            raise Rejected("abandoned_history", "")
+        return await super().ask(request) | {"ahead": []}
+
+
+def test_a_restore_stops_only_a_reader_whose_own_place_is_above_its_cut() -> None:
+    async def second_page(after: str) -> list[int]:
+        pages = _feed.pages(cast(Any, RestoredNode()), after, None, None)
+        async with aclosing(pages):
+            await anext(pages)
+            return [int(each.history_id) for each in await anext(pages)]
+
+    assert asyncio.run(second_page("00000000")) == TIMES[PAGE : 2 * PAGE]
+    with pytest.raises(Rejected, match="abandoned_history"):
+        asyncio.run(second_page("00004000"))

@@ -6,6 +6,7 @@
 
 import type { Cut, Transaction } from "./answers.js";
 import type { Cluster } from "./cluster.js";
+import { Rejected } from "./errors.js";
 import { path } from "./http.js";
 
 const SPANS_MAX = 8;
@@ -52,8 +53,19 @@ export async function* feed(
   };
   let spans = [ask(after)];
   for (let span; (span = spans.shift());) {
-    const { transactions, next, caughtUp, at, ahead = [] } = await span.page;
     const { through } = span;
+    let page: Page;
+    try {
+      page = await span.page;
+    } catch (failure) {
+      // A restore may have dropped the suggested cut, and not this reader's own place.
+      const isAbandoned = failure instanceof Rejected && failure.code === "abandoned_history";
+      if (!isAbandoned || through === undefined) throw failure;
+      spans = [ask(after)];
+      continue;
+    }
+    const { transactions, next, caughtUp, at, ahead = [] } = page;
+    after = next;
     // A date becomes an identifier, which can be compared with the suggestions.
     if (through === undefined && end !== undefined) end = at ?? end;
     if (through !== undefined && !caughtUp) {

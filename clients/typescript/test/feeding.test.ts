@@ -31,19 +31,24 @@ function page(after: number, at: number): object {
   };
 }
 
+async function clientOf(answer: (wanted: URLSearchParams) => object): Promise<Client> {
+  const server = createServer(({ url }, response) => {
+    const body = answer(new URL(url, "http://node").searchParams);
+    response.writeHead("code" in body ? 400 : 200).end(JSON.stringify(body));
+  });
+  server.on("session", (session) => session.unref());
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  const urls = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return new Client({ urls, token: "t" });
+}
+
 for (const at of ["4321", undefined]) {
   test(`no suggestion causes a gap or a repeat, up to ${at ?? "the present"}`, async () => {
     const ends = new Set<string | null>();
-    const server = createServer(({ url }, response) => {
-      const wanted = new URL(url, "http://node").searchParams;
+    const client = await clientOf((wanted) => {
       ends.add(wanted.get("at"));
-      const answer = page(Number(wanted.get("after")), Number(wanted.get("at") ?? PRESENT));
-      response.end(JSON.stringify(answer));
+      return page(Number(wanted.get("after")), Number(wanted.get("at") ?? PRESENT));
     });
-    server.on("session", (session) => session.unref());
-    await once(server.listen(0, "127.0.0.1").unref(), "listening");
-    const urls = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-    const client = new Client({ urls, token: "t" });
     const expected = TIMES.filter((time) => 123 < time && time <= Number(at ?? PRESENT));
     const read = [];
     for await (const { historyId } of client.feed({ after: id(123), at, follow: true })) {
@@ -54,3 +59,29 @@ for (const at of ["4321", undefined]) {
     assert.ok(ends.size > 2, "no suggestion was taken up");
   });
 }
+
+test("a restore stops only a reader whose own place is above its cut", async () => {
+  const CUT = 4000;
+  // The first page is the old cluster's, and suggests cuts that are above the restore's.
+  const client = await clientOf((wanted) => {
+    const after = Number(wanted.get("after"));
+    if (after === 0 || after === CUT)
+      return { ...page(after, PRESENT), ahead: [id(4500), id(4600)] };
+    if (Math.max(after, Number(wanted.get("at"))) > CUT)
+      return { outcome: "rejected", code: "abandoned_history" };
+    return { ...page(after, PRESENT), ahead: [] };
+  });
+  const twoPages = async (after: number): Promise<number[]> => {
+    const read = [];
+    for await (const { historyId } of client.feed({ after: id(after), follow: true })) {
+      if (read.push(Number(historyId)) === 2 * PAGE) break;
+    }
+    return read;
+  };
+  try {
+    assert.deepEqual(await twoPages(0), TIMES.slice(0, 2 * PAGE));
+    await assert.rejects(twoPages(CUT), { code: "abandoned_history" });
+  } finally {
+    client.close();
+  }
+});

@@ -103,15 +103,8 @@ impl<T: DeserializeOwned + Send + 'static> Feed<T> {
             End::Present => self.end = End::At(self.client.now().await?),
             End::At(_) | End::Never => {}
         }
-        if self.spans.is_empty() {
-            let span = self.ask(self.place.clone(), None);
-            self.spans.push_back(span);
-        }
-        let answer = (&mut self.spans[0].page).await;
-        let Span { through, .. } = self.spans.pop_front().expect("it has just been awaited");
-        let answer = answer.unwrap_or_else(|failure| Err(lost(failure)));
-        let Answer { transactions, next, caught_up, at, ahead } =
-            answer.inspect_err(|_| self.spans.clear())?;
+        let (through, Answer { transactions, next, caught_up, at, ahead }) =
+            self.first_span().await?;
         self.place = Some(next.clone());
         let reaches_end = caught_up && through.is_none();
         match (through, &mut self.end) {
@@ -123,6 +116,28 @@ impl<T: DeserializeOwned + Send + 'static> Feed<T> {
         }
         self.read_ahead(ahead);
         Ok(Some(FeedPage { transactions, next, caught_up: reaches_end }))
+    }
+
+    /// Where the first span ends, and its first page.
+    async fn first_span(&mut self) -> Result<(Option<String>, Answer<T>), Error> {
+        loop {
+            if self.spans.is_empty() {
+                let span = self.ask(self.place.clone(), None);
+                self.spans.push_back(span);
+            }
+            let answer = (&mut self.spans[0].page).await;
+            let Span { through, .. } = self.spans.pop_front().expect("it has just been awaited");
+            let error = match answer.unwrap_or_else(|failure| Err(lost(failure))) {
+                Ok(answer) => return Ok((through, answer)),
+                Err(error) => error,
+            };
+            self.spans.clear();
+            // A restore may have dropped the suggested cut, and not this reader's own place.
+            let is_abandoned = error.problem().is_some_and(|it| it.code == "abandoned_history");
+            if !is_abandoned || through.is_none() {
+                return Err(error);
+            }
+        }
     }
 
     /// If much of a span is left, the traffic has grown, and the later spans are too long as well.

@@ -79,6 +79,31 @@ async fn no_suggestion_or_failure_causes_a_gap_or_a_repeat() {
     }
 }
 
+/// The first page is the old cluster's. Its suggestions are above the cut, and the reader is below.
+#[tokio::test]
+async fn a_restore_stops_only_a_reader_whose_own_place_is_above_its_cut() {
+    let feed = async move |wanted: Wanted| {
+        let span = span_in(&wanted);
+        let is_old = span.0 == 0 || span.0 == 4_000;
+        if !is_old && (wanted.contains_key("at") || span.0 > 4_000) {
+            let problem =
+                json!({"outcome": "rejected", "code": "abandoned_history", "message": ""});
+            return Err((StatusCode::BAD_REQUEST, Json(problem)));
+        }
+        Ok(page(span, if is_old { 100 } else { PRESENT }))
+    };
+    let client = client_of(Router::new().route("/v1/feed", get(feed))).await;
+    let second_page = async |after| {
+        let options = FeedOptions { after, follow: true, ..Default::default() };
+        let mut feed = client.read_feed_as::<u64>(options);
+        feed.next().await.unwrap();
+        feed.next().await
+    };
+    assert_eq!(second_page(None).await.unwrap().unwrap().transactions, Vec::from_iter(21..=40));
+    let above = second_page(Some("00004000")).await.unwrap_err();
+    assert_eq!(above.problem().unwrap().code, "abandoned_history");
+}
+
 #[tokio::test]
 async fn the_suggested_spans_are_all_asked_for_before_any_is_answered() {
     let all_asked = Arc::new(Barrier::new(16));

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple
 
 from ._answers import Append, Cut, Transaction, build
 from ._cluster import Cluster
+from ._errors import Rejected
 from ._http import Request, path
 
 _SPANS_MAX = 8
@@ -45,9 +46,19 @@ async def pages(
         spans.clear()
 
     try:
-        spans.append(ask(after, None))
+        place: Any = after
+        spans.append(ask(place, None))
         while spans:
-            through, page = spans[0].through, await spans[0].page
+            through = spans[0].through
+            try:
+                page = await spans[0].page
+            except Rejected as failure:
+                # A restore may have dropped the suggested cut, and not this reader's own place.
+                if failure.code != "abandoned_history" or through is None:
+                    raise
+                abandon()
+                spans.append(ask(place, None))
+                continue
             spans.popleft()
             # Nodes of earlier releases give neither `ahead` nor `at`.
             place, ahead = page["next"], page.get("ahead", [])
