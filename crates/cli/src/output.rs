@@ -1,5 +1,6 @@
 //! Printing, for people and for scripts.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::io::{self, Write};
 use std::sync::OnceLock;
@@ -16,9 +17,33 @@ macro_rules! say {
 }
 
 pub fn say_line(line: fmt::Arguments) {
-    if let Err(error) = writeln!(io::stdout(), "{line}") {
+    if let Err(error) = writeln!(io::stdout(), "{}", inert(&line.to_string())) {
         FIRST_LOSS.get_or_init(|| error);
     }
+}
+
+/// Any output may hold a member's text. So what a terminal would obey is spelled as in a string of JSON,
+/// which is the only place in JSON where it can stand. Line breaks and tabs stay.
+pub fn inert(text: &str) -> Cow<'_, str> {
+    let is_obeyed = |it: char| match it {
+        '\n' | '\t' => false,
+        // These end a line, or change the direction of the rest of it.
+        '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => true,
+        _ => it.is_control(),
+    };
+    // The feed prints megabytes at a time, and a test without branches takes many bytes at once.
+    let is_plain = |byte: u8| (b' '..=b'~').contains(&byte) | (byte == b'\n');
+    if text.bytes().fold(true, |so_far, byte| so_far & is_plain(byte)) {
+        return text.into();
+    }
+    let mut spelled = String::with_capacity(text.len());
+    for it in text.chars() {
+        match is_obeyed(it) {
+            true => spelled += &format!("\\u{:04x}", u32::from(it)),
+            false => spelled.push(it),
+        }
+    }
+    spelled.into()
 }
 
 /// Why something that was said could not be written.
@@ -42,7 +67,7 @@ pub fn of_limit(amount: u64, limit: u64) -> String {
     format!("{amount} ({:.2}%)", 100.0 * amount as f64 / limit as f64)
 }
 
-/// Text that a program or a caller chose, with nothing in it that a terminal would obey.
+/// Text that a program or a caller chose, kept to one line.
 pub fn harmless(text: &str) -> String {
     let spell =
         |it: char| if it.is_control() { it.escape_default().collect() } else { it.to_string() };

@@ -8,7 +8,7 @@ use hopwire_client::Verdict;
 use crate::arguments::Arguments;
 use crate::connection::Connection;
 use crate::exit;
-use crate::output::say_json;
+use crate::output::{harmless, say_json};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,7 +35,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
         _ if args.json => say_json(&queried)?,
         Verdict::Returned { result } => say!("{result:#}"),
         Verdict::Refused { code, message } if message.is_empty() => say!("refused: {code}"),
-        Verdict::Refused { code, message } => say!("refused: {message} ({code})"),
+        Verdict::Refused { code, message } => say!("refused: {} ({code})", harmless(message)),
     }
     Ok(match queried.verdict {
         Verdict::Returned { .. } => ExitCode::SUCCESS,

@@ -14,7 +14,7 @@ use hopwire_client::{Client, Outcome, fresh_key};
 use crate::arguments::Arguments;
 use crate::connection::Connection;
 use crate::exit;
-use crate::output::say_json;
+use crate::output::{harmless, say_json};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -91,7 +91,9 @@ pub fn describe(outcome: &Outcome, key: &str) {
                 say!("  ran at  {}", stops.join(" -> "));
             }
         }
-        Outcome::Refused(refused) => say!("{outcome}\n  recorded at {}", refused.history_id),
+        Outcome::Refused(refused) => {
+            say!("{}\n  recorded at {}", harmless(&outcome.to_string()), refused.history_id)
+        }
         Outcome::Unknown(_) => eprintln!("{outcome}\nTo find out, send it again with --key {key}"),
         Outcome::Aborted(_) | Outcome::Rejected(_) => eprintln!("{outcome}"),
     }

@@ -17,7 +17,7 @@ use super::file::{self, Listed};
 use super::messages::Messages;
 use super::table;
 use crate::exit;
-use crate::output::say_json;
+use crate::output::{harmless, say_json};
 
 #[derive(Default)]
 struct Counts {
@@ -120,7 +120,7 @@ async fn send_all(client: &Client, sends: &[Listed<'_>], as_json: bool) -> Resul
             if as_json {
                 say_json(&Answer { line: *line, outcome: &outcome, id: object, key })?;
             } else if !matches!(outcome, Outcome::Committed(_)) {
-                say!("line {line}, {object}, key {key:?}: {outcome}");
+                say!("line {line}, {object}, key {key:?}: {}", harmless(&outcome.to_string()));
             }
             counts.add(&outcome);
             printed += 1;

@@ -12,7 +12,7 @@ use crate::audits::audit;
 use crate::eras::restored_from;
 use crate::harness::{Ran, TestCluster, eventually, hopwire, packed, run};
 use crate::splitting::split_with;
-use crate::typescript::built;
+use crate::typescript::{built, module};
 
 const SOURCE: &str = r#"import { kind, refuse, schema, send, t } from "hopwire";
 const db = schema({
@@ -256,4 +256,30 @@ fn costs_are_shown_for_each_handler_with_a_warning_of_a_large_write() {
         costs(&format!("{steps}send note:b write length=9000"))
             .expect_text("9003 bytes for note:b");
     });
+}
+
+#[tokio::test]
+async fn no_command_gives_a_members_text_to_the_terminal_to_obey() {
+    let source = r#"const { note } = schema({ note: kind({ text: t.string }) }).kinds;
+        note.create("write", { args: { text: t.string } }, (_, given) => given);
+        note.message("decline", {}, (self) => refuse("declined", self.text));
+        note.query("deny", { returns: t.string }, (self) => refuse("declined", self.text));"#;
+    let cluster = TestCluster::start_shaped(Shape { is_empty: true, ..packed(1) }).await;
+    cluster.client.deploy(module(source)).await.unwrap();
+    let obeyed = ['\u{1b}', '\r', '\u{7f}', '\u{9b}', '\u{2028}', '\u{202e}'];
+    let text = format!("é{}\ncommitted", String::from_iter(obeyed));
+    let id = cluster.commit("note:a", "write", json!({"text": text})).await.history_id;
+    let printed = |line: &str| {
+        let shown = ask(&cluster, &Vec::from_iter(line.split(' '))).expect_text("é").stdout;
+        assert!(!shown.contains(obeyed) && !shown.contains("\ncommitted"), "{line}: {shown:?}");
+        shown
+    };
+    for line in ["get note:a", "history note:a", "list note", "send note:a decline"] {
+        printed(line);
+    }
+    for line in ["query note:a deny".into(), format!("show {id}"), format!("replay {id}")] {
+        printed(&line);
+    }
+    let fed: Transaction = serde_json::from_str(&printed(&format!("feed --at {id}"))).unwrap();
+    assert_eq!(fed.arguments["text"], text);
 }
