@@ -9,7 +9,7 @@ use hopwire_directory::Catalog;
 use hopwire_model::encoding::encode;
 use hopwire_model::letter::Letter;
 use hopwire_model::schema::Named;
-use hopwire_model::{Entry, HistoryId, Key, KeyRange, NodeId, ObjectId, Rfc3339, Stretch};
+use hopwire_model::{Entry, HistoryId, Key, KeyRange, NodeId, ObjectId, Rfc3339, Role, Stretch};
 use hopwire_protocol::{Failure, Found, Query, SCAN_PAGE_BYTES, Scan, entry_bytes};
 use hopwire_task::timing::FUTURE_SLACK;
 use http::header;
@@ -242,12 +242,16 @@ pub async fn page(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>) ->
 
 /// Each page costs a round trip for its date, so large ones go faster. They must not clog a link
 /// between nodes, nor be an auditor's way to fill this one's memory.
-pub fn largest_page(Reading { api, caller, .. }: &Reading, keys: KeyRange) -> u32 {
+pub fn largest_page(reading @ Reading { api, caller, .. }: &Reading, keys: KeyRange) -> u32 {
     let catalog = api.node.catalog();
     let owner = catalog.placement().owner_of_key(keys.first);
     let is_here = catalog.placement().replicas(owner).hosts(api.me)
         && catalog.placement().range(owner).includes(keys);
-    if is_here && catalog.is_exempt_from_shares(caller) { Scan::BYTES_MAX } else { SCAN_PAGE_BYTES }
+    let within_quota = reading.reservation().loading_bytes() as u32;
+    match is_here && caller.role == Role::Operator {
+        true => within_quota.clamp(SCAN_PAGE_BYTES, Scan::BYTES_MAX),
+        false => SCAN_PAGE_BYTES,
+    }
 }
 
 /// The page, and the node whose disk all of it came from.

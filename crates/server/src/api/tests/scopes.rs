@@ -1,6 +1,7 @@
 //! Every route against every scope, and what a scoped token may issue.
 
 use hopwire_model::TokenAttributes;
+use hopwire_protocol::{Query, SCAN_PAGE_BYTES, Scan};
 
 use super::access::ADMITTED;
 use super::*;
@@ -296,4 +297,28 @@ fn a_scoped_operator_is_held_to_its_quota_of_memory() {
         own.make_room_for(catalog.default_quotas().memory_bytes as usize * 2).is_ok()
     };
     assert_eq!([fits("acme"), fits("olga")], [false, true]);
+}
+
+/// With small pages, a following backup falls ever further behind a busy controller.
+#[tokio::test(start_paused = true)]
+async fn a_token_for_backups_gets_pages_as_large_as_any_operators() {
+    let mut node = super::holdings::Node::new();
+    let tokens = [("copier", Role::Operator, "backup"), ("auditor", Role::Auditor, "audit")];
+    let catalog = catalog_with(tokens.map(|(token, role, may)| scoped(token, role, may)).into());
+    *node.script.catalog.lock() = catalog.clone();
+    let placement = catalog.placement();
+    let own = placement.controllers().find(|&it| placement.replicas(it).hosts(node.api.me));
+    let (keys, after) = (placement.range(own.unwrap()), "0".repeat(32));
+    let (first, last) = (keys.first.0, keys.last.0);
+    let line = format!("GET /v1/backup/history?first={first}&last={last}&after={after}");
+    for (token, expected) in
+        [("sesame", Scan::BYTES_MAX), ("copier", Scan::BYTES_MAX), ("auditor", SCAN_PAGE_BYTES)]
+    {
+        let _call = node.call(token, &line);
+        let (asked, _) = node.asked().await.unwrap();
+        let Asked::Read { query: Query::Scan(_, Scan::Stretch { bytes, .. }), .. } = asked else {
+            panic!("{asked:?}")
+        };
+        assert_eq!(bytes, expected, "{token}");
+    }
 }
