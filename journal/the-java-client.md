@@ -29,7 +29,30 @@ The aim was 20,000. A lone send took 130 to 190 ms, which is the cluster's own w
 More cores changed little at first, so we suspected the places. Small requests took all 64 at once, and the next sends then waited a whole round trip for one.
 The wait was expected to halve that delay, and it gained only about 7%, in one run on a less busy machine. So the one node that takes all of a client's sends may be the limit instead. That was not measured.
 
+## Tried from outside
+
+A language model that had not written the client used it from its README, and read it against [the rules for clients](../docs/writing-a-client.md). The cluster was a debug build with three nodes and TLS, on four cores of a busy machine. The sends had a member's token.
+
+Four kinds of client sent payments for about a minute: one with the defaults, one with a timeout of 30 ms and no patience, one with `keepKeys` and little patience, and new ones that were closed up to 25 ms after their sends.
+Each node was paused for 4 s in turn, and then two together for 3 s. Then a node joined, and the first was killed. Each send's outcome was compared with the keys in the histories. It was one run.
+
+| The client said | Applied once | Not applied | Applied twice |
+|---|--:|--:|--:|
+| `Committed` | 109,266 | 0 | 0 |
+| `Aborted` | 0 | 7,218 | 0 |
+| `Unknown` | 19,053 | 9,488 | 0 |
+
+No call hung. A watch that had been given only the URL of the node that was killed followed the others, and got every entry once and in order.
+Odd keys and ids, bodies of up to 30 MB, and answers and events with maps of 3,000 entries all behaved. Four inputs did not, and each now has a test that failed before its mend.
+
+| Input | What happened | Now |
+|---|---|---|
+| A supplier of tokens that throws an `Error`, such as `NoClassDefFoundError` | The loop swallowed it, and the call waited for ever | That try is aborted as `no_token` |
+| A patience of `Long.MAX_VALUE` ms, or `ChronoUnit.FOREVER` | The deadline overflowed, so nothing was resent. The longer one threw in the constructor | It is cut to a thousand years |
+| An id with half of a surrogate pair | It left as `?`, so no answer named it, and the call ended `Unknown` when patience ran out | `IllegalArgumentException` |
+| A cut of 100,000 characters | The node's 431 was taken for no answer, with the same end | The same |
+
 ## What is left
 
 The client has no calls for statements or personal data, and no generated types. Its feed asks for one page at a time, where the other clients ask for eight.
-Its headers for a doubt are tested against scripted nodes. No test lets a real cluster forget a key while this client resends it, and none tests the following of nodes that join, or `Hopwire-Share`.
+Its headers for a doubt are tested against scripted nodes. No test lets a real cluster forget a key while this client resends it, and none tests the following of nodes that join, or `Hopwire-Share`. A client that has been closed gives the code `closed`, as a halted cluster does, so only the message tells the two apart.

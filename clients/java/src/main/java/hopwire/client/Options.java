@@ -11,6 +11,9 @@ import java.util.function.Supplier;
 public final class Options {
   private static final Duration TIMEOUT_MAX = Duration.ofSeconds(60);
 
+  /** As good as for ever, and a deadline so far off does not overflow. */
+  private static final Duration PATIENCE_MAX = Duration.ofDays(365_000);
+
   Duration timeout = Duration.ofSeconds(5);
   Duration patience = Duration.ofSeconds(30);
   Duration silence = Duration.ofSeconds(1);
@@ -60,7 +63,7 @@ public final class Options {
 
   /** How long a call goes on trying again. 30 s by default, and zero means one try. */
   public Options patience(Duration patience) {
-    this.patience = patience;
+    this.patience = patience.compareTo(PATIENCE_MAX) < 0 ? patience : PATIENCE_MAX;
     return this;
   }
 

@@ -8,6 +8,8 @@ final class Route {
   /** A request whose head is too large gets no node's answer, and so would end as unknown. */
   private static final int TEXT_BYTES_MAX = 1 << 10;
 
+  private static final int ROUTE_CHARACTERS_MAX = 15 << 10;
+
   private final StringBuilder text = new StringBuilder("/v1");
   private char separator = '?';
 
@@ -39,6 +41,9 @@ final class Route {
       text.append(separator).append(name).append('=').append(escape(value.toString()));
       separator = '&';
     }
+    if (text.length() > ROUTE_CHARACTERS_MAX) {
+      throw new IllegalArgumentException("`" + name + "` is too long for a URL");
+    }
     return this;
   }
 
@@ -48,6 +53,10 @@ final class Route {
   }
 
   private static String escape(String text) {
+    // It would become a "?", and so name something else.
+    if (!StandardCharsets.UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("half of a surrogate pair cannot be sent");
+    }
     return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
   }
 }

@@ -37,7 +37,8 @@ final class Trip {
     Map<String, String> headers;
     try {
       headers = link.headers();
-    } catch (RuntimeException error) {
+    } catch (RuntimeException | Error error) {
+      // The loop would swallow it, and these tries would wait for ever.
       replyToTheRest(Failure.of(Failure.Kind.ABORTED, "no_token", "no token: " + error), 0, 0);
       onEnd.run();
       return;

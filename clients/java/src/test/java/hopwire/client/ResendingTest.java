@@ -161,6 +161,40 @@ class ResendingTest {
   }
 
   @Test
+  void aSupplierThatThrowsAnErrorOnlyAbortsItsTry() throws Exception {
+    Options options =
+        optionsFor("http://127.0.0.1:0")
+            .patience(Duration.ZERO)
+            .token(
+                () -> {
+                  throw new NoClassDefFoundError("vault");
+                });
+    try (Client client = new Client(options)) {
+      assertEquals("no_token", assertThrows(Aborted.class, () -> pay(client)).code());
+    }
+  }
+
+  @Test
+  void endlessPatienceResends() throws Exception {
+    for (Duration endless :
+        List.of(Duration.ofMillis(Long.MAX_VALUE), Duration.ofSeconds(Long.MAX_VALUE))) {
+      try (FakeNode node = new FakeNode(it -> it.number() == 0 ? HANG_UP : it.committed());
+          Client client = new Client(optionsFor(node.url()).patience(endless))) {
+        assertEquals("h-k", pay(client).historyId());
+      }
+    }
+  }
+
+  @Test
+  void textThatNoNodeCouldAnswerForIsRefusedBeforeItIsSent() {
+    try (Client client = new Client(optionsFor("http://127.0.0.1:0").patience(Duration.ZERO))) {
+      Class<IllegalArgumentException> illegal = IllegalArgumentException.class;
+      assertThrows(illegal, () -> client.send("account:\ud800", "pay", Map.of(), "k"));
+      assertThrows(illegal, () -> client.get("account:a", "x".repeat(100_000)));
+    }
+  }
+
+  @Test
   void anOverloadedNodeIsGivenThePauseThatItAsksFor() throws Exception {
     try (FakeNode node =
             new FakeNode(
