@@ -3,7 +3,8 @@
 from argparse import Namespace
 from pathlib import Path
 
-from members.judge.promises import by_op
+from books.judge.feeds import Feeds
+from members.judge.promises import Judge, by_op
 from verdicts import Verdicts
 from witness.drive.record import load
 
@@ -34,4 +35,7 @@ def judge(folder: Path, _options: Namespace) -> tuple[str, Verdicts, None]:
         f"lines, commit {run['commit']}, seed {run['seed']}, links of {run['link_delay'] or '0ms'}: "
         f"{len(feed):,} transactions, {len(record['fault'])} faults"
     )
-    return description, promises.judge(record, feed), None
+    verdicts = promises.judge(record, feed)
+    if record["audit"]:
+        Feeds(Judge(record, verdicts)).readers()
+    return description, verdicts, None

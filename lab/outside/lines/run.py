@@ -12,6 +12,7 @@ from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 
+from books.drive.feeds import Follower, Printer
 from members.drive import run as members
 from members.drive.clients import FIRMS, order
 from witness.drive.changing_cluster import ChangingCluster
@@ -70,6 +71,8 @@ class Run(members.Run):
             make_faults = partial(Upgrading, old=self.hopwire, new=options.upgrade_to.resolve())
         steps = [self.post, self.post, self.redeploy, self.split, self.amend, self.count_lanes]
         steps += [self.consult] * 4 + [self.trade] * 8
+        if not options.upgrade_to:  # The earlier release has no `wait`, and no `hopwire feed`.
+            steps += [Follower("desk,decree"), Printer(None, self.command_line)]
         with ExitStack() as running:
             cluster = ChangingCluster(self.hopwire, self.folder / "cluster", options.nodes or 6, *shape, window=3600)
             self.use(running.enter_context(cluster))

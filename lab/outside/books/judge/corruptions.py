@@ -149,6 +149,7 @@ FAULTS_LIES: dict[str, list[Lie]] = {
     "reboot_region": [("T4", "a needless closure", lambda it: first(it, "small_reboot").update(closure={"a": 1}))],
 }
 RESTORE_LIES: list[Lie] = [
+    ("R10", "a refusal of the shared past", lambda it: page(it).update(status=400, body={"code": "abandoned_history"})),
     ("W4", "another cut", lambda it: [each["body"].update(cut="f") for each in it["hook"] if "cut" in each["body"]]),
 ]
 

@@ -21,13 +21,19 @@ class Feeds:
     def __init__(self, judge: Judge) -> None:
         self.judge, self.record, self.check, self.feed = judge, judge.record, judge.check, judge.past.feed
         self.marks, self.kinds = list(map(mark, self.feed)), list(map(kinds_of, self.feed))
-        self.worked = self.record["last_cut"][0]["worked"]
 
-    def run(self) -> None:
+    @property
+    def worked(self) -> str:
+        """The cut that every receiver, and the command's last run, must reach."""
+        return self.record["last_cut"][0]["worked"]
+
+    def readers(self) -> None:
         for page in self.record["page"]:
             self.page(page)
         for printed in self.record["printed"]:
             self.printed(printed)
+
+    def receivers(self) -> None:
         for name in FEEDS:
             self.webhook(name)
 
@@ -41,6 +47,10 @@ class Feeds:
         return min([place, *cuts])
 
     def page(self, page: dict) -> None:
+        if page["body"].get("code") == "abandoned_history":
+            cuts = [restore["report"]["cut"] for restore in self.record["restore"]]
+            is_above = any(max(page["after"] or FIRST_CUT, page["at"] or FIRST_CUT) > cut for cut in cuts)
+            self.check("R10", is_above, "a place from below a restore's cut was refused", page)
         if not self.judge.answered("A1", page):
             return
         body, call = page["body"], {**page, "body": {**page["body"], "transactions": None}}

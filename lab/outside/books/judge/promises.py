@@ -69,7 +69,8 @@ class Judge(members.Judge):
         self.ledger = Ledger(self.past.feed, check)
         self.sends()
         self.audit()
-        Feeds(self).run()
+        (feeds := Feeds(self)).readers()
+        feeds.receivers()
         for statement in record["statement"]:
             self.statement(statement)
         self.looks()
