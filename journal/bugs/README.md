@@ -450,6 +450,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A link that got longer was taken for a queue](longer-link.md) | Fixed |
 | [A read blames a healthy controller](read-blames-a-healthy-controller.md) | Fixed |
 | [After an accepted loss in the directory, healthy clocks were blamed](loss-blames-healthy-clocks.md) | Fixed |
+| [A drain ended its node if a controller split meanwhile](drain-meets-a-newer-controller.md) | Fixed |
 | [A time or span that was too far off crashed the command](far-time-panics.md) | Fixed |
 | [The Python client sends after its patience has ended](python-patience.md) | Fixed |
 | [The Python client made text too large](python-escapes-text.md) | Fixed |
