@@ -58,7 +58,7 @@ So the release does it too. It is now in the known issues, and the judge still c
 
 ## What is weak
 
-- The machine's 32 cores had a load average of 60 to 470, and each run had about two to four of them. The cells could not time up to 70% of a run's seconds.
+- The machine's 32 cores had a load average of 60 to 470, and each run had about two to four of them. The cells could not time up to three quarters of a run's seconds.
 - The books make about 100 transactions a second, and the lines about 1,000. Only the witness runs beside a crowd.
 - The books' restore is whole, so no receiver ever has to undo an event.
 - `hopwire feed --follow` is restarted for the restored cluster, whose URLs differ. So the books cannot show a reader that lives through a restore.

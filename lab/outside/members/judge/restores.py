@@ -78,6 +78,8 @@ class Restore:
         restored, reach = {each["history_id"]: each for each in self.feed}, max(first, default="")
         for place in first.keys() | restored.keys():
             before, after = first.get(place[:UNTAGGED]), restored.get(place)
+            if before and after and self.record["upgrade"] and "reason" in after:
+                before = {"reason": after["reason"]} | before  # The earlier release's feed gives none.
             if place <= min(self.cut, reach):
                 self.check("R7", before == after, "the feeds differ below the cut", before, after)
             elif after and place[:UNTAGGED] <= reach:
