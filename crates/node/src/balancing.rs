@@ -1,5 +1,8 @@
 //! Measures this node's load for the balancer, and runs the balancer if the directory is here.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
