@@ -24,6 +24,9 @@ use crate::coordinator::{
 const FOLLOWERS_PROTOCOL: u32 = 27;
 /// How long after its last use a controller takes part in the batches that follow others.
 const ENLISTED_FOR: Duration = Duration::from_secs(1);
+/// The seals of wider batches go one after another. While so many wait, the next batch waits too, and
+/// gathers all the new controllers. Its vote then overlaps a seal that it would have waited for anyway.
+const WIDER_MAX: usize = 2;
 
 pub struct Votes {
     lane: LaneId,
@@ -42,6 +45,8 @@ struct Vote {
     began: Moment,
     /// It may not be sealed yet.
     is_held: bool,
+    /// It has a participant that the batch just ahead lacks, so it is sealed only once that has committed.
+    is_wider: bool,
     /// The round that will date its guesses, and then that date.
     round: Option<Round>,
     date: Time,
@@ -88,6 +93,7 @@ impl Votes {
         self.enlisted_until.retain(|_, until| view.now < *until);
         self.enlisted_until.keys().any(|&it| it != self.lane.host)
             && !self.flights.iter().any(Vote::has_failed)
+            && self.flights.iter().skip(1).filter(|it| it.is_wider).count() < WIDER_MAX
             && view.catalog().may_use(FOLLOWERS_PROTOCOL)
     }
 
@@ -173,7 +179,10 @@ impl Votes {
         }
         coordinator.ask(|_| decision.is_none(), view, out);
         let (began, date) = (view.now, Time(0));
-        let mut vote = Vote { coordinator, records, began, is_held, round, date, decision };
+        let lacks_some = |ahead: &Vote| coordinator.participants().any(|it| !ahead.has(it));
+        let is_wider = self.flights.back().is_some_and(lacks_some);
+        let mut vote =
+            Vote { coordinator, records, began, is_held, is_wider, round, date, decision };
         vote.take_date(dated);
         self.flights.push_back(vote);
     }

@@ -54,6 +54,15 @@ fn a_firm_that_has_no_room_for_letters_anywhere_does_not_starve_the_lane() {
     assert!(longest < SEALING + 2 * BACKING + ms(500), "an append took {longest:?}");
 }
 
+/// With these seeds, three or more batches in a row bring the lane new controllers as the flood begins.
+#[test]
+fn nor_does_it_when_its_controllers_join_the_lane_a_few_at_a_time() {
+    for seed in [2, 14] {
+        let longest = beside_a_firm_without_room(Plan::ordinary(seed, 12));
+        assert!(longest < SEALING + 2 * BACKING + ms(500), "seed {seed}: {longest:?}");
+    }
+}
+
 #[test]
 fn nor_does_it_on_the_longest_links() {
     let longest = beside_a_firm_without_room(Plan { link_delay: ms(100), ..Plan::ordinary(1, 12) });
