@@ -563,7 +563,8 @@ impl Housekeeping {
         let serving =
             || node.slots.iter().filter(|it| serves(it.group) && !it.is_catching_up.load(Relaxed));
         let tasks = node.tasks.gateways().chain(serving().map(|it| node.tasks.replica(it.group)));
-        let waits = tasks.map(|task| node.scheduler.wait(task, view.now));
+        let put_off = serving().map(|it| Duration::from_nanos(it.request_wait_nanos.load(Relaxed)));
+        let waits = tasks.map(|task| node.scheduler.wait(task, view.now)).chain(put_off);
         // Less work would not help a leader that has lost both its followers.
         let has_a_follower =
             |group| map.replicas(group).other_than(view.me).any(|it| !view.peers.is_suspect(it));

@@ -1,15 +1,17 @@
 //! One replica of any group: a controller's, or the directory's.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use hopwire_consensus::{Aim, Group, Scheme, Tenure};
 use hopwire_controller::{ANTICIPATED_AT_ONCE, Replica};
 use hopwire_directory::{Directory, DirectoryEvent};
 use hopwire_model::{GroupId, Moment, NodeId, Placement, ReplicaId, Step, Store, StoreResult};
-use hopwire_protocol::{LeaderRequest, Message, ReplicaStatus, ToNode, ToReplica};
+use hopwire_protocol::{Message, ReplicaStatus, ToNode, ToReplica};
 use hopwire_task::{Local, Outputs, View};
 
 use crate::liveness::PeerNews;
+use crate::ration::Surplus;
 use crate::repair::Repairer;
 use crate::roll_call::RollCall;
 use crate::tasks::Input;
@@ -23,6 +25,7 @@ pub struct Hosted<S> {
     duty: Duty<S>,
     repairer: Repairer,
     roll_call: RollCall,
+    surplus: Surplus,
 }
 
 enum Duty<S> {
@@ -76,7 +79,8 @@ impl<S: Store> Hosted<S> {
         };
         let (store, group) = duty.store_and_group();
         let repairer = Repairer::new(id, store, group);
-        Ok(Self { id, replica, confirm_at: now, duty, repairer, roll_call: RollCall::default() })
+        let (roll_call, surplus) = Default::default();
+        Ok(Self { id, replica, confirm_at: now, duty, repairer, roll_call, surplus })
     }
 
     /// Returns when it wants the next.
@@ -97,6 +101,7 @@ impl<S: Store> Hosted<S> {
         }
         let aim: Aim = view.placement().replicas(self.id).into();
         self.group_mut().aim_at(aim);
+        self.surplus.ration(inputs, view.limits.requests_per_turn, view.now);
         let mut inputs = inputs.drain(..);
         while let count @ 1.. = self.anticipate(inputs.as_slice()) {
             let mut batch = inputs.by_ref().take(count);
@@ -122,19 +127,25 @@ impl<S: Store> Hosted<S> {
                 directory.next_wakeup()
             }
         };
+        let wakeup = self.surplus.wait(view.now).map_or(wakeup, |_| view.now);
         Ok(wakeup.min(self.repairer.next_wakeup()).min(self.confirm_order(view, out)))
+    }
+
+    /// How long the oldest request that its turns have put off has waited.
+    pub fn request_wait(&self, now: Moment) -> Duration {
+        self.surplus.wait(now).unwrap_or_default()
     }
 
     /// Prefetches for the first few of `inputs`, and returns how many those are.
     fn anticipate(&self, inputs: &[Input]) -> usize {
         let mut requests = 0;
         let has_room = |input: &&Input| {
-            requests += requests_in(input).len();
-            requests - requests_in(input).len() < ANTICIPATED_AT_ONCE
+            requests += input.requests().len();
+            requests - input.requests().len() < ANTICIPATED_AT_ONCE
         };
         let count = inputs.iter().take_while(has_room).count();
         if let Some(replica) = self.controller() {
-            replica.anticipate_requests(inputs[..count].iter().flat_map(requests_in));
+            replica.anticipate_requests(inputs[..count].iter().flat_map(Input::requests));
         }
         count
     }
@@ -343,11 +354,6 @@ impl<S: Store> Duty<S> {
             Self::Directory(directory, store) => (store, directory.group_mut()),
         }
     }
-}
-
-fn requests_in(input: &Input) -> &[LeaderRequest] {
-    let Input::Message(_, Message::Replica(_, message)) = input else { return &[] };
-    message.requests()
 }
 
 /// How many controllers before this one prefer the same node as their leader.

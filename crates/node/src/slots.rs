@@ -47,6 +47,8 @@ pub struct Slot<S> {
     pub lanes: Option<Mutex<Lanes>>,
     /// If it leads: how long its oldest entry had been waiting to commit, at its last turn.
     pub commit_wait_nanos: AtomicU64,
+    /// How long the oldest request had been waiting that its last turn had no room for.
+    pub request_wait_nanos: AtomicU64,
     pub is_disk_stalled: AtomicBool,
     /// These are as of its last turn.
     pub leads: AtomicBool,
@@ -97,6 +99,7 @@ impl<S> Slots<S> {
                 window: ArcSwapOption::empty(),
                 lanes: group.controller().map(|host| Lanes::new(host).into()),
                 commit_wait_nanos: 0.into(),
+                request_wait_nanos: 0.into(),
                 is_disk_stalled: false.into(),
                 leads: false.into(),
                 is_ready: false.into(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use hopwire_model::{CONTROLLERS_MAX, ControllerId, GroupId, Moment, NodeId, WriteNumber};
-use hopwire_protocol::{Message, Ticket};
+use hopwire_protocol::{LeaderRequest, Message, Ticket};
 use hopwire_task::Local;
 
 use crate::Request;
@@ -35,6 +35,14 @@ pub enum Input {
     ReplicaStarted,
     /// A deployment is to be acknowledged, once all that came before this is compiled.
     Deployed(Ticket),
+}
+
+impl Input {
+    /// Those that it brings for a leader.
+    pub fn requests(&self) -> &[LeaderRequest] {
+        let Self::Message(_, Message::Replica(_, message)) = self else { return &[] };
+        message.requests()
+    }
 }
 
 pub enum Kind {

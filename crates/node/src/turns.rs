@@ -209,6 +209,8 @@ impl<S: Store> Node<S> {
                 let consensus = hosted.group();
                 slot.commit_wait_nanos
                     .store(consensus.commit_wait(view.now).as_nanos() as u64, Relaxed);
+                let request_wait = hosted.request_wait(io.now());
+                slot.request_wait_nanos.store(request_wait.as_nanos() as u64, Relaxed);
                 let is_stalled = consensus.is_disk_stalled(view.now);
                 slot.is_disk_stalled.store(is_stalled, Relaxed);
                 let has_a_leader = consensus.leader(view.now).is_some();
@@ -239,6 +241,7 @@ impl<S: Store> Node<S> {
 
     fn note_end(slot: &Slot<S>, view: &View) {
         slot.commit_wait_nanos.store(0, Relaxed);
+        slot.request_wait_nanos.store(0, Relaxed);
         slot.window.store(None);
         for flag in [&slot.is_disk_stalled, &slot.leads, &slot.is_ready, &slot.takes_part] {
             flag.store(false, Relaxed);

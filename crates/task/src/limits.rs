@@ -19,6 +19,8 @@ pub struct Limits {
     pub waiters: usize,
     /// Requests that wait for a leader. The same goes for these.
     pub stranded_requests: usize,
+    /// What one turn of a replica takes of the requests for its leader. They take it about 15 ms.
+    pub requests_per_turn: usize,
     /// For all that waits on one node, and as much again for results, and for messages in transit. No
     /// payer has more of any than it leaves free.
     pub waiting_bytes: usize,
@@ -101,6 +103,7 @@ impl Default for Limits {
             early_reports: 256,
             waiters: 32_768,
             stranded_requests: 32_768,
+            requests_per_turn: 1_024,
             waiting_bytes: 256 << 20,
             backlog_bytes: 64 << 20,
             deliveries: 64,

@@ -111,6 +111,7 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         early_reports: random.pick(&[1, usual.early_reports]),
         waiters: random.pick(&[2, 8, usual.waiters]),
         stranded_requests: random.pick(&[1, 4, usual.stranded_requests]),
+        requests_per_turn: usual.requests_per_turn,
         waiting_bytes: usual.waiting_bytes,
         backlog_bytes: random.pick(&[1, 4_000, usual.backlog_bytes]),
         deliveries,

@@ -1,4 +1,4 @@
-//! More programs than one turn may run.
+//! More programs than one turn may run, and more requests than it may judge.
 
 use hopwire_check::probe;
 use hopwire_protocol::Counter;
@@ -8,6 +8,7 @@ use hopwire_sim::world::{Notice, Sign};
 use crate::stage::*;
 
 const BURST: usize = 150;
+const SENDS: usize = 500;
 
 /// Sends a burst to a node with one thread, and stops it for `stall_ms` after its first few
 /// programs. Returns how many programs were started by the time that all had committed.
@@ -38,4 +39,27 @@ fn programs_that_waited_briefly_for_their_turn_are_run() {
 #[test]
 fn programs_that_waited_until_their_gateway_gave_them_up_are_not_run() {
     assert_eq!(programs_started(600), BURST as u64);
+}
+
+/// Offers one leader more than it can judge with that ration. Returns how often a node told of a lag.
+fn lags_with_ration(requests_per_turn: usize) -> u64 {
+    let mut plan = Plan { threads: 1, turn_cost: ms(6), ..Plan::ordinary(1, 3) };
+    plan.limits.requests_per_turn = requests_per_turn;
+    let mut world = stage_planned(plan);
+    let mut notices = Vec::new();
+    for (number, cell) in cells(&world, 0).take(SENDS).enumerate() {
+        world.request(DIRECTORY[number % 3], send(&cell, probe::OPEN, &[], "open"));
+        notices.extend(world.run_for(ms(2)));
+    }
+    notices.extend(world.run_for(ms(4_000)));
+    let commits = |n: &&Notice| matches!(n, Notice::Answered(_, answer) if is_committed(answer));
+    assert_eq!(notices.iter().filter(commits).count(), SENDS);
+    world.coverage().times(Counter::Lagged)
+}
+
+/// No mailbox shows them, since their leader has a turn every few milliseconds.
+#[test]
+fn requests_beyond_a_leaders_ration_count_as_lag_and_all_commit() {
+    assert_eq!(lags_with_ration(SENDS), 0);
+    assert!(lags_with_ration(1) > 0);
 }
