@@ -1,6 +1,5 @@
 //! One replica of any group: a controller's, or the directory's.
 
-#![allow(unsafe_code)]
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,18 +26,6 @@ pub struct Hosted<S> {
     repairer: Repairer,
     roll_call: RollCall,
     surplus: Surplus,
-    dbg: Dbg,
-    knobs: [u64; 2],
-}
-#[derive(Default)]
-struct Dbg { at: Moment, wall: u64, cpu: u64, turns: u64, longest: u64, kinds: [u64; 6] }
-pub fn knob(name: &str) -> u64 { std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(0) }
-fn cpu() -> u64 {
-    #[repr(C)] struct Ts(i64, i64);
-    unsafe extern "C" { fn clock_gettime(c: i32, t: *mut Ts) -> i32; }
-    let mut t = Ts(0, 0);
-    unsafe { clock_gettime(3, &mut t) };
-    (t.0 * 1_000_000_000 + t.1) as u64
 }
 
 enum Duty<S> {
@@ -93,7 +80,7 @@ impl<S: Store> Hosted<S> {
         let (store, group) = duty.store_and_group();
         let repairer = Repairer::new(id, store, group);
         let (roll_call, surplus) = Default::default();
-        Ok(Self { id, replica, confirm_at: now, duty, repairer, roll_call, surplus, dbg: Dbg::default(), knobs: [knob("SLOW"), knob("RATION")] })
+        Ok(Self { id, replica, confirm_at: now, duty, repairer, roll_call, surplus })
     }
 
     /// Returns when it wants the next.
@@ -114,12 +101,7 @@ impl<S: Store> Hosted<S> {
         }
         let aim: Aim = view.placement().replicas(self.id).into();
         self.group_mut().aim_at(aim);
-        let (w0, c0) = (std::time::Instant::now(), cpu());
-        self.surplus.ration(inputs, if self.knobs[1] == 0 { usize::MAX } else { self.knobs[1] as usize }, view.now);
-        for it in inputs.iter().flat_map(Input::requests) {
-            use hopwire_protocol::LeaderRequest;
-            self.dbg.kinds[match it { LeaderRequest::Prepare(_) => 0, LeaderRequest::Outcome(..) => 1, LeaderRequest::Seal(..) => 2, LeaderRequest::Inquire(_) => 3, LeaderRequest::Withdraw(_) => 4, _ => 5 }] += 1;
-        }
+        self.surplus.ration(inputs, view.limits.requests_per_turn, view.now);
         let mut inputs = inputs.drain(..);
         while let count @ 1.. = self.anticipate(inputs.as_slice()) {
             let mut batch = inputs.by_ref().take(count);
@@ -131,17 +113,6 @@ impl<S: Store> Hosted<S> {
         let wakeup = match &mut self.duty {
             Duty::Controller(replica) => {
                 replica.advance(view, out)?;
-                let d = &mut self.dbg;
-                let used = cpu() - c0;
-                let rest = Duration::from_nanos(used * self.knobs[0]).saturating_sub(w0.elapsed());
-                if !rest.is_zero() { std::thread::sleep(rest); }
-                let w = w0.elapsed().as_nanos() as u64;
-                d.wall += w; d.longest = d.longest.max(w); d.turns += 1; d.cpu += used;
-                if view.now >= d.at + Duration::from_secs(1) {
-                    let id = self.id.controller().unwrap();
-                    eprintln!("TURN leads {} c{} turns {} longest {} wall {} cpu {} kinds {:?} share {} pref {:?} ctl {}", view.peers.leads_here(id), id.0, d.turns, d.longest / 1000000, d.wall / 1000000, d.cpu / 1000000, d.kinds, view.peers.share(view.me), view.placement().replicas(id).preferred_leader, view.placement().controllers().count());
-                    *d = Dbg { at: view.now, ..Dbg::default() };
-                }
                 let asked = self.id.controller().zip(replica.store_and_group().1.poll_request());
                 asked.into_iter().for_each(|(id, it)| out.tell(Local::ToDirectory(id, it)));
                 replica.next_wakeup(view).min(self.roll_call.next_wakeup(replica.group()))
