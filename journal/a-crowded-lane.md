@@ -53,7 +53,7 @@ These shapes were added afterwards, and each was run once, with no tuning.
 - One giant and one book have no side lanes, so their gains are those of reserving less, with three smaller changes that were not timed by themselves: longer turns for a lane with a backlog, fetching a transaction's data ahead,
   and a gateway that no longer looks at each waiting transaction at every tick, which had taken about 5% of all CPU in an overload.
 - Offered three times its limit, one book settles 95% of it if clients obey `Retry-After`, and 74% if they do not.
-- **The impolite flood on `giant` collapsed.** The lane shed nothing in that run, so little reached it. The cause was not traced, and the earlier build was not given that load.
+- **The impolite flood on `giant` collapsed.** The lane shed nothing in that run, so little reached it. [The likely cause](bugs/impolite-flood-fills-the-http-threads.md) was found later. The earlier build was not given that load.
   Three nodes on ten busy cores, offered 45,000 impolitely, still settled 10,700.
 - `skewed` never crowds a lane. Its CPU was 1 to 4% higher in each pair, and the host withheld more time from the new build's runs, which were twice as long.
 

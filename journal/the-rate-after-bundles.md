@@ -32,4 +32,4 @@ hopwire bench --scale 0.02 --controllers 1 --nodes 3 --node-memory 3GiB --link-d
 | New 3 | All | 33,114 | 185 | 0.2 |
 
 [An earlier run](fewer-merges.md) had suggested that one controller has grown slower. These neither show that nor rule it out, since only the run that missed had time withheld.
-Both agree that a lone controller in overload settles far less than its limit. That is not traced.
+Both agree that a lone controller in overload settles far less than its limit. [The cause was found later](a-leaders-ration.md).

@@ -52,7 +52,7 @@ We first blamed the rule for controllers that are hard to pack, and then cold ca
 A new part [reads its heads into memory](thirty-six-machines.md) as fast as its turns allow. With five million objects that takes a whole thread for seconds, on each of its three nodes. The balancer splits a replica that is busy half of the time, after two rounds in an overload.
 Each split so began two more, and the nodes that they filled were then called slow. No run on one machine had shown it, since a ledger of that size warms in a moment.
 
-The mend has no test of its own. The simulator's stores do not warm, and a test on real processes would need millions of objects.
+The simulator's stores do not warm, so the mend's test is a unit test of the node, with a real store: `the_turns_of_a_replica_whose_store_is_warming_are_not_counted_as_work`.
 
 ## Run C, by phase
 
