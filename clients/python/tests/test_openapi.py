@@ -29,10 +29,19 @@ RESOLVE = "GET /v1/personal/{person}/{label}/{hash}"
 BODY_BYTES_MAX = 512 << 10
 #: Of a stream, only the first event's data is read.
 JSON_MEDIA = ("application/json", "text/event-stream")
-PUBLIC_KEY = (
-    "3059301306072a8648ce3d020106082a8648ce3d0301070342000493dec0eb44f49009c0b8768ebe6efee5a67089"
-    "b5638262b5f749e17ab3e058f8617c4ba5dbed3b8b45fd45fe425fb8b93533e9bcaa31e9448a43c29de57e26ac"
-)
+#: A machine is known by its key, so one that is retired must not have had another's.
+PUBLIC_KEYS = {
+    "south-1": (
+        "3059301306072a8648ce3d020106082a8648ce3d0301070342000493dec0e"
+        "b44f49009c0b8768ebe6efee5a67089b5638262b5f749e17ab3e058f8617c"
+        "4ba5dbed3b8b45fd45fe425fb8b93533e9bcaa31e9448a43c29de57e26ac"
+    ),
+    "south-2": (
+        "3059301306072a8648ce3d020106082a8648ce3d0301070342000431063a6"
+        "81ec0a63eb1311e197857d6cc6b36221c01c1f1298a631b9630e6b3f4de64"
+        "be7640e687e3872cfd0fb24e958df3e1f562016434c1b42c7a47041981c9"
+    ),
+}
 
 
 class Api:
@@ -274,7 +283,7 @@ def enrol(api: Api, name: str, port: int) -> dict[str, Any]:
     packed = base64.urlsafe_b64decode(token.removeprefix("hopwire_join_") + "==")
     invited = bearer(re.findall(rb"0([0-9a-f]{48})", packed[16:])[0].decode())
     address = {"peer": f"127.0.0.1:{port}", "url": f"http://127.0.0.1:{port + 1}"}
-    machine = {"protocol": 0, "address": address, "key": PUBLIC_KEY}
+    machine = {"protocol": 0, "address": address, "key": PUBLIC_KEYS[name]}
     enrolment = {"name": name, "region": "south", "machine": machine, "claim": f"{port:064}"}
     mismatch = api.expect(400, "POST /v1/join", enrolment, invited)["message"]
     machine["protocol"] = int(re.findall(r"speaks protocol (\d+)", mismatch)[0])
