@@ -13,3 +13,10 @@
 No message is dropped or moved, so a seed's story is the same. Without a cut that holds, the guard is as before. The allowance is at most ten million, and the limit on steps is unchanged.
 
 **Test.** `broken_links::the_pings_that_a_cut_has_held_for_minutes_do_no_harm` tripped the old guard.
+
+## A pause does the same
+
+Seed 288543308652 at `a455f33f` tripped the guard again. Six nodes were paused for 218 s, and on waking answered every ping that had waited for them, all in one instant.
+A message that reaches a paused node now earns the same two events for the 2 s after the pause. It earns none before, since it has already arrived. The seed then passed, in 29 million steps.
+
+**Test.** `broken_links::the_pings_that_waited_for_a_paused_region_for_minutes_do_no_harm`.

@@ -67,7 +67,7 @@ pub const FOUNDER: Digest = Digest([0; 32]);
 const TRACE_LINE_MAX: usize = 3_000;
 /// Messages that multiply would fill the memory before they had used up a plan's steps.
 const EVENTS_WAITING_MAX: usize = 1_000_000;
-/// Of those that are due to a cut which holds its messages, and are counted apart.
+/// Of those that are due to a cut or a pause which holds messages, and are counted apart.
 const EVENTS_HELD_MAX: usize = 10_000_000;
 
 pub struct World {
@@ -437,7 +437,7 @@ impl World {
         let held = self.held.events(now).min(EVENTS_HELD_MAX);
         assert!(
             steps <= self.plan.steps_max && waiting <= EVENTS_WAITING_MAX + held,
-            "it does not end: {steps} steps by {now:?}, of which {waiting} are waiting, {held} for a cut"
+            "it does not end: {steps} steps by {now:?}, of which {waiting} are waiting, {held} for a cut or a pause"
         );
     }
 

@@ -35,6 +35,9 @@ impl World {
             Event::DiskWatch(until) => self.watch_disk(node, until),
             Event::LinkDown(peer) => self.deliver(node, Input::LinkDown(peer)),
             Event::Arrival { from, bytes } if self.process(node).is_some() => {
+                if self.is_paused(node) {
+                    self.held.add_at_a_paused_node(self.machine(node).paused_until, self.now);
+                }
                 self.deliver(node, Input::Message { from, bytes });
             }
             Event::Arrival { from, .. } if self.machine(node).refuses => self.reset(node, from),
@@ -254,7 +257,7 @@ impl World {
         let from = self.network.identity(from);
         for arrival in arrivals.into_iter().flatten() {
             if let Some(until) = held_until {
-                self.held.add(until, self.now);
+                self.held.add_on_a_cut_link(until, self.now);
             }
             self.last_arrival = self.last_arrival.max(arrival);
             self.schedule(arrival, to, Event::Arrival { from, bytes: bytes.clone() });

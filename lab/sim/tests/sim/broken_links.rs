@@ -892,3 +892,17 @@ fn the_pings_that_a_cut_has_held_for_minutes_do_no_harm() {
     let all = world.others(&[]);
     demand_work(&mut world, &all, &cells, "after the cut");
 }
+
+#[test]
+fn the_pings_that_waited_for_a_paused_region_for_minutes_do_no_harm() {
+    let mut plan = Plan::ordinary(1, 6);
+    plan.timing.ping_every = ms(30);
+    let mut world = stage_planned(plan);
+    let cells = open_cells(&mut world);
+    for node in region(&world, 0) {
+        world.pause(node, ms(230_000));
+    }
+    world.run_for(ms(240_000));
+    let all = world.others(&[]);
+    demand_work(&mut world, &all, &cells, "after the pause");
+}
