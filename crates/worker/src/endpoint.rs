@@ -4,34 +4,33 @@
 //! message `answer` destroys it and posts its letter in one transaction. So a call is made again
 //! until that has committed, and exactly one letter follows, however many workers have made it.
 
+mod turns;
+mod waiting;
+
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use chrono::DateTime;
-use hopwire_client::{Client, Cursor, Listed, Outcome, Search};
+use hopwire_client::{Client, Listed, Outcome};
 use hopwire_model::json;
-use hopwire_model::schema::{Kind, Type};
+use hopwire_model::schema::Type;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
+use self::turns::{Turn, Turns};
+use self::waiting::Page;
 use crate::Worker;
 use crate::lease::{self, Lease, Task};
 use crate::retry::{Pauses, committed, is_fatal};
 use crate::webhook::Webhook;
 
-const INDEX: &str = "waiting";
-const PAGE_CALLS: u32 = 1000;
-/// A pass over the waiting calls is followed by this pause, for each page that it read.
-const PAUSE_FOR_A_PAGE: Duration = Duration::from_millis(50);
-/// A page is then read again, so that no call is made long after an operator has ended it.
-const PAGE_LASTS: Duration = Duration::from_secs(2);
-/// Calls that are being made, or whose answers are being committed.
-const UNDER_WAY_MAX: usize = 2000;
+/// No request is begun while this many answers are being committed.
+const COMMITTING_MAX: usize = 2000;
 
 pub struct Endpoint {
     pub name: String,
@@ -44,33 +43,45 @@ pub struct Endpoint {
 #[serde(rename_all = "camelCase")]
 struct Call {
     key: String,
+    caller: Caller,
     give_up_at: String,
     args: Value,
 }
 
-/// What this worker knows of a call that the index lists.
-enum Known {
-    UnderWay(Pauses),
-    Failed {
-        until: Instant,
-        pauses: Pauses,
-    },
+#[derive(Deserialize)]
+struct Caller {
+    name: String,
+}
+
+/// What this worker knows of a call that has been listed.
+struct Known {
+    stage: Stage,
+    pauses: Pauses,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// From when it was first listed, or from the end of its last pause.
+    Due(Instant),
+    UnderWay,
     /// A page that was read before its end may still list it.
     Ended,
 }
 
 /// A try that has failed, and how long the endpoint has asked to be left alone.
-type Tried = Result<(), (anyhow::Error, Duration)>;
+type Tried<T> = Result<T, (anyhow::Error, Duration)>;
 
 /// The calls of one tenure.
 struct Calls<'a> {
     endpoint: &'a Endpoint,
     client: &'a Client,
     lease: &'a Lease,
-    returns: Arc<Type>,
-    requests: Arc<Semaphore>,
     known: HashMap<String, Known>,
-    tries: JoinSet<(String, Tried)>,
+    /// The ids in this pass's pages so far.
+    listed: HashSet<String>,
+    turns: Turns<(Call, Arc<Type>)>,
+    requests: JoinSet<Turn<Tried<Value>>>,
+    commits: JoinSet<(String, Tried<()>)>,
 }
 
 pub async fn run(worker: Arc<Worker>, endpoint: Endpoint) -> Result<()> {
@@ -83,158 +94,128 @@ impl Task for Endpoint {
     }
 
     async fn work(&self, worker: &Worker, lease: &Lease) -> Result<()> {
+        // Reading never waits for a request, or one firm's slow calls would hide the others'.
+        let ((sender, mut pages), mut reader) = (mpsc::channel(1), JoinSet::new());
+        reader.spawn(waiting::read(worker.client.clone(), self.name.clone(), sender));
         let mut calls = Calls {
             endpoint: self,
             client: &worker.client,
             lease,
-            returns: self.returns(&worker.client).await?.into(),
-            requests: Semaphore::new(self.concurrency).into(),
             known: HashMap::new(),
-            tries: JoinSet::new(),
+            listed: HashSet::new(),
+            turns: Turns::new(self.concurrency),
+            requests: JoinSet::new(),
+            commits: JoinSet::new(),
         };
         loop {
-            let pages = calls.pass().await?;
-            sleep(pages * PAUSE_FOR_A_PAGE).await;
+            tokio::select! {
+                Some(failed) = reader.join_next() => match failed?? {},
+                Some(page) = pages.recv() => calls.note_page(page)?,
+                Some(asked) = calls.requests.join_next() => calls.commit_answer(asked?)?,
+                Some(ended) = calls.commits.join_next() => {
+                    let (id, tried) = ended?;
+                    calls.note_end(&id, tried)?;
+                }
+            }
+            while calls.commits.len() < COMMITTING_MAX
+                && let Some(turn) = calls.turns.take()
+            {
+                calls.start(turn)?;
+            }
         }
-    }
-}
-
-impl Endpoint {
-    fn kind(&self) -> String {
-        format!("{}_call", self.name)
-    }
-
-    /// The type of its answers. Letters carry those, so no deployment can add a member to it.
-    async fn returns(&self, client: &Client) -> Result<Type> {
-        let programs = client.programs().await?;
-        let kinds = programs["programs"].as_array().into_iter().flatten();
-        let mut kinds = kinds.filter_map(|program| program["kinds"].as_array()).flatten();
-        let kind =
-            kinds.find(|kind| kind["name"] == self.kind()).map(Kind::deserialize).transpose()?;
-        let answer = kind.as_ref().and_then(|kind| kind.message("answer")?.parameters.first());
-        let answer =
-            answer.with_context(|| format!("no program declares the endpoint {}", self.name))?;
-        Ok(answer.r#type.clone())
     }
 }
 
 impl Calls<'_> {
-    /// Tries each waiting call that is due, oldest first. Gives the number of pages that it read.
-    async fn pass(&mut self) -> Result<u32> {
-        let (kind, mut listed) = (self.endpoint.kind(), HashSet::new());
-        let (mut after, mut pages) = (None::<String>, 0);
-        'pages: while pages == 0 || after.is_some() {
-            let cursor = Cursor { after: after.as_deref(), limit: Some(PAGE_CALLS), at: None };
-            let page = self.client.page(&kind, INDEX, &Search::default(), cursor).await?;
-            let read = Instant::now();
-            for object in page.objects {
-                self.note_ends().await?;
-                let id = object.id.clone();
-                if !listed.contains(&id) && self.is_due(&id) {
-                    let permit = self.requests.clone().acquire_owned().await?;
-                    if read.elapsed() > PAGE_LASTS {
-                        continue 'pages;
-                    }
-                    self.start(object, permit)?;
-                }
-                listed.insert(id);
+    fn note_page(&mut self, Page { calls, read, ends_pass, returns }: Page) -> Result<()> {
+        for Listed { id, fields, .. } in calls {
+            let new = || Known { stage: Stage::Due(read), pauses: Pauses::default() };
+            if let Stage::Due(due) = self.known.entry(id.clone()).or_insert_with(new).stage
+                && due <= read
+            {
+                let call: Call = serde_json::from_value(fields)?;
+                let (caller, call) = (call.caller.name.clone(), (call, returns.clone()));
+                self.turns.offer(Turn { caller, id: id.clone(), call }, due, read);
             }
-            (after, pages) = (page.next, pages + 1);
+            self.listed.insert(id);
         }
-        self.note_ends().await?;
-        self.known.retain(|id, known| matches!(known, Known::UnderWay(_)) || listed.contains(id));
-        let is_troubled = |known: &Known| match known {
-            Known::UnderWay(pauses) => pauses.has_begun(),
-            known => matches!(known, Known::Failed { .. }),
-        };
-        if !self.known.values().any(is_troubled) {
-            self.lease.note_recovery();
+        self.turns.forget_old_listings();
+        if ends_pass {
+            let listed = std::mem::take(&mut self.listed);
+            self.known.retain(|id, known| known.stage == Stage::UnderWay || listed.contains(id));
+            if !self.known.values().any(|it| it.stage != Stage::Ended && it.pauses.has_begun()) {
+                self.lease.note_recovery();
+            }
         }
-        Ok(pages)
-    }
-
-    fn is_due(&self, id: &str) -> bool {
-        let has_paused = |known: &Known| matches!(known, Known::Failed { until, .. } if *until <= Instant::now());
-        self.known.get(id).is_none_or(has_paused)
+        Ok(())
     }
 
     /// A call whose time is up is given up with no further request.
-    fn start(
-        &mut self,
-        Listed { id, fields, .. }: Listed,
-        permit: OwnedSemaphorePermit,
-    ) -> Result<()> {
-        let pauses = match self.known.remove(&id) {
-            Some(Known::Failed { pauses, .. }) => pauses,
-            _ => Pauses::default(),
+    fn start(&mut self, turn: Turn<(Call, Arc<Type>)>) -> Result<()> {
+        let Turn { caller, id, call: (call, returns) } = turn;
+        // If the last pass did not list it, somebody else has ended it.
+        let Some(known) = self.known.get_mut(&id).filter(|it| matches!(it.stage, Stage::Due(_)))
+        else {
+            self.turns.end(&caller);
+            return Ok(());
         };
-        let call: Call = serde_json::from_value(fields)?;
+        known.stage = Stage::UnderWay;
         let deadline = DateTime::parse_from_rfc3339(&call.give_up_at)?.timestamp_millis();
-        let permit = ((self.client.time_told() as i64) < deadline).then_some(permit);
-        self.known.insert(id.clone(), Known::UnderWay(pauses));
-        let (client, webhook, returns) =
-            (self.client.clone(), self.endpoint.webhook.clone(), self.returns.clone());
-        self.tries.spawn(async move {
-            let tried = async {
-                let answer = match permit {
-                    Some(permit) => ask(&webhook, &call, &returns, permit).await?,
-                    None => {
-                        tracing::warn!(call = id, "its time is up, and its outcome is unknown");
-                        Value::Null
-                    }
-                };
-                match client.send(&id, "answer", &json!({"answer": answer})).await {
-                    Outcome::Refused(refused) if refused.code == "not_found" => Ok(()),
-                    outcome => {
-                        committed(outcome).map(drop).map_err(|error| (error, Duration::ZERO))
-                    }
-                }
-            };
-            (id.clone(), tried.await)
+        let has_time = (self.client.time_told() as i64) < deadline;
+        let webhook = self.endpoint.webhook.clone();
+        self.requests.spawn(async move {
+            if !has_time {
+                tracing::warn!(call = id, "its time is up, and its outcome is unknown");
+                return Turn { caller, id, call: Ok(Value::Null) };
+            }
+            Turn { caller, id, call: ask(&webhook, &call, &returns).await }
         });
         Ok(())
     }
 
-    /// It waits only while too many tries are under way.
-    async fn note_ends(&mut self) -> Result<()> {
-        loop {
-            let ended = match self.tries.len() >= UNDER_WAY_MAX {
-                true => self.tries.join_next().await,
-                false => self.tries.try_join_next(),
+    /// A call gives up its place when its request ends, and not when its answer has committed.
+    fn commit_answer(&mut self, Turn { caller, id, call }: Turn<Tried<Value>>) -> Result<()> {
+        self.turns.end(&caller);
+        let (client, answer) = match call {
+            Ok(answer) => (self.client.clone(), answer),
+            Err(failure) => return self.note_end(&id, Err(failure)),
+        };
+        self.commits.spawn(async move {
+            let tried = match client.send(&id, "answer", &json!({"answer": answer})).await {
+                Outcome::Refused(refused) if refused.code == "not_found" => Ok(()),
+                outcome => committed(outcome).map(drop).map_err(|error| (error, Duration::ZERO)),
             };
-            let Some((id, tried)) = ended.transpose()? else { return Ok(()) };
-            let known = match (tried, self.known.remove(&id)) {
-                (Err((error, _)), _) if is_fatal(&error) => return Err(error),
-                (Err((error, retry_after)), Some(Known::UnderWay(mut pauses))) => {
-                    if !pauses.has_begun() {
-                        tracing::warn!(call = id, "{error:#}");
-                    }
-                    self.lease.note_problem(format_args!("{error:#}"), "");
-                    Known::Failed { until: Instant::now() + pauses.next().max(retry_after), pauses }
+            (id, tried)
+        });
+        Ok(())
+    }
+
+    fn note_end(&mut self, id: &str, tried: Tried<()>) -> Result<()> {
+        let known = self.known.get_mut(id).expect("a call that is under way stays known");
+        known.stage = match tried {
+            Err((error, _)) if is_fatal(&error) => return Err(error),
+            Err((error, retry_after)) => {
+                if !known.pauses.has_begun() {
+                    tracing::warn!(call = id, "{error:#}");
                 }
-                _ => {
-                    self.lease.metrics.done.inc();
-                    Known::Ended
-                }
-            };
-            self.known.insert(id, known);
-        }
+                self.lease.note_problem(format_args!("{error:#}"), "");
+                Stage::Due(Instant::now() + known.pauses.next().max(retry_after))
+            }
+            Ok(()) => {
+                self.lease.metrics.done.inc();
+                Stage::Ended
+            }
+        };
+        Ok(())
     }
 }
 
-/// The permit ends with the request, and not with the commit of its answer.
-async fn ask(
-    webhook: &Webhook,
-    call: &Call,
-    returns: &Type,
-    _permit: OwnedSemaphorePermit,
-) -> Result<Value, (anyhow::Error, Duration)> {
+async fn ask(webhook: &Webhook, call: &Call, returns: &Type) -> Tried<Value> {
     let posted = webhook.post(&call.key, call.args.to_string().into()).await;
     let body = posted.map_err(|failure| (anyhow!(failure.text), failure.retry_after))?;
-    let answer = body.and_then(|body| answer_in(&body, returns));
-    answer.ok_or_else(|| {
-        (anyhow!("the answer is not JSON of the type `returns`, within 64 KiB"), Duration::ZERO)
-    })
+    let unusable = |why: &str| (anyhow!("the answer {why}"), Duration::ZERO);
+    let body = body.ok_or_else(|| unusable("broke off, or is longer than 64 KiB"))?;
+    answer_in(&body, returns).ok_or_else(|| unusable("is not JSON of the type `returns`"))
 }
 
 /// An empty body stands for `{}`.

@@ -1,14 +1,16 @@
 //! Calls to another system, through a flaky endpoint, lost workers, a lost node, a split and a restore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use futures_util::future::join_all;
-use hopwire_client::{Cursor, Search};
+use hopwire_client::{Accepted, Cursor, Search};
 use hopwire_local::Shape;
 use serde_json::{Value, json};
 
 use crate::audits::audit;
 use crate::harness::{TestCluster, committed, eventually, hopwire, packed, run};
+use crate::indexes::restart_with_a_small_budget;
 use crate::receiver::{Behaviour, Receiver, install, signal, token_that_may};
 use crate::restoring::open_anyway;
 use crate::splitting::split;
@@ -143,4 +145,74 @@ async fn each_call_ends_in_exactly_one_letter() {
     eventually("every call and letter to end", is_over).await;
     assert_answered(&restored, 0..4).await;
     audit(&restored, &[]);
+}
+
+/// It never answers acme, and gives bolt the name of its payment.
+#[derive(Default)]
+struct SlowBank(BTreeSet<String>);
+
+impl Behaviour for SlowBank {
+    fn answer(&mut self, _: &str, key: &str, _: Value) -> (u16, String) {
+        (200, json!({"state": key.rsplit([':', '/']).nth(1)}).to_string())
+    }
+
+    fn holds(&mut self, key: &str) -> bool {
+        let is_held = key.contains("acme");
+        self.0.extend(is_held.then(|| key.into()));
+        is_held
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_a_rivals_slow_calls_nor_its_flood_nor_a_wider_answer_stops_a_call() {
+    let [first, wider] = ["'paid', 'sent'", "'paid', 'sent', 'pending'"].map(|states| {
+        module(&format!(
+            "import {{ call, endpoint }} from 'hopwire';
+            const db = schema({{ payment: kind({{ heard: t.array(t.string) }}) }});
+            const returns = t.record({{ state: t.enum({states}) }});
+            const bank = endpoint('bank', {{ args: t.i32, returns, giveUpAfter: '1h' }});
+            const then = db.kinds.payment.message('said', {{ posted: true, args: bank.reply }}, (self, reply) => {{
+              self.heard.push(`${{reply.answer?.state}}`);
+            }});
+            db.kinds.payment.create('make', {{ from: 'members', args: {{ count: t.i32 }} }}, (id, {{ count }}) => {{
+              for (let at = 0; at < count; at++) call(bank, at, {{ key: `${{id}}/${{at}}`, then, on: id }});
+              return {{ heard: [] }};
+            }});"
+        ))
+    });
+    let cluster = TestCluster::start_shaped(Shape { is_empty: true, ..packed(1) }).await;
+    cluster.client.deploy(first).await.unwrap();
+    install(&cluster);
+    restart_with_a_small_budget(&cluster);
+    let bank = Receiver::start(SlowBank::default()).await;
+    let file = bank.config(
+        "[endpoint.bank]\nurl = 'URL/bank'\nsecret_file = 'secret'\nconcurrency = 8\ntimeout = '10m'",
+    );
+    let _worker = file.start(&cluster, &token_that_may(&cluster, SCOPES));
+    let (acme, bolt) =
+        (cluster.client_as("member", "acme").await, cluster.client_as("member", "bolt").await);
+    let is_answered = async |state: &str| {
+        let id = format!("payment:{state}");
+        committed(bolt.send(&id, "make", &json!({"count": 1})).await);
+        assert_eq!(heard(&cluster, &id).await, json!([state]));
+    };
+
+    committed(acme.send("payment:acme", "make", &json!({"count": 20})).await);
+    bank.until("acme to have all the places that it may", |bank| bank.0.len() >= 7).await;
+    is_answered("paid").await;
+
+    let one_way = Accepted { one_way: true, ..Accepted::default() };
+    cluster.client.deploy_accepting(wider, one_way).await.unwrap();
+    is_answered("pending").await;
+
+    for part in 0..8 {
+        committed(acme.send(&format!("payment:acme{part}"), "make", &json!({"count": 250})).await);
+    }
+    let hasty = cluster.client.clone().with_patience(Duration::ZERO);
+    eventually("the index to be dropped", async || {
+        let page = hasty.page("bank_call", "waiting", &Search::default(), Cursor::default()).await;
+        (page.err()?.problem()?.code == "index_too_large").then_some(())
+    })
+    .await;
+    is_answered("sent").await;
 }

@@ -56,12 +56,16 @@ async fn start(shape: Shape, options: &str) -> TestCluster {
 
 async fn start_with_a_small_budget() -> TestCluster {
     let cluster = start(packed(1), DECLARED).await;
+    restart_with_a_small_budget(&cluster);
+    cluster
+}
+
+pub fn restart_with_a_small_budget(cluster: &TestCluster) {
     cluster.kill_all();
     for name in cluster.names() {
         let small = ["--index-memory", "200KiB"].map(String::from);
         cluster.restart_with(&name, |command| command.extend(small)).unwrap();
     }
-    cluster
 }
 
 async fn member(cluster: &TestCluster, name: &str) -> Client {

@@ -24,6 +24,11 @@ const NEXT_SECRET: &str = "dGhlLW5leHQtc2VjcmV0LW9mLXRoZS1zYW1lLXRlc3Q=";
 /// Is given a request's path, its `webhook-id` and its body, once the signature has been checked.
 pub trait Behaviour: Send + 'static {
     fn answer(&mut self, path: &str, id: &str, body: Value) -> (u16, String);
+
+    /// Whether this request is kept open, and never answered.
+    fn holds(&mut self, _id: &str) -> bool {
+        false
+    }
 }
 
 pub struct Receiver<B> {
@@ -38,10 +43,13 @@ impl<B: Behaviour> Receiver<B> {
         let behaviour = Arc::new(Mutex::new(behaviour));
         let shared = behaviour.clone();
         let answer = async move |Path(path): Path<String>, headers: HeaderMap, body: Bytes| {
+            let id = headers["webhook-id"].to_str().unwrap();
+            if shared.lock().unwrap().holds(id) {
+                std::future::pending::<()>().await;
+            }
             // A panic here poisons the lock, and so fails the test.
             let mut behaviour = shared.lock().unwrap();
             Webhook::new(SECRET).unwrap().verify(&body, &headers).unwrap();
-            let id = headers["webhook-id"].to_str().unwrap();
             let (status, text) =
                 behaviour.answer(&path, id, serde_json::from_slice(&body).unwrap());
             (StatusCode::from_u16(status).unwrap(), [(header::LOCATION, "/elsewhere")], text)

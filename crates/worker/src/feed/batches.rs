@@ -39,7 +39,10 @@ impl Batches {
         // A task of its own, so that reading and signing can use two cores.
         let mut reader = tokio::task::JoinSet::new();
         reader.spawn(events::read(client, self.kinds.clone(), self.member.clone(), cursor, sender));
-        let mut room = Room { events: self.events_max, bytes: BATCH_BYTES_MAX };
+        // A larger batch would name no event when it failed, and an operator's `skip` would be refused.
+        let is_stuck = !delivery.lease.progress().stuck_at.is_empty();
+        let events = if is_stuck { 1 } else { self.events_max };
+        let mut room = Room { events, bytes: BATCH_BYTES_MAX };
         while let Some(Page { events, mut through }) = pages.recv().await {
             let mut waiting = VecDeque::from(events);
             // A slow receiver gets fewer and larger batches.
