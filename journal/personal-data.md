@@ -28,10 +28,26 @@ In a trial as a new user, a customer was registered and destroyed. `grep` still 
 - **The store is not divided by the cluster's id,** since a restore draws a new one. So a restored cluster has no store until it is told of one, and a drill cannot erase by accident.
 - An erasure in a folder does not list through the library, which hides the drafts of uploads that were cut short.
 
+## Sweeps and the quota
+
+At first one member could fill the store. Also, a node that died between an upload's write and its second look could leave a value behind an erasure for good. Each node now sweeps the store, which mends both.
+
+| Option | For | Against | Outcome |
+|---|---|---|---|
+| Count uploads in the catalog or in an object | Exact | A commit for each upload, and a change of protocol. A restore takes the count back, but not the store | Not built |
+| A counter in the store | Exact | Each of a firm's uploads would compete for one key, and a folder has no conditional update | Not built |
+| Encrypt each person's values with a key that the erasure overwrites | A late value is unreadable at once | It counts nothing, and changes the stored form | Not built |
+| **Each node lists the store now and then** | One mechanism, with no stored state. It also finishes an erasure that was cut short, and one that a copy of the store has undone | The count is late, and every node reads the whole store | Chosen |
+
+The pause after a sweep grows with the sweep's length, so a node spends about 1% of the time in sweeps, and under 10% while some firm is at its quota.
+With 100,000 people in a folder in memory, and three nodes on four cores, a value behind a marker was gone 1.25 s after `hopwire dev` was started. A large bucket has not been timed.
+
+Markers count too, since a member could otherwise fill the store by erasing names that it had never used. That is the only erasure which a quota refuses.
+
 ## What is left
 
-A node that dies between an upload's write and its second look can leave a value behind an erasure that ran at that very moment. Reads heed the marker, so nobody is given it, and erasing again deletes it.
-No quota counts the store, and an erasure is in a node's log and in its marker, but not in the log of changes.
+A value behind a marker stays until the next sweep, and a member can overshoot its quota through several nodes. The manual gives both bounds.
+An erasure is in a node's log and in its marker, but not in the log of changes.
 
 ## What it takes
 

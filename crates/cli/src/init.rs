@@ -146,7 +146,7 @@ impl Machines {
         config.link_delay = self.link_delay;
         config.rehearsal = self.rehearsal;
         config.archive = self.archive.clone().map(ArchiveConfig::at);
-        config.personal = self.personal.clone().map(|url| PersonalConfig { url });
+        config.personal = self.personal.clone().map(PersonalConfig::at);
         config.certificate_lifetime =
             self.certificate_lifetime.unwrap_or(config.certificate_lifetime);
         Ok((config, token))

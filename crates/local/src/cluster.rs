@@ -286,7 +286,7 @@ fn found(
     let (config, token) = ClusterConfig::generate(&placement, shape.layout, address_of)?;
     let mut config =
         ClusterConfig { link_delay: shape.link_delay, rehearsal: true, archive, ..config };
-    config.personal = Some(PersonalConfig { url: ArchiveUrl::Folder("personal".into()) });
+    config.personal = Some(PersonalConfig::at(ArchiveUrl::Folder("personal".into())));
     config.trust_wall_clocks = Some(true);
     config.dated_id_window = shape.dated_id_window;
     config.lease_reads_per_second =

@@ -17,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use hopwire_directory::{Address, Catalog, PublicKey};
 use hopwire_model::{Digest, Layout, NodeId, Placement, PlacementError};
 use serde::{Deserialize, Serialize};
@@ -108,6 +109,14 @@ pub struct ClusterConfig {
 pub struct PersonalConfig {
     #[serde(with = "as_text")]
     pub url: ArchiveUrl,
+    /// The most that a member may keep there, if it is not the default.
+    #[serde(default, serialize_with = "as_exact_size", skip_serializing_if = "Option::is_none")]
+    pub quota: Option<ByteSize>,
+}
+
+/// The library would round it.
+fn as_exact_size<S: serde::Serializer>(size: &Option<ByteSize>, to: S) -> Result<S::Ok, S::Error> {
+    size.map(|size| size.0).serialize(to)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

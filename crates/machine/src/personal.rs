@@ -4,12 +4,15 @@
 //! An erasure writes that marker and then deletes. An upload writes and then looks for the marker. So
 //! when the two race, at least one of them sees what the other wrote, and deletes the value.
 
+mod sweep;
+
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use bytesize::ByteSize;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hopwire_model::personal::{Label, Person};
 use object_store::local::LocalFileSystem;
@@ -17,10 +20,14 @@ use object_store::path::Path as Key;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
 use tokio::task::spawn_blocking;
 
+pub use self::sweep::counted_bytes;
 use crate::config::{ArchiveUrl, PersonalConfig};
 use crate::s3::{self, Prefix, explain};
 
+const DEFAULT_QUOTA: ByteSize = ByteSize::gib(16);
 const PEOPLE: &str = "people";
+const MARKER: &str = "erased";
+const VALUES: &str = "values";
 
 pub struct PersonalStore {
     objects: Box<dyn ObjectStore>,
@@ -30,6 +37,14 @@ pub struct PersonalStore {
 }
 
 impl PersonalConfig {
+    pub fn at(url: ArchiveUrl) -> Self {
+        Self { url, quota: None }
+    }
+
+    pub fn quota_bytes(&self) -> u64 {
+        self.quota.unwrap_or(DEFAULT_QUOTA).0
+    }
+
     /// Where the people are, unless that is a bucket. No node makes this folder: it could not tell a new
     /// store from one that is unmounted, and would call a person erased whose values the mount still has.
     pub fn folder(&self, base: &Path) -> Option<PathBuf> {
@@ -88,12 +103,19 @@ impl PersonalStore {
         self.delete_values(person).await
     }
 
+    /// Whether this person has a value, or has been erased.
+    pub async fn knows(&self, person: &Person) -> io::Result<bool> {
+        self.check_is_there().await?;
+        let mut listed = self.objects.list(Some(&self.people.clone().join(person.to_string())));
+        Ok(listed.try_next().await.map_err(explain)?.is_some())
+    }
+
     fn values_of(&self, person: &Person) -> Key {
-        self.people.clone().join(person.to_string()).join("values")
+        self.people.clone().join(person.to_string()).join(VALUES)
     }
 
     fn marker_of(&self, person: &Person) -> Key {
-        self.people.clone().join(person.to_string()).join("erased")
+        self.people.clone().join(person.to_string()).join(MARKER)
     }
 
     async fn is_erased(&self, person: &Person) -> io::Result<bool> {
@@ -127,7 +149,7 @@ impl PersonalStore {
     async fn delete_values(&self, person: &Person) -> io::Result<usize> {
         if let Some(people) = &self.folder {
             let folder = people.join(person.to_string());
-            return spawn_blocking(move || delete_files(&folder.join("values"))).await?;
+            return spawn_blocking(move || delete_files(&folder.join(VALUES))).await?;
         }
         let listed = self.objects.list(Some(&self.values_of(person))).map_ok(|it| it.location);
         let keys: Vec<_> = listed.try_collect().await.map_err(explain)?;
@@ -172,8 +194,8 @@ mod tests {
 
     use super::*;
 
-    fn store_in(base: &Path) -> PersonalStore {
-        PersonalStore::open(&PersonalConfig { url: "personal".parse().unwrap() }, base).unwrap()
+    pub fn store_in(base: &Path) -> PersonalStore {
+        PersonalStore::open(&PersonalConfig::at("personal".parse().unwrap()), base).unwrap()
     }
 
     #[tokio::test]

@@ -39,6 +39,7 @@ use self::limits::scan_permits::Scans;
 pub use self::operator::founding::keep_listed;
 use self::operator::inspector::Inspector;
 pub use self::operator::machines::log_own_address;
+pub use self::personal::sweep_personal_data;
 use self::privacy::Searches;
 pub use self::problem::error_codes;
 use self::problem::{Limit, Problem};

@@ -327,6 +327,7 @@ impl Running {
             api::Folders { config: options.config_folder.clone(), keys: options.keys.clone() };
         let api =
             api::Api::new(me, (config.clone(), folders), NodeHandle::new(host), metrics, capacity);
+        http.first().spawn(api::sweep_personal_data(api.clone()));
         http.first().spawn(api::keep_listed(api.clone()));
         http.first().spawn(api::log_own_address(api.clone()));
         http.first().spawn(api::serve(

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use hopwire_client::{Client, Error};
+use hopwire_client::{Client, Error, fresh_key};
 use hopwire_local::Shape;
 use hopwire_machine::config::{ClusterConfig, PersonalConfig};
 use serde_json::{Value, json};
@@ -14,7 +14,7 @@ use crate::archive::{S3, files_below};
 use crate::audits::audit;
 use crate::harness::{TestCluster, committed, eventually, hopwire, packed, run};
 use crate::manual::blocks;
-use crate::restoring::{digest, open_anyway};
+use crate::restoring::{digest, open_anyway, start_again};
 use crate::splitting::split_with;
 use crate::typescript::built;
 
@@ -141,7 +141,7 @@ async fn in_s3_an_erasure_outlasts_an_outage_and_racing_uploads_and_payments_nev
     let s3 = S3::new().await;
     let cluster = TestCluster::start_with(&s3.binary(), packed(1), None).await;
     let path = cluster.folder().config_path();
-    let personal = Some(PersonalConfig { url: "s3://bucket/private".parse().unwrap() });
+    let personal = Some(PersonalConfig::at("s3://bucket/private".parse().unwrap()));
     ClusterConfig { personal, ..ClusterConfig::load(&path).unwrap() }.save(&path).unwrap();
     for name in cluster.names() {
         cluster.kill(&name).unwrap();
@@ -172,4 +172,48 @@ async fn in_s3_an_erasure_outlasts_an_outage_and_racing_uploads_and_payments_nev
     .await;
     assert_eq!(resolve(&nodes[2], &reference).await, None);
     assert_eq!(resolve(&nodes[2], &neighbour).await, Some(json!("kept")));
+}
+
+#[tokio::test]
+async fn a_member_cannot_pass_its_quota_and_a_node_deletes_what_a_dead_one_left() {
+    let cluster = TestCluster::start_shaped(packed(1)).await;
+    let [acme, bolt] =
+        [cluster.client_as("member", "acme").await, cluster.client_as("member", "bolt").await];
+    let put = async |client: &Client, person: &str, label: &str| {
+        client.personal().put(person, label, &MARK, &[]).await
+    };
+    let reference = put(&acme, "k1", "a").await.unwrap();
+    for label in ["a", "b", "c", "d"] {
+        put(&acme, "k2", label).await.unwrap();
+    }
+    acme.personal().erase("k3").await.unwrap();
+    cluster.kill_all();
+    let (path, people) =
+        (cluster.folder().config_path(), cluster.folder().path().join("personal/people"));
+    let late = people.join("k3@acme/values/late");
+    fs::create_dir_all(late.parent().unwrap()).unwrap();
+    fs::write(&late, MARK).unwrap();
+    let config = fs::read_to_string(&path).unwrap();
+    fs::write(&path, config.replace("[personal]", "[personal]\nquota = '24KiB'")).unwrap();
+    start_again(&cluster).await;
+    eventually("the erasure to be finished", async || (!late.exists()).then_some(())).await;
+
+    let token = cluster.token_for("acme").await;
+    let acme = cluster.client_of(&cluster.names()[0]).with_token(&token).unwrap();
+    let hasty = acme.clone().with_patience(Duration::ZERO);
+    let is_over = |error: Option<Error>| {
+        (error?.problem()?.limit.as_deref() == Some("personal_quota")).then_some(())
+    };
+    // This node may take some more before its first sweep has ended.
+    let is_refused = async || is_over(put(&hasty, "k2", &fresh_key()).await.err());
+    eventually("a value to be refused", is_refused).await;
+    eventually("a marker to be refused", async || {
+        is_over(hasty.personal().erase("k4").await.err())
+    })
+    .await;
+    assert_eq!(put(&acme, "k1", "a").await.unwrap(), reference);
+    put(&bolt, "k1", "a").await.unwrap();
+    put(&cluster.client, "k2@acme", "by-an-operator").await.unwrap();
+    acme.personal().erase("k2").await.unwrap();
+    eventually("the erasure to make room", async || put(&hasty, "k5", "a").await.ok()).await;
 }

@@ -1,6 +1,9 @@
 //! Storing, reading and erasing personal data. It passes between a client and the store, and never
 //! reaches a program, a log or a replica, which have only references to it.
 
+mod quota;
+
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,17 +17,19 @@ use hopwire_model::personal::{InvalidPersonal, Label, Person, Reference};
 use hopwire_model::schema::READERS_MAX;
 use hopwire_model::{Caller, Digest, Rfc3339, Role};
 use http::request::Parts;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use serde_json::json;
 use serde_json::value::RawValue;
-use serde_json::{Value, json};
 use tracing::{Instrument, info, warn};
 use utoipa::ToSchema;
 
+use self::quota::Quota;
 use super::access::{self, Authorized, Rule};
 use super::input::{self, InPath, Timeout};
 use super::limits::reading::Reading;
 use super::operator::catalog;
-use super::problem::{Code, Problem};
+use super::problem::{Code, Limit, Problem, RETRY_AFTER_SECONDS_MAX};
 use super::{Api, Reply, Shared, ok_in, render, security_log};
 use crate::log_ration::LogRation;
 
@@ -35,6 +40,7 @@ const CHANGE_WITHIN: Duration = Duration::from_secs(300);
 pub struct Store {
     /// `None` if the configuration names none. A node serves transactions even if it cannot be opened.
     opened: Option<Result<Arc<PersonalStore>, String>>,
+    quota: Quota,
     failure_lines: LogRation,
 }
 
@@ -88,7 +94,39 @@ impl Store {
         if let Some(Err(error)) = &opened {
             warn!(error, "cannot open the store of personal data");
         }
-        Self { opened, failure_lines: LogRation::default() }
+        let quota = Quota::new(config.personal.as_ref().map_or(0, |it| it.quota_bytes()));
+        Self { opened, quota, failure_lines: LogRation::default() }
+    }
+
+    /// Counts a new file against its firm. Over its quota a member may go on only if `adds_nothing`.
+    async fn make_room(
+        &self,
+        reading: &Reading,
+        (caller, person): (&Caller, &Person),
+        length: usize,
+        adds_nothing: impl Future<Output = std::io::Result<bool>>,
+    ) -> Result<(), Problem> {
+        if self.quota.take(person.firm(), length)
+            || caller.role == Role::Operator
+            || self.read(reading, adds_nothing).await?
+        {
+            return Ok(());
+        }
+        let full = Limit::PersonalQuota.met(format_args!(
+            "your firm's personal data has filled its quota of {} bytes; erase some people, or ask the operator for more",
+            self.quota.bytes
+        ));
+        Err(full.retry_after(RETRY_AFTER_SECONDS_MAX))
+    }
+
+    async fn read<T>(
+        &self,
+        reading: &Reading,
+        read: impl Future<Output = std::io::Result<T>>,
+    ) -> Result<T, Problem> {
+        let found = tokio::time::timeout(reading.time_left(), read).await;
+        let found = found.unwrap_or_else(|late| Err(late.into()));
+        found.map_err(|cause| self.failure(Code::NotReady, cause))
     }
 
     /// The cause names the operator's machines and folders, so only the log has it.
@@ -114,12 +152,32 @@ impl Stored {
         Reference { person, label, hash: Digest(hash.into()) }
     }
 
-    /// A client may write one value in another way when it sends it again.
     fn is_same_as(&self, other: &Self) -> bool {
-        let [one, another] =
-            [self, other].map(|it| serde_json::from_str::<Value>(it.value.get()).ok());
-        let is_same = self.value.get() == other.value.get() || one.is_some() && one == another;
-        is_same && self.readers == other.readers
+        is_same_json(&self.value, &other.value) && self.readers == other.readers
+    }
+}
+
+/// A client may write one value in another way when it sends it again. Numbers are compared as they
+/// are written, since two long ones can be parsed to the same float.
+fn is_same_json(one: &RawValue, other: &RawValue) -> bool {
+    fn both<T: DeserializeOwned>(one: &RawValue, other: &RawValue) -> Option<(T, T)> {
+        serde_json::from_str(one.get()).ok().zip(serde_json::from_str(other.get()).ok())
+    }
+    if let Some((one, other)) = both::<BTreeMap<String, Box<RawValue>>>(one, other) {
+        one.keys().eq(other.keys()) && one.iter().all(|(name, it)| is_same_json(it, &other[name]))
+    } else if let Some((one, other)) = both::<Vec<Box<RawValue>>>(one, other) {
+        one.len() == other.len() && one.iter().zip(&other).all(|(a, b)| is_same_json(a, b))
+    } else {
+        both::<String>(one, other).map_or(one.get() == other.get(), |(one, other)| one == other)
+    }
+}
+
+/// Keeps the quotas' counts up to date, and finishes erasures, for as long as the node runs.
+pub async fn sweep_personal_data(api: Arc<Api>) {
+    let Store { opened: Some(Ok(store)), quota, .. } = &api.personal else { return };
+    loop {
+        let report = |cause| warn!(%cause, "cannot sweep the store of personal data");
+        quota.sweep_and_pause(store, report).await;
     }
 }
 
@@ -157,6 +215,8 @@ pub async fn put(
     let (person, label) = (own_person(&person, &sender.caller)?, label.parse::<Label>()?);
     let given = to_store(&body)?;
     let (names, contents) = ((person.clone(), label.clone()), Bytes::from(render(&given)));
+    let is_repeat = async { Ok(store.get(&person, &label).await?.is_some()) };
+    api.personal.make_room(&reading, (&sender.caller, &person), contents.len(), is_repeat).await?;
     let upload = async move {
         let _counted_until_done = memory;
         store.put(&names.0, &names.1, contents).await
@@ -193,9 +253,7 @@ pub async fn get(
     let (reading, store) = admit(&api, &sender, &head).await?;
     let wanted: Reference = format!("personal:{person}/{label}/{hash}").parse()?;
     reading.reservation().make_room_for_answer(UPLOAD_BYTES_MAX)?;
-    let found = tokio::time::timeout(reading.time_left(), store.get(&wanted.person, &wanted.label));
-    let found = found.await.unwrap_or_else(|late| Err(late.into()));
-    let found = found.map_err(|cause| api.personal.failure(Code::NotReady, cause))?;
+    let found = api.personal.read(&reading, store.get(&wanted.person, &wanted.label)).await?;
     let is_for_caller = |stored: &Stored| {
         let is_reader = stored.readers.iter().any(|reader| *reader == sender.caller.name);
         (is_reader || acts_for(&sender.caller, &wanted.person))
@@ -223,6 +281,9 @@ pub async fn erase(
     let (reading, store) = admit(&api, &sender, &head).await?;
     let person = own_person(&person, &sender.caller)?;
     let note = render(&json!({"by": sender.caller, "at": Rfc3339(api.node.said_time())}));
+    // Markers could fill the store too, but no quota may keep a person's values from being erased.
+    let is_known = store.knows(&person);
+    api.personal.make_room(&reading, (&sender.caller, &person), note.len(), is_known).await?;
     let erasure = async move {
         let deleted = store.erase(&person, note.into()).await?;
         info!(%person, deleted, "erased a person");
@@ -301,4 +362,28 @@ fn to_store(body: &[u8]) -> Result<Stored, Problem> {
     readers.sort();
     readers.dedup();
     Ok(Stored { salt: rand::random(), readers, value })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_repeat_may_differ_in_spelling_but_in_no_digit() {
+        let is_same = |one: &str, other: &str| {
+            let [one, other] = [one, other].map(|it| RawValue::from_string(it.into()).unwrap());
+            is_same_json(&one, &other)
+        };
+        assert!(is_same(r#"{"a":[1,null],"b":"ë"}"#, r#"{ "b": "\u00eb", "a": [ 1 , null ] }"#));
+        for (one, other) in [
+            (r#"{"card":[12345678901234567890123]}"#, r#"{"card":[12345678901234567890124]}"#),
+            ("0.1", "0.10000000000000001"),
+            ("1", r#""1""#),
+            ("[1]", "[1,2]"),
+            (r#"{"a":1}"#, r#"{"a":1,"b":2}"#),
+            ("{}", "[]"),
+        ] {
+            assert!(!is_same(one, other), "{one} and {other}");
+        }
+    }
 }

@@ -80,6 +80,7 @@ pub enum Limit {
     MemoryQuota,
     ConnectionQuota,
     StorageQuota,
+    PersonalQuota,
     DiskSpace,
     Split,
 }
@@ -184,6 +185,7 @@ impl Limit {
             Self::MemoryQuota => "memory_quota",
             Self::ConnectionQuota => "connection_quota",
             Self::StorageQuota => "storage_quota",
+            Self::PersonalQuota => "personal_quota",
             Self::DiskSpace => "disk_space",
             Self::Split => "split",
         }
