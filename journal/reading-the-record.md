@@ -54,7 +54,7 @@ The bench's check of 4.1 million entries took 6.4 s before and 4.3 s after. With
 - **Python and TypeScript** cannot decode the whole feed of a busy cluster. They keep up only with a filter.
 - **A list** still looks up every destroyed id. At the earlier cut, where most orders are read from history, it took 20 s for 52,000, against 90 s before.
 - With 43 controllers an audit has three slices for each, and a digest took 16 s instead of 6, on six cores instead of eight. Slices should go to the controllers that have the most to read.
-- Indexes are still kept in memory and built again at each start, and `backup --follow` was not measured at a high rate.
+- Indexes are still kept in memory and built again at each start, and `backup --follow` [fell behind at a high rate](readers-tried-from-outside.md#how-far-a-backup-is-behind) when that was first measured.
 
 ## A read at an old cut still takes a round trip
 

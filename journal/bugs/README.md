@@ -71,6 +71,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A copy from during a move lent its catalog to an emptied node](copy-from-during-a-move-lends.md) | Fixed |
 | [A backup joined two pasts where no landmark showed the rewind](rewinds-that-no-landmark-shows.md) | Fixed |
 | [A backup stopped at the re-reading of an old transaction](backup-stops-at-an-old-transaction.md) | Fixed |
+| [A following backup fell ever further behind a busy controller](../readers-tried-from-outside.md#how-far-a-backup-is-behind) | Fixed |
 | [Splits in a row froze a following backup's cut](splits-in-a-row-freeze-a-follower.md) | Fixed |
 | [Late news of a split ended a backup](late-news-of-a-split-ends-a-backup.md) | Fixed |
 | [A restore, an export and an audit trust folders that may have changed, or may not last](tools-trust-their-folders.md) | Fixed |
@@ -105,6 +106,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Summaries that could be read again made the feed wrong](old-summaries-come-back.md) | Fixed |
 | [Summaries that were each sound, but did not join, made the feed skip commits](summaries-that-do-not-join.md) | Fixed |
 | [The feed shows arguments that nobody sent](feed-invents-arguments.md) | Fixed |
+| [A feed that read ahead was told to skip to a restore's cut](../readers-tried-from-outside.md#a-feed-that-reads-ahead-across-a-restore) | Fixed |
 | [The feed is caught up after a future identifier](feed-after-the-future.md) | Fixed |
 | [An export that omits the latest transactions passes the audit](export-omits-the-latest.md) | Fixed |
 | [An audit's work folder misremembers a digest](work-folder-and-digests.md) | Fixed |
@@ -269,6 +271,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [The founding token cannot always be revoked](founding-token.md) | Fixed, with a limit |
 | [Other users of a machine could read a node's data](readable-data-directory.md) | Fixed |
 | [A firm learns the room in a rival's escrow](escrow-room.md) | Partly fixed |
+| [A member's text could steer an operator's terminal](../readers-tried-from-outside.md#text-at-a-terminal) | Fixed |
 | [One auditor shuts others out of the feed](auditor-shuts-out-the-feed.md) | Fixed |
 | [A read at a future cut delays others' reads](future-cut-delays-reads.md) | Fixed |
 | [One firm's full share of letters blocks another's](full-share-blocks-a-line.md) | Partly fixed |
