@@ -70,7 +70,7 @@ Statements and `show` already escaped some of their columns. Escaping in each co
 Each machine now has its own key, and the test passes with the pause and without it. It demands the same answers as before.
 
 In the same run, at the lowest priority under a load average of 230, `test_resends_to_an_overloaded_cluster_stop_when_the_budget_is_spent` had a send that did not end as `Aborted`.
-It passed seven times on one core beside 10 or 40 busy loops, and the cause was not found. A stall beyond the request's timeout of 6 s would explain it.
+It passed eight times on one core beside 10 or 40 busy loops, and the cause was not found. A stall beyond the request's timeout of 6 s would explain it.
 
 ## What held
 
