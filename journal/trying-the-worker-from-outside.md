@@ -28,6 +28,11 @@ The last was found by reading the tests for races. The test of `skip` could have
 
 One thing was left as it is: a handler that refuses with the code `job_stale` makes the worker try that step for ever, until the run is cancelled. The manual now reserves that code.
 
+## The tests on busy cores
+
+The nine older tests of these features on real processes passed in all of six runs, and the two new ones in all of their six. Four of those runs had six clusters at once on two cores, beside one or two busy loops. The slowest test then took 137 s.
+The test of a job through faults relies on a run that lasts 270 s, so it would fail on a machine that was a few times slower still.
+
 ## Times
 
 These are from a `trial` build. Three nodes, the worker and the client shared four cores of a busy machine, with no link delay, and with their folders in memory. [Calls have their own table](outside-calls.md#turns).
