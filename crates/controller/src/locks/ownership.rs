@@ -28,26 +28,19 @@ impl Ownership {
     }
 }
 
+fn objects_of(part: &Part) -> impl Iterator<Item = &ObjectId> + Clone {
+    let claimed = part.claims.iter().map(|claim| &claim.object);
+    let read = part.recent_reads.iter().map(|read| &read.object);
+    let addressed = part.receipt.iter().map(|receipt| &receipt.record.call.object);
+    claimed.chain(read).chain(addressed)
+}
+
 impl LockManager {
     /// Votes No, and returns true, if the attempt needs a key that is not open.
     pub(super) fn vote_if_misrouted(&mut self, prepare: &Prepare, out: &mut Outputs) -> bool {
         let ownership = &mut self.ownership;
-        let mut is_open = |object: &ObjectId| {
-            let key = object.key();
-            ownership.sample.note(key);
-            ownership.is_open(key)
-        };
-        let is_misrouted = |part: &&Part| {
-            let addressed = part.receipt.iter().map(|receipt| &receipt.record.call.object);
-            let read = part.recent_reads.iter().map(|read| &read.object);
-            !part
-                .claims
-                .iter()
-                .map(|claim| &claim.object)
-                .chain(read)
-                .chain(addressed)
-                .all(&mut is_open)
-        };
+        prepare.parts.iter().for_each(|part| ownership.sample.note_one_of(objects_of(part)));
+        let is_misrouted = |part: &&Part| !objects_of(part).all(|it| ownership.is_open(it.key()));
         let places = Vec::from_iter(prepare.parts.iter().filter(is_misrouted).map(|it| it.place));
         if places.is_empty() {
             return false;
@@ -68,7 +61,7 @@ impl LockManager {
         &self.ownership.lineage
     }
 
-    /// The first key of an upper half that has had about half of the recent claims.
+    /// The first key of an upper half that has had about half of the recent transactions.
     pub fn median(&self) -> Option<Key> {
         self.ownership.sample.median(self.lineage().keys?)
     }

@@ -1,6 +1,6 @@
-//! Where to split: the median of recent claims' keys, from a small sample.
+//! Where to split: the median of recent transactions' keys, from a small sample.
 
-use hopwire_model::{Key, KeyRange};
+use hopwire_model::{Key, KeyRange, ObjectId};
 
 const KEPT: usize = 1024;
 /// A prime, so that it does not fall in step with transactions of one shape.
@@ -13,8 +13,17 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// A transaction counts once, by each of its objects in turn. The busiest firms' transactions have the
+    /// fewest here, since what they all read is leased.
+    pub fn note_one_of<'a>(&mut self, mut objects: impl Iterator<Item = &'a ObjectId> + Clone) {
+        let place = self.seen / ONE_IN % objects.clone().count().max(1);
+        if let Some(object) = objects.nth(place) {
+            self.note(object.key());
+        }
+    }
+
     /// Until it is full it takes every key, so that a quiet controller has a sample too.
-    pub fn note(&mut self, key: Key) {
+    fn note(&mut self, key: Key) {
         self.seen = self.seen.wrapping_add(1);
         if self.keys.len() < KEPT {
             self.keys.push(key);
@@ -46,8 +55,6 @@ fn between(low: Key, high: Key) -> Key {
 
 #[cfg(test)]
 mod tests {
-    use hopwire_model::ObjectId;
-
     use super::*;
 
     /// Splits a load in which each firm has so many claims. Returns each one's share of the child.
@@ -78,6 +85,20 @@ mod tests {
     #[test]
     fn a_firm_that_is_most_of_the_load_is_divided() {
         assert!((0.35..0.65).contains(&shares(&[90, 5, 5])[0]));
+    }
+
+    #[test]
+    fn a_firm_that_is_in_most_transactions_is_divided_though_they_have_few_objects() {
+        let account = |firm: usize, n: usize| format!("account:{n}@firm{firm}").parse::<ObjectId>();
+        let mut sample = Sample::default();
+        for n in 0..40_000 {
+            let (firm, count) = if n % 4 == 0 { (1 + n / 4 % 100, 5) } else { (0, 1) };
+            let objects = Vec::from_iter((0..count).map(|it| account(firm, n + it).unwrap()));
+            sample.note_one_of(objects.iter());
+        }
+        let at = sample.median(KeyRange::ALL).unwrap();
+        let upper = (0..1000).filter(|&n| account(0, n).unwrap().key() >= at).count();
+        assert!((200..800).contains(&upper), "{upper}");
     }
 
     #[test]
