@@ -160,7 +160,9 @@ fn swap(group: GroupId, board: &mut Board, is_due: fn(Prospect, Prospect, isize)
     let merit = |(from, (to, heir))| {
         let (holder, gain) = (prospect(group, from, board), board.gain_in_fitness(group, from, to));
         // Without force, the layout counts for more than the drain.
-        let is_kept = holder == Prospect::Stopgap && board.unforced.contains(&from) && gain < 0;
+        let is_kept = gain < 0
+            && (holder == Prospect::Stopgap && board.unforced.contains(&from)
+                || holder == Prospect::Useless && waits_for_region(group, from, board));
         let is_as_good = heir == Prospect::Good || board.unforced.contains(&to);
         // A host has the log already.
         let merit = (is_as_good, gain, heir, replicas.hosts(to));
@@ -178,6 +180,19 @@ fn swap(group: GroupId, board: &mut Board, is_due: fn(Prospect, Prospect, isize)
     let best = fittest.min_by(|one, other| burden(one).total_cmp(&burden(other)));
     let best = best.filter(|&(_, to)| replicas.hosts(to) || board.arriving(to) < ARRIVALS_MAX);
     best.is_some_and(|(from, to)| order_move(group, from, to, board))
+}
+
+/// A move into a lost region waits for it, as that region's replicas do, unless the group has lost a member
+/// for good or is to leave one by force. Any other heir would cost two copies, and a region meanwhile.
+fn waits_for_region(group: GroupId, newcomer: NodeId, board: &Board) -> bool {
+    let (map, silence) = (&board.map, board.silence);
+    let may_wait = |node| {
+        !silence.is_given_up(node)
+            && (map.standing(node) == Standing::Active || board.unforced.contains(&node))
+    };
+    group != GroupId::Directory
+        && silence.is_lost(map.region(newcomer), map)
+        && map.replicas(group).nodes().chain([newcomer]).all(may_wait)
 }
 
 /// A busy leader that is drained hands over at once, when it is its turn to pause, and not whenever the

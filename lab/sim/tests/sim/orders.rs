@@ -415,6 +415,36 @@ fn a_group_commits_while_the_region_is_lost_into_which_its_move_was_taken_back()
 }
 
 #[test]
+fn a_group_commits_while_the_region_is_lost_within_which_it_moves() {
+    let begin = || {
+        // With the shorter patience, nodes are given up before their region is seen to be lost.
+        let mut scene = Scene::new(12, 3, REPLACE_AFTER[1]);
+        let (members, from) = (scene.world.members(GROUP), leader(&scene.world, 0));
+        let near = region(&scene.world, region_of(&scene.world, from));
+        let to = near.iter().copied().rfind(|&it| it != from).unwrap();
+        let nodes = members.iter().map(|&it| if it == from { to } else { it }).collect();
+        let order = Step::Order { group: GROUP, after: 1, nodes, leader: to, reason: Reason::Load };
+        scene.command(Command::Place(order));
+        let nodes = [members, vec![scene.await_newcomer(GROUP)]].concat();
+        (scene, nodes, near)
+    };
+    let (scene, nodes, lost) = begin();
+    for at in scene.steps(&nodes) {
+        let (mut scene, ..) = begin();
+        scene.world.run_for(at - scene.world.now());
+        lost.iter().for_each(|&node| scene.world.pause(node, ms(30_000)));
+        scene.run_for(ms(20_000));
+        let third = cells(&scene.world, 0).find(|it| !scene.cells.contains(it)).unwrap();
+        let answer = scene.world.ask(CLIENTS_NODE, send(&third, probe::OPEN, &[], "meanwhile"));
+        assert!(is_committed(&answer), "{answer:?} after {at:?}: {}", scene.describe());
+        let wanted = scene.world.placement().replicas(GROUP).wanted;
+        assert!(wanted.nodes().any(|it| lost.contains(&it)), "after {at:?}: {wanted:?}");
+        scene.run_for(ms(10_000));
+        scene.assert_heals();
+    }
+}
+
+#[test]
 fn every_order_ends_though_fresh_seeds_leave_nodes_dead_for_good_amid_them() {
     let seeds = std::env::var("ORDER_SEED").map(|it| it.parse().unwrap());
     for seed in seeds.map_or(fresh_seeds(20), |seed| seed..seed + 1) {
