@@ -150,6 +150,10 @@ impl Levelling {
             if leads && !board.loads.is_idle(group) && board.leeway != Leeway::All {
                 continue;
             }
+            // It may be about to need a split, which a move can hold up for minutes even if it is taken back.
+            if board.loads.is_rising(group) {
+                continue;
+            }
             let strangers = targets.iter().filter(has_room).take(TARGETS_MAX);
             for &to in strangers.filter(|&&to| !replicas.hosts(to)) {
                 let Some(gain) = gain(to, work) else { continue };

@@ -13,9 +13,11 @@
 //! | `board` | What would the nodes carry after these moves? |
 //! | `repair` | What must move, because a node is dead or leaving, or holds up a move? |
 //! | `level` | What should move, because a node is near its limit, or new? |
+//! | `leads` | Which leads should leave a node that holds the cluster back? |
 //! | `split` | What is too large for any move to help? |
 
 mod board;
+mod leads;
 mod level;
 mod loads;
 mod pauses;
@@ -157,6 +159,9 @@ impl Balancer {
         let may_split = may_level && self.silence.are_regions_settled();
         let (splits, will_split) =
             if may_split { self.splits.plan(&mut board) } else { Default::default() };
+        if may_split {
+            leads::plan(&mut board, &will_split);
+        }
         // While a node is away, the others' loads are not what they will be.
         match may_level && self.silence.is_calm(map) {
             true => self.levelling.plan(&mut board, &will_split),

@@ -18,6 +18,8 @@ const LEADING: f64 = 0.4;
 const REQUEST_BYTES: f64 = 1_000.0;
 /// The share of a smoothed figure that each round replaces.
 const SMOOTHING: f64 = 0.25;
+/// A load that begins at once is this far above its smoothed figure for five rounds.
+const RISING: f64 = 1.25;
 
 /// A node's requests count against it once it is this busy, and until it is this idle. The gap keeps
 /// a replica from going to and fro.
@@ -122,7 +124,10 @@ pub struct GroupLoad {
     pub work: f64,
     /// Of its replica in the middle.
     pub busy: f64,
+    /// Of its busiest. The map's choice of leader may have stepped aside.
     pub leader_busy: f64,
+    /// Its last round's work was well above `work`.
+    pub is_rising: bool,
     pub range: KeyRange,
     /// Since its range last changed.
     pub rounds: u32,
@@ -200,20 +205,20 @@ impl Loads {
             let place = replicas.binary_search_by_key(&controller, |replica| replica.controller);
             place.ok().map(|place| replicas[place])
         };
-        let (replicas, leader) =
-            (reports.map(of_replica), map.replicas(controller).preferred_leader);
-        let leader_busy =
-            self.latest.get(&leader).and_then(of_replica).map_or(0.0, |it| sane(it.busy));
+        let replicas = reports.map(of_replica);
+        let leader_busy = replicas.clone().flatten().map(|it| sane(it.busy)).fold(0.0, f64::max);
         let work =
             median(replicas.clone().map(|it| it.map_or(0, |it| it.log_bytes_per_second) as f64));
         let busy = median(replicas.map(|it| it.map_or(0.0, |it| sane(it.busy))));
-        let first = GroupLoad { work, busy, leader_busy, range: map.range(controller), rounds: 0 };
+        let range = map.range(controller);
+        let first = GroupLoad { work, busy, leader_busy, is_rising: false, range, rounds: 0 };
         let load = self.groups.entry(controller).or_insert(first);
         if load.range != first.range {
             *load = first;
         }
         let share = SMOOTHING.max(1.0 / f64::from(load.rounds.max(1)));
         load.work += share * (work - load.work);
+        load.is_rising = work > RISING * load.work.max(self.idle_work);
         load.busy += share * (busy - load.busy);
         load.leader_busy += share * (leader_busy - load.leader_busy);
         load.rounds = load.rounds.saturating_add(1);
@@ -274,6 +279,10 @@ impl Loads {
         self.groups.get(&controller)
     }
 
+    pub fn is_rising(&self, group: GroupId) -> bool {
+        group.controller().and_then(|it| self.of_group(it)).is_some_and(|it| it.is_rising)
+    }
+
     pub fn is_idle(&self, group: GroupId) -> bool {
         self.of_replica(group, false) <= self.idle_work
     }
@@ -311,9 +320,13 @@ impl Loads {
         let lagging = |node| self.nodes.get(&node).map_or(0.0, |load| load.lagging);
         let lags_alone = self.nodes.get(&from).is_some_and(|load| load.rounds_since_lone_lag == 0);
         self.is_busy(from)
-            && lagging(from) > LASTING
+            && self.keeps_lagging(from)
             && lagging(to) <= SELDOM * lagging(from)
             && (lags_alone || self.is_clearly_roomier(to, from))
+    }
+
+    pub fn keeps_lagging(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|load| load.lagging > LASTING)
     }
 
     pub fn has_lagged_alone(&self, node: NodeId) -> bool {

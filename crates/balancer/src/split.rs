@@ -72,7 +72,8 @@ impl Splits {
         large.sort_by(|(_, a), (_, b)| b.work.total_cmp(&a.work));
         let mut splits = Vec::new();
         for (controller, load) in large {
-            if board.leeway != Leeway::None {
+            // A split is open for five to nine seconds, and an overload cannot wait so long for each.
+            if board.leeway != Leeway::None || board.is_overloaded {
                 board.note_pause();
                 self.past.push((load.range, 0));
                 splits.push(Action::Split(controller));

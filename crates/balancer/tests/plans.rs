@@ -29,6 +29,8 @@ struct Cluster {
     lags_above: BTreeMap<NodeId, f64>,
     /// How much of a thread each replica takes, for each whole node that its work would.
     thread_share: f64,
+    /// Its replicas take twice that, as if it led them all.
+    stand_in: Option<NodeId>,
     aside: Option<NodeId>,
     /// Each split then halves its controller's work, within the round.
     carries_out_splits: bool,
@@ -62,6 +64,7 @@ impl Cluster {
             holds_back_above: f64::INFINITY,
             lags_above: BTreeMap::new(),
             thread_share: 1.0,
+            stand_in: None,
             aside: None,
             carries_out_splits: false,
             dead,
@@ -95,12 +98,13 @@ impl Cluster {
 
     fn report(&mut self, node: NodeId) -> Report {
         let here = Vec::from_iter(self.map.groups_on(node).filter_map(GroupId::controller));
+        let thread_share = self.thread_share * if self.stand_in == Some(node) { 2.0 } else { 1.0 };
         let replica = |controller: ControllerId| {
             let work = self.work[usize::from(controller.0)] * self.random.random_range(0.95..1.05);
             ReplicaLoad {
                 controller,
                 log_bytes_per_second: work as u64,
-                busy: (self.thread_share * work / NODE_WORK) as f32,
+                busy: (thread_share * work / NODE_WORK) as f32,
             }
         };
         let replicas = here.into_iter().map(replica).collect();
@@ -375,6 +379,63 @@ fn a_controller_that_overloads_a_new_cluster_is_in_parts_on_other_nodes_within_t
 }
 
 #[test]
+fn a_node_that_leads_all_parts_of_a_controller_shares_them_out_though_no_copy_ends() {
+    let (mut cluster, large) = (Cluster::new(36, 36, Layout::Spread), ControllerId(0));
+    cluster.work.fill(0.0);
+    cluster.run(10);
+    cluster.work.fill(1.5 * USUAL_WORK);
+    cluster.work[0] *= 6.0;
+    (cluster.carries_out_splits, cluster.copies_never_end) = (true, true);
+    cluster.thread_share = 2.0;
+    cluster.holds_back_above = 0.9;
+    assert!(cluster.is_overloaded());
+    cluster.run(20);
+    let leader = cluster.map.replicas(large).nodes().map(|node| {
+        let leads = |&it: &ControllerId| cluster.map.replicas(it).preferred_leader == node;
+        cluster.map.controllers().filter(leads).count()
+    });
+    assert!(!cluster.is_overloaded(), "they lead {:?}", Vec::from_iter(leader));
+}
+
+#[test]
+fn in_an_overload_a_split_does_not_wait_for_another_to_end() {
+    let mut cluster = Cluster::new(24, 60, Layout::Spread);
+    cluster.holds_back_above = 0.0;
+    cluster.run(10);
+    cluster.map.take(cluster.map.split_step(ControllerId(0), None)).unwrap();
+    cluster.work[5] *= 12.0;
+    assert!(cluster.run(8).contains(&Action::Split(ControllerId(5))));
+}
+
+#[test]
+fn a_large_controller_is_split_for_its_leaders_sake_though_the_map_prefers_another() {
+    for has_stand_in in [false, true] {
+        let (mut cluster, large) = (Cluster::new(24, 24, Layout::Spread), ControllerId(5));
+        cluster.work[5] *= 3.5;
+        let replicas = *cluster.map.replicas(large);
+        cluster.stand_in =
+            replicas.other_than(replicas.preferred_leader).next().filter(|_| has_stand_in);
+        assert_eq!(cluster.run(20).contains(&Action::Split(large)), has_stand_in);
+    }
+}
+
+#[test]
+fn no_copy_of_a_controller_begins_while_its_load_is_still_rising() {
+    let mut cluster = Cluster::new(6, 12, Layout::Spread);
+    cluster.grow(1);
+    cluster.work.fill(USUAL_WORK / 100.0);
+    while cluster.controllers_moving() == 0 {
+        cluster.round();
+    }
+    cluster.work.fill(USUAL_WORK);
+    let orders = |actions: Vec<Action>| {
+        actions.iter().filter(|it| matches!(it, Action::Place(Step::Order { .. }))).count()
+    };
+    assert_eq!(orders(cluster.run(4)), 0);
+    assert!(orders(cluster.run(20)) > 0);
+}
+
+#[test]
 fn a_full_controller_is_not_split_if_no_node_has_a_core_to_spare() {
     let splits = |speed| {
         let mut cluster = Cluster::new(6, 4, Layout::Spread);
@@ -552,6 +613,32 @@ fn a_lost_region_starts_no_stampede_even_if_it_returns_by_degrees() {
     assert_eq!(cluster.balancer.findings(&cluster.map).lost_regions.len(), 1);
     while cluster.dead.pop_first().is_some() {
         assert_eq!(cluster.run(10), []);
+    }
+}
+
+#[test]
+fn moves_within_a_region_that_is_lost_wait_for_it_unless_a_drain_is_forced() {
+    for (is_drained, is_forced) in [(false, false), (true, false), (true, true)] {
+        let (mut cluster, leaver) = (Cluster::new(12, 24, Layout::Spread), NodeId(11));
+        cluster.copies_never_end = true;
+        if is_drained {
+            cluster.map.set_standing(leaver, Standing::Draining).unwrap();
+            cluster.balancer.keep_layout_for(Some(leaver).filter(|_| !is_forced));
+        } else {
+            cluster.grow(1);
+        }
+        cluster.run(20);
+        let (region, before) = (cluster.map.region(leaver), cluster.map.clone());
+        let is_bound_there = |it: &ControllerId| {
+            let replicas = before.replicas(*it);
+            replicas.wanted.without(&replicas.serving).nodes().any(|it| before.region(it) == region)
+        };
+        let bound = Vec::from_iter(before.controllers().filter(is_bound_there));
+        assert!(!bound.is_empty());
+        cluster.dead = before.nodes_in(region).collect();
+        cluster.run(100);
+        let stands = |&it: &ControllerId| cluster.map.replicas(it) == before.replicas(it);
+        assert_eq!(bound.iter().all(stands), !is_forced);
     }
 }
 
