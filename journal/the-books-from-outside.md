@@ -26,7 +26,7 @@ Only the third was built.
 
 The lines also follow the feed now. A lane's batches are in flight together there, which is where a page at the head is likeliest to miss a transaction.
 
-`--self-test` plants one lie after another in a record of the books, at least one for each new row that it judges. With all three kinds of reboot and a restore there are 47.
+`--self-test` plants one lie after another in a record of the books, at least one for each new row that it judges. With all three kinds of reboot and a restore there are 51, and it caught them all.
 
 ## What was found
 
