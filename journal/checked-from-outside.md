@@ -573,6 +573,44 @@ These shared three cores of a machine with a load of about 100. The cells had `-
 So the changed `leap` has been dealt, and the data was judged after `replace_dir_down`. F6b again broke only amid splits. One cause may be that a vote which a split bars is given the failure `overloaded`
 (`Decision::Misrouted`, in the gateway's `voting.rs`). That was a bug, but [not the cause of these](bugs/split-is-called-overload.md).
 
+## On e6a555b3
+
+A release build of `e6a555b3` had 19 runs, with 161 faults and 507,617 judged transactions. **Its judges found no lost data, wrong result, leak or crash.**
+Up to six clusters shared an overloaded machine of 32 cores, so verdicts about time are weak.
+
+| Row broken | What was seen |
+|---|---|
+| F6b | Four times a light caller got `overloaded` at its deadline. Nothing was applied |
+| F11b | A cluster that restarted as a whole once served after 15 s, and not 6 to 8. On a quieter machine five such restarts were in time |
+| B2 | After time had leapt by two days, the benchmark that ran beside the check [called 22,853 things wrong](bugs/bench-across-a-leap.md). Every example that it gave was a refusal, of an id that it had dated before the leap |
+
+Each is `lab/outside/check --hopwire FILE --seed SEED`, with these options. `WITNESS` is `--workload witness --processes 1`, and `CELLS` is `--workload cells --controllers 2 --rest 1 --rate 60`.
+`NEW` is the same commit with a trial of a next protocol. `--reshape` sets `drop_local_copies`.
+
+| Seed | Options | Faults | Transactions | Rows broken |
+|---|---|--:|--:|---|
+| 961101 | `WITNESS --upgrade-to NEW --crowd 200 --seconds 240` | 9 | 59,808 | **B2**, by the benchmark's own check |
+| 961102 | `WITNESS --controllers 60 --link-delay 30ms --seconds 120` | 9 | 2,672 | **F6b** |
+| 961103 | `WITNESS --reshape --link-delay 30ms --seconds 90` | 9 | 2,942 | **F6b** |
+| 961103 | `WITNESS --reshape --link-delay 30ms --seconds 90`, on a quieter machine | 12 | 5,862 | none |
+| 961104 | `WITNESS --link-delay 100ms --seconds 120` | 12 | 2,517 | none |
+| 961105 | `WITNESS --reshape --seconds 90` | 7 | 7,402 | **F6b** |
+| 961201 | `CELLS --once --faults overrides` | 11 | 50,557 | none |
+| 961202 | `CELLS --once --faults forgetting --link-delay 30ms` | 11 | 80,937 | none |
+| 961203 | `CELLS --faults links,syncs,clocks --link-delay 100ms --seconds 150` | 3 | 6,974 | none |
+| 961204 | `CELLS --once --faults shapes` | 5 | 46,878 | none |
+| 961205 | `CELLS --once --faults seats` | 7 | 59,806 | none |
+| 961206 | `CELLS --faults power_cuts --ext4 --seconds 100` | 5 | 20,378 | none |
+| 961207 | `CELLS --once --faults outages` | 13 | 55,535 | **F11b** |
+| 961207 | `CELLS --faults all_killed --seconds 70`, on a quieter machine | 5 | 13,485 | none |
+| 961208 | `CELLS --faults rot,space,halts,traffic --seconds 150` | 9 | 39,046 | none |
+| 961301 | `--backup folder --restore --reshape --seconds 70 --self-test` | 8 | 6,487 | none |
+| 961302 | `--backup s3 --reshape --link-delay 30ms --seconds 70` | 11 | 3,727 | none |
+| 961303 | `--backup s3 --link-delay 100ms --seconds 70` | 10 | 737 | none |
+| 961304 | `--backup folder --upgrade-to NEW --seconds 120` | 5 | 41,867 | none |
+
+Later runs are in [the entry on the books](the-books-from-outside.md#the-runs).
+
 ## Under a crowd
 
 Python cannot load a cluster, so `--crowd` runs the benchmark beside the check's own clients. Modelling its

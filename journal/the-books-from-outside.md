@@ -66,7 +66,7 @@ So the release does it too. It is now in the known issues, and the judge still c
 ## The runs
 
 Each is `lab/outside/check --seed SEED`, with `--workload` and these options, on an optimised build with the profile `trial`. The two with `--faults none` had debug builds. `CELLS` is `cells --controllers 2 --rest 1 --rate 100`,
-and `UPGRADE` is `--hopwire RELEASE --upgrade-to FILE`, from a debug build of `c4310433`. Seeds were drawn at random, and no run was repeated. The books' very first run is left out, since its program named a kind that Tallyhall has, and was never deployed.
+and `UPGRADE` is `--hopwire RELEASE --upgrade-to FILE`, from a debug build of `c4310433`. Seeds were drawn at random, and no run was repeated. The 15 runs of `c9a648a3` without `--self-test` shared 16 cores, eight at a time. The books' very first run is left out, since its program named a kind that Tallyhall has, and was never deployed.
 
 | Commit | Seed | Options | Faults | Transactions | Rows broken |
 |---|---|---|--:|--:|---|
@@ -101,6 +101,7 @@ and `UPGRADE` is `--hopwire RELEASE --upgrade-to FILE`, from a debug build of `c
 | `f3a44487` | 200391 | `cells --controllers 2 --nodes 6 --rest 1 --rate 30 --seconds 60 --faults none --link-delay 30ms` | 5 | 23,628 | none |
 | `f3a44487` | 909833 | `books --seconds 100 --reshape --link-delay 30ms` | 14 | 6,028 | none |
 | `f3a44487` | 678143 | `witness --processes 1 UPGRADE --reshape --seconds 80` | 5 | 48,463 | none |
+| `c9a648a3` | 531854 | `books --faults reboot_region,reboot_everything,revert_everything --seconds 75 --restore --self-test` | 3 | 7,941 | none |
 | `c9a648a3` | 815073 | `books --faults reboot_region,reboot_everything,revert_everything --link-delay 30ms --seconds 80` | 3 | 2,628 | none |
 | `c9a648a3` | 45970 | `books --reshape --restore --seconds 90` | 12 | 11,805 | none |
 | `c9a648a3` | 50687 | `books --seconds 140` | 11 | 5,484 | none |
@@ -116,3 +117,17 @@ and `UPGRADE` is `--hopwire RELEASE --upgrade-to FILE`, from a debug build of `c
 | `c9a648a3` | 732676 | `witness --processes 2 --crowd 1000 --seconds 130` | 12 | 8,482 and 66,428 of the crowd | none |
 | `c9a648a3` | 45266 | `witness --processes 2 --reshape --link-delay 30ms --seconds 100` | 12 | 9,306 | none |
 | `c9a648a3` | 992109 | `witness UPGRADE --crowd 300 --processes 2 --seconds 200` | 5 | 31,431 and 53,816 of the crowd | none |
+| `f91e3c7b` | 787471 | `books --reshape --restore --seconds 100` | 12 | 14,822 | none |
+| `f91e3c7b` | 157671 | `witness --processes 2 --seconds 100 --crowd 3000 --crowd-flags=--members --controllers 8 --placement homed` | 10 | 17,674 and 315,360 of the crowd | none |
+| `f91e3c7b` | 293885 | `members --backup folder --restore --reshape --seconds 60` | 7 | 13,185 | none |
+| `f91e3c7b` | 230357 | `CELLS --seconds 110 --faults reshape_amid_faults` | 4 | 47,437 | none |
+| `f91e3c7b` | 776551 | `members --backup folder --seconds 25 --self-test` | 4 | 17,518 | none |
+| `f91e3c7b` | 335916 | `books --restore --seconds 110` | 9 | 13,510 | none |
+| `f91e3c7b` | 846707 | `witness --processes 2 --reshape --seconds 90 --crowd 1000` | 11 | 24,331 and 110,747 of the crowd | none |
+| `f91e3c7b` | 965985 | `books --link-delay 100ms --seconds 80` | 10 | 2,309 | none |
+| `f91e3c7b` | 382581 | `CELLS --seconds 110 --faults syncs,lane_node,storm --link-delay 30ms` | 6 | 47,732 | none |
+| `f91e3c7b` | 128899 | `books --reshape --seconds 100` | 13 | 12,846 | none |
+| `f91e3c7b` | 74231 | `lines --seconds 80 --controllers 8` | 12 | 188,206 | none |
+| `c4a7cd36` | 812903 | `lines --seconds 60` | 10 | 96,358 | none |
+| `c4a7cd36` | 232694 | `witness --processes 1 --crowd 1000 --seconds 60` | 6 | 9,557 and 77,644 of the crowd | none |
+| `c4a7cd36` | 846002 | `books --restore --seconds 80` | 11 | 15,761 | none |
