@@ -59,6 +59,16 @@ So the rate is steadier, and no higher. The balancer moved the lead once more, a
 
 With three controllers at `--scale 0.02`, offered 60,000 a second on twelve busy cores, three pairs settled 30,491, 25,104 and 23,006 before, and 22,315, 29,303 and 28,214 after. The generator was 95 ms late in the worst of those.
 
+## A second reading
+
+A reader who had not written it found no order on which safety or liveness rests. This was a reading, and nothing was run.
+
+- **Requests keep their order,** from all senders and across turns. Once one is put off, so is every later one.
+- **Only other inputs overtake them,** such as reads, reports, programs and the log's messages. A request that is put off is judged against the state of its own turn, just as one that a slow link had held.
+- **After a change of leader or a split,** it is passed on, kept for the next leader or voted down as misrouted, like any late request. If the replica leaves its node, the surplus is dropped, and the senders ask again.
+- **The surplus always drains,** since each turn takes at least one input from it and asks for another turn at once.
+- **No number bounds it,** and its bytes are not counted among those that wait. Neither were the mailbox's. Only admission holds it down, and the cost of a slow turn is now that fewer requests are served, where before the next turn grew.
+
 ## What is left
 
 - **No quiet machine has measured this,** and it has not run on nine nodes at three times their limit, or on a large new cluster. The ration acts only where one leader has over 1,024 requests waiting.

@@ -21,6 +21,22 @@ A reader who had written none of the changes compared each of these tests with t
 | The storms, after a thin one was again made to fail | As strict. They differ from the release's only in keeping each client to its node | |
 | The checker's leave for `not_ready` | Rightly wider. It takes that documented code only with 503, and still demands that such a send applied nothing | |
 
+## The later changes, and the mends above
+
+Another reader, who had written none of these, compared them with the release's tests and with those at `f3a44487`. They were read and not run.
+
+| Change | Verdict | On a slow machine |
+|---|---|---|
+| The test of long doubts, `94502702` | Stricter than at `f3a44487`. As at the release, every key must be in the history once. A key that was free to expire may now be told `too_old`, where the release's test wrongly demanded its receipt | Each kept receipt lasts for 75 s after the doubt ends. It fails wrongly only if the resends take longer, or if no look finds the first key's receipt in its 75 s |
+| The bounds that were put back, `9928dfd6` | Stricter than at `f3a44487`. The three expected failures remain bounds that the release met and this code does not | All are simulated or counted, or use a paused clock |
+| The keys in `test_openapi.py`, `6f902009` | As strict. No expected answer changed | It removes a race with the first machine's retirement |
+| `feeding.test.ts`, `c74b25f9` | As strict. Its mock moved into a function, with the same assertions | Neither test waits for a time |
+| A restore after an upgrade, `8dba8d6b` | As strict as at the release, whose feed had no `reason`. It is slightly looser than at `f3a44487`: in a run that upgrades, a missing `reason` is excused even on a page from a new node. One that is given must still match | It judges a record |
+| The feed's readers beside the lines, `7e886c03` | Stricter, since it only adds readers and their judge | It adds a little load |
+| The books, `002229f3` | As strict. Shared steps moved unchanged, and the planted errors are the same | No wait changed |
+| The simulator's count of held messages, `bfc09b7b` | Wider by two events for each message that a pause held, for 2 s. Messages that multiply still trip it | It is simulated |
+| The helpers in `indexes.rs`, `receiver.rs`, `personal.rs` and the API's mock node, and a line in `seeing.rs` | As strict or stricter. No assertion was removed | No wait changed |
+
 ## Where the new changes meet
 
 The same reader then looked for faults between changes that nobody had tried to break. None was found.

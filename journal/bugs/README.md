@@ -355,6 +355,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A lane's last answers come over 500 ms after a flood](lane-drains-late.md) | Fixed |
 | [A lane's first batches were sealed one after another](widening-batches-seal-in-series.md) | Fixed |
 | [Clients that ignore `Retry-After` can fill the HTTP threads](impolite-flood-fills-the-http-threads.md) | Open |
+| [Two gaps in the balancer's handling of an overload](two-gaps-in-the-balancer.md) | Open |
 | [`send --file` crawls after one overload](large-file-crawls.md) | Fixed |
 | [Many objects could not be read at an older cut](many-cold-objects.md) | Fixed |
 | [A moved lead drops commits that wait for their time](moved-lead-drops-waiting-commits.md) | Fixed |
