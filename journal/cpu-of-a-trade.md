@@ -77,7 +77,7 @@ That worked with Linux 7.3 on ext4, also for a file that had just been written i
 ## The package
 
 `scripts/build-deb` now packs what `scripts/build-trained` makes. CI gives it the plain build that it has already, and `scripts/nightly` runs its checks on the trained one.
-The gain that is known is [9 to 16%, on earlier code](what-limits-the-rate.md#a-profile-guided-build). On this code only the script's parts were tried: its training run with an ordinary binary, and Debian's `llvm-profdata-22` on a small program.
+The gain that is known is [9 to 16%, on earlier code](what-limits-the-rate.md#a-profile-guided-build). On this code only the script's parts were tried: its training run with an ordinary binary, and Debian's `llvm-profdata-22` on a small program. [A later measurement](the-rate-against-the-release.md#the-profile-guided-build) has the whole build's gain.
 
 ## What was not built
 
