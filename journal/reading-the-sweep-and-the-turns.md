@@ -16,7 +16,7 @@ The new tests wait for states. The quota's test asks one node, whose count canno
 ## A value that was saved with CRLF
 
 A personal value is kept as it was written, with its line ends. `5a89311a` spelled every CR as `\u000d`, on the ground that JSON can have one only in a string. But a CR may also stand between tokens, where an escape may not.
-So `hopwire personal get` printed such a value as text that is not JSON. The test with CRLF missed it, since its upload repeats a value that is already stored without any. The mend is to drop those CRs before printing.
+So `hopwire personal get` printed such a value as text that is not JSON. The test with CRLF missed it, since its upload repeats a value that is already stored without any. It now drops those CRs before printing.
 
 ## A token that was issued in 1970
 

@@ -77,6 +77,8 @@ pub async fn run(Args { verb }: Args) -> Result<ExitCode> {
                 eprintln!("no such value is there for you; it may have been erased");
                 return Ok(exit::NO.into());
             };
+            // It is kept as it was written. A bare CR stands between tokens, where no escape may.
+            let value = value.get().replace('\r', "");
             if reporting.json { say!("{{\"value\":{value}}}") } else { say!("{value}") }
         }
     }

@@ -113,6 +113,10 @@ async fn only_its_firm_its_readers_and_operators_read_a_value_and_a_repeat_gives
         .unwrap();
     let mut again = cluster.hopwire(["personal", "put", "k1@acme", "details", "--readers", "bolt"]);
     run(again.stdin(File::open(&file).unwrap())).expect_code(0).expect_text(&reference);
+    let mut first = cluster.hopwire(["personal", "put", "--json", "k3@acme", "details"]);
+    let stored = run(first.stdin(File::open(&file).unwrap())).expect_code(0).json();
+    let mut get = cluster.hopwire(["personal", "get", stored["reference"].as_str().unwrap()]);
+    assert_eq!(run(get.arg("--json")).expect_code(0).json()["value"], value);
     assert_eq!(code(own.put("k1", "details", &"other", &["bolt"]).await), "key_reused");
     assert_eq!(code(own.put("k1", "details", &value, &["cork"]).await), "key_reused");
     assert_eq!(code(own.put("k1", "long", &"x".repeat(64 << 10), &[]).await), "too_large");
