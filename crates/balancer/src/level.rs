@@ -91,6 +91,9 @@ impl Levelling {
             is_due = true;
             if board.has_enough_moving() {
                 break;
+            } else if !is_only_the_lead && board.loads.is_rising(group) {
+                // It may be about to need a split, which a move can hold up for minutes even if it is taken back.
+                continue;
             } else if !is_only_the_lead && board.arriving(to) == 0 {
                 board.move_replica(group, from, to, Reason::Load);
             } else if is_only_the_lead && board.may_move_lead(group) {
@@ -148,10 +151,6 @@ impl Levelling {
             }
             // Its pause would come when the copy ends, which may be during another's.
             if leads && !board.loads.is_idle(group) && board.leeway != Leeway::All {
-                continue;
-            }
-            // It may be about to need a split, which a move can hold up for minutes even if it is taken back.
-            if board.loads.is_rising(group) {
                 continue;
             }
             let strangers = targets.iter().filter(has_room).take(TARGETS_MAX);

@@ -436,6 +436,21 @@ fn no_copy_of_a_controller_begins_while_its_load_is_still_rising() {
 }
 
 #[test]
+fn new_machines_are_filled_under_a_load_that_pulses() {
+    let mut cluster = Cluster::new(6, 12, Layout::Spread);
+    let pulse = |cluster: &mut Cluster| {
+        for round in 0..120 {
+            cluster.work.fill(USUAL_WORK * if round % 4 == 0 { 1.0 } else { 0.4 });
+            cluster.round();
+        }
+    };
+    pulse(&mut cluster);
+    let added = cluster.grow(1);
+    pulse(&mut cluster);
+    assert!(added.iter().all(|&node| cluster.controllers_on(node) > 0));
+}
+
+#[test]
 fn a_full_controller_is_not_split_if_no_node_has_a_core_to_spare() {
     let splits = |speed| {
         let mut cluster = Cluster::new(6, 4, Layout::Spread);
