@@ -21,11 +21,15 @@ So `hopwire personal get` printed such a value as text that is not JSON. The tes
 ## A token that was issued in 1970
 
 A founding token has the time of issue 0, which `token list` shows as "at founding", and it has power only where `cluster.toml` names it. [A restore](../crates/restore/src/catalog.rs) makes the old one an ordinary token by setting that time to 1 ns.
-[The list](../crates/server/src/api/operator/tokens.rs) hides only 0, and so shows the first instant of 1970. The date is false, but the token's state and powers are right. The restore of `c4310433` sets the same time. The mend is to show no date for 1 ns either.
+[The list](../crates/server/src/api/operator/tokens.rs) hid only 0, and so showed the first instant of 1970. The date was false, but the token's state and powers were right. The restore of `c4310433` sets the same time. The list now shows no date for 1 ns either.
+
+## Sweeps that fail
+
+The pause after a sweep was 110 times its length, even if it failed. So a sweep that waited a minute for a silent store put off the next for nearly two hours. Now only a sweep that succeeds sets the pause, which has no test.
+A plain file that was named like a person failed every sweep, and is now passed over.
 
 ## What is left
 
-- The pause after a sweep is 110 times its length, even if it failed. So a sweep that waits a minute for a silent store puts off the next for nearly two hours. Only a sweep that succeeds should set the pause.
-- One entry of a folder that cannot be read, such as a plain file that is named like a person, fails every sweep. No erasure is then finished, and none makes room in a quota. The node logs it each time.
+- One folder that cannot be read fails every sweep. No erasure is then finished, and none makes room in a quota. The node logs it each time.
 - A sweep can delete a person's values between an erasure's marker and its own deletions. The erasure then counts none, and `hopwire erase` advises checking the name. The window is one write long. Two tests of `personal.rs` demand a count of 1, and would fail if a sweep fell into it, but their nodes sweep only once a minute.
 - `hopwire send` prints a rejection, an abort or an unknown outcome to standard error without the escaping. Whether another member's text can get there was not traced.

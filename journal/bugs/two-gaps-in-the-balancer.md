@@ -1,6 +1,6 @@
 # Two gaps in the balancer's handling of an overload
 
-**Open. Both were found by reading `a0dd6e28`, and neither has been run or has a test.** Neither loses anything, or holds up a repair, a drain or a split.
+**The first is fixed. The second is open, has not been run, and has no test.** Both were found by reading `a0dd6e28`. Neither loses anything, or holds up a repair, a drain or a split.
 
 ## A pulsing load
 
@@ -8,7 +8,7 @@ No copy begins in a round in which its controller's work is over 1.25 times the 
 By the arithmetic, one second in every four or five that is half as high again as the others is enough to restart that count for ever. It must be so for every controller that could move.
 A new machine then stays empty, and a node near its limit sheds only leads. An overload does not wait for the count.
 
-The mend is to test `is_rising` in `Levelling::make_moves`, where the order is given, and not in `best_move`.
+`is_rising` is now tested in `Levelling::make_moves`, where the order is given, and not in `best_move`. `new_machines_are_filled_under_a_load_that_pulses` is the test. The runs on separate machines did not have this change.
 
 ## Leads for a slow machine
 

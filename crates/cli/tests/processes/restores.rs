@@ -389,7 +389,9 @@ async fn the_catalog_is_as_the_directory_had_it_with_every_command_that_it_rejec
     client.expire_token(&issued[1].about.id, Duration::from_secs(3600)).await.unwrap();
     client.revoke_token(&issued[2].about.id).await.unwrap();
     let catalog = async |cluster: &TestCluster| {
-        let members = cluster.client.tokens().await.unwrap().into_iter();
+        let tokens = cluster.client.tokens().await.unwrap();
+        assert!(tokens.iter().flat_map(|it| &it.issued).all(|date| !date.starts_with("1970")));
+        let members = tokens.into_iter();
         let members = Vec::from_iter(members.filter(|token| token.role == "member"));
         let (programs, modules) = (cluster.client.programs().await, cluster.client.modules().await);
         let quotas = cluster.client.quotas().await.unwrap();

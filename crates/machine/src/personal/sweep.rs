@@ -106,7 +106,12 @@ async fn survey_folder(folder: PathBuf) -> io::Result<Survey> {
 }
 
 fn survey_person(survey: &mut Survey, person: &Person, folder: &Path) -> io::Result<()> {
-    if folder.join(MARKER).try_exists()? {
+    let is_erased = match folder.join(MARKER).try_exists() {
+        // Hopwire did not write it.
+        Err(error) if error.kind() == ErrorKind::NotADirectory => return Ok(()),
+        is_erased => is_erased?,
+    };
+    if is_erased {
         survey.note(Found { person: person.clone(), value_bytes: None });
     }
     let values = match fs::read_dir(folder.join(VALUES)) {
@@ -135,6 +140,7 @@ mod tests {
     async fn a_sweep_counts_each_firm_and_deletes_only_what_is_behind_a_marker() {
         let base = tempfile::tempdir().unwrap();
         fs::create_dir_all(base.path().join("personal/people/lost+found")).unwrap();
+        fs::write(base.path().join("personal/people/stray@acme"), "").unwrap();
         let bucket = PersonalStore {
             objects: Box::new(InMemory::new()),
             people: "people".into(),

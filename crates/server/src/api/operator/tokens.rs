@@ -83,7 +83,8 @@ impl TokenView {
                 (false, true) => "expired",
                 (false, false) => "valid",
             },
-            issued: (*issued != Time(0)).then(|| clock::as_date(*issued).to_string()),
+            // A founding token has 0, or 1 once a restore has made it an ordinary one.
+            issued: (*issued > Time(1)).then(|| clock::as_date(*issued).to_string()),
             expires: (*expires != Time::MAX).then(|| clock::as_date(*expires).to_string()),
             may: credential.scopes().map(Vec::from),
             subject: credential.subject().map(String::from),

@@ -55,8 +55,9 @@ impl Quota {
     /// Sweeps once, and returns when the next sweep is due.
     pub async fn sweep_and_pause(&self, store: &PersonalStore, report: impl FnOnce(io::Error)) {
         let began = Instant::now();
-        self.recount(store.sweep()).await.unwrap_or_else(report);
-        let took = began.elapsed();
+        let swept = self.recount(store.sweep()).await.map_err(report);
+        // A wait for a silent store says nothing of its size.
+        let took = swept.map_or(Duration::ZERO, |()| began.elapsed());
         sleep(PAUSE_MIN.max(PAUSE_IN_SWEEPS * took)).await;
         let quiet_pause = QUIET_PAUSE_MIN.max(QUIET_PAUSE_IN_SWEEPS * took);
         let _ = timeout(quiet_pause, self.hasten.notified()).await;
