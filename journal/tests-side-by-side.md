@@ -63,7 +63,7 @@ The effect on speed, and on fragmentation over days, has not been measured.
 
 ## Shortening a run
 
-A run had grown to about 35 minutes, and there was no quick test. The aim is under 20, with every test that can fail and as many fresh seeds. **Whether it is met is not known:** no whole run has been timed on a quiet machine.
+A run had grown to about 35 minutes, and there was no quick test. The aim is under 20, with every test that can fail and as many fresh seeds. **It is missed:** whole runs on a quiet machine took 1,851 s on `1905fb37` and 1,535 s on `a0dd6e28`.
 
 | Option | Verdict |
 |---|---|
@@ -92,3 +92,7 @@ These are single runs on a busy machine, in seconds of processor time. The secon
 So `scripts/quick` cannot run every scripted scenario, as we had planned. It leaves out 16 modules and the sweeps, which keeps about 430 tests. After a change of one line in `gateway` it took 156 s on four busy cores, of which 8 s were the build.
 
 The first run in the new order shared its 32 cores with several builds and test suites, at a load of 100 to 180. The debug build took 468 s, the installs 187, the Python client 132, the TypeScript client 133 and the check from outside 137.
+
+In the run of 1,535 s the builds had ended by second 593, and the simulator by second 1,001. The path that counts is the debug build, the tests in real time, the cases and the timed tests, one after another.
+The tests in real time take 922 s of it, since only eight clusters run at once. On a warm build and a quiet machine they took about nine minutes with sixteen at once, which would still leave the run at about 19 minutes at best.
+We left it at eight. A cluster that is starved can fail its test: with six clusters on one core `large_payments_apply_exactly_once…` failed 9 times of 12, and with three it passed 6 of 6. It had failed once in a run of the suite at a load of 400, and then passed 72 times with cores to spare.
