@@ -8,7 +8,7 @@
 |---|---|---|
 | 90% settles in an overload | Queues on the largest firm's nodes, votes that were withdrawn, and [a weak node's work going to only two others](stepping-aside.md#what-is-left) | [A truer lag, longer ticks and timeouts](lag-that-tells-the-truth.md), and [a leader's ration](a-leaders-ration.md) |
 | In time 3 s after a region is lost | [The other two regions could not carry the load](lag-that-tells-the-truth.md#figures) | The same entry |
-| In time while a region returns, on 36 machines | **Not traced** in [that run](the-target-on-a-new-cluster.md#run-c-by-phase). On one machine the aim [is met](stepping-aside.md#figures) | Stepping aside |
+| In time while a region returns, on 36 machines | **Not traced** in [that run](the-target-on-a-new-cluster.md#run-c-by-phase). [A later one](the-target-for-ten-minutes.md#by-phase) was late for 5 s, as leaders changed. On one machine the aim [is met](stepping-aside.md#figures) | Stepping aside |
 | The stampede | [Receipts crowd out trades](bad-days.md#what-is-left). What a receipt costs has not been profiled | [Many receipts in a request, and clients that hold back](many-receipts.md) |
 | A new cluster is in time within 20 s | [The largest firm's controller is split slowly, and its parts stay on its nodes](the-target-on-a-new-cluster.md#run-c-by-phase) | The same entry, and [the balancer's](a-balancer-that-rests.md#measured) |
 | A split's p99 is under 1 s | [Its steps take 810 ms with no work at all](a-quick-birth.md#what-trades-see) | The same entry |

@@ -173,7 +173,7 @@ At the limit a trade makes 7.6 messages on nine nodes, and 22 on 36. A node has 
 ## Against `c4310433`
 
 **This question is not answered.** Release builds of the two were to run in turn on nine machines of 4 cores, and that was tried on two sets of machines. Both times the old build's benchmark found its objects missing, and made no run.
-We did not trace why. It was given today's Tallyhall, which it may have refused, and the script had been rehearsed only with the new build.
+It was given today's Tallyhall, and the script had been rehearsed only with the new build. On one machine afterwards the old build refused that module as `invalid_module`, so the objects had very likely never been made.
 
 The release build of `f3a44487` ran three times on each set, with `--scale 0.1`, and all was in time and checked. At 22,000 a second a trade took 558 to 603 µs, and at 26,000 it took 497 to 504.
 On other machines and at `--scale 0.25`, `c4310433` had taken 566 µs at 20,000 and 488 at 28,000. So at these rates there is no sign of a large change either way.
