@@ -131,3 +131,25 @@ and `UPGRADE` is `--hopwire RELEASE --upgrade-to FILE`, from a debug build of `c
 | `c4a7cd36` | 812903 | `lines --seconds 60` | 10 | 96,358 | none |
 | `c4a7cd36` | 232694 | `witness --processes 1 --crowd 1000 --seconds 60` | 6 | 9,557 and 77,644 of the crowd | none |
 | `c4a7cd36` | 846002 | `books --restore --seconds 80` | 11 | 15,761 | none |
+
+## After the last fixes
+
+A trial build of `08f5cf78` had fifteen more runs, eight at a time on sixteen cores, with fresh seeds. Every row held in each.
+
+| `--workload` and options | Seed | Transactions | Faults |
+|---|--:|--:|--:|
+| `books --seconds 140` | 847915 | 11,324 | 13 |
+| `books --faults reboot_region,reboot_everything,revert_everything --link-delay 30ms --seconds 80` | 680121 | 2,670 | 4 |
+| `books --reshape --restore --seconds 90` | 425005 | 14,730 | 12 |
+| `cells --controllers 2 --rest 1 --rate 100 --faults forgetting,overrides --seconds 120` | 910213 | 33,747 | 6 |
+| `cells --controllers 2 --rest 1 --rate 100 --faults outages,links,syncs --seconds 120` | 365323 | 45,544 | 6 |
+| `cells --controllers 2 --rest 1 --rate 100 --faults power_cuts --ext4 --seconds 80` | 531355 | 25,897 | 4 |
+| `cells --controllers 2 --rest 1 --rate 100 --faults rot,space,halts,crossings --seconds 120` | 981529 | 48,289 | 6 |
+| `cells --controllers 2 --rest 1 --rate 100 --faults shapes,seats --seconds 120` | 359225 | 50,464 | 7 |
+| `lines --restore --seconds 70` | 293529 | 177,416 | 13 |
+| `lines --seconds 90`, upgraded from `c4310433` | 941530 | 139,320 | 5 |
+| `members --backup s3 --reshape --link-delay 30ms --seconds 70` | 160741 | 3,676 | 10 |
+| `members --reshape --restore --seconds 70` | 9241 | 13,220 | 12 |
+| `witness --processes 2 --crowd 1000 --seconds 130` | 645939 | 34,015 | 11 |
+| `witness --processes 2 --reshape --link-delay 30ms --seconds 100` | 271824 | 14,785 | 18 |
+| `witness --crowd 300 --processes 2 --seconds 200`, upgraded from `c4310433` | 526211 | 71,156 | 9 |
