@@ -491,6 +491,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A certificate from the future stayed](certificate-from-the-future-stays.md) | Fixed |
 | [A deleted file of a transfer stopped the node](deleted-file-of-a-transfer.md) | Fixed |
 | [Disks stayed full after the archive had returned](disks-stay-full-after-the-archive-returns.md) | Fixed |
+| [Copies flooded a slow maintainer](copies-flood-the-maintainer.md) | Fixed |
 | [The simulator took held messages for a storm](held-messages-trip-the-simulator.md) | Fixed |
 | [A leftover `--gone` revoked a healthy machine, and `origin` was not written again](notes-of-a-start-are-lost.md) | Fixed |
 | [Notes that hung kept landmarks off a sound disk](hung-notes-stop-the-chores.md) | Fixed |

@@ -46,6 +46,23 @@ struct Inbox {
     has_job: bool,
 }
 
+impl Inbox {
+    /// Copies join those from their source that still wait. Peers are asked again at a fixed pace, so
+    /// with a task for each answer a slow maintainer would fall ever further behind.
+    fn add(&mut self, mut task: Task) {
+        if let Task::Copies(source, copies) = &mut task {
+            for waiting in &mut self.tasks {
+                if let Task::Copies(same, earlier) = waiting
+                    && same == source
+                {
+                    return earlier.append(copies);
+                }
+            }
+        }
+        self.tasks.push_back(task);
+    }
+}
+
 #[derive(Default)]
 struct News {
     files: Option<(Catalog, Arc<Snapshot>)>,
@@ -83,7 +100,7 @@ impl Shared {
         }
         let mut inbox = lock(&self.inbox);
         inbox.bytes += task.bytes();
-        inbox.tasks.push_back(task);
+        inbox.add(task);
         if !std::mem::replace(&mut inbox.has_job, true) {
             self.add_job();
         }
@@ -269,5 +286,27 @@ impl Shared {
             );
             segment
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Extent, FileId};
+
+    use super::*;
+
+    #[test]
+    fn however_many_copies_come_only_one_task_for_each_source_is_ahead_of_the_next() {
+        let piece = Piece { file: FileId::segment(0), block: None, extent: Extent::default() };
+        let mut inbox = Inbox::default();
+        for source in [0, 1].repeat(100) {
+            inbox.add(Task::Copies(source, vec![(piece, Default::default())]));
+        }
+        inbox.add(Task::Tick);
+        let copies = inbox.tasks.iter().map(|task| match task {
+            Task::Copies(source, copies) => Some((*source, copies.len())),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(copies), [Some((0, 100)), Some((1, 100)), None]);
     }
 }
