@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use hopwire_consensus::Event;
+use hopwire_directory::since;
 use hopwire_model::{AttemptId, Checkpoint, Store, StoreResult};
 use hopwire_protocol::{
     AttemptStatus, Counter, LeaderRequest, Message, Outcome, ReplyTo, Report, Task, ToReplica,
@@ -14,9 +15,7 @@ use crate::letters::Dispatcher;
 use crate::locks::LockManager;
 use crate::recovery::Recovery;
 use crate::replica::{Leading, Replica};
-use crate::state::{
-    ANTICIPATED_AT_ONCE, COMPRESSION_PROTOCOL, Command, StateMachine, compress_checkpoint, entries,
-};
+use crate::state::{ANTICIPATED_AT_ONCE, Command, StateMachine, compress_checkpoint, entries};
 use crate::waiting::Cause;
 
 /// What one turn may apply, so that a backlog does not silence the replica. The size of the log
@@ -97,7 +96,7 @@ impl<S: Store> Replica<S> {
                     let memory = self.state.save();
                     self.group.note_checkpoint_size(memory.len());
                     let checkpoint = Checkpoint { memory, ..checkpoint };
-                    match view.catalog().may_use(COMPRESSION_PROTOCOL) {
+                    match view.catalog().may_use(since::COMPRESSION) {
                         true => {
                             self.store.begin_checkpoint_with(checkpoint, compress_checkpoint)?
                         }

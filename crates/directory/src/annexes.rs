@@ -14,9 +14,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::catalog::Listing;
 use crate::change_log::DatedChange;
-
-/// The protocol that brought annexes, the log of changes, and the attributes of tokens.
-pub const SCOPES_PROTOCOL: u32 = 27;
+use crate::since;
 
 /// Whatever else catalogs come to hold is a new variant at the end.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,7 +37,7 @@ impl Annex {
 }
 
 fn has_annexes(listing: &Listing) -> bool {
-    listing.protocol.in_force >= SCOPES_PROTOCOL
+    listing.protocol.in_force >= since::SCOPES
 }
 
 impl<T: Serialize> Serialize for Annexed<T> {

@@ -35,7 +35,7 @@ pub struct Credential {
     /// [`Time::MAX`] for never.
     pub expires: Time,
     pub revoked: bool,
-    /// Only once [`crate::SCOPES_PROTOCOL`] is in force may a credential have any.
+    /// Only once [`crate::since::SCOPES`] is in force may a credential have any.
     pub attributes: Option<Arc<TokenAttributes>>,
 }
 

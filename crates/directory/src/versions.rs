@@ -6,9 +6,39 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// This build's. A release that adds to the protocol raises `newest` by one, and its `oldest` is the
-/// `newest` of the release before it.
-pub const SPOKEN: Protocols = Protocols { oldest: 26, newest: 27 };
+/// This build's. A release that adds to the protocol raises `newest` by one. A node refuses a disk that is
+/// below `oldest`, so that stays for as long as the format does.
+pub const SPOKEN: Protocols = Protocols { oldest: 26, newest: 28 };
+
+/// The protocol that must be in force before a node sends or stores each thing. See [`crate::Catalog::may_use`].
+pub mod since {
+    /// Earlier builds write no boot notes, so until then a missing note means nothing.
+    pub const BOOT_NOTES: u32 = 27;
+    /// Many small messages of one turn travel as one.
+    pub const BUNDLES: u32 = 27;
+    /// A node asks whether the directory's log has a landmark.
+    pub const COMPARISONS: u32 = 27;
+    /// Entries and checkpoints are compressed.
+    pub const COMPRESSION: u32 = 27;
+    /// A batch follows one that is still in flight.
+    pub const FOLLOWERS: u32 = 27;
+    /// A gateway hands its guess of a transaction's objects to the lane.
+    pub const GUESSES: u32 = 27;
+    /// A busy lane sends news to the gateways that use it.
+    pub const LANE_NEWS: u32 = 27;
+    /// Nodes keep personal values in a store outside the record.
+    pub const PERSONAL_VALUES: u32 = 27;
+    /// A node saves the programs beside its catalog, where earlier builds want them inside.
+    pub const PROGRAMS_APART: u32 = 27;
+    /// A scan passes over letters that cannot have been refused.
+    pub const REFUSED_LETTERS: u32 = 27;
+    /// Annexes, the log of changes, and the attributes of tokens.
+    pub const SCOPES: u32 = 27;
+    /// Nodes tell each other their vitals, and how long programs wait.
+    pub const SERVICE: u32 = 27;
+    /// The forms of a store's files, and of their keys in the archive, that earlier builds cannot read.
+    pub const STORE_FORMS: u32 = 27;
+}
 
 /// The versions that a build speaks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use hopwire_directory::since;
 use hopwire_lane::{Ask, HandOver, HandOverId, InLine, LaneId, ProgramId, Reservation, Reserve};
 use hopwire_model::{ControllerId, Digest, Moment, NodeId, ObjectId, Subject};
 use hopwire_protocol::{Address, Counter, Failure, LeaderRequest, Message, ToLane};
@@ -14,7 +15,6 @@ use crate::throttle::Throttle;
 use crate::transaction::Turn;
 
 const RESERVED_AHEAD_MAX: usize = 500;
-const GUESSES_PROTOCOL: u32 = 27;
 
 /// How a transaction comes to its lane.
 #[derive(Clone, Copy)]
@@ -97,7 +97,7 @@ pub fn may_be_a_guess(
     };
     // The next run may give what it creates another name.
     let mut lasting = finished.claims.iter().filter(|claim| !claim.creates());
-    catalog.may_use(GUESSES_PROTOCOL) && lasting.any(|claim| placement.owner(&claim.object) != host)
+    catalog.may_use(since::GUESSES) && lasting.any(|claim| placement.owner(&claim.object) != host)
 }
 
 /// Returns the hand-over, the lane that it was sent to, and its program.

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use hopwire_consensus::{GroupReply, GroupRequest};
 use hopwire_directory::{
-    BOOT_NOTES_PROTOCOL, CatalogVersion, ClosureName, Command, Directory, Electorate, Evidence,
+    CatalogVersion, ClosureName, Command, Directory, Electorate, Evidence, since,
 };
 use hopwire_model::{ControllerId, GroupId, Moment, NodeId, ReplicaSet, Store};
 use hopwire_protocol::{Message, ToNode};
@@ -222,7 +222,7 @@ impl Reboots {
         self.proven.extend(proven.filter_map(GroupId::controller));
         let first_version = *self.first_version.get_or_insert(catalog.version());
         if closure.is_some_and(|it| it.is_later_than(first_version))
-            || !catalog.may_use(BOOT_NOTES_PROTOCOL)
+            || !catalog.may_use(since::BOOT_NOTES)
             || groups().all(|it| self.is_proven(it, &node.boot))
         {
             node.prove_directory(view.now);

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use hopwire_balancer::Rules;
-use hopwire_directory::{Catalog, SPOKEN};
+use hopwire_directory::{Catalog, SPOKEN, since};
 use hopwire_model::{GroupId, NodeId, StoreError, StoreResult};
 use hopwire_node::{LeaseLimits, Limits, Node, Settings, Timing};
 use hopwire_protocol::Build;
@@ -482,8 +482,11 @@ fn open_storage(
     host: Arc<OnceLock<Weak<Host>>>,
 ) -> Result<Storage, NodeError> {
     let NodeOptions { config, config_folder, .. } = options;
-    let may_have_old_nodes =
-        move || host.get().and_then(Weak::upgrade).is_none_or(|it| !it.node.catalog().may_use(27));
+    let may_have_old_nodes = move || {
+        host.get()
+            .and_then(Weak::upgrade)
+            .is_none_or(|it| !it.node.catalog().may_use(since::STORE_FORMS))
+    };
     let mut storage = hopwire_storage::Options {
         may_have_old_peers: Arc::new(may_have_old_nodes.clone()),
         // Fewer cost under a second in all, even if each is read by itself.

@@ -12,8 +12,6 @@ use hopwire_protocol::{
 
 use crate::Effect;
 
-pub const BUNDLES_PROTOCOL: u32 = 27;
-
 /// A bundle has no payer, so it must stay among the messages that are too small to be counted.
 const BUNDLE_BYTES_MAX: usize = 12 << 10;
 

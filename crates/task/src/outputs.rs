@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use hopwire_directory::since;
 use hopwire_model::{ControllerId, GroupId, LogWrite, NodeId};
 use hopwire_protocol::trace::Trace;
 use hopwire_protocol::{
@@ -11,7 +12,7 @@ use hopwire_protocol::{
     ToReplica,
 };
 
-use crate::bundling::{BUNDLES_PROTOCOL, OpenBundles, Way, add_report, add_request};
+use crate::bundling::{OpenBundles, Way, add_report, add_request};
 use crate::{Local, View};
 
 /// Each thread has its own, which the node empties after every turn.
@@ -75,7 +76,7 @@ impl Outputs {
         let to = view.leader_or_alive(controller).unwrap_or(view.leader(controller));
         let via = follower.filter(|&via| via != view.me && via != to && !view.is_near(to));
         if let Task::Gateway(gateway) = sender.task
-            && view.catalog().may_use(BUNDLES_PROTOCOL)
+            && view.catalog().may_use(since::BUNDLES)
             && let way = (Way::Requests { gateway: (sender.node, gateway), controller, to, via })
             && let Some(open) = self.bundles.find(way, request.bundled_bytes(), &mut self.effects)
         {
@@ -87,7 +88,7 @@ impl Outputs {
 
     pub fn report(&mut self, asker: Address, report: Report, view: &View) {
         if let Task::Gateway(gateway) = asker.task
-            && view.catalog().may_use(BUNDLES_PROTOCOL)
+            && view.catalog().may_use(since::BUNDLES)
             && let way = (Way::Reports { gateway: (asker.node, gateway), from: report.from })
             && let Some(open) = self.bundles.find(way, report.bundled_bytes(), &mut self.effects)
         {

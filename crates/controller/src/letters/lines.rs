@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Bound::{Excluded, Unbounded};
 
+use hopwire_directory::since;
 use hopwire_model::letter::Line;
 use hopwire_model::{HistoryId, ObjectId, Shares};
 use hopwire_task::View;
 
 use crate::state::outbox::{Poster, Waiting};
 
-const FOLLOWERS_PROTOCOL: u32 = 27;
 /// A program has one lane, while single deliveries use every core. So the more lines are waiting,
 /// the longer one must be to go through the lane: by a letter for this many.
 const LINES_PER_LETTER: usize = 256;
@@ -101,7 +101,7 @@ impl Lines {
             Some(is_flowing) => *is_flowing && posters.total() >= long,
             None => posters.total() >= UNTRIED_MULTIPLE * long,
         };
-        self.summaries.get(&line).is_some_and(is_long) && view.catalog().may_use(FOLLOWERS_PROTOCOL)
+        self.summaries.get(&line).is_some_and(is_long) && view.catalog().may_use(since::FOLLOWERS)
     }
 
     /// For a letter that has been tried, so that few can be before it.

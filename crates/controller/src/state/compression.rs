@@ -20,9 +20,6 @@ use zstd::bulk::{Compressor, Decompressor};
 
 use super::effects::take;
 
-/// The protocol that must be in force before an entry or a checkpoint is compressed.
-pub const COMPRESSION_PROTOCOL: u32 = 27;
-
 /// A plain entry begins with the number of its commands, which is never zero.
 const ENTRY_MARK: u8 = 0;
 /// A plain checkpoint begins with two times of eight bytes each, which never reach the end of time.

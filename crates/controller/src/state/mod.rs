@@ -38,7 +38,7 @@ use self::appends::Appends;
 pub use self::appends::{Promised, SharedAppends, bytes_of_add};
 pub use self::command::Command;
 use self::compression::Frame;
-pub use self::compression::{COMPRESSION_PROTOCOL, compress_checkpoint};
+pub use self::compression::compress_checkpoint;
 pub use self::effects::{Append, BodyWriter};
 use self::effects::{Bill, LoggedReceipt};
 pub use self::entries::replay;

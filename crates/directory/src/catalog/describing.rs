@@ -11,7 +11,7 @@ use hopwire_model::{
 use super::{Catalog, CatalogVersion, EVERY_MEMBER, MachineChange};
 use crate::change_log::Deed;
 use crate::command::Change;
-use crate::{Command, Credential, QuotaSettings, SCOPES_PROTOCOL, Switch, token_id};
+use crate::{Command, Credential, QuotaSettings, Switch, since, token_id};
 
 /// What must be known from before a command is applied, to log it afterwards.
 pub(crate) struct Draft {
@@ -75,7 +75,7 @@ impl Catalog {
     /// every replica finds the protocol in force from the same entry of the directory's log on, and by
     /// then the builds that keep no log of changes are shut out.
     pub(crate) fn log(&mut self, Draft { version, by, deed, tokens }: Draft, time: Time) {
-        if self.version() > version && self.may_use(SCOPES_PROTOCOL) {
+        if self.version() > version && self.may_use(since::SCOPES) {
             for deed in deed.into_iter().chain(self.describe_tokens(tokens)) {
                 self.changes.append(deed, by.clone(), time, self.listing.version);
             }

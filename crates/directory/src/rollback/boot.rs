@@ -7,9 +7,6 @@
 use hopwire_consensus::{Configuration, Group};
 use hopwire_model::NodeId;
 
-/// Builds of earlier protocols write no boot notes, so until this one is in force a missing note means nothing.
-pub const BOOT_NOTES_PROTOCOL: u32 = 27;
-
 /// Who could commit when a replica started. Later demotions do not change that.
 #[derive(Clone, Debug)]
 pub struct Electorate {

@@ -12,9 +12,6 @@ use crate::message::RequestId;
 use crate::petitions::RESEND_AFTER;
 use crate::{Landmark, REQUEST_TIMEOUT};
 
-/// The protocol that must be in force before a node asks for a comparison.
-pub const COMPARISONS_FROM: u32 = 27;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Comparison {
     /// Whether the log lacks the landmark that was shown, and has therefore gone back in time.

@@ -8,6 +8,7 @@ mod vote;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use hopwire_directory::since;
 use hopwire_lane::{
     HandOver, HandOverId, Intake, Lane, LaneId, Note, Output, ProgramId, Reply, Return, Runner,
     Scout,
@@ -28,7 +29,6 @@ use self::vote::Votes;
 use crate::coordinator::Reminders;
 use crate::hand_over::Arrives;
 
-const NEWS_PROTOCOL: u32 = 27;
 /// A turn is longer by one ration of fuel for each so many transactions that are ready to run.
 const BACKLOG_PER_RATION: usize = 64;
 const RATIONS_MAX: usize = 5;
@@ -114,7 +114,9 @@ impl Lanes {
             let program = || view.catalog().program(request.invocation.program);
             *is_main = is_main
                 .or_else(|| Some(ProgramId::named(&program()?.schema.name) == request.program));
-            lane.allow_spreading(*is_main == Some(true) && view.catalog().may_use(NEWS_PROTOCOL));
+            lane.allow_spreading(
+                *is_main == Some(true) && view.catalog().may_use(since::LANE_NEWS),
+            );
             let Ok(portion) =
                 view.results().take_if_large(&request.payer, hand_over_bytes(&request))
             else {
@@ -266,7 +268,7 @@ fn obey(output: Output, (program, me): (ProgramId, Address), view: &View, out: &
         Output::Reserve(owner, reserve) => {
             out.tell_leader(owner, me, LeaderRequest::Reserve(reserve), view)
         }
-        Output::News((node, index), news) if view.catalog().may_use(NEWS_PROTOCOL) => {
+        Output::News((node, index), news) if view.catalog().may_use(since::LANE_NEWS) => {
             out.send(node, Message::Gateway(index, ToGateway::LaneNews(news.into())))
         }
         Output::News(..) => {}

@@ -8,6 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use hopwire_directory::since;
 use hopwire_lane::{Batch, Executed, Lane, LaneId, Round, Setback};
 use hopwire_model::{AttemptId, Claim, ControllerId, Moment, Record, Time};
 use hopwire_protocol::{Address, Counter, Objection, Origin, Payer, Reason, Report, Task};
@@ -21,7 +22,6 @@ use crate::coordinator::{
     Attempt, Coordinator, Decision, Reminders, Submission, owners, with_owners,
 };
 
-const FOLLOWERS_PROTOCOL: u32 = 27;
 /// How long after its last use a controller takes part in the batches that follow others.
 const ENLISTED_FOR: Duration = Duration::from_secs(1);
 /// The seals of wider batches go one after another. While so many wait, the next batch waits too, and
@@ -94,7 +94,7 @@ impl Votes {
         self.enlisted_until.keys().any(|&it| it != self.lane.host)
             && !self.flights.iter().any(Vote::has_failed)
             && self.flights.iter().skip(1).filter(|it| it.is_wider).count() < WIDER_MAX
-            && view.catalog().may_use(FOLLOWERS_PROTOCOL)
+            && view.catalog().may_use(since::FOLLOWERS)
     }
 
     pub fn begin(

@@ -7,7 +7,7 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
-use hopwire_directory::{Catalog, CatalogVersion, Program};
+use hopwire_directory::{Catalog, CatalogVersion, Program, since};
 use hopwire_model::Digest;
 use tracing::warn;
 
@@ -15,8 +15,6 @@ use super::{CATALOG, DataDir};
 use crate::frame;
 
 const PROGRAMS: &str = "programs";
-/// Until this protocol is in force, a node may go back to a build that wants the programs inside.
-const PROGRAMS_APART_PROTOCOL: u32 = 27;
 
 /// What this process knows to be on the disk.
 #[derive(Default)]
@@ -50,7 +48,7 @@ impl DataDir {
         if saved.version >= version {
             return true;
         }
-        let is_saved = match catalog.may_use(PROGRAMS_APART_PROTOCOL) {
+        let is_saved = match catalog.may_use(since::PROGRAMS_APART) {
             true => {
                 let programs = self.save_programs(catalog, &mut saved.programs);
                 let warn =

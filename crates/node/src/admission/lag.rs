@@ -9,12 +9,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use hopwire_directory::since;
 use hopwire_model::{ControllerId, GroupId, Moment, NodeId, Placement};
 use hopwire_protocol::{Message, ToNode};
 use hopwire_task::timing::MEASURE_LAG_EVERY;
 use hopwire_task::{DETOUR_FROM, Outputs, View};
-
-use crate::service::SERVICE_PROTOCOL;
 
 const SAMPLES: usize = 4;
 /// Without further news, a long lag is believed for as long as it is, up to [`BLAMED_FOR`], since a node
@@ -92,7 +91,7 @@ impl Lag {
         out: &mut Outputs,
     ) {
         let wait = std::mem::replace(&mut self.last_program_wait, sample).min(sample);
-        if wait >= DETOUR_FROM && view.catalog().may_use(SERVICE_PROTOCOL) {
+        if wait >= DETOUR_FROM && view.catalog().may_use(since::SERVICE) {
             view.peers.note_program_wait(view.me, wait, view.now);
             let near = view.placement().nodes_in(view.placement().region(view.me));
             let told =

@@ -15,6 +15,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use hopwire_consensus::Willingness;
+use hopwire_directory::since;
 use hopwire_model::{GroupId, Impairment, Moment, NodeId, Placement, Service, ServiceState, Store};
 use hopwire_protocol::{Message, ToNode, Vitals};
 use hopwire_task::{Outputs, View};
@@ -26,8 +27,6 @@ use crate::Node;
 use crate::admission::{Hearing, Lag};
 use crate::liveness::Liveness;
 
-/// The protocol from which nodes tell each other their vitals, and how long programs wait.
-pub const SERVICE_PROTOCOL: u32 = 27;
 /// How often a node that is not in full service tells the whole cluster.
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
 const BELIEVED_FOR: Duration = Duration::from_millis(2_500);
@@ -159,7 +158,7 @@ impl ServiceKeeper {
         }
         let is_starting = is_loaded && view.now < self.starting_until;
         // Without the new messages, peers would go on sending it all their programs.
-        let is_loaded = is_loaded && view.catalog().may_use(SERVICE_PROTOCOL);
+        let is_loaded = is_loaded && view.catalog().may_use(since::SERVICE);
         let in_full_service =
             |&&it: &&NodeId| !view.peers.is_suspect(it) && view.peers.service(it).is_full();
         Signs {
@@ -204,7 +203,7 @@ impl ServiceKeeper {
     }
 
     fn tell(&self, nodes: impl IntoIterator<Item = NodeId>, view: &View, out: &mut Outputs) {
-        if !view.catalog().may_use(SERVICE_PROTOCOL) {
+        if !view.catalog().may_use(since::SERVICE) {
             return;
         }
         let vitals = Vitals {

@@ -308,7 +308,8 @@ async fn admit(
     let reading = access::admit_read(api, sender.caller.clone(), head).await?;
     reading.confirm().await?;
     Rule::Senders.check_again(api, sender.token)?;
-    catalog::require_protocol(api, 27, "personal values").await?;
+    catalog::require_protocol(api, hopwire_directory::since::PERSONAL_VALUES, "personal values")
+        .await?;
     Ok((reading, opened.clone().map_err(|cause| api.personal.failure(Code::NotReady, cause))?))
 }
 

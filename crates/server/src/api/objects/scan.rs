@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::response::IntoResponse;
 use futures_util::future::try_join_all;
-use hopwire_directory::Catalog;
+use hopwire_directory::{Catalog, since};
 use hopwire_model::encoding::encode;
 use hopwire_model::letter::Letter;
 use hopwire_model::schema::Named;
@@ -33,7 +33,6 @@ const LIST_BYTES: usize = 2 << 20;
 const ROUNDS_LAST: Duration = Duration::from_millis(500);
 /// Ids do not fall on controllers quite evenly, so each looks a little beyond its share of a page.
 const SHARE_SLACK: u32 = 16;
-const REFUSED_LETTERS_PROTOCOL: u32 = 27;
 /// What a page counts for until it has been written. It is the permits that bound how much is loaded.
 pub const PAGE_BYTES: usize = 512 << 10;
 
@@ -112,8 +111,7 @@ pub async fn kind(
     }
     let after = wanted.after.as_deref().map(input::object_id).transpose()?;
     let limit = wanted.limit.unwrap_or(OBJECTS_DEFAULT).clamp(1, OBJECTS_BY_ID_MAX);
-    let only_refused =
-        wanted.refused && reading.api.node.catalog().may_use(REFUSED_LETTERS_PROTOCOL);
+    let only_refused = wanted.refused && reading.api.node.catalog().may_use(since::REFUSED_LETTERS);
     let scan = |after, limit| match only_refused {
         true => Scan::RefusedLetters { after, limit },
         false => Scan::Kind { kind: kind.clone(), after, limit },

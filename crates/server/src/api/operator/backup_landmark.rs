@@ -3,9 +3,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use hopwire_directory::{
-    COMPARISONS_FROM, Command, Comparison, Evidence, Landmark, Rejection, Unconfirmed,
-};
+use hopwire_directory::{Command, Comparison, Evidence, Landmark, Rejection, Unconfirmed, since};
 use hopwire_model::Digest;
 use hopwire_node::Request;
 use hopwire_protocol::Answer;
@@ -37,7 +35,7 @@ impl WentBack {
 
 /// `None` if this node has not heard that the protocol for comparisons is in force.
 pub async fn compare(api: &Api, shown: Landmark) -> Result<Option<Comparison>, Problem> {
-    if !api.node.catalog().may_use(COMPARISONS_FROM) {
+    if !api.node.catalog().may_use(since::COMPARISONS) {
         return Ok(None);
     }
     let Answer::Compared(comparison) = api.node.ask(Request::Compare(shown)).await else {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use hopwire_directory::{Command, Credential, SCOPES_PROTOCOL, token_id};
+use hopwire_directory::{Command, Credential, since, token_id};
 use hopwire_machine::clock;
 use hopwire_model::{Caller, Digest, Role, Scope, Time, TokenAttributes};
 use http::HeaderMap;
@@ -112,7 +112,7 @@ pub async fn issue(State(api): Shared, mut head: Parts, body: Body) -> Reply {
     parent.iter().try_for_each(|parent| parent.adopt(&asked, &mut attributes))?;
     let attributes = (attributes != TokenAttributes::default()).then(|| Arc::new(attributes));
     if attributes.is_some() {
-        catalog::require_protocol(&api, SCOPES_PROTOCOL, "scopes and subjects").await?;
+        catalog::require_protocol(&api, since::SCOPES, "scopes and subjects").await?;
     }
     let lifetime = asked.expires_in_seconds.map(Duration::from_secs);
     let issued = closing::start_of(&api, lifetime).await?;
