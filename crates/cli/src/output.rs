@@ -16,6 +16,11 @@ macro_rules! say {
     ($($argument:tt)+) => { $crate::output::say_line(format_args!($($argument)+)) };
 }
 
+/// It hides the standard one throughout this crate, so that no warning or error can steer a terminal.
+macro_rules! eprintln {
+    ($($argument:tt)*) => { std::eprintln!("{}", $crate::output::inert(&format!($($argument)*))) };
+}
+
 pub fn say_line(line: fmt::Arguments) {
     if let Err(error) = writeln!(io::stdout(), "{}", inert(&line.to_string())) {
         FIRST_LOSS.get_or_init(|| error);
@@ -28,7 +33,9 @@ pub fn inert(text: &str) -> Cow<'_, str> {
     let is_obeyed = |it: char| match it {
         '\n' | '\t' => false,
         // These end a line, or change the direction of the rest of it.
-        '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => true,
+        '\u{61c}' | '\u{200e}' | '\u{200f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => {
+            true
+        }
         _ => it.is_control(),
     };
     // The feed prints megabytes at a time, and a test without branches takes many bytes at once.

@@ -3,6 +3,8 @@
 mod file;
 mod many;
 mod messages;
+mod other_callers;
+mod rows;
 mod table;
 
 use std::path::PathBuf;

@@ -5,6 +5,19 @@
 
 use crate::RequestKey;
 
+pub const BYTES_MAX: usize = 128;
+/// These are no part of a key at either of its ends. HTTP/1.1 drops them before a node can see them, so
+/// to keep or refuse them in HTTP/2 or in a path would give a resend another answer than its first.
+pub const BLANKS: [char; 2] = [' ', '\t'];
+
+/// The bare key that a caller means by `text`, if that is a valid one. Only an earlier format
+/// allowed the empty key, which is spelled `""`.
+pub fn read(text: &str) -> Option<RequestKey> {
+    let text = text.trim_matches(BLANKS);
+    let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+    Some(bare(text)).filter(|bare| is_printable && !text.is_empty() && bare.len() <= BYTES_MAX)
+}
+
 /// `key` in quotes, unless that is another key, as it is if `key` has kept quotes of its own.
 pub fn other_spelling(key: &str) -> Option<RequestKey> {
     Some(quoted(key)).filter(|text| bare(text) == key)

@@ -62,6 +62,19 @@ pub fn without_empty_fractions(text: String) -> String {
     String::from_utf8(bytes).expect("only ASCII was replaced")
 }
 
+pub fn decode(bytes: Vec<u8>) -> Result<String> {
+    String::from_utf8(bytes).map_err(|error| {
+        let sound = String::from_utf8_lossy(&error.as_bytes()[..error.utf8_error().valid_up_to()]);
+        let line = 1 + line_ends(&sound);
+        anyhow!("line {line} is not in UTF-8; save the file as UTF-8, or in Excel as \"CSV UTF-8\"")
+    })
+}
+
+/// A line may end in a line feed, a carriage return, or both.
+pub fn line_ends(text: &str) -> usize {
+    text.matches(['\r', '\n']).count() - text.matches("\r\n").count()
+}
+
 /// An array of sends will do too, and so will the body of a request.
 pub fn parse(text: &str) -> Result<Vec<Listed<'_>>> {
     let text = text.trim_start_matches('\u{feff}');
@@ -72,7 +85,7 @@ pub fn parse(text: &str) -> Result<Vec<Listed<'_>>> {
         })?;
         for send in sends_in(value) {
             let start = send.get().as_ptr().addr() - text.as_ptr().addr();
-            line += text[counted..start].matches('\n').count();
+            line += line_ends(&text[counted..start]);
             counted = start;
             let send = parse_one(send.get()).map_err(|error| anyhow!("line {line}: {error}"))?;
             sends.push(Listed { line, ..send });
@@ -103,6 +116,12 @@ fn parse_one(text: &str) -> Result<Listed<'_>> {
         anyhow!("{why}. A send is written {EXAMPLE}")
     })?;
     send.object.parse::<ObjectId>().map_err(|error| anyhow!("{:?}: {error}", send.object))?;
+    ensure!(
+        request_key::read(&send.key).is_some_and(|bare| !bare.is_empty()),
+        "a key is 1 to {} printable ASCII characters, and {:?} is not",
+        request_key::BYTES_MAX,
+        send.key
+    );
     Ok(send)
 }
 
@@ -110,7 +129,7 @@ fn parse_one(text: &str) -> Result<Listed<'_>> {
 fn check_keys_differ(sends: &[Listed]) -> Result<()> {
     let mut lines = HashMap::with_capacity(sends.len());
     for Listed { line, object, key, .. } in sends {
-        let bare = request_key::bare(key.trim_matches([' ', '\t']));
+        let bare = request_key::read(key);
         if let Some(first) = lines.insert((object, bare), line) {
             bail!(
                 "lines {first} and {line} both send to {object} with the key {key:?}; give each \
@@ -155,6 +174,12 @@ mod tests {
     }
 
     #[test]
+    fn a_file_in_another_encoding_is_refused_with_its_line() {
+        let error = decode(b"one\r\ntwo\rcaf\xe9".into()).unwrap_err().to_string();
+        assert!(error.contains("line 3 is not in UTF-8"), "{error}");
+    }
+
+    #[test]
     fn an_empty_file_is_no_success_but_an_empty_list_is() {
         assert!(parse("\u{feff}\r\n").is_err() && parse("[]").unwrap().is_empty());
     }
@@ -166,6 +191,8 @@ mod tests {
             (B.replace("message", "mesage"), "line 2: unknown field `mesage`"),
             (B.replace("account:b", "b"), "line 2: \"b\""),
             (r#"[["account:b","close",null,"k"]]"#.into(), "line 2: a send is a JSON object"),
+            (B.replace("\"k\"", "\" \""), "line 2: a key is 1 to 128"),
+            (B.replace("\"k\"", &format!("\"{}\"", "k".repeat(129))), "line 2: a key is 1 to 128"),
             (B[..20].into(), "at line 2"),
             (A.replace("\"k\"", "\" k\""), "lines 1 and 2 both send to account:a"),
         ] {

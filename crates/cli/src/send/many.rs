@@ -1,10 +1,11 @@
 //! `hopwire send --file`: every send of a file, as fast as the cluster takes them.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Instant;
-use std::{fs, io};
 
 use anyhow::Result;
 use futures_util::StreamExt;
@@ -15,6 +16,7 @@ use serde::Serialize;
 
 use super::file::{self, Listed};
 use super::messages::Messages;
+use super::other_callers::find_earlier_send;
 use super::table;
 use crate::exit;
 use crate::output::{harmless, say_json};
@@ -28,6 +30,8 @@ struct Counts {
     unknown: usize,
     /// Those of the aborted that were `too_old`.
     too_old: usize,
+    /// Those of the committed that were answered from their receipts.
+    repeated: usize,
 }
 
 #[derive(Serialize)]
@@ -46,27 +50,44 @@ pub async fn run(
     as_json: bool,
 ) -> Result<ExitCode> {
     let is_input = path == Path::new("-");
-    let text = if is_input { io::read_to_string(io::stdin()) } else { fs::read_to_string(path) };
+    let mut bytes = Vec::new();
+    let read = match is_input {
+        true => io::stdin().read_to_end(&mut bytes),
+        false => File::open(path).and_then(|mut file| file.read_to_end(&mut bytes)),
+    };
+    let text = read.map_err(Into::into).and_then(|_| file::decode(bytes));
     let text = match text.map(|text| (table::delimiter_of(&text), text)) {
         Ok((Some(delimiter), text)) => {
             table::to_json_lines(&text, delimiter, &Messages::of(client).await?)
         }
         Ok((None, text)) => Ok(file::without_empty_fractions(text)),
-        Err(error) => Err(error.into()),
+        Err(error) => Err(error),
     };
     let sends = match &text {
         Ok(text) => file::parse(text).map_err(|error| error.to_string()),
         Err(error) => Err(format!("{error:#}")),
     };
-    let counts = match sends {
-        Ok(sends) if only_checks => return Ok(check_all(&Messages::of(client).await?, &sends)),
-        Ok(sends) => send_all(client, &sends, as_json).await?,
-        Err(error) => {
-            eprintln!("error: {}: {error}\nNothing was sent.", path.display());
-            return Ok(exit::REJECTED.into());
-        }
+    let reject = |why: &str| {
+        eprintln!("error: {}: {why}\nNothing was sent.", path.display());
+        Ok(exit::REJECTED.into())
     };
-    let Counts { committed, refused, rejected, aborted, unknown, too_old } = counts;
+    let sends = match sends {
+        Ok(sends) => sends,
+        Err(error) => return reject(&error),
+    };
+    if let Some((Listed { line, object, key, .. }, sender)) =
+        find_earlier_send(client, &sends).await
+    {
+        return reject(&format!(
+            "line {line}: {sender} has already sent to {object} with the key {key:?}, and for you it \
+             would run again. To finish that file, use a token with that name, which `hopwire token` \
+             can issue. To pay again, choose new keys"
+        ));
+    } else if only_checks {
+        return Ok(check_all(&Messages::of(client).await?, &sends));
+    }
+    let counts = send_all(client, &sends, as_json).await?;
+    let Counts { committed, refused, rejected, aborted, unknown, too_old, repeated } = counts;
     let summary = format!(
         "{committed} committed, {refused} refused, {rejected} rejected, {aborted} aborted, \
          {unknown} unknown"
@@ -76,6 +97,9 @@ pub async fn run(
     } else {
         say!("{summary}")
     }
+    if repeated > 0 {
+        eprintln!("{repeated} had committed before, and did not run again.");
+    }
     if too_old > 0 {
         eprintln!(
             "{too_old} ended too_old. Where that says that the key was used before, an earlier send \
@@ -83,7 +107,9 @@ pub async fn run(
         );
     }
     if aborted + unknown > too_old {
-        eprintln!("Send the same file again to finish. What has settled will not run twice.");
+        eprintln!(
+            "Send the same file again to finish, as the same caller. What has settled will not run twice."
+        );
     }
     Ok(counts.exit_code())
 }
@@ -135,6 +161,7 @@ impl Counts {
     fn add(&mut self, outcome: &Outcome) {
         self.too_old +=
             usize::from(matches!(outcome, Outcome::Aborted(it) if it.code == "too_old"));
+        self.repeated += usize::from(matches!(outcome, Outcome::Committed(it) if it.from_receipt));
         *match outcome {
             Outcome::Committed(_) => &mut self.committed,
             Outcome::Refused(_) => &mut self.refused,

@@ -105,3 +105,26 @@ async fn a_check_sends_nothing_and_a_table_runs_once_as_its_json_would() {
     assert_eq!(send(open, &["--json"]).expect_code(0).json()["from_receipt"], true);
     assert_eq!(cluster.field("account:a", "balance").await, 7);
 }
+
+#[tokio::test]
+async fn a_file_that_another_operator_has_sent_is_not_paid_again_and_steers_no_terminal() {
+    let cluster = TestCluster::start_small().await;
+    cluster.commit("account:a", "open", json!({"balance": 1_000})).await;
+    cluster.commit("account:b", "open", json!({"balance": 0})).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let send = |text: &str| {
+        fs::write(&file, text).unwrap();
+        run(cluster.hopwire(["send", "--patience=90s", "--file"]).arg(file.path()))
+    };
+    let (olga, arguments) =
+        (cluster.client_as("operator", "olga").await, json!({"to": "account:b", "amount": 10}));
+    committed(olga.send_with_key("account:a", "pay", &arguments, "wage-2").await);
+
+    let wages = String::from_iter((1..=3).map(|it| payment(format!("wage-{it}"), 10)));
+    send(&wages).expect_code(2).expect_text("line 2: the operator \"olga\" has already sent");
+    assert_eq!(cluster.field("account:b", "balance").await, 10);
+    send(&payment("bonus", 1)).expect_code(0);
+    send(&payment("bonus", 1)).expect_code(0).expect_text("1 had committed before");
+
+    send(r#"{"\u001b[2J": 1}"#).expect_code(2).expect_text(r"unknown field `\u001b[2J`");
+}

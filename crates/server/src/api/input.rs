@@ -7,6 +7,7 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Path, Query, RawPathParams};
 use hopwire_directory::CatalogVersion;
 use hopwire_model::json::{self, Misshapen};
+use hopwire_model::request_key::{BLANKS, BYTES_MAX as KEY_BYTES_MAX};
 use hopwire_model::{Call, GivenCut, ObjectId, RequestKey, Sent, Time, request_key};
 use http::request::Parts;
 use http::{HeaderMap, HeaderValue};
@@ -21,8 +22,6 @@ use super::problem::{Code, Problem};
 
 pub const JSON_BYTES_MAX: usize = json::BODY_BYTES_MAX;
 pub const KEY_HEADER: &str = "idempotency-key";
-pub const BLANKS: [char; 2] = [' ', '\t'];
-const KEY_BYTES_MAX: usize = 128;
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that is cut off while it still sends sees a reset instead of the 413, so this much of
 /// an oversized body is read and thrown away first.
@@ -115,16 +114,9 @@ fn only<'a>(
     }
 }
 
-/// Blanks at either end are no part of a key. HTTP/1.1 drops them before we can see them, so to
-/// keep or refuse them in HTTP/2 or in a path would give a resend another answer than its first.
 pub fn key(text: &str) -> Result<Key, Problem> {
-    let text = text.trim_matches(BLANKS);
-    let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
-    let bare = request_key::bare(text);
-    if is_printable && !text.is_empty() && bare.len() <= KEY_BYTES_MAX {
-        return Ok(Key { bare, spelled: text.into() });
-    }
-    Err(invalid_key())
+    let bare = request_key::read(text).ok_or_else(invalid_key)?;
+    Ok(Key { bare, spelled: text.trim_matches(BLANKS).into() })
 }
 
 fn invalid_key() -> Problem {

@@ -10,7 +10,7 @@ use http::request::Parts;
 use http::{HeaderValue, Method, Uri};
 use percent_encoding::percent_decode_str;
 
-use super::input::{self, BLANKS};
+use super::input;
 use super::problem::Problem;
 use super::render;
 
@@ -35,7 +35,8 @@ impl Addressed {
                 Some(header) => Some(String::from_utf8_lossy(header.as_bytes())),
                 None => rest.strip_prefix("requests/").map(decoded),
             };
-            let key = key.as_deref().map(|key| key.trim_matches(BLANKS));
+            let key =
+                key.as_deref().map(|key| key.trim_matches(hopwire_model::request_key::BLANKS));
             *answer.body_mut() = render(&problem.answering(&decoded(id), key)).into();
         }
         answer

@@ -132,9 +132,10 @@ impl Envelope<Terms> {
         let problem = match send {
             Ok(mut send) => match self.settle(&mut send).await {
                 Ok(settled) => return Line::of_settled(index, settled),
-                Err(problem) => {
-                    problem.answering(&send.object, Some(send.key.trim_matches(input::BLANKS)))
-                }
+                Err(problem) => problem.answering(
+                    &send.object,
+                    Some(send.key.trim_matches(hopwire_model::request_key::BLANKS)),
+                ),
             },
             Err(problem) => problem,
         };

@@ -85,7 +85,7 @@ impl Envelope<()> {
         match self.find(&mut wanted).await {
             Ok(settled) => Line::of_settled(index, settled),
             Err(problem) => {
-                let key = wanted.key.trim_matches(input::BLANKS);
+                let key = wanted.key.trim_matches(hopwire_model::request_key::BLANKS);
                 self.line_of_problem(index, problem.answering(&wanted.object, Some(key)))
             }
         }
