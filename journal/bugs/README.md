@@ -5,6 +5,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Lost data | Status |
 |---|---|
+| [The store of personal data was trusted untested](personal-store-is-trusted.md) | Fixed |
 | [The true time confirmed old disks if the cluster's time was ahead](true-time-confirms-old-disks.md) | Fixed |
 | [A replica that had forgotten entries vouched for its log](vouching-for-a-forgotten-log.md) | Fixed |
 | [Two machines can hold one seat](two-machines-in-one-seat.md) | Fixed |
@@ -80,6 +81,9 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Wrong answers | Status |
 |---|---|
+| [A file paid twice when another operator sent it again](file-pays-twice-under-another-name.md) | Fixed for a whole file that an operator sends |
+| [Files of payments were misread](files-of-payments-are-misread.md) | Fixed |
+| [A `Hopwire-Seen` from the future let a late command undo a later one](seen-from-the-future.md) | Fixed |
 | [Restoring a controller's backup delivered its letters a second time](restore-delivers-letters-again.md) | Closed by [the restore](../backups.md) |
 | [Reads were stale when several clocks were wrong](stale-reads-by-clocks.md) | Fixed |
 | [A witness that had been replaced dated a read](replaced-witness-dates-a-read.md) | Fixed |
@@ -297,6 +301,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Stalls | Status |
 |---|---|
+| [A silent store of personal data stopped the nodes](silent-personal-store-stops-the-nodes.md) | Fixed |
 | [With homed placement, the reboot of one region closes the whole cluster](homed-region-closes-the-cluster.md) | Open. That an operator is needed is a stated limit |
 | [Three bounds that the last release met](bounds-that-the-release-met.md) | Open. Each was given up for another gain |
 | [A rolling restart takes an index away](rolling-restart-takes-an-index-away.md) | Open |

@@ -8,6 +8,7 @@ use std::fmt;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
+use hopwire_model::Digest;
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -20,6 +21,8 @@ use crate::since;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Annex {
     Changes(Vec<Arc<DatedChange>>),
+    /// A field of the listing.
+    PersonalStore(Digest),
 }
 
 /// The encoding of a catalog, or of the part of one that a node lacks.
@@ -32,7 +35,10 @@ pub(crate) struct Annexed<T> {
 
 impl Annex {
     pub fn changes_in(annexes: Vec<Self>) -> impl Iterator<Item = Arc<DatedChange>> {
-        annexes.into_iter().flat_map(|Self::Changes(changes)| changes)
+        annexes.into_iter().flat_map(|annex| match annex {
+            Self::Changes(changes) => changes,
+            _ => Vec::new(),
+        })
     }
 }
 
@@ -47,7 +53,8 @@ impl<T: Serialize> Serialize for Annexed<T> {
         parts.serialize_element(&self.listing)?;
         parts.serialize_element(&self.body)?;
         if has_annexes {
-            parts.serialize_element(&self.annexes)?;
+            let of_listing = self.listing.personal_store.map(Annex::PersonalStore);
+            parts.serialize_element(&Vec::from_iter(self.annexes.iter().chain(&of_listing)))?;
         }
         parts.end()
     }
@@ -70,12 +77,19 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for Parts<T> {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Self::Value, A::Error> {
         let missing = |place| A::Error::invalid_length(place, &self);
-        let listing = parts.next_element()?.ok_or_else(|| missing(0))?;
+        let mut listing: Listing = parts.next_element()?.ok_or_else(|| missing(0))?;
         let body = parts.next_element()?.ok_or_else(|| missing(1))?;
-        let annexes = match has_annexes(&listing) {
+        let mut annexes: Vec<Annex> = match has_annexes(&listing) {
             true => parts.next_element()?.ok_or_else(|| missing(2))?,
             false => Vec::new(),
         };
+        annexes.retain(|annex| match annex {
+            Annex::PersonalStore(identity) => {
+                listing.personal_store = Some(*identity);
+                false
+            }
+            _ => true,
+        });
         Ok(Annexed { listing, body, annexes })
     }
 }

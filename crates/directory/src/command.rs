@@ -53,6 +53,8 @@ pub enum Command {
     CloseAfterReboot(GroupId),
     /// From a node that its operator, or a backup, has given this evidence. Needs protocol 27.
     ConfirmHistory(ClosureName, Evidence),
+    /// From a node: the store of personal data has this identity, unless one has been recorded already.
+    AdoptPersonalStore(Digest),
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -93,6 +95,7 @@ pub(crate) enum Change {
     UseProtocol(u32),
     CloseAfterReboot(GroupId),
     ConfirmHistory(ClosureName, Evidence),
+    AdoptPersonalStore(Digest),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -294,6 +297,7 @@ impl From<Command> for Change {
             Command::SetClosed(closed) => Self::SetClosed(closed),
             Command::CloseAfterReboot(group) => Self::CloseAfterReboot(group),
             Command::ConfirmHistory(name, evidence) => Self::ConfirmHistory(name, evidence),
+            Command::AdoptPersonalStore(identity) => Self::AdoptPersonalStore(identity),
             Command::SetSwitch { switch, is_on } => Self::SetSwitch { switch, is_on },
             Command::RequireProtocol(to) => Self::RequireProtocol(to),
             Command::UseProtocol(to) => Self::UseProtocol(to),

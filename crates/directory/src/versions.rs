@@ -26,6 +26,8 @@ pub mod since {
     pub const GUESSES: u32 = 27;
     /// A busy lane sends news to the gateways that use it.
     pub const LANE_NEWS: u32 = 27;
+    /// The catalog records which store of personal data is the cluster's.
+    pub const PERSONAL_IDENTITY: u32 = 28;
     /// Nodes keep personal values in a store outside the record.
     pub const PERSONAL_VALUES: u32 = 27;
     /// A node saves the programs beside its catalog, where earlier builds want them inside.

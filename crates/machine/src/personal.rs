@@ -4,12 +4,17 @@
 //! An erasure writes that marker and then deletes. An upload writes and then looks for the marker. So
 //! when the two race, at least one of them sees what the other wrote, and deletes the value.
 
+#[cfg(test)]
+mod flawed_buckets;
 mod sweep;
+mod trust;
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
 use bytesize::ByteSize;
@@ -18,13 +23,17 @@ use hopwire_model::personal::{Label, Person};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as Key;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 
 pub use self::sweep::counted_bytes;
 use crate::config::{ArchiveUrl, PersonalConfig};
 use crate::s3::{self, Prefix, explain};
 
 const DEFAULT_QUOTA: ByteSize = ByteSize::gib(16);
+/// A connection that stays silent for this long is given up for a new one.
+const REQUEST_WITHIN: Duration = Duration::from_secs(15);
 const PEOPLE: &str = "people";
 const MARKER: &str = "erased";
 const VALUES: &str = "values";
@@ -34,6 +43,21 @@ pub struct PersonalStore {
     people: Key,
     /// The same, unless it is in a bucket.
     folder: Option<PathBuf>,
+    /// When it last passed the test of its behaviour.
+    passed_at: Mutex<Option<Instant>>,
+}
+
+pub struct Erasure {
+    /// Whether this one wrote the marker.
+    pub is_first: bool,
+    pub deleted: usize,
+}
+
+/// What the store lists of one person.
+#[derive(Default)]
+struct Holding {
+    is_erased: bool,
+    values: BTreeSet<Key>,
 }
 
 impl PersonalConfig {
@@ -58,13 +82,17 @@ impl PersonalStore {
     pub fn open(config: &PersonalConfig, base: &Path) -> io::Result<Self> {
         if let ArchiveUrl::S3 { bucket, prefix } = &config.url {
             let prefix = Prefix::new(prefix).literal.ok_or(io::Error::other(Prefix::UNUSABLE))?;
-            let objects = Box::new(s3::open(bucket)?);
-            return Ok(Self { objects, people: prefix.join(PEOPLE), folder: None });
+            let objects = Box::new(s3::open_with_timeout(bucket, REQUEST_WITHIN)?);
+            return Ok(Self::new(objects, prefix.join(PEOPLE), None));
         }
         let folder = config.folder(&Path::new(".").join(base).canonicalize()?);
         let people = Key::from_absolute_path(folder.as_ref().expect("it is no bucket"));
         let objects = Box::new(LocalFileSystem::new().with_fsync(true));
-        Ok(Self { objects, people: people.map_err(io::Error::other)?, folder })
+        Ok(Self::new(objects, people.map_err(io::Error::other)?, folder))
+    }
+
+    fn new(objects: Box<dyn ObjectStore>, people: Key, folder: Option<PathBuf>) -> Self {
+        Self { objects, people, folder, passed_at: Mutex::default() }
     }
 
     /// Stores `contents` unless that label is taken. Returns what the label then holds, or `None` if the
@@ -76,6 +104,7 @@ impl PersonalStore {
         contents: Bytes,
     ) -> io::Result<Option<Bytes>> {
         self.check_is_there().await?;
+        self.check_behaviour().await?;
         if self.is_erased(person).await? {
             return Ok(None);
         }
@@ -92,22 +121,28 @@ impl PersonalStore {
     pub async fn get(&self, person: &Person, label: &Label) -> io::Result<Option<Bytes>> {
         self.check_is_there().await?;
         let key = self.values_of(person).join(label.to_string());
-        let (value, is_erased) = tokio::try_join!(self.read(&key), self.is_erased(person))?;
+        // Neither is dropped if the other fails, since its thread would then be counted by nobody.
+        let (value, is_erased) = tokio::join!(self.read(&key), self.is_erased(person));
+        let (value, is_erased) = (value?, is_erased?);
         Ok(value.filter(|_| !is_erased))
     }
 
-    /// The first erasure's `note` stays as the marker. Returns how many values this one deleted.
-    pub async fn erase(&self, person: &Person, note: Bytes) -> io::Result<usize> {
+    /// The first erasure's `note` stays as the marker.
+    pub async fn erase(&self, person: &Person, note: Bytes) -> io::Result<Erasure> {
         self.check_is_there().await?;
-        self.create(&self.marker_of(person), note).await?;
-        self.delete_values(person).await
+        self.check_behaviour().await?;
+        // Once the marker is there, a sweep may delete them first. No failure here may hold the marker back.
+        let before = self.holding(person).await.unwrap_or_default();
+        let is_first = self.create(&self.marker_of(person), note.clone()).await? == note;
+        let deleted = self.delete_values(person).await?.max(before.values.len());
+        Ok(Erasure { is_first: is_first && !before.is_erased, deleted })
     }
 
     /// Whether this person has a value, or has been erased.
     pub async fn knows(&self, person: &Person) -> io::Result<bool> {
         self.check_is_there().await?;
-        let mut listed = self.objects.list(Some(&self.people.clone().join(person.to_string())));
-        Ok(listed.try_next().await.map_err(explain)?.is_some())
+        let Holding { is_erased, values } = self.holding(person).await?;
+        Ok(is_erased || !values.is_empty())
     }
 
     fn values_of(&self, person: &Person) -> Key {
@@ -146,16 +181,34 @@ impl PersonalStore {
         }
     }
 
+    async fn holding(&self, person: &Person) -> io::Result<Holding> {
+        let listed = self.objects.list(Some(&self.people.clone().join(person.to_string())));
+        let mut values: BTreeSet<_> =
+            listed.map_ok(|it| it.location).try_collect().await.map_err(explain)?;
+        let (is_erased, prefix) =
+            (values.contains(&self.marker_of(person)), self.values_of(person));
+        values.retain(|key| key.prefix_matches(&prefix));
+        Ok(Holding { is_erased, values })
+    }
+
+    /// For a person whose marker has been written. A bucket's listing that lacks the marker may lack values
+    /// too, and only a listing afterwards shows that the bucket has really deleted them.
     async fn delete_values(&self, person: &Person) -> io::Result<usize> {
         if let Some(people) = &self.folder {
             let folder = people.join(person.to_string());
             return spawn_blocking(move || delete_files(&folder.join(VALUES))).await?;
         }
-        let listed = self.objects.list(Some(&self.values_of(person))).map_ok(|it| it.location);
-        let keys: Vec<_> = listed.try_collect().await.map_err(explain)?;
-        let count = keys.len();
-        let deletions = self.objects.delete_stream(stream::iter(keys).map(Ok).boxed());
-        deletions.try_for_each(async |_| Ok(())).await.map_err(explain).map(|()| count)
+        let list = async || match self.holding(person).await? {
+            Holding { is_erased: true, values } => Ok(values),
+            _ => Err(io::Error::other("its listing lacks the marker of an erasure")),
+        };
+        let found = list().await?;
+        let deletions = self.objects.delete_stream(stream::iter(found.clone()).map(Ok).boxed());
+        deletions.try_for_each(async |_| Ok(())).await.map_err(explain)?;
+        match found.is_empty() || list().await?.is_disjoint(&found) {
+            true => Ok(found.len()),
+            false => Err(io::Error::other("it still lists a value that it has just deleted")),
+        }
     }
 
     async fn check_is_there(&self) -> io::Result<()> {

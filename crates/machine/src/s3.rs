@@ -24,6 +24,13 @@ pub fn open(bucket: &str) -> io::Result<AmazonS3> {
     configure(settings_from_variables(), bucket).build().map_err(explain)
 }
 
+/// The same for small objects, with one limit on the time of every try of a request.
+pub(crate) fn open_with_timeout(bucket: &str, limit: Duration) -> io::Result<AmazonS3> {
+    let (key, limit) = (ClientConfigKey::Timeout, format!("{}ms", limit.as_millis()));
+    let builder = configure(settings_from_variables(), bucket);
+    builder.with_config(AmazonS3ConfigKey::Client(key), limit).build().map_err(explain)
+}
+
 /// As the library reads them, but trimmed, since a file of variables may have Windows line ends.
 fn settings_from_variables() -> AmazonS3Builder {
     let settings = std::env::vars_os().filter_map(|(name, value)| {

@@ -33,9 +33,9 @@ use self::backend::Backend;
 use self::limits::enquiries::Enquiries;
 use self::limits::lines::Lines;
 use self::limits::memory::{RequestMemory, Reservation};
+use self::limits::permits::{Permit, Permits};
 use self::limits::queue::{AdmissionQueue, SlowStart};
 use self::limits::renderers::Renderers;
-use self::limits::scan_permits::Scans;
 pub use self::operator::founding::keep_listed;
 use self::operator::inspector::Inspector;
 pub use self::operator::machines::log_own_address;
@@ -53,6 +53,9 @@ use hopwire_machine::tls::KeyFolder;
 const MEMORY_PART: u64 = 16;
 const MEMORY_BYTES_MIN: u64 = 128 << 20;
 
+/// A scan holds megabytes, and asks something of every controller.
+const SCANS_MAX: usize = 8;
+
 pub struct Api {
     me: NodeId,
     config: Arc<ClusterConfig>,
@@ -65,7 +68,7 @@ pub struct Api {
     queue: AdmissionQueue,
     enquiries: Enquiries,
     failed_logins: FailedLogins,
-    scans: Scans,
+    scans: Permits,
     /// For the requests that scoped tokens make about tokens.
     issuers: Lines,
     renderers: Renderers,
@@ -94,6 +97,16 @@ type Shared = State<Arc<Api>>;
 type Reply = Result<Response, Problem>;
 
 impl Api {
+    async fn wait_to_scan(
+        &self,
+        caller: &hopwire_model::Caller,
+        deadline: tokio::time::Instant,
+    ) -> Result<Permit, Problem> {
+        let late = "this scan's turn did not come in time; keep fewer open on this node";
+        let permit = self.scans.wait(caller, &self.node.catalog(), deadline).await;
+        permit.ok_or_else(|| problem::Code::Overloaded.because(late))
+    }
+
     pub fn new(
         me: NodeId,
         (config, folders): (Arc<ClusterConfig>, Folders),
@@ -116,7 +129,7 @@ impl Api {
             queue: AdmissionQueue::new(slow_start, move || node.threshold()),
             enquiries: Enquiries::default(),
             failed_logins: FailedLogins::default(),
-            scans: Scans::default(),
+            scans: Permits::new(SCANS_MAX),
             issuers: Lines::default(),
             inspector: Inspector::default(),
             renderers: Renderers::new(capacity.threads),

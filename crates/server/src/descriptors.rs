@@ -13,6 +13,8 @@ const FILES_MIN: usize = 128;
 const SOCKETS_PER_PEER: usize = 4;
 /// A limit this low leaves nothing to share out, but the operator must still get in.
 const CLIENTS_MIN: usize = 32;
+/// Each has up to two sockets, or two of the 512 threads on which a runtime may block.
+const PERSONAL_TURNS_MAX: usize = 128;
 
 /// How many connections each port may have open, and how many files the stores.
 #[derive(Clone, Copy, Debug)]
@@ -22,6 +24,8 @@ pub struct Shares {
     pub clients: usize,
     /// Half of the disk's share. The rest is for the log, open segments, merges and the archive.
     pub stores: usize,
+    /// Requests that may be at the store of personal data at once. They come out of that rest.
+    pub personal_turns: usize,
 }
 
 impl Shares {
@@ -34,7 +38,8 @@ impl Shares {
     fn under(limit: usize, nodes: usize) -> Self {
         let (files, handshakes) = (FILES_MIN.max(limit / 4), HANDSHAKES_MAX.min(limit / 8));
         let left = limit.saturating_sub(files + handshakes + SOCKETS_PER_PEER * nodes);
-        Self { handshakes, clients: left.clamp(CLIENTS_MIN, CLIENTS_MAX), stores: files / 2 }
+        let (clients, stores) = (left.clamp(CLIENTS_MIN, CLIENTS_MAX), files / 2);
+        Self { handshakes, clients, stores, personal_turns: PERSONAL_TURNS_MAX.min(files / 16) }
     }
 }
 

@@ -221,3 +221,74 @@ async fn a_member_cannot_pass_its_quota_and_a_node_deletes_what_a_dead_one_left(
     acme.personal().erase("k2").await.unwrap();
     eventually("the erasure to make room", async || put(&hasty, "k5", "a").await.ok()).await;
 }
+
+fn restart_with(cluster: &TestCluster, name: &str, config: &str) {
+    cluster.kill(name).unwrap();
+    fs::write(cluster.folder().config_path(), config).unwrap();
+    cluster.restart(name).unwrap();
+}
+
+#[tokio::test]
+async fn a_node_that_has_another_store_answers_nothing_from_it() {
+    let cluster = TestCluster::start_shaped(packed(1)).await;
+    let reference = cluster.client.personal().put("k1@acme", "a", &MARK, &[]).await.unwrap();
+    let (odd, config) =
+        (&cluster.names()[0], fs::read_to_string(cluster.folder().config_path()).unwrap());
+    let elsewhere = cluster.folder().path().join("elsewhere/people");
+    fs::create_dir_all(&elsewhere).unwrap();
+    restart_with(&cluster, odd, &config.replace("url = \"personal\"", "url = \"elsewhere\""));
+    cluster.wait_ready().await.unwrap();
+
+    let odd = cluster.client_of(odd).with_patience(Duration::ZERO);
+    let is_refused = |error: Error| {
+        error.to_string().contains("store of personal data is failing").then_some(())
+    };
+    eventually("a refusal to erase", async || {
+        is_refused(odd.personal().erase("k1@acme").await.unwrap_err())
+    })
+    .await;
+    eventually("a refusal to read", async || {
+        is_refused(odd.personal().get::<Value>(&reference).await.unwrap_err())
+    })
+    .await;
+    assert_eq!(files_below(&elsewhere), Vec::<PathBuf>::new());
+}
+
+#[tokio::test]
+async fn repeats_of_an_upload_or_an_erasure_take_no_more_of_the_quota() {
+    let cluster = TestCluster::start_shaped(packed(1)).await;
+    let (name, config) =
+        (&cluster.names()[0], fs::read_to_string(cluster.folder().config_path()).unwrap());
+    restart_with(&cluster, name, &config.replace("[personal]", "[personal]\nquota = '64KiB'"));
+    cluster.wait_ready().await.unwrap();
+    let acme = cluster.client_of(name).with_token(&cluster.token_for("acme").await).unwrap();
+    for _ in 0..20 {
+        acme.personal().put("k1", "a", &MARK, &[]).await.unwrap();
+        acme.personal().erase("k2").await.unwrap();
+    }
+    let refusal =
+        acme.with_patience(Duration::ZERO).personal().put("k1", "b", &MARK, &[]).await.err();
+    assert_eq!(refusal.and_then(|it| it.problem()?.limit.clone()), None);
+}
+
+/// Opening a named pipe waits for ever, as any call does on a network mount whose server is away.
+#[tokio::test(flavor = "multi_thread")]
+async fn uploads_to_a_folder_that_hangs_leave_threads_for_other_requests() {
+    let cluster = TestCluster::start_shaped(packed(1)).await;
+    let (name, token) = (&cluster.names()[0], cluster.token_for("acme").await);
+    let operator = cluster.client_of(name);
+    operator.personal().put("k1@acme", "a", &MARK, &[]).await.unwrap();
+    let marker = cluster.folder().path().join("personal/people/k1@acme/erased");
+    run(std::process::Command::new("mkfifo").arg(marker)).expect_code(0);
+
+    let hasty = operator.clone().with_token(&token).unwrap();
+    let hasty = hasty.with_timeout(Duration::from_millis(500)).with_patience(Duration::ZERO);
+    let (personal, labels) = (hasty.personal(), Vec::from_iter((0..100).map(|it| it.to_string())));
+    for _ in 0..8 {
+        let uploads =
+            join_all(labels.iter().map(|label| personal.put("k1", label, &MARK, &[]))).await;
+        assert!(uploads.iter().all(Result::is_err));
+    }
+    operator.programs().await.unwrap();
+    cluster.client_of(name).personal().put("k2@bolt", "a", &MARK, &[]).await.unwrap();
+}

@@ -118,7 +118,7 @@ impl Catalog {
 
     fn describe(&self, change: &Change) -> Option<Deed> {
         let (action, what) = match change {
-            Change::Record(_) | Change::Curtail(_) => return None,
+            Change::Record(_) | Change::Curtail(_) | Change::AdoptPersonalStore(_) => return None,
             Change::Deploy(program) => {
                 let name = quoted(&program.schema.name);
                 ("deploy", format!("deployed module {} of the program {name}", program.hash))

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use futures_util::TryStreamExt;
 use hopwire_model::personal::Person;
 use tokio::task::spawn_blocking;
+use tracing::{info, warn};
 
 use super::{MARKER, PersonalStore, VALUES};
 use crate::s3::explain;
@@ -36,6 +37,21 @@ struct Survey {
     bytes: HashMap<String, u64>,
     last_erased: Option<Person>,
     left_behind: Vec<Person>,
+    failures: Failures,
+}
+
+/// One person's folder that fails must not keep the sweep from the others.
+#[derive(Default)]
+struct Failures {
+    count: usize,
+    first: Option<(Person, io::Error)>,
+}
+
+impl Failures {
+    fn note(&mut self, person: &Person, cause: io::Error) {
+        self.count += 1;
+        self.first.get_or_insert((person.clone(), cause));
+    }
 }
 
 impl Survey {
@@ -58,13 +74,20 @@ impl Survey {
 impl PersonalStore {
     /// Deletes every value of an erased person, and returns the [`counted_bytes`] of each firm.
     pub async fn sweep(&self) -> io::Result<HashMap<String, u64>> {
-        let survey = match self.folder.clone() {
+        let mut survey = match self.folder.clone() {
             Some(folder) => survey_folder(folder).await?,
             None => self.survey_bucket().await?,
         };
         for person in &survey.left_behind {
-            let deleted = self.delete_values(person).await?;
-            tracing::info!(%person, deleted, "deleted values that had outlived their erasure");
+            match self.delete_values(person).await {
+                Ok(deleted) => {
+                    info!(%person, deleted, "deleted values that had outlived their erasure")
+                }
+                Err(cause) => survey.failures.note(person, cause),
+            }
+        }
+        if let Failures { count, first: Some((person, cause)) } = survey.failures {
+            warn!(count, %person, %cause, "a sweep of personal data had to pass over some people");
         }
         Ok(survey.bytes)
     }
@@ -91,8 +114,10 @@ async fn survey_folder(folder: PathBuf) -> io::Result<Survey> {
         let read_part = move || {
             let part: Vec<_> = people.by_ref().take(PEOPLE_AT_ONCE).collect::<io::Result<_>>()?;
             for entry in &part {
-                if let Some(Ok(person)) = entry.file_name().to_str().map(str::parse) {
-                    survey_person(&mut survey, &person, &entry.path())?;
+                if let Some(Ok(person)) = entry.file_name().to_str().map(str::parse)
+                    && let Err(cause) = survey_person(&mut survey, &person, &entry.path())
+                {
+                    survey.failures.note(&person, cause);
                 }
             }
             io::Result::Ok((survey, people, part.is_empty()))
@@ -141,11 +166,10 @@ mod tests {
         let base = tempfile::tempdir().unwrap();
         fs::create_dir_all(base.path().join("personal/people/lost+found")).unwrap();
         fs::write(base.path().join("personal/people/stray@acme"), "").unwrap();
-        let bucket = PersonalStore {
-            objects: Box::new(InMemory::new()),
-            people: "people".into(),
-            folder: None,
-        };
+        // Root may read any folder, but nobody can list a file.
+        fs::create_dir(base.path().join("personal/people/k0@bolt")).unwrap();
+        fs::write(base.path().join("personal/people/k0@bolt/values"), "").unwrap();
+        let bucket = PersonalStore::new(Box::new(InMemory::new()), "people".into(), None);
         for store in [store_in(base.path()), bucket] {
             let label = "a".parse().unwrap();
             let names = ["k1@acme", "k1@acme2", "k10@acme", "k2@acme"];

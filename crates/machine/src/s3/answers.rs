@@ -15,7 +15,8 @@ use http::Method;
 use http::header::CONTENT_LENGTH;
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
 };
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
@@ -92,14 +93,21 @@ impl HttpService for Layer {
         let unanswered = |source: HttpError| {
             HttpError::new(source.kind(), Unanswered { host: host.clone(), source })
         };
+        let mut pairs = request.uri().query().unwrap_or_default().split('&');
+        let is_listing = pairs.any(|pair| pair.starts_with("list-type="));
         let response = self.client.execute(request).await.map_err(unanswered)?;
         // The end of a multipart upload may be refused under the status 200.
-        if response.status().is_success() && !is_post {
+        if response.status().is_success() && !is_post && !is_listing {
             return Ok(response);
         }
         let (mut head, body) = response.into_parts();
         let body = body.bytes().await.map_err(unanswered)?;
         let text = String::from_utf8_lossy(&body);
+        // The library would read any other page, such as a proxy's, as a listing of nothing.
+        if head.status.is_success() && is_listing && !text.contains("ListBucketResult>") {
+            let cause = std::io::Error::other("what it sent is no listing");
+            return Err(unanswered(HttpError::new(HttpErrorKind::Interrupted, cause)));
+        }
         if head.status.is_success() && !text.contains("<Error") {
             return Ok(HttpResponse::from_parts(head, body.into()));
         }

@@ -4,7 +4,7 @@ pub mod enquiries;
 pub mod lines;
 pub mod memory;
 pub mod pages;
+pub mod permits;
 pub mod queue;
 pub mod reading;
 pub mod renderers;
-pub mod scan_permits;

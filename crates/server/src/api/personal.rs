@@ -2,17 +2,15 @@
 //! reaches a program, a log or a replica, which have only references to it.
 
 mod quota;
+mod store;
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
 use bytes::Bytes;
-use hopwire_machine::config::ClusterConfig;
-use hopwire_machine::personal::PersonalStore;
+use hopwire_machine::personal::{Erasure, PersonalStore};
 use hopwire_model::personal::{InvalidPersonal, Label, Person, Reference};
 use hopwire_model::schema::READERS_MAX;
 use hopwire_model::{Caller, Digest, Rfc3339, Role};
@@ -21,28 +19,20 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
-use tracing::{Instrument, info, warn};
+use tracing::{Instrument, info};
 use utoipa::ToSchema;
 
-use self::quota::Quota;
+use self::quota::Charge;
+use self::store::{Failure, Purpose, visit};
+pub use self::store::{Store, sweep_personal_data};
 use super::access::{self, Authorized, Rule};
 use super::input::{self, InPath, Timeout};
 use super::limits::reading::Reading;
 use super::operator::catalog;
 use super::problem::{Code, Limit, Problem, RETRY_AFTER_SECONDS_MAX};
 use super::{Api, Reply, Shared, ok_in, render, security_log};
-use crate::log_ration::LogRation;
 
 const UPLOAD_BYTES_MAX: usize = 64 << 10;
-/// A change goes on after its client has gone, but not for ever.
-const CHANGE_WITHIN: Duration = Duration::from_secs(300);
-
-pub struct Store {
-    /// `None` if the configuration names none. A node serves transactions even if it cannot be opened.
-    opened: Option<Result<Arc<PersonalStore>, String>>,
-    quota: Quota,
-    failure_lines: LogRation,
-}
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -85,59 +75,22 @@ struct Erased {
     deleted: usize,
 }
 
-impl Store {
-    /// A relative folder is within `base`.
-    pub fn open(config: &ClusterConfig, base: &Path) -> Self {
-        let open =
-            |config| PersonalStore::open(config, base).map(Arc::new).map_err(|it| it.to_string());
-        let opened = config.personal.as_ref().map(open);
-        if let Some(Err(error)) = &opened {
-            warn!(error, "cannot open the store of personal data");
-        }
-        let quota = Quota::new(config.personal.as_ref().map_or(0, |it| it.quota_bytes()));
-        Self { opened, quota, failure_lines: LogRation::default() }
+/// Counts a new file against its firm. Over its quota a member may go on only if `adds_nothing`.
+async fn make_room(
+    api: &Api,
+    (role, person): (Role, &Person),
+    length: usize,
+    adds_nothing: impl Future<Output = std::io::Result<bool>>,
+) -> Result<Option<Charge>, Failure> {
+    let charge = api.personal.quota.take(person.firm(), length);
+    if charge.is_some() || role == Role::Operator || adds_nothing.await? {
+        return Ok(charge);
     }
-
-    /// Counts a new file against its firm. Over its quota a member may go on only if `adds_nothing`.
-    async fn make_room(
-        &self,
-        reading: &Reading,
-        (caller, person): (&Caller, &Person),
-        length: usize,
-        adds_nothing: impl Future<Output = std::io::Result<bool>>,
-    ) -> Result<(), Problem> {
-        if self.quota.take(person.firm(), length)
-            || caller.role == Role::Operator
-            || self.read(reading, adds_nothing).await?
-        {
-            return Ok(());
-        }
-        let full = Limit::PersonalQuota.met(format_args!(
-            "your firm's personal data has filled its quota of {} bytes; erase some people, or ask the operator for more",
-            self.quota.bytes
-        ));
-        Err(full.retry_after(RETRY_AFTER_SECONDS_MAX))
-    }
-
-    async fn read<T>(
-        &self,
-        reading: &Reading,
-        read: impl Future<Output = std::io::Result<T>>,
-    ) -> Result<T, Problem> {
-        let found = tokio::time::timeout(reading.time_left(), read).await;
-        let found = found.unwrap_or_else(|late| Err(late.into()));
-        found.map_err(|cause| self.failure(Code::NotReady, cause))
-    }
-
-    /// The cause names the operator's machines and folders, so only the log has it.
-    fn failure(&self, code: Code, cause: impl std::fmt::Display) -> Problem {
-        if let Some(skipped) = self.failure_lines.take_turn(hopwire_machine::clock::now()) {
-            warn!(%cause, skipped, "the store of personal data is failing");
-        }
-        code.because(
-            "the store of personal data is failing, and this node's log says why; ask again",
-        )
-    }
+    let full = Limit::PersonalQuota.met(format_args!(
+        "your firm's personal data has filled its quota of {} bytes; erase some people, or ask the operator for more",
+        api.personal.quota.bytes
+    ));
+    Err(Failure::Refused(full.retry_after(RETRY_AFTER_SECONDS_MAX)))
 }
 
 impl Stored {
@@ -172,15 +125,6 @@ fn is_same_json(one: &RawValue, other: &RawValue) -> bool {
     }
 }
 
-/// Keeps the quotas' counts up to date, and finishes erasures, for as long as the node runs.
-pub async fn sweep_personal_data(api: Arc<Api>) {
-    let Store { opened: Some(Ok(store)), quota, .. } = &api.personal else { return };
-    loop {
-        let report = |cause| warn!(%cause, "cannot sweep the store of personal data");
-        quota.sweep_and_pause(store, report).await;
-    }
-}
-
 impl From<InvalidPersonal> for Problem {
     fn from(invalid: InvalidPersonal) -> Self {
         Code::InvalidParameter.because(invalid)
@@ -211,17 +155,23 @@ pub async fn put(
 ) -> Reply {
     let memory = api.reserve_for(&sender.caller)?;
     let body = input::body(body, UPLOAD_BYTES_MAX, Some(&memory)).await?;
-    let (reading, store) = admit(&api, &sender, &head).await?;
+    let reading = admit(&api, &sender, &head).await?;
     let (person, label) = (own_person(&person, &sender.caller)?, label.parse::<Label>()?);
     let given = to_store(&body)?;
     let (names, contents) = ((person.clone(), label.clone()), Bytes::from(render(&given)));
-    let is_repeat = async { Ok(store.get(&person, &label).await?.is_some()) };
-    api.personal.make_room(&reading, (&sender.caller, &person), contents.len(), is_repeat).await?;
-    let upload = async move {
-        let _counted_until_done = memory;
-        store.put(&names.0, &names.1, contents).await
+    let role = sender.caller.role;
+    let upload = async move |api: Arc<Api>, store: Arc<PersonalStore>| {
+        let (_counted_until_done, (person, label)) = (memory, names);
+        let is_repeat = async { Ok(store.get(&person, &label).await?.is_some()) };
+        let charge = make_room(&api, (role, &person), contents.len(), is_repeat).await?;
+        let held = store.put(&person, &label, contents.clone()).await?;
+        // Each try has a salt of its own, so only the one that made the file finds its own contents.
+        if let Some(charge) = charge.filter(|_| held != Some(contents)) {
+            api.personal.quota.give_back(charge);
+        }
+        Ok(held)
     };
-    let held = change(&reading, upload).await?.ok_or_else(|| {
+    let held = visit(&reading, Purpose::Change, upload).await?.ok_or_else(|| {
         Code::Erased
             .because("this person has been erased for good; to start again, choose another name")
     })?;
@@ -250,10 +200,12 @@ pub async fn get(
     InPath((person, label, hash)): InPath<(String, String, String)>,
     head: Parts,
 ) -> Reply {
-    let (reading, store) = admit(&api, &sender, &head).await?;
+    let reading = admit(&api, &sender, &head).await?;
     let wanted: Reference = format!("personal:{person}/{label}/{hash}").parse()?;
     reading.reservation().make_room_for_answer(UPLOAD_BYTES_MAX)?;
-    let found = api.personal.read(&reading, store.get(&wanted.person, &wanted.label)).await?;
+    let (person, label) = (wanted.person.clone(), wanted.label.clone());
+    let read = async move |_, store: Arc<PersonalStore>| Ok(store.get(&person, &label).await?);
+    let found = visit(&reading, Purpose::Read, read).await?;
     let is_for_caller = |stored: &Stored| {
         let is_reader = stored.readers.iter().any(|reader| *reader == sender.caller.name);
         (is_reader || acts_for(&sender.caller, &wanted.person))
@@ -278,59 +230,36 @@ pub async fn erase(
     InPath(person): InPath<String>,
     head: Parts,
 ) -> Reply {
-    let (reading, store) = admit(&api, &sender, &head).await?;
+    let reading = admit(&api, &sender, &head).await?;
     let person = own_person(&person, &sender.caller)?;
     let note = render(&json!({"by": sender.caller, "at": Rfc3339(api.node.said_time())}));
-    // Markers could fill the store too, but no quota may keep a person's values from being erased.
-    let is_known = store.knows(&person);
-    api.personal.make_room(&reading, (&sender.caller, &person), note.len(), is_known).await?;
-    let erasure = async move {
-        let deleted = store.erase(&person, note.into()).await?;
+    let role = sender.caller.role;
+    let erasure = async move |api: Arc<Api>, store: Arc<PersonalStore>| {
+        // Markers could fill the store too, but no quota may keep a person's values from being erased.
+        let charge = make_room(&api, (role, &person), note.len(), store.knows(&person)).await?;
+        let Erasure { is_first, deleted } = store.erase(&person, note.into()).await?;
+        if let Some(charge) = charge.filter(|_| !is_first) {
+            api.personal.quota.give_back(charge);
+        }
         info!(%person, deleted, "erased a person");
         Ok(Erased { person: person.to_string(), deleted })
     };
-    let erased = change(&reading, erasure.instrument(security_log::span(&api, &head))).await?;
+    let erased = visit(&reading, Purpose::Change, erasure)
+        .instrument(security_log::span(&api, &head))
+        .await?;
     ok_in(reading.reservation(), &erased)
 }
 
 /// No replica hears of these requests, so the witnesses vouch for the token before the store is asked.
-async fn admit(
-    api: &Arc<Api>,
-    sender: &Authorized,
-    head: &Parts,
-) -> Result<(Reading, Arc<PersonalStore>), Problem> {
+async fn admit(api: &Arc<Api>, sender: &Authorized, head: &Parts) -> Result<Reading, Problem> {
     input::timeout(&head.headers)?;
-    let Some(opened) = &api.personal.opened else {
-        return Err(
-            Code::NoPersonalStore.because("this node's cluster.toml has no [personal] table")
-        );
-    };
+    api.personal.check_is_configured()?;
     let reading = access::admit_read(api, sender.caller.clone(), head).await?;
     reading.confirm().await?;
     Rule::Senders.check_again(api, sender.token)?;
     catalog::require_protocol(api, hopwire_directory::since::PERSONAL_VALUES, "personal values")
         .await?;
-    Ok((reading, opened.clone().map_err(|cause| api.personal.failure(Code::NotReady, cause))?))
-}
-
-/// It goes on if the client hangs up or its time runs out, and counts against that caller until it ends.
-async fn change<T: Send + 'static>(
-    reading: &Reading,
-    work: impl Future<Output = std::io::Result<T>> + Send + 'static,
-) -> Result<T, Problem> {
-    let counted = reading.clone();
-    let task = tokio::spawn(async move {
-        let done =
-            tokio::time::timeout(CHANGE_WITHIN, work).await.unwrap_or_else(|late| Err(late.into()));
-        done.map_err(|cause| counted.api.personal.failure(Code::Undecided, cause))
-    });
-    match tokio::time::timeout(reading.time_left(), task).await {
-        Ok(Ok(done)) => done,
-        _ => {
-            Err(Code::Undecided
-                .because("the store of personal data has not answered yet; ask again"))
-        }
-    }
+    Ok(reading)
 }
 
 fn acts_for(caller: &Caller, person: &Person) -> bool {

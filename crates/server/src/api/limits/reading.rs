@@ -18,8 +18,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
 use super::memory::{BLOCK_BYTES, Reservation};
+use super::permits::Permit;
 use super::queue::{Admitted, OpenRequest};
-use super::scan_permits::ScanPermit;
 use crate::api::operator::catalog;
 use crate::api::problem::{Code, Problem};
 use crate::api::{Api, input};
@@ -42,7 +42,7 @@ struct Held {
     memory: Reservation,
     _open: OpenRequest,
     turn: Option<Arc<OwnedSemaphorePermit>>,
-    scan: Option<Arc<ScanPermit>>,
+    scan: Option<Arc<Permit>>,
 }
 
 impl Reading {
@@ -197,8 +197,7 @@ impl Reading {
     }
 
     pub async fn wait_to_scan(&mut self) -> Result<(), Problem> {
-        let permit =
-            self.api.scans.wait(&self.caller, &self.api.node.catalog(), self.deadline).await?;
+        let permit = self.api.wait_to_scan(&self.caller, self.deadline).await?;
         self.held.scan = Some(Arc::new(permit));
         Ok(())
     }

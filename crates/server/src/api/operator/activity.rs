@@ -62,10 +62,7 @@ pub async fn activity(
     Authorized { caller, .. }: Authorized,
     InQuery(lately): InQuery<Lately>,
 ) -> Reply {
-    let _scan = api
-        .scans
-        .wait(&caller, &api.node.catalog(), tokio::time::Instant::now() + PATIENCE)
-        .await?;
+    let _scan = api.wait_to_scan(&caller, tokio::time::Instant::now() + PATIENCE).await?;
     let glances = gather(&api, Duration::from_secs(lately.seconds.unwrap_or(60).into())).await;
     let statuses: Vec<_> = glances.iter().map(|glance| glance.status.clone()).collect();
     let catalog = api.node.catalog();

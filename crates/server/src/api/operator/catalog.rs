@@ -274,14 +274,19 @@ pub async fn replace(api: &Api, headers: &HeaderMap, command: Command) -> Result
 }
 
 pub async fn require_seen(api: &Api, headers: &HeaderMap) -> Result<CatalogVersion, Problem> {
-    let Some(seen) = input::seen(headers)? else {
-        let CatalogVersion(latest) = refreshed(api).await?.version();
-        return Err(Code::SeenRequired.because(format_args!(
-            "a late copy of this command could undo a later one; send it with the header \
-             `Hopwire-Seen: {latest}`, which is the `version` in GET /v1/catalog"
-        )));
+    // A version that has yet to come would let a late copy undo every command up to it.
+    let latest = match input::seen(headers)? {
+        Some(seen) => match at_least(api, seen).await?.version() {
+            latest if latest >= seen => return Ok(seen),
+            latest => latest,
+        },
+        None => refreshed(api).await?.version(),
     };
-    Ok(seen)
+    Err(Code::SeenRequired.because(format_args!(
+        "a late copy of this command could undo a later one; send it with the header \
+         `Hopwire-Seen: {}`, which is the `version` in GET /v1/catalog",
+        latest.0
+    )))
 }
 
 /// The directory checks the token in `headers` again, against its own state.

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::io;
 use std::time::Duration;
 
-use hopwire_machine::personal::{PersonalStore, counted_bytes};
+use hopwire_machine::personal::counted_bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -32,6 +32,15 @@ struct Usage {
     counted: u64,
     /// Since the last sweep began, which may have missed it.
     added: u64,
+    /// How many sweeps have begun.
+    round: u64,
+}
+
+/// What a file has been counted for before it is written.
+pub struct Charge {
+    firm: String,
+    bytes: u64,
+    round: u64,
 }
 
 impl Quota {
@@ -40,7 +49,7 @@ impl Quota {
     }
 
     /// Counts a file that is about to be written, if it fits in what the firm has left.
-    pub fn take(&self, firm: &str, length: usize) -> bool {
+    pub fn take(&self, firm: &str, length: usize) -> Option<Charge> {
         let (mut firms, bytes) = (self.firms.lock(), counted_bytes(length as u64));
         let usage = firms.entry(firm.into()).or_default();
         let fits = usage.counted + usage.added + bytes <= self.bytes;
@@ -49,13 +58,24 @@ impl Quota {
         if !fits || usage.added >= self.bytes / HASTENING_PART {
             self.hasten.notify_one();
         }
-        fits
+        fits.then(|| Charge { firm: firm.into(), bytes, round: usage.round })
+    }
+
+    /// For a file that was not written after all. A sweep that has begun since puts the count right itself.
+    pub fn give_back(&self, Charge { firm, bytes, round }: Charge) {
+        if let Some(usage) = self.firms.lock().get_mut(&firm).filter(|it| it.round == round) {
+            usage.added -= bytes;
+        }
     }
 
     /// Sweeps once, and returns when the next sweep is due.
-    pub async fn sweep_and_pause(&self, store: &PersonalStore, report: impl FnOnce(io::Error)) {
+    pub async fn sweep_and_pause(
+        &self,
+        sweep: impl Future<Output = io::Result<HashMap<String, u64>>>,
+        report: impl FnOnce(io::Error),
+    ) {
         let began = Instant::now();
-        let swept = self.recount(store.sweep()).await.map_err(report);
+        let swept = self.recount(sweep).await.map_err(report);
         // A wait for a silent store says nothing of its size.
         let took = swept.map_or(Duration::ZERO, |()| began.elapsed());
         sleep(PAUSE_MIN.max(PAUSE_IN_SWEEPS * took)).await;
@@ -69,6 +89,7 @@ impl Quota {
     ) -> io::Result<()> {
         for usage in self.firms.lock().values_mut() {
             usage.counted += std::mem::take(&mut usage.added);
+            usage.round += 1;
         }
         let found = sweep.await?;
         let mut firms = self.firms.lock();
@@ -87,14 +108,14 @@ mod tests {
     #[tokio::test]
     async fn a_firm_has_what_the_last_sweep_found_and_what_came_during_and_after_it() {
         let quota = Quota::new(4 * 4096);
-        let room_of = |firm| (0..9).take_while(|_| quota.take(firm, 1)).count();
+        let room_of = |firm| (0..9).take_while(|_| quota.take(firm, 1).is_some()).count();
         assert_eq!((room_of("acme"), room_of("bolt")), (4, 4));
 
         assert!(quota.recount(async { Err(io::Error::other("it is down")) }).await.is_err());
         assert_eq!(room_of("acme"), 0);
 
         let sweep = async {
-            assert!(quota.take("cork", 1));
+            assert!(quota.take("cork", 1).is_some());
             Ok([("acme".into(), 4096), ("cork".into(), 4096)].into())
         };
         quota.recount(sweep).await.unwrap();

@@ -89,7 +89,7 @@ async fn the_date_of_a_doubt_goes_with_the_resend_to_its_controller() {
 
 #[tokio::test]
 async fn a_command_goes_by_the_catalog_that_its_client_names() {
-    for version in [0, 7] {
+    for version in [0, 1] {
         let asked = asked("PUT /v1/quotas", &[("hopwire-seen", version)]).await;
         let Asked::Replace { seen, .. } = asked else { panic!("{asked:?}") };
         assert_eq!(seen, CatalogVersion(version));
@@ -97,7 +97,7 @@ async fn a_command_goes_by_the_catalog_that_its_client_names() {
 }
 
 #[tokio::test]
-async fn a_command_that_names_no_version_is_told_the_one_to_send() {
+async fn a_command_that_names_no_version_or_a_future_one_is_told_the_one_to_send() {
     for (line, body) in [
         ("POST /v1/programs", "module"),
         ("PUT /v1/members/east-1", r#"{"peer": "127.0.0.1:1", "url": "http://127.0.0.1:2"}"#),
@@ -109,6 +109,8 @@ async fn a_command_that_names_no_version_is_told_the_one_to_send() {
         ("DELETE /v1/nodes/east-1/drain", ""),
     ] {
         assert_rejected(line, &[TOKEN], body, (428, "seen_required")).await;
+        assert_rejected(line, &[TOKEN, ("hopwire-seen", "1000")], body, (428, "seen_required"))
+            .await;
         assert_rejected(line, &[TOKEN, SEEN, SEEN], body, (400, "invalid_parameter")).await;
     }
 }
