@@ -84,6 +84,10 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A file paid twice when another operator sent it again](file-pays-twice-under-another-name.md) | Fixed for a whole file that an operator sends |
 | [Files of payments were misread](files-of-payments-are-misread.md) | Fixed |
 | [A `Hopwire-Seen` from the future let a late command undo a later one](seen-from-the-future.md) | Fixed |
+| [Closures shared a loop's variables, and paid the wrong payee](closures-share-a-loops-variables.md) | Fixed in the third engine |
+| [The JavaScript engine differed from Node.js in defaults, long strings, generators, sorting and more](engine-differs-from-node.md) | Fixed in the third engine |
+| [The bundler moved functions that were declared in blocks, and hid early uses of constants](bundler-moves-declarations.md) | Fixed |
+| [A built-in function that is given a missing global traps for another argument's error](trap-for-another-argument.md) | Partly fixed |
 | [Restoring a controller's backup delivered its letters a second time](restore-delivers-letters-again.md) | Closed by [the restore](../backups.md) |
 | [Reads were stale when several clocks were wrong](stale-reads-by-clocks.md) | Fixed |
 | [A witness that had been replaced dated a read](replaced-witness-dates-a-read.md) | Fixed |

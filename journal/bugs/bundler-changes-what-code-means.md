@@ -33,7 +33,7 @@ Afterwards 72 entry points of packages were built, some of them minified. 66 loa
 
 **Test.** `sdk/typescript/test/bundling.test.js` runs each set of files in Node.js and in a handler. Four of its tests failed before. Another fails with plain `keepNames`, and the last pins the first trap above.
 
-**The limit.** In a file that is loaded by `import()` or `require`, esbuild declares the variables apart from their values, so one that is read too early is still `undefined`. The build warns of each such file.
+**The limit.** In a file that is loaded by `import()` or `require`, esbuild declares the variables apart from their values, so one that was read too early was still `undefined`. That was [mended later](bundler-moves-declarations.md).
 A package that says that it has no side effects is believed. A sloppy file has no lines in the table of places, even if it is the author's own.
 
 **Cost.** These figures are for this fix, [the missing globals](package-swallows-a-missing-global.md) and [dates](impossible-date-is-parsed.md) together. Builds are three runs of each in turn, on four cores of a busy machine.

@@ -229,6 +229,11 @@ impl Program {
     pub fn protocol_needed(&self) -> Option<(u32, &'static str)> {
         hopwire_vm::protocol_needed(&self.module)
     }
+
+    /// See [`hopwire_vm::is_on_an_earlier_engine`].
+    pub fn is_on_an_earlier_engine(&self) -> bool {
+        hopwire_vm::is_on_an_earlier_engine(&self.module)
+    }
 }
 
 impl Command {

@@ -40,6 +40,8 @@ pub mod since {
     pub const SERVICE: u32 = 27;
     /// The forms of a store's files, and of their keys in the archive, that earlier builds cannot read.
     pub const STORE_FORMS: u32 = 27;
+    /// A module names the third JavaScript engine. [`hopwire_vm::protocol_needed`] answers this for one.
+    pub const THIRD_ENGINE: u32 = 28;
 }
 
 /// The versions that a build speaks.

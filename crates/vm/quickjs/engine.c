@@ -5,6 +5,8 @@
 
 #include <quickjs.c>
 
+#include "fixes.h"
+#include "sort.h"
 #include "host.h"
 #include "heap.h"
 #include "places.h"

@@ -27,6 +27,15 @@ static no_inline void check_present(JSValueConst operand) {
     checked(JS_Call(ctx, report_use, JS_UNDEFINED, 1, &number));
 }
 
+/// Whether the TypeError that is about to be thrown is owed to something that is not missing.
+static bool is_cause_present;
+
+/// A TypeError is about to be thrown because of this operand.
+static void blame(JSValueConst operand) {
+    check_present(operand);
+    is_cause_present = !JS_IsUndefined(operand);
+}
+
 /// What a read of `key` gives when nothing has it. `object` is the lacking one on the way.
 static no_inline JSValue missed(JSObject *object, JSAtom key, bool is_bare_name) {
     JSValue given[] = {JS_MKPTR(JS_TAG_OBJECT, object), JS_AtomToValue(ctx, key)};
@@ -39,8 +48,10 @@ static no_inline JSValue missed(JSObject *object, JSAtom key, bool is_bare_name)
 }
 
 /// Built-in functions refuse their arguments in too many places to patch, so this looks at all the
-/// arguments of those that are running.
+/// arguments of those that are running, unless the cause is known.
 static void check_arguments_present(JSStackFrame *frame) {
+    if (is_cause_present) frame = NULL;
+    is_cause_present = false;
     for (; frame && JS_IsObject(frame->cur_func) && !JS_GetFunctionBytecode(frame->cur_func);
          frame = frame->prev_frame) {
         if (JS_VALUE_GET_OBJ(frame->cur_func)->class_id != JS_CLASS_C_FUNCTION) continue;

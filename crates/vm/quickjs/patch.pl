@@ -1,4 +1,4 @@
-# Our changes to quickjs-ng. `build` runs this on each file, and it stops if one no longer applies.
+# What makes quickjs-ng a guest of Hopwire. `build` runs this on each file, and it stops if one no longer applies.
 
 if ($ARGV =~ /quickjs\.c$/) {
     # These functions lose their bodies, and get others from this folder.
@@ -10,14 +10,11 @@ if ($ARGV =~ /quickjs\.c$/) {
     s/if \(unlikely\(js_poll_interrupts\(ctx\)\)\)\s+goto exception;/sf->cur_pc = pc + 1;/g == 7 or die;
     s/unlikely\(--ctx->interrupt_counter <= 0\)/false/ or die;
 
-    # A fix: a negative bigint and a negative number were compared by their magnitudes, so `-1n < -5`.
-    s/if \(f < e\)\s+return -1;\s+else\s+return 1;/return (f < e) == a_sign ? 1 : -1;/g == 1 or die;
-
     # The rest serves lacking.h. An `undefined` may carry a number, which must not be taken for its value.
     s/(\(uint32_t\)JS_VALUE_GET_TAG\(op1\) <= )JS_TAG_UNDEFINED/$1JS_TAG_NULL/g == 5 or die;
     s/(case JS_TAG_UNDEFINED:\n[^\n;]*)JS_VALUE_GET_INT\(val\)/$1(JS_IsUndefined(val) ? 0 : JS_VALUE_GET_INT(val))/g == 7 or die;
     s/(?=^static int JS_InitAtoms)/
-        static void check_present(JSValueConst), check_arguments_present(JSStackFrame *);
+        static void blame(JSValueConst), check_arguments_present(JSStackFrame *);
         static JSValue missed(JSObject *, JSAtom, bool), past_limit(JSContext *, const char *, ...);\n/m or die;
 
     # A read that finds nothing remembers whether it passed an object that lacks something.
@@ -37,9 +34,10 @@ if ($ARGV =~ /quickjs\.c$/) {
         [parent_class => qr/JS_ThrowTypeError\(ctx, "parent class must be constructor"\);/],
     );
     for my $use (@uses) {
-        s/$use->[1]/{ check_present($use->[0]); $& }/g == 1 or die "$use->[1]";
+        s/$use->[1]/{ blame($use->[0]); $& }/g == 1 or die "$use->[1]";
     }
-    s/not_a_function:\K/ check_present(func_obj);/g == 2 or die;
+    s/not_a_function:\K/ blame(func_obj);/g == 2 or die;
+    s/(?=JS_ThrowTypeErrorAtom\(ctx, "'%s' is read-only")/blame(JS_NULL);/g == 1 or die;
     s/(?=add_backtrace = !rt->in_out_of_memory &&)/if (error_num == JS_TYPE_ERROR) check_arguments_present(sf);/g == 1 or die;
 
     # Node.js has these limits only far higher, or not at all.
@@ -47,16 +45,4 @@ if ($ARGV =~ /quickjs\.c$/) {
     s/js_parse_error\(s(?=, "Too many arguments)/past_limit(s->ctx/g == 1 or die;
     s/> INT32_MAX\)\s*\{?\s*(?:return )?\KJS_ThrowRangeError\(ctx, "invalid array buffer length"/past_limit(ctx, "an ArrayBuffer is too large"/g == 2 or die;
     s/(?=JS_ThrowSyntaxError\(ctx, "%s", error_msg\);)/if (!strncmp(error_msg, "too many", 8)) past_limit(ctx, "a regular expression has %s", error_msg);/g == 1 or die;
-}
-
-if ($ARGV =~ /dtoa\.c$/) {
-    # A fix: some powers of two were printed with a digit more than they need. Floats are further
-    # apart above one than below, so digits that round up may read back when the nearest do not.
-    s{(?=/\* remove useless trailing zero digits \*/)}{
-        if (P_found && m == (uint64_t)1 << 52 && mant + 1 < mant_max1) {
-            mpb_set_u64(tmp1, mant);
-            mul_pow_round_to_d(&e1, tmp1, radix1, radix_shift, E - P, JS_RNDN);
-            mant += e1 < e;
-        }
-    }g == 1 or die;
 }

@@ -55,7 +55,7 @@ pub use engine::{keep_compiled_code_in, obstacle_to_native_code};
 pub use machine::{Interruption, Machine};
 pub use module::InvalidModule;
 pub use program::{Program, fuel_max, inspect, is_compiled, protocol_needed, reread_schema};
-pub use script::{is_script, module_of_script};
+pub use script::{is_on_an_earlier_engine, is_script, module_of_script};
 
 /// All that a program's run depends on, besides the objects it reads.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

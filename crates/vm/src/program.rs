@@ -11,7 +11,7 @@ use crate::limits::{CONSERVING_ABI_VERSION, STACK_BYTES_MAX};
 use crate::memory::{Cell, Image};
 use crate::module::{ABI_SECTION, InvalidModule, Module};
 use crate::place::Places;
-use crate::script::{Script, names_a_later_engine, section};
+use crate::script::{Script, engine_number, section};
 use crate::{EngineFailure, declaration, limits, meter};
 
 pub(crate) const SCHEMA_SECTION: &str = "hopwire.schema";
@@ -35,16 +35,17 @@ pub fn inspect(module: &[u8]) -> Result<Schema, InvalidModule> {
 /// The protocol that must be in force before a valid module is deployed, and what in it needs that.
 /// `None` if every build that can be in a cluster with this one runs it.
 pub fn protocol_needed(module: &[u8]) -> Option<(u32, &'static str)> {
-    match names_a_later_engine(module) {
-        true => Some((27, "TypeScript programs that this release builds")),
-        false => has_conservation(module).then_some((27, "conserved tallies")),
+    match engine_number(module) {
+        Some(3..) => Some((28, "TypeScript programs that this release builds")),
+        Some(2) => Some((27, "TypeScript programs for the second JavaScript engine")),
+        _ => has_conservation(module).then_some((27, "conserved tallies")),
     }
 }
 
 /// Whether the version of the rules that a module names has conserved tallies.
 pub(crate) fn has_conservation(module: &[u8]) -> bool {
     section(module, ABI_SECTION) == Some(&CONSERVING_ABI_VERSION.to_le_bytes())
-        || names_a_later_engine(module)
+        || engine_number(module) > Some(1)
 }
 
 /// The schema of a module that [`inspect`] has accepted, if it may have members that the binary

@@ -24,7 +24,7 @@ use crate::{EngineFailure, InvalidModule, Invocation, Need, Program, World, decl
 
 /// Every engine that a module may name, under its hash, and last the one that new modules get.
 /// Fuel and the texts of errors differ between any two builds, so **none is ever changed or removed**.
-static ENGINES: [(&str, &[u8]); 2] = [
+static ENGINES: [(&str, &[u8]); 3] = [
     (
         "cc387f5670d1e85a92c54be38093151a47a60d678677df6db0dc3ad778182217",
         include_bytes!("../quickjs/1.wasm"),
@@ -32,6 +32,10 @@ static ENGINES: [(&str, &[u8]); 2] = [
     (
         "044e142bf647c87fc63afda387909501f80d8be3ad581b45a84b358cc662615f",
         include_bytes!("../quickjs/2.wasm"),
+    ),
+    (
+        "77b9677adb2a406c52bf42f7dbf49fd76b2f94531b8e26326b091438af8956ee",
+        include_bytes!("../quickjs/3.wasm"),
     ),
 ];
 
@@ -58,9 +62,16 @@ pub fn is_script(module: &[u8]) -> bool {
     section(module, ENGINE_SECTION).is_some()
 }
 
-/// Whether a valid module holds JavaScript for any engine but the first.
-pub(crate) fn names_a_later_engine(module: &[u8]) -> bool {
-    section(module, ENGINE_SECTION).is_some_and(|named| named != ENGINES[0].0.as_bytes())
+/// Whether a valid module holds JavaScript for another engine than the one that new modules get. It
+/// keeps that engine's bugs until it is built again.
+pub fn is_on_an_earlier_engine(module: &[u8]) -> bool {
+    engine_number(module).is_some_and(|number| number < ENGINES.len())
+}
+
+/// The number of the engine that a valid module names, from 1. `None` if it holds no JavaScript.
+pub(crate) fn engine_number(module: &[u8]) -> Option<usize> {
+    let named = section(module, ENGINE_SECTION)?;
+    Some(1 + ENGINES.iter().take_while(|(hash, _)| hash.as_bytes() != named).count())
 }
 
 /// Loads what the TypeScript SDK has bundled, to learn its schema, and makes a module of the two.

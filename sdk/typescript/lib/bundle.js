@@ -13,6 +13,9 @@ import { ENTRY, SDK, isPackages } from "./sources.js";
  */
 
 const OUTPUT = "program.js";
+const CODE = /\.[cm]?[jt]sx?$/;
+/** A byte order mark, and a line that begins with `#!`. */
+const BEFORE_CODE = /^\uFEFF?(?:#!.*\r?\n)?/;
 const LINK_TO_MAP = /\/\/[#@] sourceMappingURL=[^\s"'`]*\s*$/;
 const NO_NODE =
   "is part of Node.js. A program has no files, network or processes, so use a package in plain JavaScript";
@@ -60,7 +63,6 @@ export async function bundle(folder, name) {
   const built = await build(options).catch(explainBuiltIns);
   const changes = changesFor(built.metafile, bundledIn(built).map);
   const emptied = emptiedImports(folder, built.metafile);
-  if (changes.size === 0 && emptied.size === 0) return bundledIn(built);
   const plugins = [changing(folder, changes), emptying(emptied)];
   return bundledIn(await build({ ...options, logLevel: "error", plugins }));
 }
@@ -74,7 +76,7 @@ function bundledIn({ outputFiles: [map, code] }) {
 }
 
 /**
- * Finds the files that esbuild must be given again, with a change.
+ * What must change in each file, now that esbuild has said which are modules.
  *
  * @param {import("esbuild").Metafile} metafile
  * @param {SourceMap} map
@@ -84,16 +86,21 @@ function changesFor({ inputs, outputs }, map) {
   const mapped = new Set(map.sources.map(decodeURIComponent));
   const changes = new Map();
   for (const [file, { format, bytes }] of Object.entries(inputs)) {
-    if (bytes === 0 || !/\.[cm]?js$/.test(file)) continue;
+    if (bytes === 0 || !CODE.test(file)) continue;
+    const isTypeScript = /\.[cm]?tsx?$/.test(file);
     // A package's own source map would lead to other files than those that are run.
     const isKept = outputs[OUTPUT].inputs[file]?.bytesInOutput > 0;
     const hasMap = isPackages(file) && isKept && !mapped.has(file);
     // esbuild takes a file with no imports or exports for an ES module, and Node.js for CommonJS. A
     // `this` at the top level settles it, unless the file's package says that it holds modules.
-    const ending = format ? "" : "\n;this";
-    /** @type {(text: string) => string} */
-    const change = (text) => (hasMap ? text.replace(LINK_TO_MAP, "") : text) + ending;
-    if (hasMap || ending) changes.set(file, change);
+    const ending = format || isTypeScript ? "" : "\n;this";
+    // Unless a file says that it is strict, esbuild may let a function that is declared in a block
+    // hide names outside that block, as sloppy mode does.
+    const directive = format === "esm" || isTypeScript ? '"use strict";' : "";
+    changes.set(file, (/** @type {string} */ text) => {
+      const unlinked = hasMap ? text.replace(LINK_TO_MAP, "") : text;
+      return unlinked.replace(BEFORE_CODE, `$&${directive}`) + ending;
+    });
   }
   return changes;
 }
@@ -108,9 +115,9 @@ function changing(folder, changes) {
   return {
     name: "hopwire",
     setup: (builder) =>
-      builder.onLoad({ filter: /\.[cm]?js$/ }, async ({ path }) => {
+      builder.onLoad({ filter: CODE }, async ({ path }) => {
         const change = byPath.get(path);
-        return change && { contents: change(await readFile(path, "utf8")) };
+        return change && { contents: change(await readFile(path, "utf8")), loader: "default" };
       }),
   };
 }

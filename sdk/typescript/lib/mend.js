@@ -2,15 +2,11 @@
 
 import { shortenDates } from "./mend/dates.js";
 import { guardWhatIsLacking } from "./mend/lacking.js";
-import {
-  findDirectEvals,
-  findLateModules,
-  keepDeadZones,
-  keepNamespaces,
-  keepSloppyMode,
-} from "./mend/modules.js";
+import { keepLateDeadZones } from "./mend/late-modules.js";
+import { findDirectEvals, keepDeadZones, keepNamespaces, keepSloppyMode } from "./mend/modules.js";
 import { keepNames } from "./mend/names.js";
 import { encloseNestedNew } from "./mend/nested-new.js";
+import { declareInSwitches } from "./mend/switches.js";
 import { restoreTemplates } from "./mend/templates.js";
 
 /**
@@ -19,7 +15,9 @@ import { restoreTemplates } from "./mend/templates.js";
  * @returns {string[]} Warnings about what may still differ.
  */
 export function mend(bundle, folder) {
+  keepLateDeadZones(bundle, folder);
   keepNames(bundle);
+  declareInSwitches(bundle);
   keepDeadZones(bundle, folder);
   keepNamespaces(bundle);
   shortenDates(bundle);
@@ -27,5 +25,5 @@ export function mend(bundle, folder) {
   restoreTemplates(bundle);
   guardWhatIsLacking(bundle);
   keepSloppyMode(bundle, folder);
-  return [...findDirectEvals(bundle), ...findLateModules(bundle)];
+  return findDirectEvals(bundle);
 }

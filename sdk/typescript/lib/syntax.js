@@ -105,11 +105,20 @@ export class Bundle {
    * @returns {boolean} Whether what the node came from begins so, in its own file.
    */
   cameFrom(node, pattern) {
+    return this.matchAtOrigin(node, pattern) !== undefined;
+  }
+
+  /**
+   * @param {Node} node
+   * @param {RegExp} pattern A sticky one.
+   * @returns {string | undefined} What it matches where the node came from, in its own file.
+   */
+  matchAtOrigin(node, pattern) {
     const { offset, source, line, column } = this.originAt(node.start);
-    if (offset !== node.start || source < 0) return false;
+    if (offset !== node.start || source < 0) return undefined;
     const text = this.texts[source] ?? "";
     pattern.lastIndex = (this.#lineStartsInSources[source] ??= lineStartsOf(text))[line] + column;
-    return pattern.test(text);
+    return pattern.exec(text)?.[0];
   }
 
   /**

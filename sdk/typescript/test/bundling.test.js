@@ -169,12 +169,36 @@ test("imports run in order, and give what they do in Node.js", () => {
   });
 });
 
+test("a file that runs on demand cannot use its variables before they are set", () => {
+  const late = `import { outcome } from "./outcome.js";
+    const uses = () => [() => RATE * 2, () => ({ fee }), () => typeof unset, () => (count += 1), () => (unset = unset ?? 1),
+      () => new Plan().rate, () => [first, rest], () => old, () => four].map(outcome);
+    export const seen = [uses()];
+    export const RATE = 5, fee = RATE + 1;
+    let unset, count = 0;
+    seen.push(uses());
+    class Plan { rate = RATE; }
+    const { first = 1, ...rest } = { second: 2 };
+    var old = 3;
+    export default 4;
+    import four from "./late.js";
+    let last;
+    seen.push(uses(), last);
+    export let never;`;
+  agreesWithNode({
+    "src/outcome.js":
+      "export const outcome = (work) => { try { return work(); } catch (error) { return error.name; } };",
+    "src/late.js": late,
+    "src/cases.js": `const RATE = 0, late = await import("./late.js");
+      export const cases = { it: () => [RATE, late.seen, late.fee, late.never] };`,
+  });
+});
+
 test("the build says where a file cannot mean what it does in Node.js", () => {
   for (const [code, status, told] of [
     ["with (Math) exports.pi = PI;", 1, "old/index.js:1"],
     ["\nexports.f = function () { arguments = []; };", 1, "old/index.js:2"],
     ["export const f = (name) => eval(name); f('1');", 0, "the package old calls eval"],
-    ["import('./index.js'); export const one = 1;", 0, "the package old is reached by import()"],
   ]) {
     const files = { ...packageOf("old", code), "src/cases.js": 'import "old"; export let cases;' };
     const ran = hopwireTest(programOfCases(files, ["test it builds"]));

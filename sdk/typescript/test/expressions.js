@@ -4,6 +4,8 @@
 // date, `$r` a regular expression, `$i` a small integer and `$x` anything. `hop(v)` gives `v`, after
 // moving the program. `a|b` between « and » is a choice.
 
+import { randomness } from "./randomness.js";
+
 // prettier-ignore
 const LEAVES = {
   i: ["0", "1", "2", "3", "5", "(-1)", "(-2)"],
@@ -37,12 +39,7 @@ const FORMS = {
  * @returns {string[]}
  */
 export function expressions(seed, count) {
-  let state = seed;
-  /** @type {(choices: string[]) => string} */
-  const pick = (choices) => {
-    state = (Math.imul(state, 1_664_525) + 1_013_904_223) >>> 0;
-    return choices[Math.floor((state / 2 ** 32) * choices.length)];
-  };
+  const pick = randomness(seed);
   /** @type {(most: number, choices: string[]) => string} */
   const some = (most, choices) =>
     Array.from({ length: 1 + Number(pick([..."012345678"].slice(0, most))) }, () =>

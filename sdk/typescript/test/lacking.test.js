@@ -319,6 +319,30 @@ test("what stands for a missing global is undefined in every other way", () => {
   });
 });
 
+/** Each throws a TypeError in Node.js too, and not because of `globalThis.URL`. */
+const refusedForAnother = (uses) => ({
+  "src/cases.js": `export const cases = { ...[${uses.map(swallowed)}] };`,
+});
+
+test("a built-in function that is given a missing global may throw for another reason", () => {
+  agreesWithNode(
+    refusedForAnother([
+      "Object.assign(null, globalThis.URL)",
+      "[1].map(5, globalThis.URL)",
+      "Reflect.apply({}, globalThis.URL, [])",
+      "Object.freeze([1]).fill(globalThis.URL)",
+    ]),
+  );
+});
+
+test(
+  "so may one that checks its arguments by itself",
+  { todo: "journal/bugs/trap-for-another-argument.md" },
+  () => {
+    agreesWithNode(refusedForAnother(["Object.defineProperty(5, globalThis.URL, {})"]));
+  },
+);
+
 test("a limit that Node.js does not have ends the transaction", () => {
   eachTraps([
     ["2n ** 2000000n", "BigInt is too large"],

@@ -22,6 +22,7 @@ pub fn show(cluster: &Cluster) {
     explain_services(cluster);
     explain_full_disks(cluster);
     list_storage_quotas(cluster);
+    list_programs_on_earlier_engines(cluster);
     explain_certificates(cluster);
     explain_detours(cluster);
     explain_rejoins(cluster);
@@ -171,6 +172,14 @@ fn list_storage_quotas(cluster: &Cluster) {
     };
     let lines = cluster.short_of_storage.iter().map(line).collect();
     list("These members need more storage, from `hopwire quota set MEMBER --storage SIZE`:", lines);
+}
+
+fn list_programs_on_earlier_engines(cluster: &Cluster) {
+    let names = cluster.rest.get("on_earlier_engines").and_then(|names| names.as_array());
+    let lines = names.into_iter().flatten().filter_map(|name| Some(name.as_str()?.to_owned()));
+    let heading = "These TypeScript programs are on an earlier JavaScript engine, which can compute wrong values that no audit finds.
+Build each again with this release, and deploy it:";
+    list(heading, lines.collect());
 }
 
 fn explain_detours(cluster: &Cluster) {

@@ -6,13 +6,13 @@ use std::fs;
 use std::path::Path;
 
 use hopwire_client::Method;
-use hopwire_local::TALLYHALL;
+use hopwire_local::{Shape, TALLYHALL};
 use hopwire_model::Digest;
 use hopwire_vm::inspect;
 use serde_json::{Value, json};
 
 use crate::audits::audit;
-use crate::harness::{TestCluster, committed, copy_dir, eventually, hopwire, run};
+use crate::harness::{TestCluster, committed, copy_dir, eventually, hopwire, packed, run};
 use crate::ledger::Ledger;
 use crate::members::client_for;
 
@@ -283,4 +283,19 @@ async fn renamed_fields_can_be_rolled_back_and_widened_ones_cannot() {
     assert!(refusal.contains("has widened till.last"), "{refusal}");
     audit(&cluster, &["--sum", "till.cents=7", "--sum", "till.sum=7"]);
     audit_with_its_export(&cluster);
+}
+
+#[tokio::test]
+async fn status_names_a_program_that_is_on_an_earlier_engine() {
+    const EARLIER: &[u8] = include_bytes!("../../../vm/tests/frozen/frozen-2.wasm");
+    const LATEST: &[u8] = include_bytes!("../../../vm/tests/frozen/frozen-3.wasm");
+    let cluster = TestCluster::start_shaped(Shape { is_empty: true, ..packed(1) }).await;
+    for (module, is_named) in [(EARLIER, true), (LATEST, false)] {
+        cluster.client.deploy(module.to_vec()).await.unwrap();
+        eventually("the status shows the version in force", async || {
+            let status = run(&mut cluster.hopwire(["status"])).expect_code(0);
+            (status.stdout.contains("and deploy it:\n  frozen\n") == is_named).then_some(())
+        })
+        .await;
+    }
 }

@@ -112,18 +112,3 @@ export function findDirectEvals(bundle) {
   const harm = "calls eval, which may not see the variables at the top level of its file";
   return [...new Set(users)].map((user) => `${user} ${harm}`);
 }
-
-/**
- * The variables of an ES module that runs only on demand are declared in one place and set in
- * another, so `keepDeadZones` cannot help them.
- *
- * @param {Bundle} bundle
- * @returns {string[]} Warnings.
- */
-export function findLateModules(bundle) {
-  const users = bundle.helper("__esm").calls.map((call) => call.arguments[0].properties[0]);
-  const harm = "a constant of it that is read before it is set is undefined, where Node.js throws";
-  return [...new Set(users.map(({ key }) => userOf(key.value)))].map(
-    (user) => `${user} is reached by import() or require, so ${harm}`,
-  );
-}

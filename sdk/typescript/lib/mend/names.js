@@ -4,6 +4,7 @@
 // name of every function, which would cost fuel each time that a handler makes a closure.
 
 import { asNode } from "../syntax.js";
+import { wasFunctionDeclaration } from "./switches.js";
 
 /** @typedef {import("../syntax.js").Node} Node */
 
@@ -35,15 +36,27 @@ export function keepNames(bundle) {
  */
 function nameDeclared(bundle, call, helper) {
   const [target, { value: name }] = call.arguments;
-  const declared = asNode(bundle.references.get(target)?.resolved?.defs[0].node);
-  if (declared?.type !== "FunctionDeclaration" || call.parent.expression !== call) return;
-  const block = declared.parent;
-  const first = block.body?.find?.((/** @type {Node} */ statement) => !statement.directive);
-  if (!first) return;
-  bundle.edited.update(call.start, call.end, "");
-  if (target.name === name) return;
-  const at = block === bundle.tree ? helper.end : first.start;
-  bundle.edited.appendLeft(at, `${bundle.code.slice(call.start, call.end)};`);
+  // A parameter or a `var` can have the same name as the function.
+  const declared = bundle.references
+    .get(target)
+    ?.resolved?.defs.find(
+      (it) => it.type === "FunctionName" || wasFunctionDeclaration(asNode(it.node)),
+    );
+  if (!declared || call.parent.expression !== call) return;
+  const statement = asNode(declared.parent ?? declared.node);
+  const block = statement.parent;
+  const naming = bundle.code.slice(call.start, call.end);
+  if (target.name === name) {
+    bundle.edited.update(call.start, call.end, "");
+  } else if (block.type === "SwitchCase") {
+    // The test of the first clause always runs, and this one never matches.
+    bundle.edited.update(call.start, call.end, "");
+    bundle.edited.appendLeft(block.parent.cases[0].start, `case(${naming},0/0):`);
+  } else if (statement.type === "FunctionDeclaration" && Array.isArray(block.body)) {
+    const first = block.body.find((/** @type {Node} */ it) => !it.directive);
+    bundle.edited.update(call.start, call.end, "");
+    bundle.edited.appendLeft(block === bundle.tree ? helper.end : first.start, `${naming};`);
+  }
 }
 
 /**

@@ -105,3 +105,11 @@ async fn a_module_that_the_old_build_cannot_run_waits_for_the_finish() {
     assert_eq!([deploy(26, NEW).await, deploy(26, CONSERVING).await], [(409, false); 2]);
     assert!(deploy(26, OLD).await.1 && deploy(27, NEW).await.1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn so_does_a_module_for_the_third_javascript_engine() {
+    const THIRD: &[u8] = include_bytes!("../../../../vm/tests/frozen/frozen-3.wasm");
+    let protocol = hopwire_directory::since::THIRD_ENGINE;
+    assert_eq!(deploy(protocol - 1, THIRD).await, (409, false));
+    assert!(deploy(protocol, THIRD).await.1);
+}

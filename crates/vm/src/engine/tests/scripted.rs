@@ -13,6 +13,7 @@ use crate::{Finished, InvalidModule, Invocation, Machine, Need, Step, World, ins
 
 const FROZEN: &[u8] = include_bytes!("../../../tests/frozen/frozen.wasm");
 const FROZEN_2: &[u8] = include_bytes!("../../../tests/frozen/frozen-2.wasm");
+const FROZEN_3: &[u8] = include_bytes!("../../../tests/frozen/frozen-3.wasm");
 
 /// Meets so many needs, each with an account that has only defaults, and counts what is logged.
 struct Visit {
@@ -88,6 +89,20 @@ fn so_does_a_script_for_the_second_javascript_engine() {
         ("dive", json!({"depth": 300}), "300; 2 read, 0 written, 0 logged"),
         ("dive", json!({"depth": 9999}), "stack_overflow index.ts:11: the program's calls nest too deeply; 1 read, 0 written, 0 logged"),
         ("burn", json!({}), "out_of_fuel index.ts:33: the program ran for too long; look for an endless loop, or do less at once; 10 read, 0 written, 31011 logged"),
+        ("hoard", json!({}), "out_of_memory index.ts:37: the program used more than 16777216 bytes of memory; do less at once; 3 read, 0 written, 0 logged"),
+        ("crash", json!({}), "trapped index.ts:40: TypeError: cannot read property 'length' of undefined; 2 read, 0 written, 0 logged"),
+    ]);
+}
+
+#[test]
+fn so_does_a_script_for_the_third_javascript_engine() {
+    #[rustfmt::skip]
+    ends_as(FROZEN_3, &[
+        ("mix", json!({}), "\"1,2,3 0.970347824961129 148.4131591025766 9221120237041090560 1970-01-01T00:00:00.000Z\"; 6 read, 1 written, 0 logged"),
+        ("litter", json!({}), "30; 4 read, 0 written, 0 logged"),
+        ("dive", json!({"depth": 300}), "300; 2 read, 0 written, 0 logged"),
+        ("dive", json!({"depth": 9999}), "stack_overflow index.ts:11: the program's calls nest too deeply; 1 read, 0 written, 0 logged"),
+        ("burn", json!({}), "out_of_fuel index.ts:33: the program ran for too long; look for an endless loop, or do less at once; 10 read, 0 written, 30889 logged"),
         ("hoard", json!({}), "out_of_memory index.ts:37: the program used more than 16777216 bytes of memory; do less at once; 3 read, 0 written, 0 logged"),
         ("crash", json!({}), "trapped index.ts:40: TypeError: cannot read property 'length' of undefined; 2 read, 0 written, 0 logged"),
     ]);

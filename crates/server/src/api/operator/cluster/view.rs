@@ -52,6 +52,10 @@ pub struct ClusterView<'a> {
     outages: Vec<OutageView<'a>>,
     /// The members that have used 90% of their storage quotas.
     short_of_storage: Vec<ShortOfStorage>,
+    /// The TypeScript programs in force that an earlier release built, which keep the bugs of its
+    /// JavaScript engine until they are built again. Left out if there are none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    on_earlier_engines: Vec<&'a str>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -255,6 +259,9 @@ impl<'a> ClusterView<'a> {
                 .map(|end| hopwire_machine::clock::as_date(end).to_string()),
             nodes: placement.nodes().map(view).collect(),
             short_of_storage: ShortOfStorage::all(catalog, &api.node.stored()),
+            on_earlier_engines: (catalog.programs().filter(|it| it.is_on_an_earlier_engine()))
+                .map(|program| &*program.schema.name)
+                .collect(),
             balancer: BalancerView::new(catalog, statuses),
             outages: OutageView::all(placement, &Vec::from_iter(catalog.revoked()), statuses),
         }
