@@ -167,7 +167,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [`typeof`, line ends, a top-level `var`, a default export and a local `send` meant something else](six-constructs-meant-something-else.md) | Fixed |
 | [An index beyond a string's end gave "" or -1](index-beyond-a-string.md) | Fixed |
 | [Constants in a cycle of imports stopped building](constants-in-a-cycle.md) | Fixed, with a limit |
-| [In a cycle of imports, an arrow function cannot use a global of a file that has yet to run](arrow-function-in-a-cycle.md) | Open |
+| [In a cycle of imports, an arrow function cannot use a global of a file that has yet to run](arrow-function-in-a-cycle.md) | Fixed |
 | [`==`, `instanceof` and `typeof` differ from TypeScript in a few corners](equality-and-instances-differ.md) | Fixed |
 | [Two versions of a package were built as one](two-versions-of-a-package.md) | Fixed |
 | [A package took a missing global for bad input](package-swallows-a-missing-global.md) | Fixed |

@@ -1,6 +1,6 @@
 # In a cycle of imports, an arrow function cannot use a global of a file that has yet to run
 
-**Status.** Open. The build fails and names the global, so no answer is wrong.
+**Status.** Fixed, at the second try.
 
 **Found by.** A tester of the clients and SDKs.
 
@@ -11,11 +11,12 @@ So it does for a `let`, an object, or a negative number.
 **Cause.** [Imports run first](import-is-not-run-first.md), and the compiler compiles an arrow function's body where it stands. It has not yet compiled
 the global then, and may not know its type.
 
-**Fix.** Only [for a constant that is a plain literal](constants-in-a-cycle.md). To compile any other global there would run its initializer too early.
+**Fix.** The body of such an arrow function is compiled after the whole top level (`sdk/assemblyscript/lib/arrows.js`), and traps if it is called before the global is set. The allocator is set up where the function stands.
+To compile the global there instead would run its initializer too early.
 
-**Test.** The tests marked `todo` with this file's name in `sdk/assemblyscript/test/order.test.js`, which are expected to fail.
+**Test.** The tests of `sdk/assemblyscript/test/order.test.js` that end "and traps if it is called before that has run", which replace two that were marked `todo`, and "an arrow function that waits for another file can be the first to allocate".
 
-**Cost.** Write a `function`, or move the global to a file outside the cycle.
+**Cost.** None for a program without such a function: the modules in this repository are unchanged, byte for byte. If such a body is the first to use `Symbol.for` or one of the program's `@lazy` globals, a call of it from the top level traps.
 
 ## A fix that was undone
 
@@ -23,4 +24,5 @@ the global then, and may not know its type.
 The library's lazy globals are set where their first use is compiled. If the waiting body was the first to allocate, the allocator was set up last, and a call from the top level wrote over the static data.
 No test had allocated over 1 kB there. A wrong value is worse than a build that fails, so it was undone.
 
-**Left to try.** The same, with the lazy globals of the allocator, of symbols and of the program set where the arrow function stood.
+The present fix is that one, with the allocator set up in time. It is the only lazy global of the library that is set at the start and has no check, since those of symbols and of the program trap while they are unset.
+The new test gives garbage without that line.

@@ -18,7 +18,8 @@ it, or if another file in a cycle has run code before its declaration. The check
 | Refuse the build if top-level code can reach such a read | It refuses sound programs that build today, such as one whose read is in a branch that is not taken at the start |
 | Check in the expression itself | The use is then no constant. That was the earlier bug: callbacks could not capture it, and enums could not use it |
 
-Within one file, a constant may still have its value before its declaration, and an enum's members always have theirs.
+Within one file, a method that was reached through an interface could at first still read a constant before its declaration. A constant now also gets a flag if its own file has run code before it,
+which "a method that is reached through an interface does not see a constant of its own file too early" shows. An enum's members always have their values.
 
 **Test.** The tests that end "traps only if it reads the constant before its file has run" in `sdk/assemblyscript/test/order.test.js`, and the one after them. All 13 failed before.
 

@@ -8,6 +8,7 @@
 import binaryen from "binaryen";
 import { BinaryOp, CommonFlags, Compiler, Constraints, DecoratorFlags, LiteralKind, NodeKind, ReportMode, Token, Type, TypeRef, UnaryOp } from "assemblyscript";
 import { checkArithmetic, refuseWideningTooLate } from "./arithmetic.js";
+import { postponeArrowsInCycles } from "./arrows.js";
 import { correctClasses } from "./classes.js";
 import { trapEarlyUsesOfConstants } from "./constants.js";
 import { refuseSightOfUnsetFields, trapReadsOfUnsetFields } from "./construction.js";
@@ -44,6 +45,8 @@ export function correctCompiler() {
   correctClasses();
   refuseSightOfUnsetFields();
   trapReadsOfUnsetFields();
+  // Before `correctFunctions`, which must settle a function's type even if its body waits.
+  postponeArrowsInCycles();
   correctFunctions();
   testInstancesWhenRunning();
   takeTypeofWhenRunning();

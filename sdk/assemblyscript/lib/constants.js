@@ -1,4 +1,4 @@
-// In a cycle of imports, a function can be called before the file of a constant that it uses has run. TypeScript throws then, and
+// A function can be called before a constant that it uses has been declared, above all in a cycle of imports. TypeScript throws then, and
 // the program traps. See compiler.js.
 //
 // The use itself must stay a constant, for the compiler to fold and for callbacks to capture. So its check goes before the
@@ -6,10 +6,11 @@
 
 import binaryen from "binaryen";
 import { CommonFlags, Compiler, DecoratorFlags, Flow, LiteralKind, NodeKind, Token, TypeRef, UnaryOp } from "assemblyscript";
+import { isAnyArrowWaiting } from "./arrows.js";
 import { complain } from "./expressions.js";
-import { isConstant, isInCycle, trapAsUnset } from "./globals.js";
+import { isConstant, trapAsUnset } from "./globals.js";
 import { hasActed } from "./order.js";
-import { isProgram } from "./sources.js";
+import { isInCycle, isProgram } from "./sources.js";
 
 /** Those whose declarations the compiler has come to. It compiles the top level in the order in which that runs. */
 const declared = new WeakSet();
@@ -28,7 +29,8 @@ export function trapEarlyUsesOfConstants() {
     if (!isCompiled || !isOwnConstant(global) || declared.has(global)) return isCompiled;
     declared.add(global);
     // A method that is reached through an interface is compiled last of all, however early it runs.
-    if ([...this.program.filesByName.values()].some((file) => file !== global.file && hasActed(file) && isInCycle(file))) flag(this, global);
+    const mayHaveBeenUsed = [...this.program.filesByName.values()].some((file) => hasActed(file) && (file === global.file || isInCycle(file)));
+    if (mayHaveBeenUsed || isAnyArrowWaiting(this)) flag(this, global);
     if (flagged.has(global)) this.currentBody.push(this.module.global_set(flagOf(global), this.module.i32(1)));
     return isCompiled;
   };
@@ -38,7 +40,7 @@ export function trapEarlyUsesOfConstants() {
     if (sourceFunction === sourceFunction.file.startFunction) {
       if (flagged.has(global) && !declared.has(global)) complain(this, node, `\`${global.name}\` is used before its declaration has run; move it to a file outside the cycle of imports`);
     } else {
-      // An arrow function's body is compiled where it stands, which may be before the constant's file.
+      // A function that the top level calls is compiled there, which may be before the constant's file.
       if (!global.is(CommonFlags.Compiled) && sourceFunction.file !== global.file && isLiteral(global.initializerNode)) {
         compileGlobal.call(this, global);
         flag(this, global);

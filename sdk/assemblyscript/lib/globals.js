@@ -5,7 +5,8 @@
 
 import binaryen from "binaryen";
 import { BinaryOp, CommonFlags, Compiler, DecoratorFlags, Module, TypeRef } from "assemblyscript";
-import { importsIn, isProgram } from "./sources.js";
+import { isAnyArrowWaiting } from "./arrows.js";
+import { isInCycle, isProgram } from "./sources.js";
 
 /** How many of them are set. They are set in the order in which their initializers finish compiling. */
 const SET_SO_FAR = "~globalsSet";
@@ -22,7 +23,7 @@ export function trapUsesOfUnsetGlobals() {
     const compiled = isDue && isCompiled && this.module.getGlobal(global.internalName);
     if (!compiled) return isCompiled;
     const isSetAtStart = this.currentBody.length > length && binaryen.getGlobalInfo(compiled).mutable;
-    if (isSetAtStart || mayBeSeenUnfinished(global)) guard(this, global);
+    if (isSetAtStart || mayBeSeenUnfinished(this, global)) guard(this, global);
     return isCompiled;
   };
   const { global_get, global_set } = Module.prototype;
@@ -45,22 +46,14 @@ function mayBeSetLate(declaration) {
  * In a cycle of imports, a file's code can be reached before the file has run, even where TypeScript sees no cycle.
  * `const PARTS: i32[] = []` would then be empty, though the next line fills it.
  */
-function mayBeSeenUnfinished(global) {
+function mayBeSeenUnfinished(compiler, global) {
   const { file, program, type } = global;
   const mayChange = !isConstant(global) || (type.getClass() && type.getClass() !== program.stringInstance);
-  return mayChange && !global.hasDecorator(DecoratorFlags.Lazy) && isInCycle(file);
+  return mayChange && !global.hasDecorator(DecoratorFlags.Lazy) && (isInCycle(file) || isAnyArrowWaiting(compiler));
 }
 
 export function isConstant(global) {
   return global.is(CommonFlags.Const) || global.is(CommonFlags.Static | CommonFlags.Readonly);
-}
-
-export function isInCycle(file) {
-  const { filesByName } = file.program;
-  const importedBy = ({ source }) => importsIn(source).flatMap(({ internalPath }) => filesByName.get(internalPath) ?? filesByName.get(`${internalPath}/index`) ?? []);
-  const reached = new Set(importedBy(file));
-  for (const each of reached) for (const next of importedBy(each)) reached.add(next);
-  return reached.has(file);
 }
 
 function guard(compiler, global) {

@@ -5,9 +5,8 @@
 
 import { CommonFlags, Compiler, ElementKind, LiteralKind, NodeKind, Token } from "assemblyscript";
 import { complain } from "./expressions.js";
-import { isInCycle } from "./globals.js";
 import { meaningsIn } from "./names.js";
-import { importsIn, isProgramFile } from "./sources.js";
+import { importsIn, isInCycle, isProgramFile } from "./sources.js";
 
 /** The parts of a node that hold a name without using it. */
 const LABELS = ["name", "names", "property", "exportedName"];

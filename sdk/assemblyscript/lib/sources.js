@@ -36,3 +36,11 @@ export function childrenOf(node) {
 export function importsIn(source) {
   return source.statements.filter((node) => [NodeKind.Import, NodeKind.Export].includes(node.kind) && node.path);
 }
+
+export function isInCycle(file) {
+  const { filesByName } = file.program;
+  const importedBy = ({ source }) => importsIn(source).flatMap(({ internalPath }) => filesByName.get(internalPath) ?? filesByName.get(`${internalPath}/index`) ?? []);
+  const reached = new Set(importedBy(file));
+  for (const each of reached) for (const next of importedBy(each)) reached.add(next);
+  return reached.has(file);
+}

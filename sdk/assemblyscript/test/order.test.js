@@ -138,7 +138,6 @@ test("in a cycle of imports, an arrow function may use a literal constant of a f
   });
   const arrow = "export const usual = (): i64 => i64(RATE) + 1;";
   for (const rate of ["const RATE = 50", "const RATE: i64 = 50"]) assert.equal((await asProgram(files(rate, arrow)))("run"), "51");
-  await assert.rejects(asProgram(files("let RATE = 50", arrow)), /before its declaration/);
   await assert.rejects(asProgram(files("const RATE = 50", `const early = RATE; ${arrow}`)), /before its declaration/);
 });
 
@@ -176,15 +175,50 @@ test("in a cycle of imports, an arrow function's use of a constant does not let 
   "plan.ts": 'import { RATE } from "./index"; const usual = (): i32 => RATE; const early = RATE;',
 }), /before its declaration/));
 
-for (const rate of ["let RATE = 50", "const RATE = 5 * 10"]) {
-  test(`in a cycle of imports, an arrow function may use \`${rate}\` of a file that has yet to run`, { todo: "journal/bugs/arrow-function-in-a-cycle.md" }, async () => {
-    const program = await asProgram({
-      "index.ts": `export ${rate}; import { usual } from "./plan"; export function run(): string { return usual().toString(); }`,
-      "plan.ts": 'import { RATE } from "./index"; export const usual = (): i32 => RATE;',
+/** What index.ts exports, and what plan.ts does with it. */
+const ARROWS = [
+  ...["let RATE = 50", "const RATE = 5 * 10", "const RATE = -50", 'const RATE = i32.parse("50")'].map((rate) => [rate, "export const usual = (): i32 => RATE;"]),
+  ["const RATE = [50]", "export const usual = (): i32 => RATE[0];"],
+  ["namespace RATE { export let gold = 50; }", "export const usual = (): i32 => RATE.gold;"],
+  ["let RATE = 50", "function rate(): i32 { return RATE; } export const usual = (): i32 => rate();"],
+  ["let RATE = 50", "class Plan { rate: i32 = RATE; } export const usual = (): i32 => new Plan().rate;"],
+  ["let RATE = 50", 'import * as all from "./index"; export const usual = (): i32 => all.RATE + RATE * 0;'],
+  ["let RATE = 50", "export const usual = (): i32 => [1].map<i32>((n: i32) => n * RATE)[0];"],
+  ["let RATE = 50", "export const usual: (extra?: i32) => i32 = (extra: i32 = 1) => RATE + extra;"],
+  ["let RATE = 50", "namespace Plan { const LEAST = 1; export const rate = (): i32 => RATE + LEAST; } export function usual(): i32 { return Plan.rate(); }"],
+  ["let RATE = 50", "const all = [(): i32 => RATE++]; export function usual(): i32 { return all[0]() + all[0](); }"],
+];
+
+for (const [rate, usual] of ARROWS) {
+  test(`in a cycle of imports, \`${usual}\` may use \`${rate}\`, and traps if it is called before that has run`, async () => {
+    const files = (early) => ({
+      "index.ts": `export ${rate}; import { usual } from "./plan"; const first = usual(); export function run(): string { return [first, usual()].join(); }`,
+      "plan.ts": `import { RATE } from "./index"; ${usual} ${early}`,
     });
-    assert.equal(program("run"), "50");
+    const inNode = filesInNode({ ...files(""), "index.ts": files("")["index.ts"].replace("i32.parse", "Number") });
+    assert.equal((await asProgram(files("")))("run"), inNode);
+    await assert.rejects(asProgram(files("usual();")), (thrown) => thrown === TRAP);
   });
 }
+
+test("an arrow function that waits for another file does not see a constant of its own too early", async () => {
+  const files = (early) => ({
+    "index.ts": 'import { usual } from "./plan"; export let RATE = 50; export function run(): string { return usual(true).toString(); }',
+    "plan.ts": `import { RATE } from "./index"; export const usual = (due: bool): i32 => due ? RATE + LEAST : LEAST; const ${early} LEAST = 1;`,
+  });
+  assert.equal((await asProgram(files("")))("run"), "51");
+  await assert.rejects(asProgram(files("early = usual(false),")), (thrown) => thrown === TRAP);
+});
+
+test("an arrow function does not see too early what the cycle passes on from a file outside it", async () => {
+  const files = (early) => ({
+    "index.ts": 'import { usual } from "./plan"; export { rate } from "./rates"; export function run(): string { return usual().toString(); }',
+    "plan.ts": `import { rate } from "./index"; export const usual = (): i32 => rate; ${early}`,
+    "rates.ts": "export let rate = 0; rate = 50;",
+  });
+  assert.equal((await asProgram(files("")))("run"), "50");
+  await assert.rejects(asProgram(files("usual();")), (thrown) => thrown === TRAP);
+});
 
 async function sumOfRates() {
   const program = await asProgram({
@@ -287,3 +321,22 @@ for (const body of [
     assert.equal((await asProgram(files))("run"), filesInNode(files));
   });
 }
+
+test("an arrow function that waits for another file can be the first to allocate", async () => {
+  const files = {
+    "index.ts": `import { usual } from "./plan"; export let RATE = 100; const FEES: StaticArray<i32> = [7]; const first = usual();
+      export function run(): string { return FEES[0].toString() + " " + first.toString(); }`,
+    "plan.ts": 'import { RATE } from "./index"; export const usual = (): i32 => new Array<i32>(2000).fill(RATE)[0];',
+  };
+  assert.equal((await asProgram(files))("run"), "7 100");
+});
+
+test("a method that is reached through an interface does not see a constant of its own file too early", async () => {
+  const files = (due) => ({
+    "index.ts": `interface Tariff { fee(due: bool): i32; } class Gold implements Tariff { fee(due: bool): i32 { return due ? RATE : 0; } }
+      const usual: Tariff = new Gold(); const early = usual.fee(${due}); const RATE = 50;
+      export function run(): string { return early.toString() + " " + usual.fee(true).toString(); }`,
+  });
+  assert.equal((await asProgram(files(false)))("run"), filesInNode(files(false)));
+  await assert.rejects(asProgram(files(true)), (thrown) => thrown === TRAP);
+});
