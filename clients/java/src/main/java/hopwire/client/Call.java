@@ -23,6 +23,9 @@ final class Call {
   /** The date of the first dated try that may have been applied, or 0. */
   private long doubtDate;
 
+  /** The last failure, if it named a controller that cannot be reached. */
+  private Failure stuck;
+
   private boolean hasJustLearnedTheTime;
   private long resentAt = Loop.NEVER;
 
@@ -54,7 +57,7 @@ final class Call {
     if (isCalledOff()) {
       giveUp(Failure.CLOSED);
     } else {
-      cluster.nodes.best().gatherer.board(request, doubtDate, this::hear);
+      cluster.nodes.best().gatherer.board(request, doubtDate, stuck, this::hear);
     }
   }
 
@@ -78,6 +81,9 @@ final class Call {
       doubt = failure;
       doubtDate = doubtDate > 0 ? doubtDate : reply.date();
     }
+    boolean isStuck =
+        failure.isAborted("unreachable") && failure.problem().hasNonNull("controller");
+    stuck = isStuck ? failure : null;
     // A client that is new or was idle is told the time this way, which costs it no patience.
     hasJustLearnedTheTime = failure.isAborted("too_old") && doubt == null && !hasJustLearnedTheTime;
     if (hasJustLearnedTheTime) {

@@ -57,9 +57,12 @@ final class Cluster {
     return isClosed;
   }
 
-  void close() {
-    isClosed = true;
-    ticks.cancel(false);
-    link.loop.execute(nodes::close);
+  synchronized void close() {
+    if (!isClosed) {
+      isClosed = true;
+      ticks.cancel(false);
+      link.loop.execute(nodes::close);
+      link.loop.execute(link::close);
+    }
   }
 }

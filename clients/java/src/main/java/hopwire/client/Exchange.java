@@ -1,11 +1,13 @@
 package hopwire.client;
 
+import java.io.ByteArrayOutputStream;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Flow;
 import java.util.concurrent.Future;
@@ -41,7 +43,6 @@ final class Exchange {
   private final String url;
   private final Lines lines;
   private final Consumer<Response> onHead;
-  private final StringBuilder body = new StringBuilder();
 
   /** Whoever sets this decides whether the request's body leaves, which it does once at most. */
   private final AtomicBoolean isBodyClaimed = new AtomicBoolean();
@@ -139,18 +140,18 @@ final class Exchange {
           head = begun;
           onHead.accept(begun);
         });
-    Reader reader = new Reader(lines != null && info.statusCode() == 200);
-    return new Progress(
-        HttpResponse.BodySubscribers.fromLineSubscriber(
-            reader, done -> null, StandardCharsets.UTF_8, "\n"));
+    return new Reader(lines != null && info.statusCode() == 200);
   }
 
-  /** Hands the response's lines to the loop. */
-  private final class Reader implements Flow.Subscriber<String> {
-    /** So many lines may be on their way to a reader that has stopped. */
+  /** Hands the response to the loop, whole or line by line. It looks at each byte once. */
+  private final class Reader implements HttpResponse.BodySubscriber<Void> {
+    /** No more is asked for while so many lines wait for a reader that has stopped. */
     private static final int LINES_AHEAD = 64;
 
     private final boolean isStreamed;
+    private final CompletableFuture<Void> done = new CompletableFuture<>();
+    private final AtomicBoolean isPaused = new AtomicBoolean();
+    private ByteArrayOutputStream gathered = new ByteArrayOutputStream();
     private Flow.Subscription subscription;
 
     Reader(boolean isStreamed) {
@@ -158,74 +159,94 @@ final class Exchange {
     }
 
     @Override
+    public CompletionStage<Void> getBody() {
+      return done;
+    }
+
+    @Override
     public void onSubscribe(Flow.Subscription subscription) {
       this.subscription = subscription;
-      subscription.request(isStreamed ? LINES_AHEAD : Long.MAX_VALUE);
-    }
-
-    @Override
-    public void onNext(String line) {
-      link.loop.execute(() -> take(line));
-    }
-
-    @Override
-    public void onError(Throwable error) {
-      link.loop.execute(() -> abandon(error.toString()));
-    }
-
-    @Override
-    public void onComplete() {
-      link.loop.execute(
-          () -> end(new Response(head.status(), head.headers(), body.toString(), null)));
-    }
-
-    private void take(String line) {
-      if (!isStreamed) {
-        body.append(line).append('\n');
-      } else if (!hasEnded) {
-        linesWithTheReader.incrementAndGet();
-        lines.take(line, this::readOn);
-      }
-    }
-
-    private void readOn() {
-      linesWithTheReader.decrementAndGet();
       subscription.request(1);
-    }
-  }
-
-  /** Notes each piece of a response, since one line may take long on a slow link. */
-  private final class Progress implements HttpResponse.BodySubscriber<Void> {
-    private final HttpResponse.BodySubscriber<Void> reader;
-
-    Progress(HttpResponse.BodySubscriber<Void> reader) {
-      this.reader = reader;
-    }
-
-    @Override
-    public CompletionStage<Void> getBody() {
-      return reader.getBody();
-    }
-
-    @Override
-    public void onSubscribe(Flow.Subscription subscription) {
-      reader.onSubscribe(subscription);
     }
 
     @Override
     public void onNext(List<ByteBuffer> pieces) {
       hasProgressed = true;
-      reader.onNext(pieces);
+      onTheLoop(
+          () -> {
+            pieces.forEach(this::take);
+            isPaused.set(true);
+            resumeIfThereIsRoom();
+          });
     }
 
     @Override
     public void onError(Throwable error) {
-      reader.onError(error);
+      done.completeExceptionally(error);
+      onTheLoop(() -> abandon(error.toString()));
     }
 
     @Override
     public void onComplete() {
-      reader.onComplete();
+      done.complete(null);
+      onTheLoop(
+          () -> {
+            if (isStreamed && gathered.size() > 0) {
+              endLine();
+            }
+            end(new Response(head.status(), head.headers(), takeText(), null));
+          });
+    }
+
+    /** The loop would swallow what is thrown, and so pass over a line or never end a call. */
+    private void onTheLoop(Runnable step) {
+      link.loop.execute(
+          () -> {
+            try {
+              if (!hasEnded) {
+                step.run();
+              }
+            } catch (RuntimeException | Error error) {
+              abandon("it cannot be read: " + error);
+            }
+          });
+    }
+
+    private void take(ByteBuffer piece) {
+      byte[] bytes = new byte[piece.remaining()];
+      piece.get(bytes);
+      int start = 0;
+      for (int place = 0; isStreamed && !hasEnded && place < bytes.length; place++) {
+        if (bytes[place] == '\n') {
+          gathered.write(bytes, start, place - start);
+          start = place + 1;
+          endLine();
+        }
+      }
+      gathered.write(bytes, start, bytes.length - start);
+    }
+
+    private void endLine() {
+      linesWithTheReader.incrementAndGet();
+      lines.take(takeText(), this::readOn);
+    }
+
+    /** A new buffer is begun, so that a stream does not keep the room of its largest line. */
+    private String takeText() {
+      String text = gathered.toString(StandardCharsets.UTF_8);
+      gathered = new ByteArrayOutputStream();
+      return text;
+    }
+
+    private void readOn() {
+      linesWithTheReader.decrementAndGet();
+      resumeIfThereIsRoom();
+    }
+
+    private void resumeIfThereIsRoom() {
+      if (linesWithTheReader.get() < LINES_AHEAD && isPaused.compareAndSet(true, false)) {
+        subscription.request(1);
+      }
     }
   }
 }

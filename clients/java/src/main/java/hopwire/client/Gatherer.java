@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
@@ -17,6 +18,9 @@ import java.util.function.Consumer;
 final class Gatherer {
   /** Each takes a connection. While all are taken, the sends that wait make larger requests. */
   private static final int REQUESTS_MAX = 64;
+
+  /** A node holds a read of a lost controller for seconds, and reads cannot share a request. */
+  private static final int LONE_REQUESTS_MAX = 256;
 
   private static final long LINGER_MAX_MS = 8;
   private static final int OPEN_TRIES_MAX = 16_000;
@@ -31,12 +35,16 @@ final class Gatherer {
   /** In place of a doubt's date, this names the line of the tries that go alone. */
   private static final long ALONE = -1;
 
+  /** The line of those that a lost controller has failed, which would else take every place. */
+  private static final long STUCK = -2;
+
   /**
    * One try.
    *
    * @param doubt the date of its call's first try that may have been applied, or 0
+   * @param stuck the failure of its last try, if that named a lost controller, or else null
    */
-  record Try(Request request, long doubt, long boardedAt, Consumer<Reply> onReply) {}
+  record Try(Request request, long doubt, Failure stuck, long boardedAt, Consumer<Reply> onReply) {}
 
   private final Link link;
   private final Node node;
@@ -44,6 +52,9 @@ final class Gatherer {
   /** A request's dates hold for all that is in it, so each doubt has a line. Lines take turns. */
   private final Map<Long, Deque<Try>> lines = new LinkedHashMap<>();
 
+  private final Semaphore sharedPlaces = new Semaphore(REQUESTS_MAX);
+  private final Semaphore lonePlaces = new Semaphore(LONE_REQUESTS_MAX);
+  private final Semaphore placesOfTheStuck = new Semaphore(REQUESTS_MAX);
   private int openRequests;
   private int openTries;
   private boolean isDepartureDue;
@@ -53,20 +64,20 @@ final class Gatherer {
     this.node = node;
   }
 
-  void board(Request request, long doubt, Consumer<Reply> onReply) {
-    Try boarding = new Try(request, doubt, Loop.now(), onReply);
+  void board(Request request, long doubt, Failure stuck, Consumer<Reply> onReply) {
+    Try boarding = new Try(request, doubt, stuck, Loop.now(), onReply);
     if (request.stream() != null) {
       // It has no end, so it takes none of the places.
       new Trip(link, node, List.of(boarding)).depart(() -> {});
       return;
     }
     boolean mayShare = request.isSend() && request.body().length() <= SEND_CHARACTERS_MAX;
-    enqueue(mayShare ? doubt : ALONE, boarding);
+    enqueue(mayShare ? doubt : stuck != null ? STUCK : ALONE, boarding);
   }
 
   /** For a try that has not run, because a node rejected the whole request that it was in. */
   void boardAlone(Try again) {
-    enqueue(ALONE, new Try(again.request(), again.doubt(), Loop.now(), again.onReply()));
+    enqueue(ALONE, new Try(again.request(), again.doubt(), null, Loop.now(), again.onReply()));
   }
 
   boolean isCarrying() {
@@ -94,7 +105,10 @@ final class Gatherer {
       }
     }
     lines.values().removeIf(Deque::isEmpty);
-    leaving.forEach(each -> each.onReply().accept(Reply.unsent(failure)));
+    for (Try each : leaving) {
+      boolean isStillStuck = each.stuck() != null && failure.isAborted("overloaded");
+      each.onReply().accept(Reply.unsent(isStillStuck ? each.stuck() : failure));
+    }
   }
 
   private void enqueue(long line, Try boarding) {
@@ -109,33 +123,49 @@ final class Gatherer {
   private void scheduleDeparture() {
     if (!isDepartureDue) {
       isDepartureDue = true;
-      link.loop.after(LINGER_MAX_MS * openRequests / REQUESTS_MAX, this::depart);
+      int taken = REQUESTS_MAX - sharedPlaces.availablePermits();
+      link.loop.after(LINGER_MAX_MS * taken / REQUESTS_MAX, this::depart);
     }
   }
 
   private void depart() {
     isDepartureDue = false;
-    while (!lines.isEmpty() && openRequests < REQUESTS_MAX && openTries < OPEN_TRIES_MAX) {
-      List<Try> tries = takeFromTheNextLine();
+    for (Long line = nextLine(); line != null && openTries < OPEN_TRIES_MAX; line = nextLine()) {
+      Semaphore places = placesOf(line);
+      List<Try> tries = takeFrom(line);
+      places.acquireUninterruptibly();
       openRequests += 1;
       openTries += tries.size();
-      new Trip(link, node, tries).depart(() -> freePlaces(tries.size()));
+      new Trip(link, node, tries).depart(() -> free(places, tries.size()));
     }
   }
 
-  private void freePlaces(int tries) {
+  /** The first that has a place, or null. */
+  private Long nextLine() {
+    return lines.keySet().stream()
+        .filter(line -> placesOf(line).availablePermits() > 0)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private Semaphore placesOf(long line) {
+    return line == ALONE ? lonePlaces : line == STUCK ? placesOfTheStuck : sharedPlaces;
+  }
+
+  private void free(Semaphore places, int tries) {
+    places.release();
     openRequests -= 1;
     openTries -= tries;
     scheduleDeparture();
   }
 
-  private List<Try> takeFromTheNextLine() {
-    long name = lines.keySet().iterator().next();
+  private List<Try> takeFrom(long name) {
     Deque<Try> line = lines.remove(name);
-    int most = name == ALONE ? 1 : SENDS_PER_REQUEST_MAX;
+    boolean isAlone = name == ALONE || name == STUCK;
+    int most = isAlone ? 1 : SENDS_PER_REQUEST_MAX;
     List<Try> tries = new ArrayList<>();
     for (int size = 0; !line.isEmpty() && tries.size() < most && size < BODY_CHARACTERS; ) {
-      size += name == ALONE ? 0 : Trip.sizeOf(line.peek().request());
+      size += isAlone ? 0 : Trip.sizeOf(line.peek().request());
       tries.add(line.poll());
     }
     if (!line.isEmpty()) {

@@ -1,5 +1,7 @@
 package hopwire.client;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -23,7 +25,11 @@ import java.util.function.Function;
 /** JSON as nodes read and write it. No integer passes through a float. */
 final class Json {
   private static final ObjectMapper MAPPER =
-      new ObjectMapper()
+      // The table of names refuses a map whose keys share a hash, and any member can store one.
+      new ObjectMapper(
+              new JsonFactoryBuilder()
+                  .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+                  .build())
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(SerializationFeature.WRITE_DATES_AS_TIMESTAMPS)
           .registerModule(
@@ -47,11 +53,11 @@ final class Json {
     }
   }
 
-  /** What is not JSON has no members, and so passes for no node's answer. */
+  /** What cannot be read has no members, and so passes for no node's answer. */
   static JsonNode decode(String text) {
     try {
       return MAPPER.readTree(text);
-    } catch (JsonProcessingException notJson) {
+    } catch (JsonProcessingException | RuntimeException | VirtualMachineError unreadable) {
       return empty();
     }
   }

@@ -1,19 +1,11 @@
 package hopwire.client;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.net.http.HttpClient;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** What it takes to talk to any node of one cluster. */
 final class Link {
@@ -25,14 +17,13 @@ final class Link {
   final Dates dates;
   final long patienceMs;
   final long silenceMs;
+  private final List<Certificate> authorities;
   private final long timeoutMs;
   private final Supplier<String> token;
 
   Link(Options options) {
-    // The JDK's HTTP/2 cannot ping, and would keep using a connection to a machine that is gone.
-    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    options.ca().ifPresent(path -> builder.sslContext(trusting(path)));
-    http = builder.build();
+    authorities = options.ca().map(HttpClients::authoritiesIn).orElse(List.of());
+    http = HttpClients.take(authorities);
     dates = new Dates(!options.keepKeys);
     patienceMs = options.patience.toMillis();
     silenceMs = options.silence.toMillis();
@@ -53,24 +44,8 @@ final class Link {
     return headers;
   }
 
-  private static SSLContext trusting(Path ca) {
-    try (InputStream pem = Files.newInputStream(ca)) {
-      KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
-      authorities.load(null, null);
-      for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-        authorities.setCertificateEntry("authority " + authorities.size(), each);
-      }
-      if (authorities.size() == 0) {
-        throw new IllegalArgumentException(ca + " holds no certificate");
-      }
-      TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(authorities);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context;
-    } catch (IOException | GeneralSecurityException error) {
-      throw new IllegalArgumentException(
-          "cannot read a certificate from " + ca + ": " + error, error);
-    }
+  /** Call it once, after every exchange has been ended. */
+  void close() {
+    HttpClients.giveBack(authorities, http);
   }
 }

@@ -69,7 +69,7 @@ final class Nodes {
     known.values().forEach(node -> node.tick(inUse.size() > 1));
     if (!Boolean.FALSE.equals(follows) && Loop.now() >= discoverAt) {
       discoverAt = Loop.now() + DISCOVER_EVERY_MS;
-      best().gatherer.board(Request.read(new Route("nodes"), null, "nodes"), 0, this::follow);
+      best().gatherer.board(Request.read(new Route("nodes"), null, "nodes"), 0, null, this::follow);
     }
   }
 

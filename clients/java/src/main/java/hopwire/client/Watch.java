@@ -1,5 +1,6 @@
 package hopwire.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 
 /** What each transaction changes of a member's objects, once and in order, from any node. */
@@ -38,9 +39,7 @@ public final class Watch implements AutoCloseable {
       EventStream.Item item = take();
       if (item.event() != null) {
         item.readOn().run();
-        Event event = Event.of(item.event());
-        place = event.historyId();
-        return event;
+        return advanceTo(item.event());
       }
       stream = null;
       if (item.failure() != null) {
@@ -56,6 +55,19 @@ public final class Watch implements AutoCloseable {
     EventStream open = stream;
     if (open != null) {
       open.close();
+    }
+  }
+
+  private Event advanceTo(JsonNode data) throws HopwireException {
+    try {
+      Event event = Event.of(data);
+      place = event.historyId();
+      return event;
+    } catch (RuntimeException unreadable) {
+      // The stream has gone past it, so the next call must begin another.
+      stream.close();
+      stream = null;
+      throw Failure.noAnswer("an event cannot be read: " + unreadable).toException(null);
     }
   }
 
