@@ -5,6 +5,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Lost data | Status |
 |---|---|
+| [A following backup fell behind with the number of controllers](follower-of-many-controllers-falls-behind.md) | Partly fixed |
 | [The store of personal data was trusted untested](personal-store-is-trusted.md) | Fixed |
 | [The true time confirmed old disks if the cluster's time was ahead](true-time-confirms-old-disks.md) | Fixed |
 | [A replica that had forgotten entries vouched for its log](vouching-for-a-forgotten-log.md) | Fixed |
@@ -81,6 +82,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Wrong answers | Status |
 |---|---|
+| [The Java client skipped an event, hung, and crawled](java-client-skips-and-hangs.md) | Fixed |
 | [A file paid twice when another operator sent it again](file-pays-twice-under-another-name.md) | Fixed for a whole file that an operator sends |
 | [Files of payments were misread](files-of-payments-are-misread.md) | Fixed |
 | [A `Hopwire-Seen` from the future let a late command undo a later one](seen-from-the-future.md) | Fixed |

@@ -2,30 +2,34 @@
 //!
 //! Neither the folder nor a file that has history is ever made again: what was in it would be missing.
 
+mod commits;
+
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fs::{self, File, Metadata, Permissions, TryLockError};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
+use self::commits::{Commits, Unsynced};
 use crate::error::At;
 use crate::manifest::Manifest;
 use crate::place::if_found;
 use crate::{Catalog, Error, Identity, KeyRange, Place, Result, files};
 
-/// A disk takes several syncs in the time of one.
-const SYNCING_THREADS: usize = 8;
 /// Two changes within this may give a folder the same time.
 const TIME_STEP_MAX: Duration = Duration::from_secs(2);
 
 pub(crate) struct Folder {
+    /// It comes first, so that it is dropped while the locks are held.
+    commits: Commits,
     path: PathBuf,
     /// The folder itself. Its lock cannot be deleted, but NFS shows it to no other machine.
     held: File,
     lock: File,
     unsynced: BTreeMap<PathBuf, File>,
+    /// Those of them whose names may be new.
+    created: BTreeSet<PathBuf>,
     listings: BTreeMap<KeyRange, Listing>,
 }
 
@@ -57,7 +61,9 @@ impl Folder {
             path: path.into(),
             held,
             lock: take_lock(path)?,
+            commits: Commits::default(),
             unsynced: BTreeMap::new(),
+            created: BTreeSet::new(),
             listings: BTreeMap::new(),
         };
         if Manifest::read(place)?.is_none() {
@@ -78,7 +84,7 @@ impl Folder {
     }
 
     pub fn roll_back(&mut self) -> Result<()> {
-        self.unsynced.clear();
+        (self.commits, self.unsynced, self.created) = Default::default();
         self.check_is_held()
     }
 
@@ -97,7 +103,7 @@ impl Folder {
             Entry::Vacant(closed) if offset == 0 => {
                 files::create_folder_within(&self.path, files::parent(&path))?;
                 let file = files::open_to_write(&path)?;
-                files::sync_name(&path)?;
+                self.created.insert(path.clone());
                 closed.insert(file)
             }
             Entry::Vacant(closed) => {
@@ -112,16 +118,40 @@ impl Folder {
         file.write_all_at(rows, offset + head.len() as u64).at(&path)
     }
 
-    /// Saves `manifest`, if the catalog, its modules and each range's files are still there.
+    /// Saves `manifest`, if the catalog, its modules and each range's files are still there. No other
+    /// commit may be on its way.
     pub fn commit(&mut self, manifest: &Manifest, catalog: Option<&Catalog>) -> Result<()> {
-        let written = Vec::from_iter(std::mem::take(&mut self.unsynced));
-        sync_all(&written)?;
-        self.check_is_held()?;
-        for (path, file) in &written {
-            if !is_at(file, path)? {
-                return Err(Error::damaged(path, "it was taken away while it was written"));
-            }
+        self.begin(manifest, catalog)?;
+        self.collect(true).map(drop)
+    }
+
+    /// Begins such a commit beside those on their way, if there is room and anything is new. What is left
+    /// out goes with the next.
+    pub fn overlap(
+        &mut self,
+        [manifest, ended]: [&Manifest; 2],
+        catalog: Option<&Catalog>,
+    ) -> Result<()> {
+        let is_new = manifest != self.commits.last_begun().unwrap_or(ended);
+        if is_new && self.commits.has_room_for(self.unsynced.len()) {
+            self.begin(manifest, catalog)?;
         }
+        Ok(())
+    }
+
+    /// The manifest of the last commit that has ended since the last call, as have all before it.
+    pub fn collect(&mut self, waits: bool) -> Result<Option<Manifest>> {
+        let mut last = None;
+        while let Some(ended) = self.commits.collect(waits) {
+            // A folder that has been moved explains any other failure.
+            self.check_is_held()?;
+            last = Some(ended?);
+        }
+        Ok(last)
+    }
+
+    fn begin(&mut self, manifest: &Manifest, catalog: Option<&Catalog>) -> Result<()> {
+        self.check_is_held()?;
         for range in &manifest.ranges {
             if let Some(end) = range.end {
                 check_reaches(&files::history(&self.path, range.keys, end.file), end.length)?;
@@ -134,7 +164,10 @@ impl Folder {
                 check_reaches(&path, 1)?;
             }
         }
-        self.replace(&self.path.join(files::MANIFEST), &manifest.encode())
+        let files = Vec::from_iter(std::mem::take(&mut self.unsynced));
+        let unsynced = Unsynced { files, created: std::mem::take(&mut self.created) };
+        self.commits.begin(&self.path, unsynced, manifest.clone());
+        Ok(())
     }
 
     /// Fails unless the range has every file before `last`. It lists them only if their folder has changed.
@@ -174,17 +207,6 @@ fn take_lock(folder: &Path) -> Result<File> {
         Err(TryLockError::WouldBlock) => Err(Error::InUse(folder.into())),
         locked => locked.map(|()| lock).map_err(Into::into).at(folder),
     }
-}
-
-fn sync_all(files: &[(PathBuf, File)]) -> Result<()> {
-    let sync = |share: &[(PathBuf, File)]| {
-        share.iter().try_for_each(|(path, file)| file.sync_data().at(path))
-    };
-    thread::scope(|scope| {
-        let shares = files.chunks(files.len().div_ceil(SYNCING_THREADS).max(1));
-        let threads = Vec::from_iter(shares.map(|share| scope.spawn(move || sync(share))));
-        threads.into_iter().try_for_each(|thread| thread.join().expect("a sync does not panic"))
-    })
 }
 
 /// It may have what a writer leaves that dies before its first manifest, and what a new disk has.

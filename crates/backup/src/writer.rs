@@ -358,11 +358,14 @@ impl Writer {
         Ok(())
     }
 
-    /// As [`Self::commit`], for a follower that calls it several times a second. It does not wait for a
-    /// bucket unless the link is full, so only [`Self::cut`] shows what is durable.
+    /// As [`Self::commit`], for a follower that calls it several times a second. It waits only for a
+    /// bucket whose link is full, so only [`Self::cut`] shows what is durable.
     pub fn keep_up(&mut self) -> Result<()> {
-        let Output::Bucket(uploader) = &self.output else { return self.commit() };
-        match uploader.spacing() {
+        let spacing = match &self.output {
+            Output::Bucket(uploader) => uploader.spacing(),
+            Output::Folder(_) => Some(Duration::ZERO),
+        };
+        match spacing {
             Some(spacing) => self.overlap(spacing),
             None => self.commit(),
         }
@@ -373,7 +376,12 @@ impl Writer {
     pub fn overlap(&mut self, spacing: Duration) -> Result<()> {
         self.settle(Until::RoomForAnother)?;
         self.prepare_to_keep_up()?;
-        let Output::Bucket(uploader) = &mut self.output else { return self.commit() };
+        let uploader = match &mut self.output {
+            Output::Bucket(uploader) => uploader,
+            Output::Folder(folder) => {
+                return folder.overlap([&self.draft, &self.committed], self.catalog.as_ref());
+            }
+        };
         let is_due = match uploader.last_begun() {
             Some((manifest, began)) => self.draft != *manifest && began.elapsed() >= spacing,
             None => self.draft != self.committed,
@@ -386,8 +394,17 @@ impl Writer {
 
     /// Takes in the commits of [`Self::keep_up`] that have ended meanwhile, and says whether there were any.
     pub fn collect_commits(&mut self) -> Result<bool> {
-        let Output::Bucket(uploader) = &mut self.output else { return Ok(false) };
-        uploader.settle(&mut self.committed, Until::Now)
+        self.collect(Until::Now)
+    }
+
+    fn collect(&mut self, until: Until) -> Result<bool> {
+        match &mut self.output {
+            Output::Bucket(uploader) => uploader.settle(&mut self.committed, until),
+            Output::Folder(folder) => {
+                let ended = folder.collect(matches!(until, Until::AllHaveEnded))?;
+                Ok(ended.map(|it| self.committed = it).is_some())
+            }
+        }
     }
 
     /// Before any commit. It takes in those that have ended.
@@ -395,10 +412,7 @@ impl Writer {
         if let Some(cut) = self.draft.cut() {
             self.draft.ranges.iter_mut().for_each(|it| it.forget_expiries_superseded_at(cut));
         }
-        match &mut self.output {
-            Output::Bucket(uploader) => uploader.settle(&mut self.committed, until).map(drop),
-            Output::Folder(_) => Ok(()),
-        }
+        self.collect(until).map(drop)
     }
 }
 

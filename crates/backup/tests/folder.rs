@@ -6,6 +6,8 @@ mod bucket;
 mod landmarks;
 #[path = "folder/read_back.rs"]
 mod read_back;
+#[path = "folder/slow_disk.rs"]
+mod slow_disk;
 #[path = "folder/spelling.rs"]
 mod spelling;
 

@@ -35,6 +35,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    hopwire_server::allow_many_open_files();
     if args.follow {
         ignore_reloads()?;
     }

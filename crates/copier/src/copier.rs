@@ -31,7 +31,7 @@ use crate::source::{Source, may_pass};
 
 /// A range that is down or catching up holds back the others' commit for no longer than this.
 const COMMIT_WITHIN: Duration = Duration::from_millis(500);
-/// A bucket's commits end on other threads, and each should be reported without delay.
+/// A follower's commits end on other threads, and each should be reported without delay.
 const COLLECT_EVERY: Duration = Duration::from_millis(20);
 
 pub struct Copier {

@@ -196,6 +196,14 @@ impl Reading {
         Ok(passed)
     }
 
+    /// The same, by a read that finds next to nothing, and whose fresh cut a replica has then reached.
+    pub async fn date_scan_by(&mut self, query: Query) -> Result<HistoryId, Problem> {
+        self.priority = Priority::FIRST;
+        let (passed, _) = self.peek(query, None).await?;
+        self.scan_date = Some(passed);
+        Ok(passed)
+    }
+
     pub async fn wait_to_scan(&mut self) -> Result<(), Problem> {
         let permit = self.api.wait_to_scan(&self.caller, self.deadline).await?;
         self.held.scan = Some(Arc::new(permit));

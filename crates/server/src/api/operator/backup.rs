@@ -162,11 +162,17 @@ pub async fn history(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>)
     }
     let keys = model::KeyRange { first: Key(first), last: Key(last) };
     let bytes = crate::api::objects::scan::largest_page(&reading, keys);
+    let stretch_after = |after| Query::Scan(keys, Scan::Stretch { after, bytes });
+    let at = match at {
+        Some(at) => reading.date_scan(Some(stored(at))).await.map(|_| stored(at))?,
+        // This empty read wakes a controller that sleeps, and waits until it has logged a time beyond the
+        // fresh cut. Every range does so at each beat, so the few permits must not be held meanwhile.
+        None => reading.date_scan_by(stretch_after(stored(Id::MAX))).await?,
+    };
     reading.wait_to_scan().await?;
     reading.reservation().make_room_for_answer(bytes as usize)?;
-    let scan = Query::Scan(keys, Scan::Stretch { after: stored(after), bytes });
-    // The read wakes a controller that sleeps, and raises its closed timestamp.
-    let (cut, Found::Stretch { stretch, expired, .. }) = reading.peek(scan, at.map(stored)).await?
+    let (cut, Found::Stretch { stretch, expired, .. }) =
+        reading.peek(stretch_after(stored(after)), Some(at)).await?
     else {
         unreachable!("a stretch was asked for")
     };

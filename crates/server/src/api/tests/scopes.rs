@@ -322,3 +322,15 @@ async fn a_token_for_backups_gets_pages_as_large_as_any_operators() {
         assert_eq!(bytes, expected, "{token}");
     }
 }
+
+/// Otherwise a follower's cut would take a round trip for every few ranges.
+#[tokio::test(start_paused = true)]
+async fn a_backups_ranges_wait_for_their_fresh_cuts_together() {
+    let mut node = super::holdings::Node::new();
+    let line = format!("GET /v1/backup/history?first=0&last=1&after={}", "0".repeat(32));
+    let _calls = Vec::from_iter((0..20).map(|_| node.call("sesame", &line)));
+    let mut unanswered = Vec::new();
+    for _ in 0..20 {
+        unanswered.push(node.asked().await.expect("it waits for an earlier one"));
+    }
+}
