@@ -90,6 +90,12 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [The JavaScript engine differed from Node.js in defaults, long strings, generators, sorting and more](engine-differs-from-node.md) | Fixed in the third engine |
 | [The bundler moved functions that were declared in blocks, and hid early uses of constants](bundler-moves-declarations.md) | Fixed |
 | [A built-in function that is given a missing global traps for another argument's error](trap-for-another-argument.md) | Partly fixed |
+| [A feed for a name that no member can have was called running](feed-for-no-member.md) | Fixed |
+| [A call whose key had been used was given the first call's answer](call-key-used-twice.md) | Fixed |
+| [A call that had been answered was made again, and ended as unknown](answered-call-ends-unknown.md) | Fixed |
+| [`hopwire feed` exited with 0 when it was stopped early](stopped-feed-command-passes-for-whole.md) | Fixed |
+| [A receiver that was being filled again got the newest event first, and dropped all the rest](old-cursor-delivers-after-a-seek.md) | Fixed |
+| [After a restore, a webhook or a bucket lacked trades or kept dropped ones](feeds-guess-after-a-restore.md) | Fixed |
 | [Restoring a controller's backup delivered its letters a second time](restore-delivers-letters-again.md) | Closed by [the restore](../backups.md) |
 | [Reads were stale when several clocks were wrong](stale-reads-by-clocks.md) | Fixed |
 | [A witness that had been replaced dated a read](replaced-witness-dates-a-read.md) | Fixed |
@@ -308,6 +314,9 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | Stalls | Status |
 |---|---|
 | [A silent store of personal data stopped the nodes](silent-personal-store-stops-the-nodes.md) | Fixed |
+| [A feed stopped for as long as a dead connection stayed open](feed-keeps-a-dead-connection.md) | Fixed |
+| [With the rights that the manual named, a feed to S3 never uploaded](export-needs-the-right-to-list.md) | Fixed |
+| [A feed to S3 stopped at its own folder after a seek](lake-stops-after-a-seek.md) | Fixed |
 | [With homed placement, the reboot of one region closes the whole cluster](homed-region-closes-the-cluster.md) | Open. That an operator is needed is a stated limit |
 | [Three bounds that the last release met](bounds-that-the-release-met.md) | Open. Each was given up for another gain |
 | [A rolling restart takes an index away](rolling-restart-takes-an-index-away.md) | Open |
@@ -408,6 +417,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Disks, restarts and the rest | Status |
 |---|---|
+| [A date in `Retry-After` was ignored, and a signed id could have full stops](webhooks-depart-from-their-standards.md) | Fixed |
 | [Splits multiply the cost of old history](splits-multiply-the-cost-of-old-history.md) | Fixed |
 | [A leftover `--last-backup` kept a node from starting](leftover-backup-flag-stops-a-node.md) | Fixed |
 | [An unreadable sector stopped a start](unreadable-sector-at-a-start.md) | Fixed |

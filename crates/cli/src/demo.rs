@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep};
 
 use self::faults::Faults;
 use self::market::Market;
-use crate::interrupt::unless_interrupted;
+use crate::interrupt::{self, unless_interrupted};
 
 const CONTROLLERS: u16 = 6;
 const REPORT_EVERY: Duration = Duration::from_secs(10);
@@ -53,7 +53,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     // The console's connections still share it, and its nodes must be gone before their folder is.
     started.inspect(|cluster| cluster.kill_all());
     say!("\nThe cluster is removed. For one that stays: hopwire dev");
-    ended.map(|_| ExitCode::SUCCESS)
+    interrupt::exit_code(ended, args.seconds.is_some())
 }
 
 async fn show(cluster: &Arc<LocalCluster>, listener: TcpListener, args: &Args) -> Result<()> {

@@ -7,7 +7,7 @@ use hopwire_client::FeedOptions;
 use serde_json::value::RawValue;
 
 use crate::connection::Connection;
-use crate::interrupt::unless_interrupted;
+use crate::interrupt::{self, unless_interrupted};
 use crate::output;
 
 /// They take pages off the connections while the main thread prints. Others decode the pages.
@@ -40,7 +40,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(place) = place.filter(|_| output::loss().is_none()) {
         eprintln!("To go on from here, give --after {place}");
     }
-    ended.map(|_| ExitCode::SUCCESS)
+    interrupt::exit_code(ended, !args.follow)
 }
 
 async fn print(args: &Args, place: &mut Option<String>) -> Result<()> {

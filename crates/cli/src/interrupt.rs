@@ -1,9 +1,10 @@
 //! Stopping in good order when asked to.
 
+use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -16,6 +17,13 @@ pub async fn unless_interrupted<T>(work: impl Future<Output = Result<T>>) -> Res
         _ = interrupt.recv() => Ok(None),
         _ = terminate.recv() => Ok(None),
     }
+}
+
+/// The exit code for what [`unless_interrupted`] gave. A signal is the usual way to stop work that
+/// has no end, but a script must not take part of any other for the whole.
+pub fn exit_code(ended: Result<Option<()>>, has_end: bool) -> Result<ExitCode> {
+    ensure!(ended?.is_some() || !has_end, "interrupted before the end");
+    Ok(ExitCode::SUCCESS)
 }
 
 /// For work that blocks: a flag that Ctrl-C or SIGTERM sets. A second one ends the process.

@@ -6,7 +6,7 @@ use anyhow::Result;
 use hopwire_client::{Change, Event, WatchOptions};
 
 use crate::connection::Connection;
-use crate::interrupt::unless_interrupted;
+use crate::interrupt::{self, unless_interrupted};
 use crate::output::{self, inline, say_json};
 
 #[derive(clap::Args)]
@@ -36,7 +36,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     if let Some(place) = place.filter(|_| !matches!(ended, Ok(Some(())))) {
         eprintln!("To go on from here, give --after {place}");
     }
-    ended.map(|_| ExitCode::SUCCESS)
+    interrupt::exit_code(ended, args.limit.is_some())
 }
 
 async fn follow(args: &Args, place: &mut Option<String>) -> Result<()> {

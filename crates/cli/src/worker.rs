@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use hopwire_client::Outcome;
 use hopwire_model::{GivenCut, PublicId, Rfc3339, Time};
 use hopwire_worker::lease::{self, Stored};
@@ -111,9 +111,23 @@ async fn act(action: Action) -> Result<ExitCode> {
             report(&outcome, &reporting, "It is skipped. The feed goes on within a few seconds.")
         }
         Action::Seek { feed, cut, reporting } => {
-            let outcome = hopwire_worker::seek(&reporting.client()?, &feed, cut).await?;
-            report(&outcome, &reporting, "The feed goes on from there within a few seconds.")
+            let client = reporting.client()?;
+            let outcome = hopwire_worker::seek(&client, &feed, cut).await?;
+            if let Outcome::Committed(commit) = &outcome {
+                let overrun = hopwire_worker::longest_overrun(&client, &feed, &commit.history_id);
+                await_old_holder(overrun.await.context(exit::Begun)?).await;
+            }
+            report(&outcome, &reporting, "The feed goes on from there.")
         }
+    }
+}
+
+/// A receiver that is being filled again must not be given a batch from the old place first.
+async fn await_old_holder(overrun: Duration) {
+    if !overrun.is_zero() {
+        let seconds = overrun.as_secs() + 1;
+        eprintln!("Waiting {seconds} s, until no worker can still deliver from the old place.");
+        tokio::time::sleep(overrun).await;
     }
 }
 

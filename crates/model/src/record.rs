@@ -43,6 +43,16 @@ pub struct Caller {
     pub name: CompactString,
 }
 
+impl Caller {
+    pub const NAME_RULE: &str = "1 to 64 letters, digits or any of '-_.'";
+
+    /// Whether a token can be issued to `name`. It must be able to follow the `@` of an id, and must not hold one.
+    pub fn is_name(name: &str) -> bool {
+        (1..=64).contains(&name.len())
+            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+    }
+}
+
 /// One message to one object.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Call {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use hopwire_model::{ObjectId, parse_span, text};
+use hopwire_model::{Caller, ObjectId, parse_span, text};
 use humantime::format_duration;
 use serde::Deserialize;
 use serde_json::Value;
@@ -135,7 +135,7 @@ impl EndpointTable {
             "concurrency must be from 1 to {CONCURRENCY_MAX}"
         );
         let webhook = webhook(&url, secret_file, ca_file, timeout, folder)?.into();
-        Ok(Endpoint { name: name.into(), webhook, concurrency })
+        Ok(Endpoint { name: name.into(), webhook, concurrency, commits: Default::default() })
     }
 }
 
@@ -201,6 +201,9 @@ impl FeedTable {
         ensure!(every.is_none(), "every is only for a feed to s3://");
         ensure!(kinds.as_ref().is_none_or(|kinds| !kinds.is_empty()), "kinds names no kind");
         ensure!(member.is_none() || kinds.is_some(), "a member's feed must name its kinds");
+        if let Some(member) = member.as_ref().filter(|member| !Caller::is_name(member)) {
+            bail!("no member can be named {member:?}; a name is {}", Caller::NAME_RULE);
+        }
         let kinds = kinds.unwrap_or_default();
         kinds.iter().try_for_each(|kind| check_kind(kind))?;
         let batch = batch.unwrap_or(1000);
@@ -293,6 +296,8 @@ mod tests {
             (format!("{HOOK}kinds = []"), "names no kind"),
             (format!("{HOOK}kinds = ['a,b']"), "is not a kind's name"),
             (format!("{HOOK}member = 'acme'"), "must name its kinds"),
+            (format!("{HOOK}kinds = ['a']\nmember = 'acme '"), "no member can be named \"acme \""),
+            (format!("{HOOK}kinds = ['a']\nmember = ''"), "no member can be named"),
             (format!("{HOOK}batch = 0"), "batch must be from 1"),
             (format!("{HOOK}every = '5m'"), "only for a feed to s3://"),
             (format!("{HOOK}from = 'now'"), "from: not a history identifier"),

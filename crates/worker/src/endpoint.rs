@@ -4,6 +4,8 @@
 //! message `answer` destroys it and posts its letter in one transaction. So a call is made again
 //! until that has committed, and exactly one letter follows, however many workers have made it.
 
+mod answer;
+mod commits;
 mod turns;
 mod waiting;
 
@@ -11,32 +13,31 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use chrono::DateTime;
-use hopwire_client::{Client, Listed, Outcome};
-use hopwire_model::json;
+use hopwire_client::{Client, Listed};
 use hopwire_model::schema::Type;
 use serde::Deserialize;
-use serde_json::{Value, json};
-use tokio::sync::mpsc;
+use serde_json::Value;
+use tokio::sync::{Mutex, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use self::commits::Commits;
 use self::turns::{Turn, Turns};
 use self::waiting::Page;
 use crate::Worker;
 use crate::lease::{self, Lease, Task};
-use crate::retry::{Pauses, committed, is_fatal};
-use crate::webhook::Webhook;
-
-/// No request is begun while this many answers are being committed.
-const COMMITTING_MAX: usize = 2000;
+use crate::retry::{Pauses, is_fatal};
+use crate::webhook::{Answer, Webhook};
 
 pub struct Endpoint {
     pub name: String,
     pub webhook: Arc<Webhook>,
     /// The most requests that it is sent at once.
     pub concurrency: usize,
+    /// They outlast a tenure.
+    pub commits: Mutex<Commits>,
 }
 
 #[derive(Deserialize)]
@@ -45,6 +46,9 @@ struct Call {
     key: String,
     caller: Caller,
     give_up_at: String,
+    /// The object and the message that the answer goes to.
+    on: String,
+    message: String,
     args: Value,
 }
 
@@ -57,6 +61,14 @@ struct Caller {
 struct Known {
     stage: Stage,
     pauses: Pauses,
+    /// If its last try was a request, the millisecond at which it is given up, whatever its pause.
+    deadline: Option<i64>,
+}
+
+impl Known {
+    fn new(stage: Stage) -> Self {
+        Self { stage, pauses: Pauses::default(), deadline: None }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -81,7 +93,9 @@ struct Calls<'a> {
     listed: HashSet<String>,
     turns: Turns<(Call, Arc<Type>)>,
     requests: JoinSet<Turn<Tried<Value>>>,
-    commits: JoinSet<(String, Tried<()>)>,
+    commits: &'a mut Commits,
+    /// Why a call in this pass's pages cannot be made until another version is in force.
+    held_back: Option<String>,
 }
 
 pub async fn run(worker: Arc<Worker>, endpoint: Endpoint) -> Result<()> {
@@ -97,27 +111,28 @@ impl Task for Endpoint {
         // Reading never waits for a request, or one firm's slow calls would hide the others'.
         let ((sender, mut pages), mut reader) = (mpsc::channel(1), JoinSet::new());
         reader.spawn(waiting::read(worker.client.clone(), self.name.clone(), sender));
+        let commits = &mut *self.commits.lock().await;
         let mut calls = Calls {
             endpoint: self,
             client: &worker.client,
             lease,
-            known: HashMap::new(),
+            known: commits.calls().map(|id| (id.clone(), Known::new(Stage::UnderWay))).collect(),
             listed: HashSet::new(),
             turns: Turns::new(self.concurrency),
             requests: JoinSet::new(),
-            commits: JoinSet::new(),
+            commits,
+            held_back: None,
         };
         loop {
             tokio::select! {
                 Some(failed) = reader.join_next() => match failed?? {},
                 Some(page) = pages.recv() => calls.note_page(page)?,
                 Some(asked) = calls.requests.join_next() => calls.commit_answer(asked?)?,
-                Some(ended) = calls.commits.join_next() => {
-                    let (id, tried) = ended?;
-                    calls.note_end(&id, tried)?;
+                Some((id, ended)) = calls.commits.next() => {
+                    calls.note_end(&id, ended.map_err(|error| (error, Duration::ZERO)))?;
                 }
             }
-            while calls.commits.len() < COMMITTING_MAX
+            while calls.commits.has_room()
                 && let Some(turn) = calls.turns.take()
             {
                 calls.start(turn)?;
@@ -127,15 +142,25 @@ impl Task for Endpoint {
 }
 
 impl Calls<'_> {
-    fn note_page(&mut self, Page { calls, read, ends_pass, returns }: Page) -> Result<()> {
+    fn note_page(&mut self, Page { calls, read, ends_pass, declared }: Page) -> Result<()> {
+        let now = self.client.time_told() as i64;
         for Listed { id, fields, .. } in calls {
-            let new = || Known { stage: Stage::Due(read), pauses: Pauses::default() };
-            if let Stage::Due(due) = self.known.entry(id.clone()).or_insert_with(new).stage
-                && due <= read
+            let known = self.known.entry(id.clone()).or_insert(Known::new(Stage::Due(read)));
+            if let Stage::Due(due) = known.stage
+                && (due <= read || known.deadline.is_some_and(|deadline| deadline <= now))
             {
                 let call: Call = serde_json::from_value(fields)?;
-                let (caller, call) = (call.caller.name.clone(), (call, returns.clone()));
-                self.turns.offer(Turn { caller, id: id.clone(), call }, due, read);
+                // The endpoint would act, and its answer could go nowhere.
+                if !declared.can_post(&call.message, &call.on) {
+                    let Call { message, on, .. } = &call;
+                    self.held_back.get_or_insert_with(|| {
+                        format!("calls wait for a version that can send {message} to {on}")
+                    });
+                } else {
+                    let (caller, call) =
+                        (call.caller.name.clone(), (call, declared.returns.clone()));
+                    self.turns.offer(Turn { caller, id: id.clone(), call }, due, read);
+                }
             }
             self.listed.insert(id);
         }
@@ -143,8 +168,11 @@ impl Calls<'_> {
         if ends_pass {
             let listed = std::mem::take(&mut self.listed);
             self.known.retain(|id, known| known.stage == Stage::UnderWay || listed.contains(id));
-            if !self.known.values().any(|it| it.stage != Stage::Ended && it.pauses.has_begun()) {
-                self.lease.note_recovery();
+            let is_failing = |it: &Known| it.stage != Stage::Ended && it.pauses.has_begun();
+            match self.held_back.take().or_else(|| self.commits.problem()) {
+                Some(problem) => self.lease.note_problem(problem, ""),
+                None if self.known.values().any(is_failing) => {}
+                None => self.lease.note_recovery(),
             }
         }
         Ok(())
@@ -162,6 +190,7 @@ impl Calls<'_> {
         known.stage = Stage::UnderWay;
         let deadline = DateTime::parse_from_rfc3339(&call.give_up_at)?.timestamp_millis();
         let has_time = (self.client.time_told() as i64) < deadline;
+        known.deadline = has_time.then_some(deadline);
         let webhook = self.endpoint.webhook.clone();
         self.requests.spawn(async move {
             if !has_time {
@@ -176,17 +205,10 @@ impl Calls<'_> {
     /// A call gives up its place when its request ends, and not when its answer has committed.
     fn commit_answer(&mut self, Turn { caller, id, call }: Turn<Tried<Value>>) -> Result<()> {
         self.turns.end(&caller);
-        let (client, answer) = match call {
-            Ok(answer) => (self.client.clone(), answer),
-            Err(failure) => return self.note_end(&id, Err(failure)),
-        };
-        self.commits.spawn(async move {
-            let tried = match client.send(&id, "answer", &json!({"answer": answer})).await {
-                Outcome::Refused(refused) if refused.code == "not_found" => Ok(()),
-                outcome => committed(outcome).map(drop).map_err(|error| (error, Duration::ZERO)),
-            };
-            (id, tried)
-        });
+        match call {
+            Ok(answer) => self.commits.begin(self.client, id, answer),
+            Err(failure) => self.note_end(&id, Err(failure))?,
+        }
         Ok(())
     }
 
@@ -211,56 +233,9 @@ impl Calls<'_> {
 }
 
 async fn ask(webhook: &Webhook, call: &Call, returns: &Type) -> Tried<Value> {
-    let posted = webhook.post(&call.key, call.args.to_string().into()).await;
+    let posted =
+        webhook.post(&call.key, call.args.to_string().into()).await.and_then(Answer::unless_broken);
     let body = posted.map_err(|failure| (anyhow!(failure.text), failure.retry_after))?;
-    let unusable = |why: &str| (anyhow!("the answer {why}"), Duration::ZERO);
-    let body = body.ok_or_else(|| unusable("broke off, or is longer than 64 KiB"))?;
-    answer_in(&body, returns).ok_or_else(|| unusable("is not JSON of the type `returns`"))
-}
-
-/// An empty body stands for `{}`.
-fn answer_in(body: &[u8], returns: &Type) -> Option<Value> {
-    let body = hopwire_model::text::trimmed(str::from_utf8(body).ok()?);
-    let mut answer = json::parse(if body.is_empty() { "{}" } else { body }.as_bytes()).ok()?;
-    drop_undeclared(&mut answer, returns);
-    // Null would give the call up.
-    returns.respell(&answer).filter(|answer| !answer.is_null())
-}
-
-/// Other systems add members to their answers without asking.
-fn drop_undeclared(value: &mut Value, r#type: &Type) {
-    match (r#type, value) {
-        (Type::Optional(inner), value) => drop_undeclared(value, inner),
-        (Type::Array(inner), Value::Array(all)) => {
-            all.iter_mut().for_each(|it| drop_undeclared(it, inner))
-        }
-        (Type::Map(inner), Value::Object(all)) => {
-            all.values_mut().for_each(|it| drop_undeclared(it, inner))
-        }
-        (Type::Record(members), Value::Object(given)) => given.retain(|name, value| {
-            let member = members.iter().find(|member| member.name == *name);
-            member.inspect(|member| drop_undeclared(value, &member.r#type)).is_some()
-        }),
-        _ => {}
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_answer_keeps_what_is_declared_and_must_have_all_of_that() {
-        let leg = json!({"array": {"record": [{"name": "amount", "type": "i64"}]}});
-        let returns =
-            json!({"optional": {"record": [{"name": "legs", "type": leg, "default": "[]"}]}});
-        let answer = |body: &str| answer_in(body.as_bytes(), &Type::deserialize(&returns).unwrap());
-        let more =
-            "\u{feff}{\"id\": 1.5, \"legs\": [{\"amount\": 9007199254740993, \"to\": null}]}\r\n";
-        assert_eq!(answer(more), Some(json!({"legs": [{"amount": 9007199254740993_i64}]})));
-        assert_eq!(answer(""), Some(json!({"legs": []})));
-        for body in ["null", "OK", "[]", r#"{"legs": [{}]}"#, r#"{"legs": [{"amount": 1.5}]}"#] {
-            assert_eq!(answer(body), None, "{body}");
-        }
-    }
+    let answer = body.context("the answer is longer than 64 KiB");
+    answer.and_then(|body| answer::read(&body, returns)).map_err(|error| (error, Duration::ZERO))
 }

@@ -7,19 +7,24 @@
 mod batches;
 mod events;
 mod parquet;
+mod resuming;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use hopwire_client::{Client, Outcome};
-use hopwire_model::{AbandonedHistory, Era, Eras, GivenCut, HistoryId, PublicId, Rfc3339};
-use serde::Serialize;
+use hopwire_client::{Client, Cursor, Outcome};
+use hopwire_model::{Era, Eras, GivenCut, HistoryId, PublicId, Time};
 use serde_json::json;
 
 pub use self::batches::Batches;
 pub use self::parquet::Parquet;
+use self::resuming::{Holding, Reach, Standing, era_of, parse_cursor, show_cursor};
 use crate::Worker;
 use crate::lease::{self, Lease, Progress, Task};
+
+/// The nodes resume a member's stream for a day. The last hour of that is left for catching up.
+const STREAM_REACH: Duration = Duration::from_secs(23 * 60 * 60);
 
 pub struct Feed {
     pub name: String,
@@ -42,17 +47,6 @@ struct Delivery<'a> {
     eras: Eras,
 }
 
-/// Tells a sink to forget all that it has from above `cut`.
-#[derive(Serialize)]
-struct Restored<'a> {
-    r#type: &'static str,
-    feed: &'a str,
-    era: &'a str,
-    previous_era: &'a str,
-    cut: String,
-    time: Rfc3339,
-}
-
 pub async fn run(worker: Arc<Worker>, feed: Feed) -> Result<()> {
     lease::serve(&worker, &feed).await
 }
@@ -64,63 +58,56 @@ impl Task for Feed {
 
     async fn start(&self, worker: &Worker) -> Result<Progress> {
         let eras = eras_of(&worker.client).await?;
-        let cursor = match (self.from, &self.sink) {
-            (Some(from), _) => eras.publish(from.resolve(&eras)?).to_string(),
-            // A member's stream cannot go back further than a day.
-            (None, Sink::Webhook(Batches { member: Some(_), .. })) => worker.client.now().await?,
-            (None, _) => String::new(),
+        let place = match (self.from, &self.sink) {
+            (Some(from), _) => resuming::beginning_at(from, &eras)?,
+            (None, Sink::Webhook(Batches { member: Some(_), .. })) => {
+                beginning_of_member(&worker.client, &eras).await?
+            }
+            (None, _) => HistoryId::default(),
         };
-        // The last restore may have lost this feed's lease, so the sink is told of that restore.
-        Ok(Progress { cursor, era: tag_of(eras.iter().nth_back(1)), ..Progress::default() })
+        // Any restore may have lost this feed's lease, so the empty era has the sink told of them all.
+        Ok(Progress { cursor: show_cursor(&eras, place), ..Progress::default() })
     }
 
     async fn work(&self, worker: &Worker, lease: &Lease) -> Result<()> {
         let eras = eras_of(&worker.client).await?;
         let delivery = Delivery { worker, lease, name: &self.name, eras };
-        self.report_restore(&delivery).await?;
+        let Progress { cursor, era, .. } = lease.progress();
+        let standing = Standing { eras: &delivery.eras, era: &era, cursor: parse_cursor(&cursor)? };
         match &self.sink {
-            Sink::Webhook(batches) => batches.deliver(&delivery).await,
-            Sink::Parquet(parquet) => parquet.deliver(&delivery).await,
-        }
-    }
-}
-
-impl Feed {
-    /// Does nothing unless the cluster was restored since the sink was last told.
-    async fn report_restore(&self, delivery: &Delivery<'_>) -> Result<()> {
-        let (Progress { cursor, era: known, .. }, eras) =
-            (delivery.lease.progress(), &delivery.eras);
-        let Some(cut) = restored_since(eras, &known) else { return Ok(()) };
-        let era = delivery.era();
-        let notice = Restored {
-            r#type: "restored",
-            feed: &self.name,
-            era: &era,
-            previous_era: &known,
-            cut: eras.publish(cut).to_string(),
-            time: Rfc3339(cut.time),
-        };
-        let resumed = match &self.sink {
-            Sink::Webhook(batches) => batches.report(delivery, &notice).await.map(|()| cut)?,
-            Sink::Parquet(parquet) => {
-                parquet.report(&notice).await.map(|()| parquet.last_end_up_to(cut))?
+            Sink::Webhook(batches) => {
+                batches.report_restores(&delivery, &standing).await?;
+                batches.deliver(&delivery).await
             }
-        };
-        // A restore can keep a save from above its cut, whose cursor then names an abandoned place.
-        let cursor = match cursor.parse().map(|id| eras.resolve(id)) {
-            Ok(Err(AbandonedHistory::Dropped { .. })) => eras.publish(resumed).to_string(),
-            _ => cursor,
-        };
-        delivery
-            .lease
-            .update(|progress| *progress = Progress { cursor, era, ..Progress::default() });
-        Ok(())
+            Sink::Parquet(parquet) => {
+                parquet.report_restores(&delivery, &standing).await?;
+                parquet.deliver(&delivery).await
+            }
+        }
     }
 }
 
 impl Delivery<'_> {
     fn era(&self) -> String {
-        tag_of(self.eras.iter().last())
+        era_of(&self.eras)
+    }
+
+    /// Gives [`Standing::resume`] the cursor with which the feed's lease was opened.
+    async fn place_to_resume(
+        &self,
+        standing: &Standing<'_>,
+        reach: Reach,
+        holding: Option<Holding>,
+    ) -> Result<HistoryId> {
+        let opened = lease::read_first(&self.worker.client, &task_of(self.name)).await?;
+        let origin = parse_cursor(&opened.progress.cursor)?.unchecked();
+        Ok(standing.resume(origin, reach, holding.as_ref()))
+    }
+
+    /// The sink has been told of every restore, and has everything up to `place`.
+    fn enter_era(&self, place: HistoryId) {
+        let (cursor, era) = (show_cursor(&self.eras, place), self.era());
+        self.lease.update(|progress| *progress = Progress { cursor, era, ..Progress::default() });
     }
 
     /// Fails if `id` is from a restore that the sink has not been told of.
@@ -144,20 +131,37 @@ fn task_of(feed: &str) -> String {
     format!("feed.{feed}")
 }
 
-/// Empty for the time before the first restore.
-fn tag_of(era: Option<&Era>) -> String {
-    era.map(|era| format!("{:016x}", era.tag)).unwrap_or_default()
+async fn beginning_of_member(client: &Client, eras: &Eras) -> Result<HistoryId> {
+    let mut restores = Vec::new();
+    for era in eras.iter() {
+        let first_served = first_after(client, eras, era.kept_through).await?;
+        restores.push((era.after, first_served));
+    }
+    let now = now_of(client).await?;
+    Ok(resuming::beginning_of_member(&restores, horizon_at(now), now))
 }
 
-/// The earliest cut of the restores that followed the era with the tag `known`.
-fn restored_since(eras: &Eras, known: &str) -> Option<HistoryId> {
-    let first_unknown = match eras.iter().position(|era| tag_of(Some(era)) == known) {
-        Some(position) => eras.iter().nth(position + 1),
-        None if known.is_empty() => eras.iter().next(),
-        // The last restore went back to before that era began.
-        None => eras.iter().last(),
-    };
-    first_unknown.map(|era| era.after)
+/// The earliest place from which a member's stream is resumed.
+fn horizon_at(now: HistoryId) -> HistoryId {
+    HistoryId::cut_at(Time(now.time.0.saturating_sub(STREAM_REACH.as_nanos() as u64)))
+}
+
+/// The first transaction above `place`, or the present if there is none yet.
+async fn first_after(client: &Client, eras: &Eras, place: HistoryId) -> Result<HistoryId> {
+    let mut after = show_cursor(eras, place);
+    loop {
+        let given = Some(after.as_str()).filter(|after| !after.is_empty());
+        let page = client.feed(Cursor { after: given, limit: Some(1), at: None }).await?;
+        match page.transactions.first() {
+            Some(first) => return Ok(parse_cursor(&first.history_id)?.unchecked()),
+            None if page.caught_up => return Ok(parse_cursor(&page.next)?.unchecked()),
+            None => after = page.next,
+        }
+    }
+}
+
+async fn now_of(client: &Client) -> Result<HistoryId> {
+    Ok(client.now().await?.parse::<PublicId>()?.unchecked())
 }
 
 async fn eras_of(client: &Client) -> Result<Eras> {
@@ -171,12 +175,20 @@ pub async fn skip(client: &Client, feed: &str, event: PublicId) -> Result<Outcom
     order(client, feed, "skip", json!({"event": event.to_string()})).await
 }
 
-/// Has a feed go on from after `cut`.
+/// Has a feed go on from after `cut`. A worker learns of that only at its next save, so until
+/// [`longest_overrun`] has passed it may still deliver from the old place.
 pub async fn seek(client: &Client, feed: &str, cut: GivenCut) -> Result<Outcome> {
-    let (eras, now) = (eras_of(client).await?, client.now().await?.parse::<PublicId>()?);
+    let (eras, now) = (eras_of(client).await?, now_of(client).await?);
     let cut = cut.resolve(&eras)?;
-    ensure!(cut <= now.unchecked(), "that is in the future");
-    order(client, feed, "seek", json!({"cursor": eras.publish(cut).to_string()})).await
+    ensure!(cut <= now, "that is in the future");
+    order(client, feed, "seek", json!({"cursor": show_cursor(&eras, cut)})).await
+}
+
+/// How long after the transaction `seek` the lease that it took away would have run out.
+pub async fn longest_overrun(client: &Client, feed: &str, seek: &str) -> Result<Duration> {
+    let stored = lease::read(client, &task_of(feed), Some(seek)).await?;
+    let time = seek.parse::<PublicId>()?.unchecked().time;
+    Ok(stored.context("the lease is gone")?.left_at(time.millisecond()))
 }
 
 async fn order(
@@ -189,21 +201,4 @@ async fn order(
     let found = lease::read(client, &task, None).await?;
     found.with_context(|| format!("no worker has run a feed named {feed:?}"))?;
     Ok(client.send(&lease::object_of(&task), message, &arguments).await)
-}
-
-#[cfg(test)]
-mod tests {
-    use hopwire_model::Time;
-
-    use super::*;
-
-    #[test]
-    fn a_sink_goes_back_to_the_first_restore_that_it_has_not_heard_of() {
-        let cut = |time: u64| HistoryId::cut_at(Time(time));
-        let eras = Eras::default().restored_at(cut(10), 1).restored_at(cut(20), 2);
-        let since = |tag: u64| restored_since(&eras, &format!("{tag:016x}"));
-        assert_eq!(restored_since(&Eras::default(), ""), None);
-        assert_eq!(restored_since(&eras, ""), Some(cut(10)));
-        assert_eq!((since(1), since(2), since(9)), (Some(cut(20)), None, Some(cut(20))));
-    }
 }

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use hopwire_client::{Client, Cursor, Outcome, fresh_key};
+use hopwire_client::{Client, Cursor, Outcome, Page, fresh_key};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -50,6 +50,11 @@ impl Stored {
     pub fn is_held_at(&self, milliseconds: u64) -> bool {
         !self.holder.is_empty() && self.until > milliseconds
     }
+
+    /// How much longer the last holder may believe that it holds the lease.
+    pub(crate) fn left_at(&self, milliseconds: u64) -> Duration {
+        Duration::from_millis(self.until.saturating_sub(milliseconds))
+    }
 }
 
 pub(crate) fn object_of(task: &str) -> String {
@@ -59,6 +64,13 @@ pub(crate) fn object_of(task: &str) -> String {
 pub(crate) async fn read(client: &Client, task: &str, at: Option<&str>) -> Result<Option<Stored>> {
     let found = client.get(&object_of(task), at).await?;
     Ok(found.map(|object| serde_json::from_value(object.fields)).transpose()?)
+}
+
+/// The lease as it was opened.
+pub(crate) async fn read_first(client: &Client, task: &str) -> Result<Stored> {
+    let first = Page { limit: Some(1), ..Page::default() };
+    let entry = client.history_page(&object_of(task), first).await?.pop();
+    Ok(serde_json::from_value(entry.context("the lease is gone")?.fields)?)
 }
 
 /// Every task that a worker has ever run, such as `feed.warehouse`, with its lease.

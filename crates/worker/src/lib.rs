@@ -22,7 +22,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 pub use self::config::Config;
-pub use self::feed::{seek, skip};
+pub use self::feed::{longest_overrun, seek, skip};
 use self::metrics::Metrics;
 
 /// The program that keeps the leases. Its source is in `programs/worker`.

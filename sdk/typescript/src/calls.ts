@@ -25,6 +25,7 @@ const NAME = /^[a-z0-9_]{1,27}$/;
 /** It goes into headers as it is. */
 const KEY = /^[!-~]{1,200}$/;
 const ID = /^\w+:(?=.{1,128}$)(~\d+-)?[\w.@-]+$/;
+const ID_NAME_LENGTH_MAX = 128;
 const GIVE_UP_AFTER_MS = { least: 1_000, most: 366 * 86_400_000 };
 const { random } = Math;
 
@@ -48,6 +49,8 @@ export interface Endpoint<Args extends ValueType, Returns extends ValueType> {
 interface DeclaredEndpoint {
   readonly reply: object;
   readonly kind: string;
+  /** The kind that has an object for each key that has been used. */
+  readonly usedKind: string;
   readonly giveUpAfter: number;
 }
 
@@ -78,8 +81,10 @@ export function endpoint<Args extends ValueType, Returns extends ValueType>(
   };
   // The compiler is told of one fixed name.
   const own = `${name}_call` as "call";
+  const used = `${name}_used` as "used";
   const db = schema({
     [own]: kind(fields, { indexes: { waiting: { on: ["madeAt"] } } }),
+    [used]: kind({}),
   });
   const answer = t.optional(options.returns as unknown as Type<unknown>);
   // Without an answer, this gives the call up.
@@ -92,12 +97,13 @@ export function endpoint<Args extends ValueType, Returns extends ValueType>(
     db.destroy(self.id);
   });
   const reply = { key: t.string, caller: sender, outcome: t.enum("answered", "unknown"), answer };
-  return { reply, kind: own, giveUpAfter } satisfies DeclaredEndpoint as never;
+  return { reply, kind: own, usedKind: used, giveUpAfter } satisfies DeclaredEndpoint as never;
 }
 
 /**
  * Saved with this transaction. A worker then posts `args` until it has an answer or gives up, and
  * exactly one letter tells `on` which. Every request carries `key`, by which the endpoint must drop repeats.
+ * A key that another call to this endpoint has had is refused as `already_exists`.
  */
 export function call<Args extends ValueType, Returns extends ValueType, K extends string>(
   to: Endpoint<Args, Returns>,
@@ -108,7 +114,7 @@ export function call<Args extends ValueType, Returns extends ValueType, K extend
     on: NoInfer<Id<K>>;
   },
 ): void {
-  const { kind: own, giveUpAfter, reply } = to as unknown as DeclaredEndpoint;
+  const { kind: own, usedKind, giveUpAfter, reply } = to as unknown as DeclaredEndpoint;
   const { key, then, on } = options;
   if (typeof key !== "string" || !KEY.test(key))
     refuse("bad_key", "a call's key is 1 to 200 printable ASCII characters, without spaces");
@@ -120,9 +126,23 @@ export function call<Args extends ValueType, Returns extends ValueType, K extend
     );
   // An id that no letter could go to would otherwise show only after the endpoint had acted.
   if (!ID.test(on)) refuse("trapped", "`on` must be an object's id");
+  // The endpoint would give a second call the first one's answer. No id can be created twice.
+  engine.create(`${usedKind}:${nameFor(key)}`, {});
   draw ||= `${(random() * 2 ** 53).toString(36)}.`;
   const madeAt = now();
   const giveUpAt = new Date(madeAt.getTime() + giveUpAfter);
   const id = datedId(own, draw + (drawn++).toString(36));
   engine.create(id, { key, caller: caller(), madeAt, giveUpAt, on, message, args });
+}
+
+/** A key, in the characters and the length of an id. Two keys that shared a name would only be refused. */
+function nameFor(key: string): string {
+  const name = key.replace(/[^A-Za-z0-9.-]/g, (sign) => `_${sign.charCodeAt(0).toString(16)}`);
+  if (name.length <= ID_NAME_LENGTH_MAX) return name;
+  // This is FNV-1a with 128 bits. No shorter key's name has two underscores in a row.
+  let hash = 0x6c62_272e_07bb_0142_62b8_2175_6295_c58dn;
+  for (const sign of key)
+    hash = BigInt.asUintN(128, (hash ^ BigInt(sign.charCodeAt(0))) * ((1n << 88n) + 0x13bn));
+  const ending = `__${hash.toString(16)}`;
+  return name.slice(0, ID_NAME_LENGTH_MAX - ending.length) + ending;
 }

@@ -216,3 +216,69 @@ async fn neither_a_rivals_slow_calls_nor_its_flood_nor_a_wider_answer_stops_a_ca
     .await;
     is_answered("sent").await;
 }
+
+/// It answers at once, and counts the requests for each key.
+#[derive(Default)]
+struct Teller {
+    requests: BTreeMap<String, usize>,
+    /// Run in the middle of the next request.
+    meanwhile: Option<std::process::Command>,
+}
+
+impl Behaviour for Teller {
+    fn answer(&mut self, _: &str, key: &str, _: Value) -> (u16, String) {
+        *self.requests.entry(key.into()).or_default() += 1;
+        if let Some(mut command) = self.meanwhile.take() {
+            run(&mut command).expect_code(0);
+        }
+        (200, "{}".into())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rollback_neither_repeats_an_answered_call_nor_lets_another_be_made() {
+    let old = "import { call, endpoint } from 'hopwire';
+        const db = schema({ payment: kind({ heard: t.array(t.string) }) });
+        const bank = endpoint('bank', { args: t.i32, returns: t.record({ paid: t.optional(t.bool) }), giveUpAfter: '1h' });
+        db.kinds.payment.create('open', {}, () => ({ heard: [] }));";
+    let new = format!(
+        "{old}
+        const then = db.kinds.payment.message('said', {{ posted: true, args: bank.reply }}, (self, reply) => {{
+          self.heard.push(reply.outcome);
+        }});
+        db.kinds.payment.message('make', {{}}, (self) => call(bank, 1, {{ key: self.id, then, on: self.id }}));"
+    );
+    let cluster = TestCluster::start_shaped(Shape { is_empty: true, ..packed(1) }).await;
+    let old = cluster.client.deploy(module(old)).await.unwrap();
+    let new = cluster.client.deploy(module(&new)).await.unwrap();
+    install(&cluster);
+    let roll_to =
+        |hash: &str| cluster.hopwire(["rollback", &old.name, "--to", hash, "--patience=90s"]);
+    let await_problem = async |text: &str| {
+        let is_shown = || run(&mut cluster.hopwire(["worker", "status"])).stdout.contains(text);
+        eventually(text, async || is_shown().then_some(())).await;
+    };
+    let make = async |id: &str| {
+        cluster.commit(id, "open", json!({})).await;
+        cluster.commit(id, "make", json!({})).await;
+    };
+    let bank = Receiver::start(Teller::default()).await;
+    let file =
+        bank.config("[endpoint.bank]\nurl = 'URL/bank'\nsecret_file = 'secret'\ntimeout = '10m'");
+
+    make("payment:waiting").await;
+    run(&mut roll_to(&old.hash)).expect_code(0);
+    let _worker = file.start(&cluster, &token_that_may(&cluster, SCOPES));
+    await_problem("calls wait for a version that can send said").await;
+    assert!(bank.state().requests.is_empty());
+    run(&mut roll_to(&new.hash)).expect_code(0);
+    assert_eq!(heard(&cluster, "payment:waiting").await, json!(["answered"]));
+
+    bank.state().meanwhile = Some(roll_to(&old.hash));
+    make("payment:overtaken").await;
+    await_problem("an answer is kept").await;
+    let asked = bank.state().requests.clone();
+    run(&mut roll_to(&new.hash)).expect_code(0);
+    assert_eq!(heard(&cluster, "payment:overtaken").await, json!(["answered"]));
+    assert_eq!(bank.state().requests, asked);
+}

@@ -9,8 +9,9 @@ use hopwire_client::{Client, Cursor, FeedOptions, Method, Transaction};
 use serde_json::{Value, json};
 use tokio::sync::oneshot;
 
-use crate::harness::{TestCluster, apart, compile, eventually, run};
+use crate::harness::{TestCluster, apart, compile, eventually, hopwire, run};
 use crate::ledger::Ledger;
+use crate::receiver::{signal, start};
 
 /// Reads at the very edge of the present, where a transaction is easiest to miss.
 pub async fn follow(client: Client, limit: u32, ending: Arc<AtomicBool>) -> Vec<Transaction> {
@@ -252,4 +253,23 @@ async fn a_long_default_stops_no_feed_history_or_list() {
     let last = |page: &Value| Some(page["entries"].as_array()?.last()?["seq"].to_string());
     let history = follow(&format!("/v1/objects/{hall}/history"), "entries", last).await;
     assert_eq!(distinct(&history, "seq"), (1 + visits, 1 + visits));
+}
+
+#[test]
+fn a_reader_that_is_stopped_before_its_end_does_not_exit_with_0() {
+    for (name, flags, code) in [
+        ("feed", "", 1),
+        ("feed", "--follow", 0),
+        ("watch", "note --limit 5", 1),
+        ("watch", "note", 0),
+    ] {
+        let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut command = hopwire([name]);
+        command.args(flags.split_whitespace()).arg("--patience=1h").env("HOPWIRE_TOKEN", "none");
+        command.env("HOPWIRE_URL", format!("http://{}", silent.local_addr().unwrap()));
+        let mut reader = start(command);
+        let _waiting = silent.accept().unwrap();
+        signal(&reader, "TERM");
+        assert_eq!(reader.0.wait().unwrap().code(), Some(code), "{name} {flags}");
+    }
 }

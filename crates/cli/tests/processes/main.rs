@@ -87,6 +87,7 @@ mod resends;
 mod restored_settings;
 mod restores;
 mod restoring;
+mod resuming;
 mod returning;
 mod rot;
 mod scopes;

@@ -16,7 +16,7 @@ use crate::splitting::split;
 use crate::tools::free_address;
 use crate::typescript::module;
 
-const SCOPES: &str = "audit,send:hopwire_lease";
+pub const SCOPES: &str = "audit,send:hopwire_lease";
 
 #[derive(Default)]
 struct Warehouse {
@@ -101,7 +101,7 @@ async fn assert_delivered(cluster: &TestCluster, receiver: &Receiver<Warehouse>,
     assert!(taken.eq(&expected), "{} were taken, of {}", state.taken("all").len(), expected.len());
 }
 
-fn status(cluster: &TestCluster, feed: &str) -> Value {
+pub fn status(cluster: &TestCluster, feed: &str) -> Value {
     let status = run(&mut cluster.hopwire(["worker", "status", "--json", "--patience=90s"])).json();
     let task =
         status["tasks"].as_array().unwrap().iter().find(|it| it["task"] == format!("feed.{feed}"));
@@ -109,7 +109,7 @@ fn status(cluster: &TestCluster, feed: &str) -> Value {
 }
 
 /// The folders of the exports that are whole, in order.
-fn exports(s3: &S3) -> Vec<PathBuf> {
+pub fn exports(s3: &S3) -> Vec<PathBuf> {
     let folders = fs::read_dir(s3.bucket().join("days")).into_iter().flatten();
     let mut whole = Vec::from_iter(folders.map(|it| it.unwrap().path()));
     whole.retain(|folder| folder.join("manifest.json").exists());
@@ -117,14 +117,14 @@ fn exports(s3: &S3) -> Vec<PathBuf> {
     whole
 }
 
-fn cut_of(export: &Path) -> String {
+pub fn cut_of(export: &Path) -> String {
     let manifest: Value =
         serde_json::from_slice(&fs::read(export.join("manifest.json")).unwrap()).unwrap();
     manifest["parts"].as_array().unwrap().last().unwrap()["through"].as_str().unwrap().into()
 }
 
 /// Together they must be the cluster's record, with no gap or overlap.
-async fn assert_exported(cluster: &TestCluster, s3: &S3, is_kept: impl Fn(&PathBuf) -> bool) {
+pub async fn assert_exported(cluster: &TestCluster, s3: &S3, is_kept: impl Fn(&PathBuf) -> bool) {
     let now = cluster.client.now().await.unwrap();
     let has_come = || status(cluster, "lake")["cursor"].as_str() >= Some(&now);
     eventually("an export of the present", async || has_come().then_some(())).await;

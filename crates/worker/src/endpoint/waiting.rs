@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use hopwire_client::{Client, Cursor, Error, ListPage, Listed, Search};
+use hopwire_model::ObjectId;
 use hopwire_model::schema::{Kind, Type};
 use serde::Deserialize;
 use tokio::sync::mpsc::Sender;
@@ -23,21 +24,34 @@ pub struct Page {
     pub calls: Vec<Listed>,
     pub read: Instant,
     pub ends_pass: bool,
-    /// The type of the endpoint's answers, which a deployment can widen.
+    pub declared: Arc<Declared>,
+}
+
+/// What the programs in force say, which a deployment or a rollback can change.
+pub struct Declared {
+    /// The type of the endpoint's answers.
     pub returns: Arc<Type>,
+    kinds: Vec<Kind>,
+}
+
+impl Declared {
+    pub fn can_post(&self, message: &str, to: &str) -> bool {
+        let kind = self.kinds.iter().find(|kind| Some(&*kind.name) == ObjectId::kind_of(to));
+        kind.and_then(|kind| kind.message(message)).is_some_and(|message| message.posted)
+    }
 }
 
 /// Sends the pages, oldest call first, until the cluster fails or nobody takes them.
 pub async fn read(client: Client, endpoint: String, pages: Sender<Page>) -> Result<Infallible> {
     let kind = format!("{endpoint}_call");
     let (mut version, mut looked) = (client.catalog_version().await?, Instant::now());
-    let mut returns = returns_of(&client, &endpoint, &kind).await?;
+    let mut declared = declared_for(&client, &endpoint, &kind).await?;
     let (mut after, mut index_dropped) = (None::<String>, None::<Instant>);
     loop {
         if looked.elapsed() >= LOOK_FOR_DEPLOYMENT_EVERY {
             let latest = client.catalog_version().await?;
             if latest != version {
-                returns = returns_of(&client, &endpoint, &kind).await?;
+                declared = declared_for(&client, &endpoint, &kind).await?;
             }
             (version, looked) = (latest, Instant::now());
         }
@@ -60,7 +74,9 @@ pub async fn read(client: Client, endpoint: String, pages: Sender<Page>) -> Resu
         after = page.next;
         let ends_pass = after.is_none();
         index_dropped.take_if(|when| ends_pass && when.elapsed() >= WITHOUT_INDEX_FOR);
-        pages.send(Page { calls: page.objects, read, ends_pass, returns: returns.clone() }).await?;
+        pages
+            .send(Page { calls: page.objects, read, ends_pass, declared: declared.clone() })
+            .await?;
         sleep(PAUSE_AFTER_A_PAGE).await;
     }
 }
@@ -79,12 +95,13 @@ async fn page_of_index(client: &Client, kind: &str, cursor: Cursor<'_>) -> Resul
     Ok(page)
 }
 
-async fn returns_of(client: &Client, endpoint: &str, name: &str) -> Result<Arc<Type>> {
+async fn declared_for(client: &Client, endpoint: &str, name: &str) -> Result<Arc<Declared>> {
     let programs = client.programs().await?;
     let kinds = programs["programs"].as_array().into_iter().flatten();
-    let mut kinds = kinds.filter_map(|program| program["kinds"].as_array()).flatten();
-    let kind = kinds.find(|kind| kind["name"] == name).map(Kind::deserialize).transpose()?;
-    let answer = kind.as_ref().and_then(|kind| kind.message("answer")?.parameters.first());
+    let kinds = kinds.filter_map(|program| program["kinds"].as_array()).flatten();
+    let kinds = kinds.map(Kind::deserialize).collect::<Result<Vec<_>, _>>()?;
+    let kind = kinds.iter().find(|kind| kind.name == name);
+    let answer = kind.and_then(|kind| kind.message("answer")?.parameters.first());
     let answer = answer.with_context(|| format!("no program declares the endpoint {endpoint}"))?;
-    Ok(answer.r#type.clone().into())
+    Ok(Declared { returns: answer.r#type.clone().into(), kinds }.into())
 }

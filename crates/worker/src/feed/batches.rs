@@ -9,9 +9,10 @@ use tokio::sync::mpsc;
 use tokio::time::sleep;
 
 use super::events::{self, Event, Page};
-use super::{Delivery, Restored};
+use super::resuming::{Holding, Reach, Standing};
+use super::{Delivery, horizon_at, now_of};
 use crate::retry::Pauses;
-use crate::webhook::{Failure, Webhook};
+use crate::webhook::{Answer, Failure, Webhook};
 
 /// One event that is longer goes in a batch of its own.
 const BATCH_BYTES_MAX: usize = 1 << 20;
@@ -88,16 +89,27 @@ impl Batches {
         }
     }
 
-    pub(super) async fn report(
+    /// Does nothing unless the cluster was restored since the receiver was last told.
+    pub(super) async fn report_restores(
         &self,
         delivery: &Delivery<'_>,
-        notice: &Restored<'_>,
+        standing: &Standing<'_>,
     ) -> Result<()> {
-        let id = format!("{}_restored_{}", notice.feed, notice.era);
-        let (body, mut pauses) = (Bytes::from(serde_json::to_vec(notice)?), Pauses::default());
-        while let Err(failure) = self.webhook.post(&id, body.clone()).await {
-            pause_after(delivery, &failure, "", &mut pauses).await;
-        }
+        let Some(notice) = standing.notice(delivery.name) else { return Ok(()) };
+        let id = format!("{}_restored_{}", delivery.name, notice.era);
+        let (body, mut pauses) = (Bytes::from(serde_json::to_vec(&notice)?), Pauses::default());
+        let answer = loop {
+            match self.webhook.post(&id, body.clone()).await.and_then(Answer::unless_broken) {
+                Ok(answer) => break answer,
+                Err(failure) => pause_after(delivery, &failure, "", &mut pauses).await,
+            }
+        };
+        let reach = match self.member {
+            Some(_) => Reach::Since(horizon_at(now_of(&delivery.worker.client).await?)),
+            None => Reach::Anywhere,
+        };
+        let holding = answer.as_deref().and_then(Holding::answered);
+        delivery.enter_era(delivery.place_to_resume(standing, reach, holding).await?);
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ use serde_json::value::RawValue;
 use tokio::sync::mpsc::Sender;
 use tokio::time::Instant;
 
+use super::resuming::parse_cursor;
 use crate::lease;
 
 /// Of a member's stream, which has no pages of its own.
@@ -89,7 +90,9 @@ async fn read_changes(
     cursor: &str,
     pages: &Sender<Page>,
 ) -> Result<()> {
-    let options = WatchOptions { after: Some(cursor), member: Some(member) };
+    // A stream that is given no place would begin at the present.
+    let after = parse_cursor(cursor)?.to_string();
+    let options = WatchOptions { after: Some(&after), member: Some(member) };
     let mut stream = client.watch(kinds, options).await?;
     loop {
         let (mut last, mut events) = (stream.next().await?, Vec::new());

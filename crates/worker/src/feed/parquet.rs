@@ -4,29 +4,32 @@
 //! that repeats one writes the same objects again. The manifest goes last, and marks it as whole.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use chrono::DateTime;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hopwire_audit::{Cluster, Export, Exported, Exporter};
-use hopwire_client::{Client, Cursor};
 use hopwire_machine::config::ArchiveUrl;
 use hopwire_machine::s3::{self, Prefix};
-use hopwire_model::{GivenCut, HistoryId, PublicId, Time};
+use hopwire_model::{GivenCut, HistoryId};
 use object_store::aws::AmazonS3;
 use object_store::path::Path as Key;
-use object_store::{ObjectStoreExt, PutPayload};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
+use serde::Deserialize;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-use super::{Delivery, Restored, tag_of};
+use super::resuming::{Marker, Reach, Standing, era_of, next_end_after, parse_cursor};
+use super::{Delivery, first_after};
 
 const MANIFEST: &str = "manifest.json";
+const MARKER: &str = "restored.json";
 const UPLOADS_AT_ONCE: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(30);
 /// An upload is also given the time that its bytes take at this rate.
@@ -36,6 +39,22 @@ pub struct Parquet {
     store: AmazonS3,
     prefix: Key,
     every: Duration,
+}
+
+/// What S3 says of a key.
+enum Found {
+    Object(Bytes),
+    Missing,
+    /// Amazon says this of a missing key too, unless the caller may list the bucket.
+    Denied,
+}
+
+/// The next export: the transactions above `after` and up to `end`.
+struct Span {
+    after: HistoryId,
+    end: HistoryId,
+    /// Its manifest, if an earlier worker has uploaded it.
+    found: Found,
 }
 
 impl Parquet {
@@ -49,110 +68,168 @@ impl Parquet {
 
     pub(super) async fn deliver(&self, delivery: &Delivery<'_>) -> Result<()> {
         let (client, mut previous) = (&delivery.worker.client, None::<Arc<TempDir>>);
+        let first = first_after(client, &delivery.eras, HistoryId::default()).await?;
         loop {
-            let after = match delivery.lease.progress().cursor.as_str() {
-                "" => HistoryId::default(),
-                cursor => delivery.eras.resolve(cursor.parse()?)?,
-            };
-            let end = self.end_after(first_time_after(client, after).await?);
+            let cursor = delivery.eras.resolve(parse_cursor(&delivery.lease.progress().cursor)?)?;
+            let end = next_end_after(cursor.max(first.previous()), self.every);
             while let wait @ 1.. =
-                (end.millisecond() + 1).saturating_sub(client.milliseconds().await?)
+                (end.time.next().millisecond() + 1).saturating_sub(client.milliseconds().await?)
             {
                 delivery.lease.note_recovery();
                 sleep(Duration::from_millis(wait)).await;
             }
-            let (dir, exported) = export(&delivery.worker.exporting, after, end, previous).await?;
+            let span = self.fit(delivery, first, cursor, end).await?;
+            let (dir, exported) = export(delivery, span.after, span.end, previous).await?;
             delivery.check_era(&exported.at)?;
-            self.upload(dir.path(), &folder_name(delivery, end)).await?;
+            self.upload(dir.path(), &self.folder_of(delivery, span.end), span.found).await?;
             delivery.advance(&exported.at, exported.transactions);
             previous = Some(dir);
         }
     }
 
-    pub(super) async fn report(&self, notice: &Restored<'_>) -> Result<()> {
-        let key = self.prefix.clone().join(format!("restored-{}.json", notice.era));
-        self.put(&key, serde_json::to_vec(notice)?).await
-    }
-
-    /// The end of the period that `time` is in.
-    fn end_after(&self, time: Time) -> Time {
-        let every = self.every.as_millis() as u64;
-        Time::from_millisecond((time.millisecond() / every + 1) * every)
-    }
-
-    /// The cut of the last export that has nothing from above `cut`.
-    pub(super) fn last_end_up_to(&self, cut: HistoryId) -> HistoryId {
-        let end = self.end_after(cut.time.next());
-        just_before(Time(end.0 - self.every.as_nanos() as u64))
-    }
-
-    async fn upload(&self, dir: &Path, name: &str) -> Result<()> {
-        let folder = self.prefix.clone().join(name);
-        let (key, manifest) = (folder.clone().join(MANIFEST), fs::read(dir.join(MANIFEST))?);
-        let fetch = async { self.store.get(&key).await?.bytes().await };
-        match timeout(PATIENCE, fetch).await.context("S3 does not answer")?.map_err(s3::explain) {
-            Ok(found) => {
-                ensure!(found == manifest, "S3 has another export at {folder}; use a new prefix");
-                return Ok(());
-            }
-            Err(error) if error.kind() == ErrorKind::NotFound => {}
-            Err(error) => return Err(error.into()),
+    /// Chooses the export that follows `cursor`, so that it agrees with the folders that are there.
+    /// A `seek` can put the cursor before the place where one of them begins, or inside it.
+    /// `first` is the cluster's first transaction.
+    async fn fit(
+        &self,
+        delivery: &Delivery<'_>,
+        first: HistoryId,
+        cursor: HistoryId,
+        mut end: HistoryId,
+    ) -> Result<Span> {
+        #[derive(Deserialize)]
+        struct Manifest {
+            #[serde(default)]
+            after: String,
         }
-        let uploads = files_in(dir, &folder)?.into_iter().map(|(path, key)| async move {
-            self.put(&key, tokio::task::spawn_blocking(|| fs::read(path)).await??).await
+        let beginning_of = |manifest: &[u8]| {
+            let Manifest { after } = serde_json::from_slice(manifest).ok()?;
+            Some(parse_cursor(&after).ok()?.unchecked())
+        };
+        let own = if cursor < first { HistoryId::default() } else { cursor };
+        loop {
+            let found = self.get(&self.folder_of(delivery, end).join(MANIFEST)).await?;
+            let theirs = match &found {
+                Found::Object(manifest) => beginning_of(manifest).filter(|&after| after < end),
+                Found::Missing | Found::Denied => None,
+            };
+            match theirs {
+                // What that folder lacks goes in one that ends where it begins.
+                Some(after) if after > cursor && after >= first => end = after,
+                _ => return Ok(Span { after: theirs.unwrap_or(own), end, found }),
+            }
+        }
+    }
+
+    /// Writes a notice for each restore that the bucket lacks, and keeps the marker up to date.
+    pub(super) async fn report_restores(
+        &self,
+        delivery: &Delivery<'_>,
+        standing: &Standing<'_>,
+    ) -> Result<()> {
+        if delivery.eras.is_empty() {
+            return Ok(());
+        }
+        let key = self.prefix.clone().join(MARKER);
+        let marker: Option<Marker> = match self.get(&key).await? {
+            Found::Object(marker) => Some(
+                serde_json::from_slice(&marker)
+                    .with_context(|| format!("{key} in S3 is not a worker's; use a new prefix"))?,
+            ),
+            Found::Missing | Found::Denied => None,
+        };
+        if marker.is_some() && standing.unreported().is_empty() {
+            return Ok(());
+        }
+        let holding = marker.and_then(|marker| marker.holding(standing));
+        let place = delivery.place_to_resume(standing, Reach::Periods(self.every), holding).await?;
+        for notice in Vec::from_iter(standing.notice_for_each(delivery.name)) {
+            let key = self.prefix.clone().join(format!("restored-{}.json", notice.era));
+            self.put(&key, serde_json::to_vec(&notice)?.into(), PutMode::Overwrite).await?;
+        }
+        let marker = serde_json::to_vec(&Marker::new(&delivery.eras, place))?;
+        self.put(&key, marker.into(), PutMode::Overwrite).await?;
+        delivery.enter_era(place);
+        Ok(())
+    }
+
+    /// It is named for the first instant that it lacks, and for its era if the cluster was restored.
+    fn folder_of(&self, delivery: &Delivery<'_>, end: HistoryId) -> Key {
+        let time = DateTime::from_timestamp_nanos(end.time.next().0 as i64);
+        let time = time.format("%Y-%m-%dT%H%M%S%.fZ");
+        self.prefix.clone().join(match era_of(&delivery.eras.up_to(end)).as_str() {
+            "" => time.to_string(),
+            tag => format!("{time}-{tag}"),
+        })
+    }
+
+    async fn upload(&self, dir: &Path, folder: &Key, found: Found) -> Result<()> {
+        let manifest = Bytes::from(fs::read(dir.join(MANIFEST))?);
+        if let Found::Object(found) = found {
+            ensure!(found == manifest, "S3 has another export at {folder}; use a new prefix");
+            return Ok(());
+        }
+        let may_exist = matches!(found, Found::Denied);
+        let uploads = files_in(dir, folder)?.into_iter().map(|(path, key)| async move {
+            let contents = tokio::task::spawn_blocking(|| fs::read(path)).await??;
+            self.put_file(&key, contents.into(), may_exist).await
         });
         let uploads = Vec::from_iter(uploads);
         stream::iter(uploads).buffer_unordered(UPLOADS_AT_ONCE).try_collect::<()>().await?;
-        self.put(&key, manifest).await
+        self.put_file(&folder.clone().join(MANIFEST), manifest, may_exist).await
     }
 
-    async fn put(&self, key: &Key, contents: Vec<u8>) -> Result<()> {
+    /// If S3 did not say whether the export is there, a file is replaced only once it has proved
+    /// readable. A manifest would then have been readable too, so the file is an unfinished upload's.
+    async fn put_file(&self, key: &Key, contents: Bytes, export_may_exist: bool) -> Result<()> {
+        if export_may_exist {
+            match self.put(key, contents.clone(), PutMode::Create).await {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => ensure!(
+                    !matches!(self.get(key).await?, Found::Denied),
+                    "S3 has {key} already, and does not let this worker get it; allow s3:GetObject"
+                ),
+                created => return Ok(created?),
+            }
+        }
+        Ok(self.put(key, contents, PutMode::Overwrite).await?)
+    }
+
+    async fn get(&self, key: &Key) -> Result<Found> {
+        let fetch = async { self.store.get(key).await?.bytes().await };
+        match timeout(PATIENCE, fetch).await.context("S3 does not answer")?.map_err(s3::explain) {
+            Ok(contents) => Ok(Found::Object(contents)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Found::Missing),
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(Found::Denied),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn put(&self, key: &Key, contents: Bytes, mode: PutMode) -> io::Result<()> {
         let patience =
             PATIENCE + Duration::from_secs_f64(contents.len() as f64 / BYTES_PER_SECOND_MIN);
-        let stored = timeout(patience, self.store.put(key, PutPayload::from(contents))).await;
-        stored.context("S3 does not answer")?.map_err(s3::explain)?;
+        let put = self.store.put_opts(key, PutPayload::from(contents), mode.into());
+        let stored = timeout(patience, put).await;
+        stored.map_err(|_| io::Error::other("S3 does not answer"))?.map_err(s3::explain)?;
         Ok(())
-    }
-}
-
-fn just_before(time: Time) -> HistoryId {
-    HistoryId { time, serial: 0 }.previous()
-}
-
-/// A time in the period of the next export. The first export is that of the first transaction.
-async fn first_time_after(client: &Client, after: HistoryId) -> Result<Time> {
-    if after != HistoryId::default() {
-        return Ok(after.time.next());
-    }
-    let page = client.feed(Cursor { limit: Some(1), ..Cursor::default() }).await?;
-    let first = page.transactions.first().map_or(&page.next, |first| &first.history_id);
-    Ok(first.parse::<PublicId>()?.unchecked().time)
-}
-
-/// The time at which the export ends, and the tag of that time's era if the cluster was restored.
-fn folder_name(delivery: &Delivery<'_>, end: Time) -> String {
-    let time = DateTime::from_timestamp_nanos(end.0 as i64).format("%Y-%m-%dT%H%M%SZ");
-    match tag_of(delivery.eras.up_to(just_before(end)).iter().last()).as_str() {
-        "" => time.to_string(),
-        tag => format!("{time}-{tag}"),
     }
 }
 
 /// Writes the export in a temporary folder. It breaks off soon after its future is dropped.
 async fn export(
-    client: &Client,
+    delivery: &Delivery<'_>,
     after: HistoryId,
-    end: Time,
+    end: HistoryId,
     previous: Option<Arc<TempDir>>,
 ) -> Result<(Arc<TempDir>, Exported)> {
-    let (client, wanted) = (client.clone(), Arc::new(()));
+    let (client, wanted) = (delivery.worker.exporting.clone(), Arc::new(()));
+    let end = GivenCut::Id(delivery.eras.publish(end));
     let is_wanted = Arc::downgrade(&wanted);
     let write = move || {
         // It is private, since it holds every firm's affairs.
         let mut builder = tempfile::Builder::new();
         let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
         let dir = builder.prefix("hopwire-export-").permissions(private).tempdir()?;
-        let mut source = Cluster::open(&client, Some(GivenCut::Before(end)), None)?;
+        let mut source = Cluster::open(&client, Some(end), None)?;
         let previous = previous.as_ref().and_then(|dir| Export::open(dir.path(), None).ok());
         let mut watcher = |_| match is_wanted.strong_count() {
             0 => ControlFlow::Break(()),
@@ -180,4 +257,73 @@ fn files_in(dir: &Path, folder: &Key) -> Result<Vec<(PathBuf, Key)>> {
         }
     }
     Ok(files)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use axum::extract::Path as Route;
+    use axum::http::{HeaderMap, Method, StatusCode};
+    use object_store::ClientConfigKey::NoSystemCertificates;
+    use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    type Objects = Arc<Mutex<BTreeMap<String, Bytes>>>;
+
+    /// As Amazon's S3 treats a caller that may not list.
+    async fn bucket(objects: Objects, may_get: bool) -> Parquet {
+        let answer = async move |method: Method, Route(key), headers: HeaderMap, body: Bytes| {
+            let mut objects = objects.lock();
+            let (status, body) = match (method, objects.get::<String>(&key)) {
+                (Method::GET, Some(found)) if may_get => (StatusCode::OK, found.clone()),
+                (Method::GET, _) => (StatusCode::FORBIDDEN, Bytes::new()),
+                (_, Some(_)) if headers.contains_key("if-none-match") => {
+                    (StatusCode::PRECONDITION_FAILED, Bytes::new())
+                }
+                _ => {
+                    objects.insert(key, body);
+                    (StatusCode::OK, Bytes::new())
+                }
+            };
+            (status, [("etag", "1")], body)
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let router = axum::Router::new().route("/lake/{*key}", axum::routing::any(answer));
+        tokio::spawn(axum::serve(listener, router).into_future());
+        s3::install_default_tls();
+        let store = (AmazonS3Builder::new().with_endpoint(url).with_allow_http(true))
+            .with_config(AmazonS3ConfigKey::Client(NoSystemCertificates), "true")
+            .with_bucket_name("lake")
+            .with_skip_signature(true);
+        Parquet { store: store.build().unwrap(), prefix: "days".into(), every: Duration::MAX }
+    }
+
+    async fn upload(parquet: &Parquet, contents: &str) -> Result<()> {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join("entries")).unwrap();
+        for file in [MANIFEST, "entries/part"] {
+            fs::write(dir.path().join(file), contents).unwrap();
+        }
+        let found = parquet.get(&Key::from("days/1").join(MANIFEST)).await?;
+        parquet.upload(dir.path(), &"days/1".into(), found).await
+    }
+
+    #[tokio::test]
+    async fn an_export_needs_no_right_to_list_and_never_replaces_another() {
+        let objects = Objects::default();
+        objects.lock().insert("days/1/entries/part".into(), "unfinished".into());
+        let (reader, blind) =
+            (bucket(objects.clone(), true).await, bucket(objects.clone(), false).await);
+        upload(&reader, "ours").await.unwrap();
+        upload(&reader, "ours").await.unwrap();
+        for (parquet, reason) in [(reader, "another export"), (blind, "s3:GetObject")] {
+            let error = upload(&parquet, "theirs").await.unwrap_err().to_string();
+            assert!(error.contains(reason), "{error}");
+        }
+        assert_eq!(Vec::from_iter(objects.lock().values().cloned()), ["ours", "ours"]);
+    }
 }

@@ -1,7 +1,7 @@
 //! A request for new tokens, and whether it is sound.
 
 use hopwire_directory::Credential;
-use hopwire_model::{Digest, Role, Scope, TokenAttributes};
+use hopwire_model::{Caller, Digest, Role, Scope, TokenAttributes};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
@@ -9,7 +9,6 @@ use crate::api::input::never_null;
 use crate::api::problem::{Code, Problem};
 
 const NAMES_MAX: usize = 10_000;
-const NAME_BYTES_MAX: usize = 64;
 /// For one token's scopes, with the commas between them.
 const SCOPES_BYTES_MAX: usize = 1_024;
 /// As OpenID Connect allows for `sub`.
@@ -85,16 +84,10 @@ impl Application {
     }
 }
 
-/// A name must be able to follow the `@` of an id, and must not hold one.
 pub fn check_names(names: &[String]) -> Result<(), Problem> {
-    let is_name = |name: &String| {
-        (1..=NAME_BYTES_MAX).contains(&name.len())
-            && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
-    };
-    if (1..=NAMES_MAX).contains(&names.len()) && names.iter().all(is_name) {
+    if (1..=NAMES_MAX).contains(&names.len()) && names.iter().all(|name| Caller::is_name(name)) {
         return Ok(());
     }
-    Err(Code::InvalidArguments.because(format_args!(
-        "give 1 to {NAMES_MAX} names, each of 1 to {NAME_BYTES_MAX} letters, digits or any of '-_.'"
-    )))
+    Err(Code::InvalidArguments
+        .because(format_args!("give 1 to {NAMES_MAX} names, each of {}", Caller::NAME_RULE)))
 }
