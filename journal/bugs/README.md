@@ -82,6 +82,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Wrong answers | Status |
 |---|---|
+| [A table that was sent again after a deployment was rejected](table-is-rejected-after-a-deployment.md) | Fixed, with a limit |
 | [The Java client skipped an event, hung, and crawled](java-client-skips-and-hangs.md) | Fixed |
 | [A file paid twice when another operator sent it again](file-pays-twice-under-another-name.md) | Fixed for a whole file that an operator sends |
 | [Files of payments were misread](files-of-payments-are-misread.md) | Fixed |
@@ -418,6 +419,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | Disks, restarts and the rest | Status |
 |---|---|
 | [A date in `Retry-After` was ignored, and a signed id could have full stops](webhooks-depart-from-their-standards.md) | Fixed |
+| [A closed standard error aborted a command](closed-standard-error-aborts-a-command.md) | Fixed |
 | [Splits multiply the cost of old history](splits-multiply-the-cost-of-old-history.md) | Fixed |
 | [A leftover `--last-backup` kept a node from starting](leftover-backup-flag-stops-a-node.md) | Fixed |
 | [An unreadable sector stopped a start](unreadable-sector-at-a-start.md) | Fixed |

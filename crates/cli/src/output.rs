@@ -16,9 +16,10 @@ macro_rules! say {
     ($($argument:tt)+) => { $crate::output::say_line(format_args!($($argument)+)) };
 }
 
-/// It hides the standard one throughout this crate, so that no warning or error can steer a terminal.
+/// It hides the standard one throughout this crate, so that no warning or error can steer a terminal, and
+/// no work stops because standard error is closed or full.
 macro_rules! eprintln {
-    ($($argument:tt)*) => { std::eprintln!("{}", $crate::output::inert(&format!($($argument)*))) };
+    ($($argument:tt)*) => { hopwire_progress::tell(&$crate::output::inert(&format!($($argument)*))) };
 }
 
 pub fn say_line(line: fmt::Arguments) {

@@ -5,6 +5,7 @@ mod many;
 mod messages;
 mod other_callers;
 mod rows;
+mod source;
 mod table;
 
 use std::path::PathBuf;

@@ -1,6 +1,6 @@
 //! Showing that something long is under way: a bar on a terminal, and plain lines elsewhere.
 
-use std::io::{IsTerminal, stderr};
+use std::io::{IsTerminal, Write, stderr};
 use std::time::{Duration, Instant};
 
 use indicatif::{ProgressBar, ProgressStyle};
@@ -33,14 +33,14 @@ impl Progress {
         } else if self.last_line.elapsed() >= LINE_INTERVAL {
             self.last_line = Instant::now();
             let line = format!("{} {done}/{} {}", self.task, self.total, detail.into());
-            eprintln!("{}", line.trim_end());
+            tell(line.trim_end());
         }
     }
 
     pub fn finish(self, what: &str) {
         let elapsed = self.started.elapsed();
         drop(self);
-        eprintln!("{what} in {:.1} s", elapsed.as_secs_f64());
+        tell(&format!("{what} in {:.1} s", elapsed.as_secs_f64()));
     }
 }
 
@@ -50,4 +50,9 @@ impl Drop for Progress {
             bar.finish_and_clear();
         }
     }
+}
+
+/// Writes a line to standard error. Unlike `eprintln!`, it does not panic if that is closed or full.
+pub fn tell(line: &str) {
+    let _ = writeln!(stderr(), "{line}");
 }

@@ -17,7 +17,7 @@ use serde::Serialize;
 use super::file::{self, Listed};
 use super::messages::Messages;
 use super::other_callers::find_earlier_send;
-use super::table;
+use super::source::Source;
 use crate::exit;
 use crate::output::{harmless, say_json};
 
@@ -56,25 +56,25 @@ pub async fn run(
         false => File::open(path).and_then(|mut file| file.read_to_end(&mut bytes)),
     };
     let text = read.map_err(Into::into).and_then(|_| file::decode(bytes));
-    let text = match text.map(|text| (table::delimiter_of(&text), text)) {
-        Ok((Some(delimiter), text)) => {
-            table::to_json_lines(&text, delimiter, &Messages::of(client).await?)
-        }
-        Ok((None, text)) => Ok(file::without_empty_fractions(text)),
+    let source = match text {
+        Ok(text) => Source::read(client, text).await?,
         Err(error) => Err(error),
-    };
-    let sends = match &text {
-        Ok(text) => file::parse(text).map_err(|error| error.to_string()),
-        Err(error) => Err(format!("{error:#}")),
     };
     let reject = |why: &str| {
         eprintln!("error: {}: {why}\nNothing was sent.", path.display());
         Ok(exit::REJECTED.into())
     };
-    let sends = match sends {
-        Ok(sends) => sends,
-        Err(error) => return reject(&error),
+    let source = match source {
+        Ok(source) => source,
+        Err(error) => return reject(&format!("{error:#}")),
     };
+    let sends = match file::parse(&source.json) {
+        Ok(sends) => sends,
+        Err(error) => return reject(&error.to_string()),
+    };
+    if let Some(misfit) = source.first_misfit(client, &sends).await? {
+        return reject(&misfit);
+    }
     if let Some((Listed { line, object, key, .. }, sender)) =
         find_earlier_send(client, &sends).await
     {
@@ -86,7 +86,7 @@ pub async fn run(
     } else if only_checks {
         return Ok(check_all(&Messages::of(client).await?, &sends));
     }
-    let counts = send_all(client, &sends, as_json).await?;
+    let counts = send_all(client, &source, &sends, as_json).await?;
     let Counts { committed, refused, rejected, aborted, unknown, too_old, repeated } = counts;
     let summary = format!(
         "{committed} committed, {refused} refused, {rejected} rejected, {aborted} aborted, \
@@ -127,12 +127,17 @@ fn check_all(messages: &Messages, sends: &[Listed]) -> ExitCode {
 }
 
 /// Answers are printed in the order of the file, but no send waits for an earlier one.
-async fn send_all(client: &Client, sends: &[Listed<'_>], as_json: bool) -> Result<Counts> {
+async fn send_all(
+    client: &Client,
+    source: &Source,
+    sends: &[Listed<'_>],
+    as_json: bool,
+) -> Result<Counts> {
     let mut progress = Progress::new("sending", sends.len() as u64);
     let (mut window, client) = (Window::default(), &client.clone().paced_by_a_window());
     let mut waiting = sends.iter().enumerate().map(|(place, send)| async move {
-        let (Listed { object, message, arguments, key, .. }, began) = (send, Instant::now());
-        (place, client.send_with_key(object, message, arguments, key).await, began.elapsed())
+        let began = Instant::now();
+        (place, send_one(client, source, send).await, began.elapsed())
     });
     let (mut open, mut early) = (FuturesUnordered::new(), BTreeMap::new());
     let (mut counts, mut printed) = (Counts::default(), 0);
@@ -155,6 +160,22 @@ async fn send_all(client: &Client, sends: &[Listed<'_>], as_json: bool) -> Resul
     }
     progress.finish(&format!("sent {printed}"));
     Ok(counts)
+}
+
+/// A key that has been used runs nothing, so trying another spelling can only find its receipt.
+async fn send_one(client: &Client, source: &Source, send: &Listed<'_>) -> Outcome {
+    let Listed { object, message, arguments, key, .. } = send;
+    let outcome = client.send_with_key(object, message, arguments, key).await;
+    let is_reused = |it: &Outcome| matches!(it, Outcome::Rejected(it) if it.code == "key_reused");
+    if is_reused(&outcome) {
+        for spelling in source.other_spellings(send) {
+            match Box::pin(client.send_with_key(object, message, &spelling, key)).await {
+                Outcome::Rejected(_) => {}
+                other => return other,
+            }
+        }
+    }
+    outcome
 }
 
 impl Counts {

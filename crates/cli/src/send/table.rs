@@ -1,8 +1,8 @@
 //! A file of sends as a spreadsheet saves it: CSV, with a column for each argument.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use hopwire_model::ObjectId;
 use hopwire_model::schema::{Field, Type};
 use serde_json::{Value, json};
@@ -25,9 +25,25 @@ pub fn delimiter_of(text: &str) -> Option<u8> {
     Some(heading.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b','))
 }
 
-/// The same sends as JSON, each on the line where its row begins. A cell has no type of its own, so
-/// `007` is a number or a text as its message says.
-pub fn to_json_lines(text: &str, delimiter: u8, messages: &Messages) -> Result<String> {
+/// What an empty cell means for an argument that is a text.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Empty {
+    /// It leaves the argument out if that has a default.
+    AsDeclared,
+    Text,
+    Absent,
+}
+
+#[derive(Default)]
+pub struct Converted {
+    /// The same sends as JSON, each on the line where its row begins.
+    pub lines: String,
+    /// By line, why a row does not fit the programs in force. It may have run under an earlier version.
+    pub misfits: BTreeMap<usize, anyhow::Error>,
+}
+
+/// A cell has no type of its own, so `007` is a number or a text as its message says.
+pub fn convert(text: &str, delimiter: u8, messages: &Messages, empty: Empty) -> Result<Converted> {
     let mut rows = rows(text, delimiter);
     let heading = rows.next().context("it has only empty cells")??;
     let names = Vec::from_iter(heading.cells.iter().map(|name| name.trim()));
@@ -52,15 +68,17 @@ pub fn to_json_lines(text: &str, delimiter: u8, messages: &Messages) -> Result<S
         "line {}: a stray quote makes one name of several lines",
         heading.line
     );
-    let table = Table { names, needed: [object, message, key], delimiter, messages };
-    let (mut lines, mut line) = (String::new(), 1);
+    let table = Table { names, needed: [object, message, key], delimiter, messages, empty };
+    let (Converted { mut lines, mut misfits }, mut line) = (Converted::default(), 1);
     for row in rows {
         let row = row?;
         lines.extend(std::iter::repeat_n('\n', row.line - std::mem::replace(&mut line, row.line)));
-        lines += &table.send_in(&row).with_context(|| format!("line {line}"))?;
+        let (send, misfit) = table.send_in(&row).with_context(|| format!("line {line}"))?;
+        lines += &send;
+        misfits.extend(misfit.map(|why| (line, why)));
     }
     ensure!(!lines.trim().is_empty(), "it has no row below its first line");
-    Ok(lines)
+    Ok(Converted { lines, misfits })
 }
 
 struct Table<'a> {
@@ -69,6 +87,7 @@ struct Table<'a> {
     needed: [usize; 3],
     delimiter: u8,
     messages: &'a Messages,
+    empty: Empty,
 }
 
 impl Table<'_> {
@@ -85,12 +104,12 @@ impl Table<'_> {
         lines.clone().nth(1).is_some() && lines.filter(is_a_send).nth(1).is_some()
     }
 
-    fn send_in(&self, whole: &Row) -> Result<String> {
+    fn send_in(&self, whole: &Row) -> Result<(String, Option<anyhow::Error>)> {
         let (Self { names, needed, messages, .. }, row) = (self, &whole.cells);
         ensure!(
             !self.has_swallowed_rows(whole),
-            "a quote opens a cell that takes in the rows below it; put that cell in quotes, and write each \
-         quote within it twice"
+            "a quote opens a cell that takes in the rows below it; put that cell in quotes, and \
+             write each quote within it twice"
         );
         ensure!(
             row.len() == names.len(),
@@ -99,20 +118,33 @@ impl Table<'_> {
             names.len()
         );
         let [object, message, key] = needed.map(|place| row[place].trim());
-        let declared = messages.find(object, message)?;
-        let mut arguments = serde_json::Map::new();
+        let declared = messages.find(object, message);
+        let parameters = declared.as_ref().map_or(&[][..], |it| &it.parameters);
+        let (mut arguments, mut misfit) = (serde_json::Map::new(), None);
         for (name, cell) in names.iter().zip(row).filter(|(name, _)| !NEEDED.contains(name)) {
             let name = name.strip_prefix(ARGUMENT_PREFIX).unwrap_or(name);
-            match declared.parameters.iter().find(|parameter| parameter.name == name) {
-                Some(parameter) => arguments
-                    .extend(value_of(cell, parameter, self.delimiter)?.map(|it| (name.into(), it))),
+            match parameters.iter().find(|parameter| parameter.name == name) {
+                Some(parameter) => {
+                    let value = value_of(cell, parameter, self.delimiter, self.empty)?;
+                    arguments.extend(value.map(|it| (name.into(), it)));
+                }
                 // It may be the column of another row's message.
-                None => ensure!(cell.trim().is_empty(), "{message} has no argument {name:?}"),
+                None if cell.trim().is_empty() => {}
+                None => {
+                    arguments.insert(name.into(), cell.as_str().into());
+                    misfit.get_or_insert_with(|| anyhow!("{message} has no argument {name:?}"));
+                }
             }
         }
-        declared.encode_arguments(&arguments.clone().into())?;
-        Ok(json!({"object": object, "message": message, "arguments": arguments, "key": key})
-            .to_string())
+        let send =
+            json!({"object": object, "message": message, "arguments": arguments, "key": key});
+        let misfit = match declared {
+            Ok(it) => {
+                misfit.or_else(|| it.encode_arguments(&send["arguments"]).err().map(Into::into))
+            }
+            Err(unknown) => Some(unknown),
+        };
+        Ok((send.to_string(), misfit))
     }
 }
 
@@ -121,10 +153,12 @@ fn value_of(
     cell: &str,
     Field { name, r#type, default }: &Field,
     delimiter: u8,
+    empty: Empty,
 ) -> Result<Option<Value>> {
+    let keeps_empty = empty == Empty::Text || empty == Empty::AsDeclared && default.is_none();
     let (text, r#type) = (cell.trim(), if let Type::Optional(it) = r#type { it } else { r#type });
     Ok(Some(match r#type {
-        Type::String if !cell.is_empty() || default.is_none() => cell.into(),
+        Type::String if !cell.is_empty() || keeps_empty => cell.into(),
         _ if text.is_empty() => return Ok(None),
         Type::Bool => text.to_lowercase().parse().map_or(text.into(), Value::Bool),
         Type::I32 | Type::I64 | Type::I128 => {
@@ -169,7 +203,12 @@ mod tests {
         ]);
         let kinds = json!([{"name": "account", "fields": [], "messages": messages}]);
         let messages = serde_json::from_value(json!({"programs": [{"kinds": kinds}]}))?;
-        let lines = to_json_lines(text, delimiter_of(text).context("no table")?, &messages)?;
+        let delimiter = delimiter_of(text).context("no table")?;
+        let Converted { lines, mut misfits } =
+            convert(text, delimiter, &messages, Empty::AsDeclared)?;
+        if let Some((line, why)) = misfits.pop_first() {
+            return Err(why.context(format!("line {line}")));
+        }
         let sends = file::parse(&lines)?;
         Ok(sends.iter().map(|send| (send.line, send.arguments.unwrap().get().into())).collect())
     }

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, committed, run};
 use crate::resends::{await_expiry, shorten_the_retention};
+use crate::typescript::built;
 
 fn payment(key: impl ToString, amount: i64) -> String {
     let arguments = json!({"to": "account:b", "amount": amount});
@@ -127,4 +128,42 @@ async fn a_file_that_another_operator_has_sent_is_not_paid_again_and_steers_no_t
     send(&payment("bonus", 1)).expect_code(0).expect_text("1 had committed before");
 
     send(r#"{"\u001b[2J": 1}"#).expect_code(2).expect_text(r"unknown field `\u001b[2J`");
+}
+
+#[tokio::test]
+async fn a_table_that_is_sent_again_after_a_deployment_gets_its_receipts() {
+    let cluster = TestCluster::start_small().await;
+    let deploy = async |arguments: &str| {
+        let source = format!(
+            "import {{ kind, schema, t }} from 'hopwire';
+             const db = schema({{ note: kind({{ n: t.i32 }}) }});
+             db.kinds.note.create('make', {{ args: {{ {arguments} }} }}, () => ({{ n: 1 }}));"
+        );
+        let module = built("notes", |dir| fs::write(dir.join("index.ts"), source).unwrap());
+        cluster.client.deploy(module).await.unwrap();
+    };
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let send = |rows: &str| {
+        fs::write(&file, format!("object,message,key,memo\n{rows}")).unwrap();
+        run(cluster.hopwire(["send", "--patience=90s", "--file"]).arg(file.path()))
+    };
+    let rows = "note:a,make,k,\nnote:b,make,k,rent\n";
+    deploy("memo: t.string").await;
+    send(rows).expect_code(0);
+    deploy("memo: t.optional(t.string)").await;
+    send(rows).expect_code(0).expect_text("2 had committed before");
+    send("note:b,make,k,\n").expect_code(2).expect_text("key_reused");
+    deploy("memo: t.string, currency: t.string").await;
+    send(rows).expect_code(0).expect_text("2 had committed before");
+    send(&format!("{rows}note:c,make,k,\n")).expect_code(2).expect_text("line 4");
+}
+
+#[tokio::test]
+async fn a_file_is_sent_to_its_end_though_standard_error_is_full() {
+    let (cluster, file) =
+        (TestCluster::start_small().await, tempfile::NamedTempFile::new().unwrap());
+    fs::write(&file, "object,message,key,balance\naccount:a,open,k,7\n").unwrap();
+    let mut send = cluster.hopwire(["send", "--json", "--patience=90s", "--file"]);
+    let full = fs::File::options().write(true).open("/dev/full").unwrap();
+    assert_eq!(send.arg(file.path()).stderr(full).output().unwrap().status.code(), Some(0));
 }
