@@ -26,6 +26,8 @@ pub mod since {
     pub const GUESSES: u32 = 27;
     /// A busy lane sends news to the gateways that use it.
     pub const LANE_NEWS: u32 = 27;
+    /// A halt of a cluster that wrong clocks have closed has an entry in the log of changes.
+    pub const LOGGED_HALTS: u32 = 28;
     /// The catalog records which store of personal data is the cluster's.
     pub const PERSONAL_IDENTITY: u32 = 28;
     /// Nodes keep personal values in a store outside the record.

@@ -44,8 +44,17 @@ impl Catalog {
         self.changes.append(deed, None, time, version);
     }
 
-    /// For `change`, which is about to be applied at the word of `token`.
-    pub(crate) fn draft_entry(&self, change: &Change, token: &Digest) -> Draft {
+    /// For `change`, which is about to be applied at the word of `token`. A cluster that `awaits_its_time`
+    /// is closed, but would open by itself.
+    pub(crate) fn draft_entry(
+        &self,
+        change: &Change,
+        token: &Digest,
+        awaits_its_time: bool,
+    ) -> Draft {
+        let keeps_it_closed = awaits_its_time
+            && matches!(change, Change::SetClosed(true))
+            && self.may_use(since::LOGGED_HALTS);
         let is_by_a_node = *token == Digest::default();
         let named: &[Credential] = match change {
             Change::Record(all) => all,
@@ -62,7 +71,7 @@ impl Catalog {
         Draft {
             version: self.version(),
             by: (!is_by_a_node && !is_by_a_newcomer).then(|| self.author(token)),
-            deed: (!is_routine && !self.is_in_force(change))
+            deed: (!is_routine && (keeps_it_closed || !self.is_in_force(change)))
                 .then(|| self.describe(change))
                 .flatten(),
             tokens: tokens.map(|hash| (hash, self.credential(&hash).cloned())).collect(),
