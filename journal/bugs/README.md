@@ -5,6 +5,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Lost data | Status |
 |---|---|
+| [History that only the archive has can rot unnoticed](dropped-history-rots-unnoticed.md) | Open |
 | [A following backup fell behind with the number of controllers](follower-of-many-controllers-falls-behind.md) | Partly fixed |
 | [The store of personal data was trusted untested](personal-store-is-trusted.md) | Fixed |
 | [The true time confirmed old disks if the cluster's time was ahead](true-time-confirms-old-disks.md) | Fixed |
@@ -82,6 +83,8 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Wrong answers | Status |
 |---|---|
+| [A late send commits after its resend was rejected](late-send-commits-after-its-rejection.md) | Open |
+| [A library's call pays again once its key has expired](library-pays-again-after-the-retention.md) | Open |
 | [A table that was sent again after a deployment was rejected](table-is-rejected-after-a-deployment.md) | Fixed, with a limit |
 | [The Java client skipped an event, hung, and crawled](java-client-skips-and-hangs.md) | Fixed |
 | [A file paid twice when another operator sent it again](file-pays-twice-under-another-name.md) | Fixed for a whole file that an operator sends |
@@ -260,6 +263,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Security holes | Status |
 |---|---|
+| [A halt was missing from the log of changes](halt-is-missing-from-the-log.md) | Fixed |
 | [The operator's token went to a revoked founder](token-goes-to-a-revoked-founder.md) | Fixed |
 | [A stolen signer can pose to clients after its revocation](revoked-signer-still-signs.md) | Open |
 | [A restore from a backup revived a token that was revoked after it](restore-misses-a-late-revocation.md) | Fixed |
@@ -314,6 +318,9 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Stalls | Status |
 |---|---|
+| [A deployment under load turns ordinary trades away](deployment-turns-cold-trades-away.md) | Open |
+| [A large cluster takes 13 s to restart, where 6 to 8 are promised](restart-of-many-objects-is-slow.md) | Open |
+| [A pause in an overload takes a node past its limit on memory](overload-outgrows-the-memory-limit.md) | Open |
 | [A silent store of personal data stopped the nodes](silent-personal-store-stops-the-nodes.md) | Fixed |
 | [A feed stopped for as long as a dead connection stayed open](feed-keeps-a-dead-connection.md) | Fixed |
 | [With the rights that the manual named, a feed to S3 never uploaded](export-needs-the-right-to-list.md) | Fixed |
