@@ -4,7 +4,7 @@
 
 **Found by.** Testers of `80eaa815`, which were language models, with test262, random programs and a reading of quickjs-ng. Those marked * came up while mending the others.
 
-Each fix is in `crates/vm/quickjs/fixes.pl`, and has a case in `sdk/typescript/test/engine-cases.js` that fails on `80eaa815`.
+The fixes are in `crates/vm/quickjs/fixes.pl`. Each has a case in `sdk/typescript/test/engine-cases.js` that fails on `80eaa815`.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -30,13 +30,15 @@ Each fix is in `crates/vm/quickjs/fixes.pl`, and has a case in `sdk/typescript/t
 | `Number` could be wrong in the last bit | It dropped all digits after the 38th | It keeps 770, and whether any later one is not zero |
 | `toString(3)` had other last digits | The standard leaves them open | They are worked out as Node.js does |
 | `fees.default / 2n` in a pattern failed the build. * So did `of / 2`, and a template before a slash | The look ahead took the slash for a regular expression | It knows that those end an operand |
+| * A statement that began with a regular expression, inside a default, failed the build | The same look ahead takes a slash after `)` or `}` for a division | The build puts that statement in parentheses (`lib/mend/parentheses.js`) |
 | A `yield` in a loop's pattern failed the build | The pattern is compiled before the loop is known to have an iterator | The look ahead says so |
 | `for (;;) { l: break l; l: break l; l: break l; }` failed the build | A jump was led round a circle to a label that had been removed | It keeps its first target |
 | `(#p in this) >= x` failed the build | The parser returned too soon | It goes on |
 | `continue` could not name the first of two labels | | The engine takes it. esbuild still refuses it, with its line |
 
-**Left as it is.** In three corners the engine follows the standard, and Node.js 26 does not. `Object.isFrozen` is false for an empty array that cannot be extended, since its `length` can still be written.
-`Object.fromEntries`, and `for await` over an ordinary iterator, do not close an iterator whose `next` has thrown.
+**Left as it is.** In these corners the engine follows the standard, and Node.js 26 does not. `Object.isFrozen` is false for an empty array that cannot be extended, since its `length` can still be written.
+`Object.fromEntries`, and `for await` or an asynchronous `yield*` over an ordinary iterator, do not close an iterator whose `next` has thrown. `object[key]++` turns the key into text once, and not twice.
+In sloppy mode, a block's function that hides an outer block's is not assigned outside them. The random programs avoid these. `Array.fromAsync` also ends one turn of the promises' queue sooner than in Node.js, which was not looked into.
 
 **Mistakes on the way.** The first fix of defaults left a copy of each destructured parameter in the body's scope, where it was found first. One random program in eight showed it.
 The first digits in other radices took a remainder for a whole number, which above 2^53 it need not be, and wrote hundreds of leading zeros. 6,000 random numbers showed it in 150.

@@ -5,8 +5,8 @@ import { guardWhatIsLacking } from "./mend/lacking.js";
 import { keepLateDeadZones } from "./mend/late-modules.js";
 import { findDirectEvals, keepDeadZones, keepNamespaces, keepSloppyMode } from "./mend/modules.js";
 import { keepNames } from "./mend/names.js";
-import { encloseNestedNew } from "./mend/nested-new.js";
-import { declareInSwitches } from "./mend/switches.js";
+import { encloseLeadingPatterns, encloseNestedNew } from "./mend/parentheses.js";
+import { assignWhereDeclared, declareInSwitches } from "./mend/block-functions.js";
 import { restoreTemplates } from "./mend/templates.js";
 
 /**
@@ -18,10 +18,12 @@ export function mend(bundle, folder) {
   keepLateDeadZones(bundle, folder);
   keepNames(bundle);
   declareInSwitches(bundle);
+  assignWhereDeclared(bundle);
   keepDeadZones(bundle, folder);
   keepNamespaces(bundle);
   shortenDates(bundle);
   encloseNestedNew(bundle);
+  encloseLeadingPatterns(bundle);
   restoreTemplates(bundle);
   guardWhatIsLacking(bundle);
   keepSloppyMode(bundle, folder);

@@ -122,6 +122,19 @@ export class Bundle {
   }
 
   /**
+   * @param {Node[]} statements
+   * @param {Node} moved What esbuild has taken from among them.
+   * @returns {Node | undefined} The first that, in their file, does not end before it.
+   */
+  firstReaching(statements, moved) {
+    const { line, column } = this.originAt(moved.start);
+    return statements.find((statement) => {
+      const last = this.originAt(statement.end - 1);
+      return (last.line - line || last.column - column) >= 0;
+    });
+  }
+
+  /**
    * @param {Node | null | undefined} node
    * @param {string} name
    * @returns {boolean} Whether it is this name, and no variable of the program.

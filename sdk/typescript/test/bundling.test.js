@@ -121,6 +121,22 @@ test("CommonJS is sloppy unless it says that it is strict", () => {
   });
 });
 
+test("in sloppy mode a function in a block is seen outside it once its declaration is reached", () => {
+  const old = `exports.seen = (stop) => {
+      const seen = [], look = () => seen.push([typeof fee, typeof tax, typeof levy].join());
+      out: { look(); function fee() {} look(); if (stop) break out; function tax() {} }
+      switch (stop) { case false: look(); function levy() {} case true: look(); }
+      return seen;
+    };
+    try { exports.top = [typeof globalThis.early, (() => typeof early)()]; function early() {} } catch {}
+    exports.top.push(typeof early);`;
+  agreesWithNode({
+    ...packageOf("old", old),
+    "src/cases.js": `import old from "old";
+      export const cases = { it: () => [old.seen(true), old.seen(false), old.top] };`,
+  });
+});
+
 test("a package's own source map changes nothing", () => {
   const map = { version: 3, sources: ["webpack:///was.ts"], names: [], mappings: "AAAA" };
   const link = `\n//# sourceMappingURL=data:application/json;base64,${btoa(JSON.stringify(map))}\n`;

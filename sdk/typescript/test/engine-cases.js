@@ -110,6 +110,9 @@ export const CASES = {
   "a slash after a member or a template divides": [
     "return ['fees.default', 'fees?.in', 'of', '`8`'].map((it) => Function('fees', 'of', `const { a = ${it} / 2 } = {}; return a;`)({ default: 8, in: 4 }, 6));",
     [4, 2, 3, 4]],
+  "a regular expression can begin a statement in a default": [
+    "return ((a = () => { if (!all.length) /[(']/.test(all.push(1)); { all.push(2); } /[)]/.test(all.push(3)); }) => (a(), all))();",
+    [1, 2, 3]],
   "a generator can be left from the pattern of a loop": [
     `${WATCHED} function* asks() { try { for (const { rate = yield } of watched()); } finally { all.push("ended"); } }
       const it = asks(); it.next(); it.return(); return all;`,

@@ -15,7 +15,7 @@ const FUNCTIONS = ["f", "g"];
  * program has run for long enough, which ends every loop and every recursion.
  */
 export const PRELUDE = `
-  let notes, kept, ticks, hop;
+  let notes, kept, waits, ticks, hop;
   const shown = (value) =>
     value instanceof Error ? value.name
     : typeof value === "function" ? "function " + value.name
@@ -40,8 +40,9 @@ export const PRELUDE = `
     finally { await null; note("cleaned"); if (failsAt === 9) fail("cleaning"); }
   }
   async function run(program, hopper) {
-    [notes, kept, ticks, hop] = [[], [], 0, hopper];
+    [notes, kept, waits, ticks, hop] = [[], [], [], 0, hopper];
     try { note(await program()); } catch (error) { note(error); }
+    for (const wait of waits) await wait;
     for (const closure of [...kept, ...kept]) { ticks = 80; attempt(closure); }
     return notes.join(" ");
   }`;
@@ -60,9 +61,10 @@ export const PRELUDE = `
  *
  * @param {number} seed
  * @param {number} count
+ * @param {boolean} isSloppy
  * @returns {string[]} Each is an asynchronous function with no parameters.
  */
-export function programs(seed, count) {
+export function programs(seed, count, isSloppy = false) {
   const pick = randomness(seed);
   /** @type {<T>(...choices: (() => T)[]) => T} */
   const oneOf = (...choices) => pick(choices)();
@@ -92,6 +94,26 @@ export function programs(seed, count) {
       () => `${pick(["note", "note", "hop"])}(${inner()})`,
       () => `(keep(() => ${delayed()}), ${inner()})`,
       () => `(keep(() => ${variable()}), ${digit()})`,
+      () =>
+        oneOf(
+          () => `(v += small(${inner()}))`,
+          () => `(${variable()}++)`,
+          () => `(--${variable()})`,
+          () => "(v++)",
+        ),
+      () =>
+        oneOf(
+          () => `(${pattern(place, three())} = [${inner()}])`,
+          () => `[${inner()}, ...counted(0, ${digit()}), ${inner()}]`,
+          () => `[${inner()}][small(${inner()}) % 2]?.[note("length")]`,
+          () => `({ k: ${inner()} }[note("k")] ${pick(["-=", "??=", "&&="])} ${inner()})`,
+          () => `(${inner()} ? ${inner()} : ${inner()})`,
+          () => `\`\${small(${inner()})}-\${typeof ${variable()}}\``,
+          // Where an asynchronous generator reads an ordinary iterator, each Node.js closes that in its own way.
+          () =>
+            place.isGenerator && !place.isAsync ? `(yield* counted(1, ${digit()}))` : "tick()",
+          () => (place.isGenerator && place.isAsync ? `(yield* slow(${pick([0, 2, 9])}))` : "v"),
+        ),
       () =>
         `(tick(), ${pick(FUNCTIONS)}(${pick([inner, () => "", () => `undefined, ${inner()}`])()}))`,
       () =>
@@ -215,6 +237,18 @@ export function programs(seed, count) {
     return `{ const it = ${made}; ${requests.map((it) => `attempt(() => Object.values(${it}));`).join(" ")} }`;
   }
 
+  /** @type {(place: Place, name: string) => string} */
+  function subclass(place, name) {
+    const inside = { ...place, isAsync: false, isGenerator: false, exits: [] };
+    const parent = `class { constructor(n) { note(n); } m${callable(place)} }`;
+    return [
+      `class ${name} extends (${parent}) { #own = ${value(inside, 1)};`,
+      `static { keep(() => ${name}); note(${value(inside, 1)}); }`,
+      `constructor(${variable()} = keep(() => this.#own)) { try { super(${value(inside, 1)}); } finally { keep(() => super.m()); } } }`,
+      `attempt(() => new ${name}());`,
+    ].join(" ");
+  }
+
   /** @type {(place: Place) => string} */
   function statement(place) {
     const simple = [
@@ -245,8 +279,14 @@ export function programs(seed, count) {
       () => generator(place),
       () => `if (${condition(place)}) ${block(place)} else ${block(place)}`,
       () => `${label}: ${block(place, [], [`break ${label}`])}`,
-      () => declaration(place, FUNCTIONS, (name) => `function ${name}${callable(place)}`),
+      // In sloppy mode Node.js departs from the standard if a block's function hides an outer block's.
+      () =>
+        isSloppy && place.depth !== 1
+          ? oneOf(...simple)
+          : declaration(place, FUNCTIONS, (name) => `function ${name}${callable(place)}`),
       () => `attempt(${callable(place, {}, "=>")});`,
+      () => `waits.push((async ${callable(place, { isAsync: true }, "=>")})().then(note, note));`,
+      () => declaration(place, FUNCTIONS, (name) => subclass(place, name)),
       () =>
         `attempt(() => new (class { own = keep(() => ${variable()}); m${callable(place)} })().m(${digit()}));`,
     );

@@ -4,6 +4,7 @@
 // declares its variables outside that, with `var`. Such a variable now begins as a marker, and each use
 // looks for the marker.
 
+import { isDeepStrictEqual } from "node:util";
 import { parse } from "acorn";
 import { transformSync } from "esbuild";
 import { analyze } from "eslint-scope";
@@ -13,10 +14,8 @@ import { asNode } from "../syntax.js";
 /**
  * @typedef {import("../syntax.js").Bundle} Bundle
  * @typedef {import("../syntax.js").Node} Node
- * @typedef {import("../syntax.js").Origin} Origin
  */
 
-const HELPERS = `const __hopwireUnset=Symbol(),__hopwireEarly=name=>{throw new ReferenceError(name+" is not initialized")};`;
 /** These run first, wherever the file has them. */
 const IMPORT = /(?:import|export)\b(?!\s*[(.])/y;
 const NAME = /[\p{ID_Continue}$]+/uy;
@@ -29,7 +28,12 @@ const NAME = /[\p{ID_Continue}$]+/uy;
  */
 export function keepLateDeadZones(bundle, folder) {
   const { calls } = bundle.helper("__esm");
-  if (calls.length > 0) bundle.edited.prepend(HELPERS);
+  if (calls.length === 0) return;
+  // Every use names the marker twice, so its name is short. It is a function, which throws.
+  let marker = "$u";
+  while (bundle.code.includes(marker)) marker += "u";
+  const error = 'new ReferenceError("a variable is used before it is initialized")';
+  bundle.edited.prepend(`const ${marker}=()=>{throw ${error}};`);
   for (const call of calls) {
     const [{ key, value: wrapper }] = call.arguments[0].properties;
     const source = bundle.sources.indexOf(key.value);
@@ -38,8 +42,8 @@ export function keepLateDeadZones(bundle, folder) {
     const lexical = lexicalNamesIn(key.value, bundle.texts[source] ?? "");
     for (const declarator of hoisted.declarations) {
       if (declarator.init || bundle.fileOf(declarator) !== key.value) continue;
-      const name = bundle.matchAtOrigin(declarator, NAME) ?? "";
-      if (lexical.has(name)) guard(bundle, declarator, wrapper, name);
+      if (lexical.has(bundle.matchAtOrigin(declarator, NAME) ?? ""))
+        guard(bundle, declarator, wrapper, marker);
     }
   }
 }
@@ -65,43 +69,31 @@ function lexicalNamesIn(file, text) {
  * @param {Bundle} bundle
  * @param {Node} declarator
  * @param {Node} wrapper The function that runs the file.
- * @param {string} name As the file has it.
+ * @param {string} marker
  */
-function guard(bundle, declarator, wrapper, name) {
+function guard(bundle, declarator, wrapper, marker) {
   const [{ name: variable, references }] = bundle.scopes.getDeclaredVariables(
     /** @type {any} */ (declarator),
   );
-  const declaredAt = bundle.originAt(declarator.start);
-  const check = `${variable}===__hopwireUnset?__hopwireEarly(${JSON.stringify(name)}):`;
+  const declaredAt = { ...bundle.originAt(declarator.start), offset: 0 };
+  const check = `${variable}===${marker}?${marker}():`;
   let hasValue = false;
-  bundle.edited.appendLeft(declarator.end, "=__hopwireUnset");
+  bundle.edited.appendLeft(declarator.end, `=${marker}`);
   for (const reference of references) {
     const use = asNode(reference.identifier);
     const { parent } = use;
     const origin = bundle.originAt(use.start);
     if (!reference.isWrite())
       bundle.wrap(use, `${parent.shorthand ? `${variable}:` : ""}(${check}`, ")");
-    else if (origin.source === declaredAt.source && order(origin, declaredAt) === 0)
-      hasValue = true;
+    else if (isDeepStrictEqual({ ...origin, offset: 0 }, declaredAt)) hasValue = true;
     else if (parent.operator) bundle.wrap(parent, `(${check}`, ")");
   }
   if (hasValue) return;
   // esbuild leaves nothing in the place of a `let` with no value.
   const { body, end } = wrapper.body;
-  const next = body.find(
-    (/** @type {Node} */ it) =>
-      !it.directive &&
-      !bundle.cameFrom(it, IMPORT) &&
-      order(bundle.originAt(it.end - 1), declaredAt) >= 0,
+  const own = body.filter(
+    (/** @type {Node} */ it) => !it.directive && !bundle.cameFrom(it, IMPORT),
   );
+  const next = bundle.firstReaching(own, declarator);
   bundle.edited.appendLeft(next?.start ?? end - 1, `;${variable}=void 0;`);
-}
-
-/**
- * @param {Origin} one
- * @param {Origin} other In the same file.
- * @returns {number}
- */
-function order(one, other) {
-  return one.line - other.line || one.column - other.column;
 }

@@ -4,7 +4,7 @@
 // name of every function, which would cost fuel each time that a handler makes a closure.
 
 import { asNode } from "../syntax.js";
-import { wasFunctionDeclaration } from "./switches.js";
+import { wasFunctionDeclaration } from "./block-functions.js";
 
 /** @typedef {import("../syntax.js").Node} Node */
 
