@@ -8,6 +8,12 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [History that only the archive has can rot unnoticed](dropped-history-rots-unnoticed.md) | Open |
 | [A following backup fell behind with the number of controllers](follower-of-many-controllers-falls-behind.md) | Partly fixed |
 | [The store of personal data was trusted untested](personal-store-is-trusted.md) | Fixed |
+| [A restore trusted old disks once they had been started](started-disks-pass-for-new.md) | Fixed |
+| [A restore took a damaged catalog for an absent one](restore-skips-a-damaged-catalog.md) | Fixed |
+| [A member's probe was blind during a halt](probe-is-blind-during-a-halt.md) | Fixed |
+| [A second start of a restore gave identifiers out again](second-start-reuses-identifiers.md) | Fixed if the evidence is true |
+| [One bad sector made a salvage fail](salvage-refuses-a-damaged-segment.md) | Fixed |
+| [A leftover `--last-backup` kept nodes down, and a drill refused its own cut](evidence-that-stood-in-the-way.md) | Fixed |
 | [The true time confirmed old disks if the cluster's time was ahead](true-time-confirms-old-disks.md) | Fixed |
 | [A replica that had forgotten entries vouched for its log](vouching-for-a-forgotten-log.md) | Fixed |
 | [Two machines can hold one seat](two-machines-in-one-seat.md) | Fixed |

@@ -1,15 +1,16 @@
 //! How an operator confirms, after reboots or a restore, where the cluster's history should end.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use hopwire_backup::Backup;
 use hopwire_client::Unconfirmed;
 use hopwire_copier::Location;
-use hopwire_machine::config::ClusterConfig;
+use hopwire_machine::config::{ClusterConfig, ClusterId};
 use hopwire_machine::{Downloads, clock};
 use hopwire_model::{HistoryId, PublicId, Time, parse_system_time};
-use hopwire_server::{BackupEnd, ClosureName, Confirmation};
+use hopwire_server::{BackupEnd, ClosureName, Confirmation, ReadBackup};
 
 #[derive(clap::Args)]
 #[group(id = "evidence")]
@@ -40,12 +41,13 @@ impl Args {
         let points = self.last_served.iter().map(|text| read_point(text));
         let points = points.collect::<Result<Vec<_>>>()?;
         let Some((closure, last)) = self.closure.zip(points.iter().max()) else { return Ok(None) };
-        let backup = self.last_backup.as_ref().map(|place| {
-            read_backup(place, config).with_context(|| format!("cannot use --last-backup {place}"))
+        let cluster = config.cluster_id;
+        let backup = self.last_backup.clone().map(|place| -> ReadBackup {
+            Arc::new(move || {
+                let read = read_backup(&place, cluster);
+                read.map_err(|error| format!("cannot use --last-backup {place}: {error:#}"))
+            })
         });
-        // The flag may be left over from long ago, and must not keep the node from starting.
-        let warn = |error: &_| eprintln!("warning: ignoring --closure {closure}: {error:#}");
-        let Ok(backup) = backup.transpose().inspect_err(warn) else { return Ok(None) };
         Ok(Some(Confirmation {
             closure,
             last_served: last.time,
@@ -56,8 +58,8 @@ impl Args {
     }
 }
 
-fn read_identifier(text: &str) -> Option<HistoryId> {
-    hopwire_model::text::trimmed(text).parse::<PublicId>().ok().map(|it| it.unchecked())
+fn read_identifier(text: &str) -> Option<PublicId> {
+    hopwire_model::text::trimmed(text).parse().ok()
 }
 
 /// A time with no zone is refused, since a local time that is taken for UTC would let old disks pass.
@@ -65,18 +67,15 @@ fn read_point(text: &str) -> Result<HistoryId> {
     let text = hopwire_model::text::trimmed(text);
     // A date alone would mean its first moment, which old disks reach too.
     let time = parse_system_time(text).ok().filter(|_| text.contains(':')).map(clock::as_time);
-    read_identifier(text).or(time.map(HistoryId::cut_at)).with_context(|| {
+    read_identifier(text).map(PublicId::unchecked).or(time.map(HistoryId::cut_at)).with_context(|| {
         format!("cannot use --last-served {text:?}; give a time with its zone, such as 2031-05-17T12:00:00Z, or a history identifier")
     })
 }
 
-fn read_backup(place: &str, config: &ClusterConfig) -> Result<BackupEnd> {
+fn read_backup(place: &str, cluster: ClusterId) -> Result<BackupEnd> {
     let location = Location::parse(place).map_err(anyhow::Error::msg)?;
     let backup = Backup::open_at(&location.open(Downloads::repeated("S3"))?)?;
-    ensure!(
-        backup.identity().cluster.0 == config.cluster_id.0,
-        "it is a backup of another cluster"
-    );
+    ensure!(backup.identity().cluster.0 == cluster.0, "it is a backup of another cluster");
     let reach = backup.ranges().iter().map(|range| Time(range.complete_through.time())).max();
     Ok(BackupEnd {
         time: reach.unwrap_or_default(),

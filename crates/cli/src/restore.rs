@@ -14,7 +14,7 @@ use hopwire_copier::Location;
 use hopwire_local::{ClusterFolder, Shape};
 use hopwire_machine::Downloads;
 use hopwire_model::{GivenCut, InvalidCut, Layout};
-use hopwire_restore::{Cut, Destination, Prepared, Progress, Sources};
+use hopwire_restore::{Cut, Destination, Error, Prepared, Progress, Sources};
 use hopwire_server::allow_many_open_files;
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
@@ -94,7 +94,15 @@ pub struct Args {
     json: bool,
 }
 
-pub fn run(mut args: Args) -> Result<ExitCode> {
+pub fn run(args: Args) -> Result<ExitCode> {
+    let is_salvage = args.salvage;
+    restore(args).map_err(|error| match is_salvage {
+        true => error.downcast().map_or_else(|it| it, |it| Error::in_a_salvage(it).into()),
+        false => error,
+    })
+}
+
+fn restore(mut args: Args) -> Result<ExitCode> {
     // It lies beside the disks, so `--disks saved/*` names it too.
     if args.disks.iter().any(|path| path.is_dir()) {
         args.disks.retain(|path| !path.ends_with("cluster.toml"));

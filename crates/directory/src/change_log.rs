@@ -64,6 +64,11 @@ impl ChangeLog {
         self.entries.range(first..).cloned().collect()
     }
 
+    /// The version in which a token last changed the catalog.
+    pub fn last_commanded_in(&self) -> Option<CatalogVersion> {
+        self.entries.iter().rfind(|entry| entry.change.by.is_some()).map(|entry| entry.made_in)
+    }
+
     pub fn append(&mut self, deed: Deed, by: Option<Author>, time: Time, made_in: CatalogVersion) {
         let last = self.entries.back().map(|last| &last.change);
         let change = LoggedChange {

@@ -44,6 +44,8 @@ use std::fs::{self, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -58,10 +60,11 @@ use tracing::warn;
 
 use self::anchor::Anchor;
 use self::catalog::Saved;
-pub use self::offline::{Copies, StoppedDir};
+pub use self::offline::{Copies, StoppedDir, Unsound};
 use self::outlived::Runs;
 pub use self::protocol::check_not_outdated;
 pub use self::set_aside::SetAside;
+pub use self::settings::NotedSettings;
 use self::stamps::Stamps;
 use crate::config::{ClusterConfig, FileAddresses, write_privately};
 use crate::tls::{Chain, Kept};
@@ -84,6 +87,7 @@ pub struct DataDir {
     cached: Mutex<Saved>,
     /// What `--gone` said at this start.
     gone: OnceLock<Vec<String>>,
+    is_vouched_for: AtomicBool,
 }
 
 /// Writes the disk of one founding member. Nothing else founds a cluster: a node that finds its
@@ -126,6 +130,7 @@ impl DataDir {
             stamps,
             cached: Mutex::default(),
             gone: OnceLock::new(),
+            is_vouched_for: AtomicBool::new(false),
         })
     }
 
@@ -191,14 +196,28 @@ impl DataDir {
         outlived::check(&self.path, notes_folder)
     }
 
-    /// For a node that has opened its log. A founder's disk is not marked, since it is made to be copied.
-    pub fn mark_as_original(&self, notes_folder: &Path) {
+    /// For a node that has opened its log.
+    pub fn begin_run(&self, notes_folder: &Path) {
         self.anchor.runs.get_or_init(|| Runs::begin(&self.path, notes_folder));
         if let Err(error) = left::mark(&self.path) {
             warn!(%error, "cannot note where this node runs; never restore from a directory that it has left");
         }
-        if let Err(error) = origin::note(&self.path) {
+        self.keep_origin();
+    }
+
+    /// For a node that its cluster has vouched for. Until then this directory may be an old copy, however
+    /// often a node starts in it. Only the first call of a run does anything.
+    pub fn mark_as_original(&self) {
+        if !self.is_vouched_for.swap(true, Relaxed)
+            && let Err(error) = origin::note(&self.path)
+        {
             warn!(%error, "cannot mark the data directory; a restore will take it for a copy");
+        }
+    }
+
+    fn keep_origin(&self) {
+        if let Err(error) = origin::keep(&self.path, self.is_vouched_for.load(Relaxed)) {
+            warn!(%error, "cannot bring the file `origin` up to date");
         }
     }
 
@@ -280,9 +299,7 @@ impl DataDir {
         if let Some(names) = self.gone.get().filter(|_| !self.path.join(GONE).exists()) {
             self.cache(GONE, names);
         }
-        if let Err(error) = origin::keep(&self.path) {
-            warn!(%error, "cannot bring the file `origin` up to date");
-        }
+        self.keep_origin();
     }
 
     pub fn cached_certificate(&self) -> Option<Kept> {

@@ -1,20 +1,49 @@
 //! The catalog is never cut back, or a revoked token would return.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use hopwire_backup::{Backup, Hash, Program, Role, Token};
+use hopwire_directory::{CatalogVersion, Past};
 use hopwire_format12::Listed;
 
 use crate::Result;
 use crate::disks::Disks;
 
-/// The newest catalog, with every revocation and module that any source has. It also says whether
-/// the token of the old configuration is known.
-pub fn merge(backup: Option<&Backup>, disks: Option<&Disks>) -> Result<(Listed, bool)> {
-    let copied = backup.map(listed).transpose()?;
+/// One source's catalog.
+pub struct Found {
+    pub listed: Listed,
+    pub past: Past,
+}
+
+pub struct Merged {
+    /// The newest catalog, with every revocation and module that any source has.
+    pub listed: Listed,
+    /// Whether the token of the old configuration is known.
+    pub has_founding_token: bool,
+    /// Whether the first of the disks' catalogs has all that any other has, and as high a version.
+    pub is_the_disks_first: bool,
+    /// Whether some source has obeyed a command that the newest has not.
+    pub has_forked: bool,
+}
+
+impl From<Listed> for Found {
+    fn from(listed: Listed) -> Self {
+        Self { past: Past::of(listed.changes.clone(), CatalogVersion(listed.version)), listed }
+    }
+}
+
+pub fn merge(backup: Option<&Backup>, disks: Option<&Disks>) -> Result<Merged> {
+    let copied = backup.map(listed).transpose()?.map(Found::from);
     let mut all = Vec::from_iter(disks.iter().flat_map(|disks| &disks.catalogs).chain(&copied));
-    all.sort_by_key(|catalog| Reverse(catalog.version));
+    let lacks_any = |own: &Found, all: &[&Found]| all.iter().any(|it| own.past.lacks(&it.past));
+    let highest_version = all.iter().map(|it| it.listed.version).max().unwrap_or(0);
+    let is_the_disks_first = (disks.and_then(|it| it.catalogs.first()))
+        .is_some_and(|first| first.listed.version == highest_version && !lacks_any(first, &all));
+    if let Some(place) = Past::newest(&Vec::from_iter(all.iter().map(|it| &it.past))) {
+        all.swap(0, place);
+    }
+    let has_forked = all.first().is_some_and(|newest| lacks_any(newest, &all));
+    let all = Vec::from_iter(all.into_iter().map(|it| &it.listed));
     let mut newest = all.first().map(|&newest| newest.clone()).unwrap_or_default();
     let mut tokens = BTreeMap::from_iter(newest.tokens.drain(..).map(|token| (token.hash, token)));
     for older in all.iter().skip(1) {
@@ -32,10 +61,12 @@ pub fn merge(backup: Option<&Backup>, disks: Option<&Disks>) -> Result<(Listed, 
         }
     }
     // A backup that an earlier release's command took has no log, however new its catalog is.
-    if let Some(logging) = all.iter().find(|catalog| !catalog.changes.is_empty()) {
+    let logging = all.iter().max_by_key(|it| it.changes.last().map(|last| last.number));
+    if let Some(logging) = logging.filter(|_| newest.changes.is_empty()) {
         newest.changes.clone_from(&logging.changes);
     }
-    let founding = founding_token_in_force(backup, disks, newest.version, &tokens);
+    let founding =
+        founding_token_in_force(backup, disks, is_the_disks_first, newest.version, &tokens);
     if let Some(hash) = founding {
         let (role, name) = (Role::Operator, "operator".into());
         let unlisted = Token {
@@ -55,7 +86,9 @@ pub fn merge(backup: Option<&Backup>, disks: Option<&Disks>) -> Result<(Listed, 
         token.revoked |= Some(token.hash) != founding;
     }
     newest.tokens = tokens.into_values().collect();
-    Ok((newest, founding.is_some()))
+    newest.version = highest_version;
+    let has_founding_token = founding.is_some();
+    Ok(Merged { listed: newest, has_founding_token, is_the_disks_first, has_forked })
 }
 
 /// Such a token has power only where `cluster.toml` names it.
@@ -68,14 +101,13 @@ fn is_founding(token: &Token) -> bool {
 fn founding_token_in_force(
     backup: Option<&Backup>,
     disks: Option<&Disks>,
+    is_the_disks_first: bool,
     newest_version: u64,
     tokens: &BTreeMap<Hash, Token>,
 ) -> Option<Hash> {
     let mut possible: BTreeSet<_> = disks.map(|it| it.founding_tokens.clone()).unwrap_or_default();
     let nodes_know = disks.is_some_and(|disks| {
-        disks.are_settings_noted
-            && disks.has_whole_directory
-            && disks.catalogs[0].version == newest_version
+        disks.are_settings_noted && disks.has_whole_directory && is_the_disks_first
     });
     if !nodes_know {
         possible.extend(backup.map(|backup| backup.catalog().settings.founding_token));

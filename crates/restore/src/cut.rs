@@ -97,7 +97,10 @@ impl<'a> Cut<'a> {
     /// Nothing at or below this is missing, even if the disks that pass for whole are old.
     pub(crate) fn sure_through(&self) -> Id {
         let unproven = self.passing_for_whole().filter(|_| !self.sources.show_old_disks());
-        unproven.map(|(_, sure)| sure).fold(self.at, Id::min)
+        // A backup vouches for what it has, whatever has happened to the disks since.
+        let copied = self.sources.backup().and_then(|it| it.cut()).unwrap_or_default();
+        let unconfirmed = self.sources.unconfirmed_above().map(|cut| cut.max(copied));
+        unproven.map(|(_, sure)| sure).chain(unconfirmed).fold(self.at, Id::min)
     }
 
     /// As the old cluster showed it.

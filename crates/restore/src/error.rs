@@ -49,6 +49,11 @@ pub enum Error {
          put back to a snapshot"
     )]
     UnseenSeam { path: PathBuf, cause: String },
+    #[error(
+        "{path} is too damaged even for a salvage: {reason}; leave that node's folder out, and give \
+         another replica's or a backup"
+    )]
+    BeyondSalvage { path: PathBuf, reason: String },
     #[error("cannot read {path}: {cause}")]
     Unreadable { path: PathBuf, cause: String },
     #[error("--at: {0}")]
@@ -67,6 +72,12 @@ pub enum Error {
          of one cluster; restore from the backup alone, or from the disks alone"
     )]
     BrokenChain { object: String, id: Id },
+    #[error(
+        "the sources ({0}) are of different pasts of one cluster: each has a change to tokens, programs \
+         or settings that another lacks; give only the sources of the past that you keep, or give \
+         --salvage and repeat the other's changes"
+    )]
+    ForkedCatalogs(String),
     #[error("{dir} overlaps the source {given}, which a restore never changes; choose another")]
     OverlapsSource { dir: PathBuf, given: PathBuf },
     #[error("another restore is writing to {0}; stop it, or choose another folder")]
@@ -129,6 +140,20 @@ impl From<NodeError> for Error {
 }
 
 impl Error {
+    /// The usual advice on damage is to salvage.
+    pub fn in_a_salvage(self) -> Self {
+        match self {
+            Self::Disks(hopwire_format12::Error::Damaged { path, reason }) => {
+                Self::BeyondSalvage { path, reason }
+            }
+            other => other,
+        }
+    }
+
+    pub(crate) fn is_damage(&self) -> bool {
+        matches!(self, Self::Disks(hopwire_format12::Error::Damaged { .. }))
+    }
+
     /// For an error of the server's that a source has caused.
     pub(crate) fn reading<E: Into<NodeError>>(path: &Path) -> impl FnOnce(E) -> Self {
         move |error| match (path.to_owned(), error.into()) {

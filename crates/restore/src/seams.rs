@@ -19,12 +19,13 @@ type Name = (Id, ObjectId, Option<Digest>);
 
 /// A quiet range's last transaction may lie in an archive that is lost. It is then compared from the latest
 /// that any other range has shown both to have. Its snapshot may have been older than that one's, so its disk
-/// must have its last entry too. If that cannot be read either, only a `salvage` goes on, and gets false.
+/// must have its last entry too. If that cannot be read either, only a `salvage` goes on, and gets false,
+/// as it does if damage hides the seam.
 pub fn check(sources: &Sources, salvage: bool) -> Result<bool> {
     let Some(disks) = sources.disks.as_ref().filter(|_| sources.backup.is_some()) else {
         return Ok(true);
     };
-    let (mut shared, mut unread) = (Id::default(), Vec::new());
+    let (mut shared, mut unread, mut has_seen_all) = (Id::default(), Vec::new(), true);
     // With every share taken for short, only what is known to be committed counts.
     let settled = disks.votes.settle(&(0..sources.shares.len()).collect())?;
     for (share, settled) in settled.iter().enumerate() {
@@ -36,17 +37,18 @@ pub fn check(sources: &Sources, salvage: bool) -> Result<bool> {
             match compare(sources, &*settled.history, keys, (after, seam)) {
                 Ok(()) => shared = shared.max(last.unwrap_or_default()),
                 Err(Error::NoArchive { .. }) => unread.push((settled, keys, seam)),
+                Err(error) if salvage && error.is_damage() => has_seen_all = false,
                 Err(error) => return Err(error),
             }
         }
     }
-    let mut has_seen_all = true;
     for (settled, keys, seam) in unread {
         let disk = &*settled.history;
         let compare_the_rest =
             |()| if shared < seam { compare(sources, disk, keys, (shared, seam)) } else { Ok(()) };
         match check_last_entry(sources, disk, keys, seam).and_then(compare_the_rest) {
             Err(Error::NoArchive { .. }) if salvage => has_seen_all = false,
+            Err(error) if salvage && error.is_damage() => has_seen_all = false,
             Err(Error::NoArchive { path, cause }) => return Err(Error::UnseenSeam { path, cause }),
             compared => compared?,
         }

@@ -22,6 +22,10 @@ pub struct Sources {
     pub(crate) shares: Vec<Share>,
     /// The newest, with what every other knows of revocations.
     pub(crate) catalog: Listed,
+    /// Whether no source has a change to the catalog that the directory's disks lack.
+    is_catalog_the_directorys: bool,
+    /// Whether a salvage has joined catalogs of which each has a change that the other lacks.
+    pub has_forked_catalogs: bool,
     /// Whether the token of the old `cluster.toml` is known not to have been replaced, and so carries over.
     pub has_founding_token: bool,
     /// `None` unless the operator has said that the disks are the last. Then whether the sources agree.
@@ -49,7 +53,8 @@ impl Sources {
         let paths = path.into_iter().chain(disks.iter().cloned()).collect();
         let backup = backup.map(|it| Result::Ok((it.path().to_owned(), Backup::open_at(it)?)));
         let backup = backup.transpose()?;
-        let disks = (!disks.is_empty()).then(|| Disks::open(disks, salvage)).transpose()?;
+        let copied = backup.as_ref().map(|(_, backup)| backup);
+        let disks = (!disks.is_empty()).then(|| Disks::open(disks, copied, salvage)).transpose()?;
         if let Some((path, backup)) = &backup {
             let identity = backup.identity();
             if ![item::ENCODING, ENCODING].contains(&identity.item_encoding) {
@@ -64,8 +69,7 @@ impl Sources {
                 });
             }
         }
-        let copied = backup.as_ref().map(|(_, backup)| backup);
-        let (catalog, has_founding_token) = catalog::merge(copied, disks.as_ref())?;
+        let merged = catalog::merge(copied, disks.as_ref())?;
         let (key_space, shares) =
             (disks.as_ref().map(|it| (it.identity.key_space, it.shares.clone())))
                 .or_else(|| copied.map(|it| (it.identity().key_space, shares_of(it))))
@@ -75,13 +79,19 @@ impl Sources {
             disks,
             key_space,
             shares,
-            catalog,
-            has_founding_token,
+            catalog: merged.listed,
+            is_catalog_the_directorys: merged.is_the_disks_first,
+            has_forked_catalogs: merged.has_forked,
+            has_founding_token: merged.has_founding_token,
             word_stands: None,
             is_of_one_past: false,
             paths,
         };
-        seams::check(&sources, salvage).map(|is_of_one_past| Self { is_of_one_past, ..sources })
+        let is_of_one_past = seams::check(&sources, salvage)?;
+        if sources.has_forked_catalogs && !salvage {
+            return Err(Error::ForkedCatalogs(sources.names()));
+        }
+        Ok(Self { is_of_one_past, ..sources })
     }
 
     pub fn settings(&self) -> Settings {
@@ -112,11 +122,23 @@ impl Sources {
     }
 
     /// The operator's word that every node had stopped before any disk was copied, and none ran again.
-    /// It counts for nothing if a vote, a landmark or the backup is ahead of any group's disks.
+    /// It counts for nothing if a vote, a landmark or the backup is ahead of any group's disks, or if
+    /// their own cluster had yet to believe them.
     pub fn take_disks_as_last(&mut self) -> Result<()> {
         let is_none_behind = Cut::latest(self)?.reaches().iter().all(|reach| reach.seems_whole);
-        self.word_stands = Some(is_none_behind && self.has_newest_catalog());
+        self.word_stands =
+            Some(is_none_behind && self.has_newest_catalog() && !self.are_disks_unconfirmed());
         Ok(())
+    }
+
+    /// Whether the disks are of a cluster that reboots or a restore had closed, and that nobody has confirmed.
+    pub fn are_disks_unconfirmed(&self) -> bool {
+        self.unconfirmed_above().is_some()
+    }
+
+    /// Such disks are no evidence that nothing is missing above this cut.
+    pub(crate) fn unconfirmed_above(&self) -> Option<Id> {
+        self.disks.as_ref()?.unconfirmed_above
     }
 
     /// A data directory that may have been copied before its cluster stopped for good.
@@ -147,8 +169,8 @@ impl Sources {
 
     /// Whether the directory survives, and nothing shows it to be old.
     fn has_current_directory(&self) -> bool {
-        let disks = self.disks.as_ref().filter(|disks| disks.has_current_directory);
-        disks.is_some_and(|disks| disks.catalogs[0].version == self.catalog.version)
+        self.is_catalog_the_directorys
+            && self.disks.as_ref().is_some_and(|it| it.has_current_directory)
     }
 
     /// Whether a controller has heard of a deployment that the catalog lacks.
@@ -179,17 +201,11 @@ impl Sources {
 
     /// The backup's ranges that hold any of `keys`.
     pub(crate) fn copied(&self, keys: KeyRange) -> impl Iterator<Item = &hopwire_backup::Range> {
-        let ranges = self.backup().into_iter().flat_map(Backup::ranges);
-        ranges.filter(move |range| range.keys.overlaps(keys))
+        copied(self.backup(), keys)
     }
 
-    /// How far the backup is complete for each part of a share. A split can lie between the two.
     pub(crate) fn copied_parts(&self, share: usize) -> impl Iterator<Item = (KeyRange, Id)> {
-        let keys = self.shares[share].keys;
-        let parts = pieces(self.copied(keys).map(|range| range.keys).chain([keys]));
-        parts.into_iter().filter(move |part| part.overlaps(keys)).map(|part| {
-            (part, self.copied(part).map(|range| range.complete_through).max().unwrap_or_default())
-        })
+        copied_parts(self.backup(), self.shares[share].keys)
     }
 
     /// For all of the share.
@@ -210,6 +226,21 @@ impl Sources {
     pub(crate) fn names(&self) -> String {
         Vec::from_iter(self.paths.iter().map(|path| path.display().to_string())).join(", ")
     }
+}
+
+fn copied(backup: Option<&Backup>, keys: KeyRange) -> impl Iterator<Item = &hopwire_backup::Range> {
+    backup.into_iter().flat_map(Backup::ranges).filter(move |range| range.keys.overlaps(keys))
+}
+
+/// How far the backup is complete for each part of a share's `keys`. A split can lie between the two.
+pub fn copied_parts(
+    backup: Option<&Backup>,
+    keys: KeyRange,
+) -> impl Iterator<Item = (KeyRange, Id)> {
+    let parts = pieces(copied(backup, keys).map(|range| range.keys).chain([keys]));
+    parts.into_iter().filter(move |part| part.overlaps(keys)).map(move |part| {
+        (part, copied(backup, part).map(|range| range.complete_through).max().unwrap_or_default())
+    })
 }
 
 pub fn key_in(space: KeySpace, object: &ObjectId) -> u64 {

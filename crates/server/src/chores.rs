@@ -50,7 +50,12 @@ pub fn keep_disk(
             None => host.node.handle_disk_nearly_full(clock::now()),
         }
         host.pool.announce(clock::now());
+        // Before the catalog, which then has any closure that made the node proven or let time go on.
+        let (is_proven, has_a_time) = (host.node.is_proven(), Touch::current(host).is_some());
         let catalog = host.node.catalog();
+        if has_a_time && catalog.vouches_for_a_node(is_proven) {
+            directory.mark_as_original();
+        }
         host.node.note_disk_use(DiskUse {
             free_bytes: room.map_or(0, |it| it.free_bytes),
             ..sizes.get(directory, catalog.placement())

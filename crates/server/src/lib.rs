@@ -48,7 +48,7 @@ mod wire;
 
 pub use api::{error_codes, forbid_caching};
 pub use booting::BootNotes;
-pub use confirming::{BackupEnd, Confirmation};
+pub use confirming::{BackupEnd, Confirmation, ReadBackup};
 pub use descriptors::raise_limit as allow_many_open_files;
 pub use hopwire_directory::ClosureName;
 pub use observe::{OtlpEndpoint, TraceOptions};

@@ -62,7 +62,7 @@ const ARCHIVE_THREADS: usize = 16;
 /// They yield to commits, yet get a third of a contested core, so that checkpoints keep up.
 const STORAGE_NICENESS: i32 = 3;
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct NodeOptions {
     pub config: ClusterConfig,
     /// Where `cluster.toml` lies, for the paths in it.
@@ -174,7 +174,7 @@ impl Running {
         let room = room(waits_for_room.clone());
         directory.check_not_outlived(&options.notes_folder)?;
         let (wal, logs) = directory.open_log(room.clone())?;
-        directory.mark_as_original(&options.notes_folder);
+        directory.begin_run(&options.notes_folder);
         directory.note_settings(&config);
         let cached = directory.cached_catalog();
         let has_lost_catalog = cached.is_none();

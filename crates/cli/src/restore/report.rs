@@ -133,7 +133,8 @@ Others may have left no trace, so members must send again all that is above the 
     fn warnings(&self) -> Vec<String> {
         let Restored { halves, unexplained_half, unfounded, .. } = &self.restored;
         let copy = self.sources.possible_copy().filter(|_| self.sources.has_newest_catalog());
-        let copy = copy.filter(|_| self.sources.word_stands.is_none());
+        let is_unconfirmed = self.sources.are_disks_unconfirmed();
+        let copy = copy.filter(|_| self.sources.word_stands.is_none() && !is_unconfirmed);
         let mut warnings = Vec::from_iter(copy.map(|path| {
             format!(
                 "{} may be a copy, and a copy cannot show that its cluster did not go on; if every node had stopped before any disk was copied, and none ran again, delete this cluster and restore with --stopped",
@@ -143,11 +144,16 @@ Others may have left no trace, so members must send again all that is above the 
         if self.restored.seems_whole && !self.restored.is_whole {
             warnings.push(format!("these disks show no loss, but their cut holds only if {PROVISO}, which no folder can show; if you know that, restore with --stopped to have the result called whole"));
         }
-        if self.sources.word_stands == Some(false) {
+        if is_unconfirmed {
+            warnings.push("these disks are of a cluster that awaited a confirmation, so they may have gone back in time, and count as copies even with --stopped; repeat the latest changes to tokens, quotas and programs before you open the cluster".into());
+        } else if self.sources.word_stands == Some(false) {
             warnings.push("--stopped was ignored, since some group's disks are missing or behind another source; later disks would lose less".into());
         }
+        if self.sources.has_forked_catalogs {
+            warnings.push("the sources' catalogs are of different pasts, and the changes of only one are in force; check `hopwire changes`, and repeat the other's before you open the cluster".into());
+        }
         if !self.sources.is_of_one_past {
-            warnings.push("without the archive, the backup and the disks cannot be shown to be of one past; if the disks were ever put back to a snapshot, restore from one of them alone".into());
+            warnings.push("without the archive, or across damaged history, the backup and the disks cannot be shown to be of one past; if the disks were ever put back to a snapshot, restore from one of them alone".into());
         }
         warnings.extend(self.restored.prepared_through.map(|id| {
             format!(

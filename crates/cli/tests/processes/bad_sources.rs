@@ -5,13 +5,15 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::audits::audit;
 use crate::damage::{erase, files_named};
 use crate::frozen::{Frozen, assert_has_digest, told};
 use crate::harness::{BINARY, TestCluster, copy_dir, hopwire, run};
-use crate::restoring::{assert_refused, crash_with_segments, disks_in, restore, try_restore};
+use crate::restoring::{
+    assert_refused, crash_with_segments, disks_in, restore, start_again, try_restore,
+};
 
 const HISTORY: &str = "replica/data/archive/history";
 const LOG: &str = "replica/data/log";
@@ -152,6 +154,31 @@ async fn a_salvage_takes_each_bad_block_from_a_sibling_where_every_replica_is_da
     let restored = restore(&given, &["--salvage"]);
     assert_eq!(restored.report["seems_whole"], true, "{}", restored.report);
     restored.check(&cluster, &ledger).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_salvage_ends_before_a_bad_block_that_no_disk_has_unless_the_backup_has_it() {
+    let (cluster, _) = crash_with_segments(false).await;
+    let (backup, sound) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    start_again(&cluster).await;
+    run(cluster.hopwire(["backup", "--patience=90s", "--to"]).arg(backup.path())).expect_code(0);
+    cluster.kill_all();
+    let folder = cluster.folder().path().to_owned();
+    erase(&folder.join("archive"));
+    copy_dir(&folder, sound.path());
+    for disk in disks_in(&folder, |_| true) {
+        spoil(&files_named("segment-0.", &disk.join(STORE))[0], 4);
+    }
+    let (damaged, sound) = ([folder], [sound.path().to_owned()]);
+    let count = |report: &Value| report["transactions"].as_u64().unwrap();
+    let all = count(&restore(&sound, &[]).report);
+
+    let salvaged = restore(&damaged, &["--salvage", "--stopped"]);
+    assert!(count(&salvaged.report) < all && salvaged.report["whole"] == false);
+    let end = salvaged.report["kept_through"].as_str().unwrap();
+    assert_eq!(count(&salvaged.report), count(&restore(&sound, &["--at", &end[..32]]).report));
+    let beside_the_backup = ["--salvage", "--from", backup.path().to_str().unwrap()];
+    assert_eq!(count(&restore(&damaged, &beside_the_backup).report), all);
 }
 
 #[test]

@@ -39,9 +39,11 @@ async fn every_node_shuts_members_out_once_halt_returns_and_lets_them_in_once_op
         for sender in [&member, &operator] {
             assert_eq!(told(sender, Method::POST, &pay, payment.clone()).await, closed(), "{name}");
         }
-        for path in [&object, &format!("{object}/history"), "/v1/now", "/v1/programs"] {
+        for path in [&object, &format!("{object}/history"), "/v1/programs"] {
             assert_eq!(told(&member, Method::GET, path, Value::Null).await, closed(), "{path}");
         }
+        // Tokens can change during a halt, so a member's probe must see that the cluster still serves.
+        member.now().await.unwrap();
     }
     assert_eq!(auditor.get(ACME, None).await.unwrap().unwrap().fields["balance"], 100);
     run(&mut cluster.hopwire(["audit"])).expect_code(0);

@@ -324,7 +324,7 @@ impl Drill {
             assert_eq!(cluster.client.quotas().await.unwrap().members[firm], QUOTAS);
             let member = cluster.client.clone().with_token(token).unwrap();
             let refusal = async || {
-                let reply = member.request(Method::GET, "/v1/now", None, "").await.ok()?;
+                let reply = member.request(Method::GET, "/v1/programs", None, "").await.ok()?;
                 assert_eq!(reply.status, 503, "a member got in");
                 (reply.json::<Value>().unwrap()["code"] == "closed").then_some(())
             };

@@ -1,5 +1,7 @@
 //! Machines that reboot, with their own disks or with snapshots. A reboot is the loss of a node's boot note.
 
+mod mixes;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -50,6 +52,13 @@ impl Machines {
             command.extend(flags.iter().map(|&it| it.into()));
         };
         self.cluster.restart_with(name, edit).unwrap();
+    }
+
+    /// It need not be ready.
+    async fn await_start_of(&self, name: &str) {
+        let client = self.cluster.client_of(name);
+        let answers = async || client.request(Method::GET, "/healthz", None, "").await.ok();
+        eventually("a node to answer", answers).await;
     }
 
     fn start_all(&self) {
@@ -306,6 +315,53 @@ async fn a_restore_serves_once_its_loss_is_accepted_and_its_folders_do_not_serve
     run(&mut cluster.hopwire(["open", "--keep-tokens", "--patience=2s"]))
         .expect_text("until its operator confirms");
     machines.assert_serves_nothing(&cluster.client).await;
+}
+
+#[tokio::test]
+async fn a_restore_that_dev_has_run_still_asks_for_its_loss_and_no_loss_lets_it_serve_twice() {
+    let old = Machines::start(packed(3)).await;
+    let backup = tempfile::tempdir().unwrap();
+    run(old.cluster.hopwire(["backup", "--to"]).arg(backup.path())).expect_code(0);
+    old.pay().await;
+    let probed = old.cluster.client.now().await.unwrap();
+    old.cluster.kill_all();
+    let restored = restore(&[], &["--nodes=3", "--from", backup.path().to_str().unwrap()]);
+    let (ledger, _) = old.ledger.as_restored(&restored.report);
+    let machines = Machines { cluster: old.cluster.start_another(restored.dir).await, ledger };
+    let cluster = &machines.cluster;
+    cluster.client.now().await.unwrap();
+    let unconfirmed = machines.take_snapshots().await;
+    cluster.kill_all();
+    machines.start_all();
+    assert!(machines.await_closure(|_| true).await.restored);
+    let refusal = machines.await_refusal_of(&["--last-served", &probed]).await;
+    assert!(refusal.contains("give --accept-loss"), "{refusal}");
+    machines.give_evidence("east-1", &["--last-served", &probed, "--accept-loss=1h"]).await;
+    run(&mut cluster.hopwire(["open", "--keep-tokens", "--patience=90s"])).expect_code(0);
+    let last = machines.pay().await;
+
+    // The old cluster's probe says nothing of what this one has served.
+    cluster.wait_ready().await.unwrap();
+    machines.cut_power(&cluster.names());
+    machines.start_all();
+    let refusal = machines.await_refusal_of(&["--last-served", &probed]).await;
+    assert!(refusal.contains("a restore has left behind"), "{refusal}");
+
+    machines.boot_from(unconfirmed.path());
+    let refusal = machines.await_refusal_of(&["--last-served", &last, "--accept-loss=1h"]).await;
+    assert!(refusal.contains("served from these folders before"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_backup_that_hangs_does_not_keep_a_node_with_leftover_flags_from_starting() {
+    let machines = Machines::start(packed(3)).await;
+    let (last, backup) = (machines.pay().await, tempfile::tempdir().unwrap());
+    run(std::process::Command::new("mkfifo").arg(backup.path().join("manifest"))).expect_code(0);
+    let place = backup.path().to_str().unwrap();
+    let flags = ["--closure", "00000000", "--last-served", &last, "--last-backup", place];
+    machines.cluster.names().iter().for_each(|name| machines.start_node(name, &flags));
+    machines.cluster.wait_ready().await.unwrap();
+    machines.assert_serves_with_every_payment().await;
 }
 
 #[tokio::test]

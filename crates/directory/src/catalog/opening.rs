@@ -7,8 +7,9 @@ use std::time::Duration;
 use hopwire_model::{Digest, GroupId, HistoryId, Rfc3339, Time};
 use serde::{Deserialize, Serialize};
 
+use super::trust::End;
 use super::{Catalog, CatalogVersion};
-use crate::{Credential, Rejection};
+use crate::{Credential, Rejection, since};
 
 /// A backup that ends earlier had stopped following, and says nothing of where the cluster stopped.
 const BACKUP_LAG_MAX: Duration = Duration::from_secs(60);
@@ -20,6 +21,8 @@ pub(super) enum Opening {
     Usual,
     Restored(Unopened),
     Unconfirmed(Unconfirmed, Option<Unopened>),
+    /// From protocol 28: restored and not yet opened, but an operator has confirmed its cut.
+    Confirmed(Unopened),
 }
 
 /// What a restore leaves for the operator who first opens its cluster.
@@ -41,7 +44,7 @@ pub struct Unconfirmed {
     /// The last evidence that was given, unless none was. A lost landmark is never replaced.
     pub refused: Option<Evidence>,
     /// The disks hold nothing that was served later.
-    ends_by: Time,
+    pub(super) ends_by: Time,
     /// The version in which the closure got its name.
     since: CatalogVersion,
 }
@@ -76,6 +79,11 @@ pub enum Evidence {
     /// The operator gave no identifier, and accepted no loss. The cluster's time may have been ahead of
     /// any wall clock, and old disks would then seem to reach that much further.
     WallClock,
+    /// From protocol 28: the last identifier is from a past that a restore has left behind, and that loss
+    /// is not accepted.
+    AbandonedPast,
+    /// From protocol 28: a cluster that ran from the folders of this very restore gave out this identifier.
+    ServedBefore(HistoryId),
 }
 
 /// Why evidence did not confirm the history.
@@ -108,6 +116,18 @@ pub enum Mismatch {
          have none, add --accept-loss, and acknowledged transactions may then be lost unnoticed"
     )]
     WallClock,
+    #[error(
+        "the last identifier is from a past that a restore has left behind, so these disks lack it; if this \
+         cluster has served since, give --last-served an identifier of its own; otherwise add --accept-loss, \
+         with a duration that reaches back to that restore's cut if this is a restored cluster's first start"
+    )]
+    AbandonedPast,
+    #[error(
+        "a cluster has served from these folders before, and its identifiers would be used again; restore \
+         from its disks or its backup, or from the same sources anew; if only `hopwire dev` ran it, give \
+         --last-served the old cluster's last identifier"
+    )]
+    ServedBefore,
 }
 
 impl ClosureName {
@@ -152,6 +172,10 @@ impl fmt::Display for Evidence {
             Self::LostTransaction(id) => write!(f, "the transaction {id}, which it lacks"),
             Self::LostLandmark => write!(f, "a backup with history that it lacks"),
             Self::WallClock => write!(f, "a wall clock's time alone"),
+            Self::AbandonedPast => {
+                write!(f, "an identifier from a past that a restore left behind")
+            }
+            Self::ServedBefore(id) => write!(f, "{id}, which an earlier start of it gave out"),
         }
     }
 }
@@ -167,7 +191,7 @@ impl Opening {
     fn unopened(self) -> Option<Unopened> {
         match self {
             Self::Usual => None,
-            Self::Restored(unopened) => Some(unopened),
+            Self::Restored(unopened) | Self::Confirmed(unopened) => Some(unopened),
             Self::Unconfirmed(_, unopened) => unopened,
         }
     }
@@ -214,6 +238,8 @@ impl Unconfirmed {
             Evidence::LostTransaction(id) => Err(Mismatch::LostTransaction(id)),
             Evidence::LostLandmark => Err(Mismatch::LostLandmark),
             Evidence::WallClock => Err(Mismatch::WallClock),
+            Evidence::AbandonedPast => Err(Mismatch::AbandonedPast),
+            Evidence::ServedBefore(_) => Err(Mismatch::ServedBefore),
         }
     }
 }
@@ -227,6 +253,11 @@ impl Catalog {
     /// Whether a restore made the cluster, and nobody has opened it since.
     pub fn awaits_opening(&self) -> bool {
         self.listing.opening.unopened().is_some()
+    }
+
+    /// Whether a restore made the cluster, and nobody has confirmed or opened it since.
+    pub(super) fn awaits_its_first_word(&self) -> bool {
+        matches!(self.listing.opening, Opening::Restored(_))
     }
 
     /// Whether the token may have a revocation that the restore's sources lacked. The new founding
@@ -264,9 +295,8 @@ impl Catalog {
         if self.listing.closed.as_ref().is_some_and(|it| it.since > seen) {
             return Err(Rejection::Overtaken("whether the cluster is open".into()));
         }
-        let cut = self.eras().iter().next_back().map(|era| era.after.time);
-        let ends_by = reach.dated_through.or(cut).unwrap_or_default();
-        let is_restored = reach.dated_through.is_none() && cut.is_some();
+        let End { time: ends_by, is_the_cut_of_a_restore: is_restored } =
+            self.end_of_history(reach.dated_through);
         let closure = Unconfirmed { name, rebooted, is_restored, refused: None, ends_by, since };
         self.set_unconfirmed(Some(closure));
         Ok(())
@@ -291,7 +321,12 @@ impl Catalog {
 
     /// Requests and controllers hear of it as they hear of a halt. A halt that is in force stays so.
     fn set_unconfirmed(&mut self, unconfirmed: Option<Unconfirmed>) {
-        self.listing.opening = Opening::of(unconfirmed, self.listing.opening.unopened());
+        self.listing.opening = match Opening::of(unconfirmed, self.listing.opening.unopened()) {
+            Opening::Restored(unopened) if self.may_use(since::CONFIRMED_RESTORES) => {
+                Opening::Confirmed(unopened)
+            }
+            opening => opening,
+        };
         self.impose_closed(self.is_halted());
     }
 }

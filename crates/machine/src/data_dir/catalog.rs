@@ -2,7 +2,7 @@
 //! programs lie beside it in files of their own. Those are durable before any catalog that names them.
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File};
+use std::fs::{DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
@@ -11,8 +11,8 @@ use hopwire_directory::{Catalog, CatalogVersion, Program, since};
 use hopwire_model::Digest;
 use tracing::warn;
 
+use super::offline::{Unsound, read_file};
 use super::{CATALOG, DataDir};
-use crate::frame;
 
 const PROGRAMS: &str = "programs";
 
@@ -85,11 +85,15 @@ impl DataDir {
 
 /// `None` unless all of it is sound. `note_sound` is told of each program's file that is.
 pub fn read(dir: &Path, mut note_sound: impl FnMut(Digest)) -> Option<Catalog> {
-    let catalog: Catalog = frame::decode(&fs::read(dir.join(CATALOG)).ok()?).ok()?;
-    catalog.with_programs(|hash| {
-        let program: Program = frame::decode(&fs::read(dir.join(file_of(hash))).ok()?).ok()?;
-        (program.hash == hash).then_some(program).inspect(|_| note_sound(hash))
-    })
+    let catalog: Catalog = read_file(dir, CATALOG).ok()??;
+    catalog.with_programs(|hash| read_program(dir, hash).ok().inspect(|_| note_sound(hash)))
+}
+
+/// For a program that the catalog names, so a missing file is damage too.
+pub fn read_program(dir: &Path, hash: Digest) -> Result<Program, Unsound> {
+    let program: Option<Program> = read_file(dir, &file_of(hash))?;
+    let lacking = || Unsound(format!("its catalog needs the file {}", file_of(hash)));
+    program.filter(|it| it.hash == hash).ok_or_else(lacking)
 }
 
 fn file_of(hash: Digest) -> String {

@@ -12,6 +12,7 @@ use std::path::Path;
 use hopwire_directory::Landmark;
 use hopwire_storage::Room;
 
+use super::Unsound;
 use crate::config::write_privately;
 use crate::frame;
 
@@ -20,9 +21,17 @@ const PAGE_BYTES: usize = 4096;
 const OFFSETS: [u64; 2] = [0, PAGE_BYTES as u64];
 
 pub(super) fn read(data_dir: &Path) -> Option<Landmark> {
-    let file = File::open(data_dir.join(NAME)).ok()?;
-    let latest = OFFSETS.into_iter().filter_map(|offset| read_copy(&file, offset)).max();
-    latest.filter(|it| *it != Landmark::default())
+    examine(data_dir).ok()?
+}
+
+pub(super) fn examine(data_dir: &Path) -> Result<Option<Landmark>, Unsound> {
+    let file = match File::open(data_dir.join(NAME)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        opened => opened.ok(),
+    };
+    let latest = OFFSETS.into_iter().filter_map(|offset| read_copy(file.as_ref()?, offset)).max();
+    let latest = latest.ok_or_else(|| Unsound(format!("cannot read the file {NAME}")))?;
+    Ok(Some(latest).filter(|it| *it != Landmark::default()))
 }
 
 pub(super) fn save(data_dir: &Path, landmark: Landmark, room: &Room) -> io::Result<()> {

@@ -1,17 +1,20 @@
 //! Data directories in which no node runs, as a restore reads and writes them.
 
+use std::fmt::Display;
 use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use hopwire_directory::{Catalog, Landmark};
-use hopwire_model::GroupId;
+use hopwire_directory::{Catalog, Landmark, Program};
+use hopwire_model::{Digest, GroupId};
 use hopwire_storage::Owner;
+use serde::de::DeserializeOwned;
 
 use super::set_aside::SET_ASIDE;
 use super::stamps::Stamp;
-use super::{DATA, DataDir, LOG, catalog, group_of, landmark, origin, protocol};
-use crate::NodeError;
+use super::{CATALOG, DATA, DataDir, LOG, catalog, group_of, landmark, origin, protocol};
 use crate::config::{ClusterConfig, ClusterId};
+use crate::{NodeError, frame};
 
 /// No node can start in it for as long as this exists, and nothing here writes to it.
 pub struct StoppedDir {
@@ -26,6 +29,21 @@ pub struct Copies {
     /// Where each store is, or would be under its [`hopwire_storage::folder_name`].
     pub folder: PathBuf,
     pub stores: Vec<GroupId>,
+}
+
+/// Says which small file of a data directory cannot be read. A node does without such a file, since its peers
+/// make up for it. To a restore it may be the only record of something.
+#[derive(Debug)]
+pub struct Unsound(pub String);
+
+/// `None` if there is no such file.
+pub(super) fn read_file<T: DeserializeOwned>(dir: &Path, name: &str) -> Result<Option<T>, Unsound> {
+    let unsound = |cause: &dyn Display| Unsound(format!("cannot read the file {name}: {cause}"));
+    match fs::read(dir.join(name)) {
+        Ok(bytes) => frame::decode(&bytes).map(Some).map_err(|cause| unsound(&cause)),
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
+        Err(cause) => Err(unsound(&cause)),
+    }
 }
 
 impl StoppedDir {
@@ -45,7 +63,7 @@ impl StoppedDir {
         &self.path
     }
 
-    /// Whether its node has retired, or ran in this very directory since this machine last started.
+    /// Whether its node has retired, or was vouched for in this very directory since this machine last started.
     pub fn is_its_nodes_last(&self) -> bool {
         DataDir::is_retired(&self.path) || origin::is_original(&self.path)
     }
@@ -71,12 +89,17 @@ impl StoppedDir {
         std::path::absolute(&self.path).ok()?.ancestors().skip(1).take(2).find_map(read)
     }
 
-    pub fn catalog(&self) -> Option<Catalog> {
-        catalog::read(&self.path, drop)
+    /// It lacks the programs that lie beside it, which [`Self::program`] reads.
+    pub fn catalog(&self) -> Result<Option<Catalog>, Unsound> {
+        read_file(&self.path, CATALOG)
     }
 
-    pub fn landmark(&self) -> Option<Landmark> {
-        landmark::read(&self.path)
+    pub fn program(&self, hash: Digest) -> Result<Program, Unsound> {
+        catalog::read_program(&self.path, hash)
+    }
+
+    pub fn landmark(&self) -> Result<Option<Landmark>, Unsound> {
+        landmark::examine(&self.path)
     }
 
     /// Those that it ran, and then those that it has set aside.

@@ -1,7 +1,8 @@
 //! Tells the directory that a node ran in from a copy of it, which the node may have outlived.
 //!
-//! A starting node notes what the system calls two of its files. A copy's are other files, and files that
-//! were written over have another change time. A snapshot is on another device, or under another boot.
+//! A node notes what the system calls two of its files. A copy's are other files, and files that were written
+//! over have another change time. A snapshot is on another device, or under another boot. The node makes
+//! that note only once its cluster has vouched for it, or one start would turn a snapshot into an original.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -18,12 +19,18 @@ pub fn note(dir: &Path) -> io::Result<()> {
     write_privately(&dir.join(ORIGIN), identity(dir)?.as_bytes())
 }
 
-/// Writes a deleted note again. One that no longer fits is emptied, since it would fit again if the files
-/// that the node has left were put back.
-pub fn keep(dir: &Path) -> io::Result<()> {
+/// Writes a deleted note again, if this run `has_noted` it. One that no longer fits is emptied, since it
+/// would fit again if the files that the node has left were put back.
+pub fn keep(dir: &Path, has_noted: bool) -> io::Result<()> {
     let Ok(own) = identity(dir) else { return Ok(()) };
     match fs::read(dir.join(ORIGIN)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => note(dir),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            if has_noted {
+                note(dir)
+            } else {
+                Ok(())
+            }
+        }
         Ok(noted) if noted.is_empty() || noted == own.as_bytes() => Ok(()),
         Ok(_) => write_privately(&dir.join(ORIGIN), &[]),
         Err(error) => Err(error),

@@ -7,9 +7,9 @@ use std::time::Duration;
 use hopwire_model::Digest;
 use serde::{Deserialize, Serialize};
 
+use super::offline::{Unsound, read_file};
 use super::{DataDir, StoppedDir};
 use crate::config::ClusterConfig;
-use crate::frame;
 
 const SETTINGS: &str = "settings";
 
@@ -39,7 +39,7 @@ impl DataDir {
 }
 
 impl StoppedDir {
-    pub fn settings(&self) -> Option<NotedSettings> {
-        frame::decode(&fs::read(self.path().join(SETTINGS)).ok()?).ok()
+    pub fn settings(&self) -> Result<Option<NotedSettings>, Unsound> {
+        read_file(self.path(), SETTINGS)
     }
 }

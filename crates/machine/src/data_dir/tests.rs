@@ -414,7 +414,8 @@ fn a_folder_that_is_moved_under_a_running_node_gets_every_write_that_succeeds() 
 fn the_notes_of_a_start_are_written_again_if_they_are_deleted() {
     let ((folder, config), names) = (founded(), ["east-1".to_owned()]);
     let (directory, _) = start(folder.path(), &config, NODE).unwrap();
-    directory.mark_as_original(folder.path());
+    directory.begin_run(folder.path());
+    directory.mark_as_original();
     directory.note_gone(&names, true).unwrap();
     for name in [GONE, "origin"] {
         fs::remove_file(folder.path().join(name)).unwrap();
@@ -425,10 +426,22 @@ fn the_notes_of_a_start_are_written_again_if_they_are_deleted() {
 }
 
 #[test]
+fn a_start_alone_does_not_make_a_directory_original() {
+    let (folder, config) = founded();
+    let (directory, _) = start(folder.path(), &config, NODE).unwrap();
+    directory.begin_run(folder.path());
+    directory.mend_notes();
+    assert!(!origin::is_original(folder.path()));
+    directory.mark_as_original();
+    assert!(origin::is_original(folder.path()));
+}
+
+#[test]
 fn a_file_that_the_node_has_left_is_not_original_once_it_is_put_back() {
     let (folder, config) = founded();
     let (directory, _) = start(folder.path(), &config, NODE).unwrap();
-    directory.mark_as_original(folder.path());
+    directory.begin_run(folder.path());
+    directory.mark_as_original();
     let [end, away] = ["data/log.end", "away"].map(|name| folder.path().join(name));
     fs::rename(&end, &away).unwrap();
     fs::copy(&away, &end).unwrap();
@@ -458,7 +471,7 @@ fn no_node_starts_in_a_directory_that_was_moved_to_another_disk_while_it_ran() {
         let [path, copy, beside] = ["disk", "copy", "config"].map(|it| folder.path().join(it));
         fs::create_dir(&beside).unwrap();
         let (directory, _) = start(&path, &config, NODE).unwrap();
-        directory.mark_as_original(&beside);
+        directory.begin_run(&beside);
         let check = |path| DataDir::lock(path, &config, NODE)?.check_not_outlived(&beside);
         copy_and_delete(&path, &copy, || check(&copy).unwrap());
         directory.file_system().create_dir(&path.join(DATA).join(LOG)).unwrap();
@@ -499,7 +512,7 @@ fn is_refused_after_a_move_of_files(gone: &str) -> bool {
     let [path, copy, beside] = ["machine/disk", "copy", "file"].map(|it| folder.path().join(it));
     fs::write(&beside, "").unwrap();
     let (directory, _) = start(&path, &config, NODE).unwrap();
-    directory.mark_as_original(&beside);
+    directory.begin_run(&beside);
     copy_files(&path, &copy);
     contents(&path).into_keys().for_each(|file| fs::remove_file(file).unwrap());
     directory.mend_notes();

@@ -7,13 +7,13 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use hopwire_backup::{Expiry, Hash, Id, Identity, KeyRange};
-use hopwire_format12::Listed;
+use hopwire_backup::{Backup, Expiry, Hash, Id, Identity, KeyRange};
 use hopwire_machine::StoppedDir;
 use hopwire_model::{
     Entry, HistoryStore, Item, Layout, ObjectId, Record, Retentions, Revision, StoreResult,
 };
 
+use crate::catalog::Found;
 use crate::{Error, Result};
 
 /// Entries and records in identifier order.
@@ -26,11 +26,13 @@ pub struct Disks {
     pub path: PathBuf,
     /// One that is not known to be as its node last left it, so that the cluster may have gone on.
     pub possible_copy: Option<PathBuf>,
+    /// If they are of a cluster that awaits a confirmation, the cut above which they are no evidence.
+    pub unconfirmed_above: Option<Id>,
     /// They cover all keys. Elsewhere a share is named by its place here.
     pub shares: Vec<Share>,
     /// The directory's, if it survives, and then each different copy that a node had cached.
-    pub catalogs: Vec<Listed>,
-    /// Whether the directory survives, and is no older than any node remembers it.
+    pub catalogs: Vec<Found>,
+    /// Whether the directory survives, and is no older than any node or the backup remembers it.
     pub has_current_directory: bool,
     /// Whether so many of its disks survive that one has every command that it obeyed.
     pub has_whole_directory: bool,
@@ -115,7 +117,7 @@ pub trait History {
 impl Disks {
     /// Each of `given`, of which there is at least one, is a node's data directory or a folder that
     /// holds some. Every log and history is checked. Damage is an error, unless this is a `salvage`.
-    pub fn open(given: &[PathBuf], salvage: bool) -> Result<Self> {
+    pub fn open(given: &[PathBuf], backup: Option<&Backup>, salvage: bool) -> Result<Self> {
         let (mut stamped, mut others, mut seen) = (Vec::new(), Vec::new(), BTreeSet::new());
         for given in given {
             for path in hopwire_format12::find(given)? {
@@ -129,7 +131,7 @@ impl Disks {
         }
         match stamped.is_empty() {
             true => format12::open(given, salvage),
-            false => current::open(stamped, others, salvage),
+            false => current::open(stamped, others, backup, salvage),
         }
     }
 }

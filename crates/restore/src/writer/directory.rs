@@ -44,8 +44,12 @@ pub fn catalog(
     Ok((catalog, outdated))
 }
 
+pub fn program_of(module: &Bytes) -> Result<Program> {
+    Ok(program(module)?.0)
+}
+
 pub fn program_name(module: &Bytes) -> Result<String> {
-    Ok(program(module)?.0.schema.name.into())
+    Ok(program_of(module)?.schema.name.into())
 }
 
 /// One that only the rules of `FORMAT` 12 accept is kept all the same, for the audit.

@@ -20,7 +20,7 @@ use hopwire_machine::config::ClusterConfig;
 use hopwire_model::{ControllerId, Eras, GroupId, HistoryId, Time};
 use hopwire_storage::{Bucket, Room};
 
-pub use self::directory::{Outdated, program_name};
+pub use self::directory::{Outdated, program_name, program_of};
 use self::draft::Draft;
 pub(crate) use self::filling::Filling;
 use self::group::NewDisks;

@@ -65,7 +65,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(GET, "/v1/objects/{id}/owner", Callers, ReadObject, read::owner),
         route(GET, "/v1/objects/{id}/requests/{key}", Callers, ReadObject, read::receipt),
         route(POST, "/v1/receipts", Callers, ReadingEach, bulk::receipts::receipts),
-        route(GET, "/v1/now", Callers, Nothing, read::now),
+        route(GET, "/v1/now", Probes, Nothing, read::now),
         route(GET, "/v1/programs", Callers, Nothing, catalog::programs),
         route(GET, "/v1/nodes", Callers, Nothing, nodes::nodes),
         route(GET, "/v1/kinds/{kind}/objects", Callers, ListKind, index::objects),

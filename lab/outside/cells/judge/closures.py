@@ -13,6 +13,7 @@ def may_be_closed(record: Record, call: dict) -> bool:
 
 def judge(record: Record, check: Verdicts) -> None:
     barred = [c for c in record.calls() if c["kind"] == "send" or c["who"] not in ("operator", "auditor")]
+    barred = [c for c in barred if c["kind"] != "now"]
     for span in record.facts["opened"]:
         check("R6", span["code"] == 0, "it could not be opened:", span)
         if not span["halted"]:

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use hopwire_backup::{Expiry, Id};
 use hopwire_consensus::Landmark;
 use hopwire_controller::{Command, StateMachine, Vote, unpack};
+use hopwire_directory::Unconfirmed;
 use hopwire_model::{
     ControllerId, EntryKind, HistoryId, KeyRange, LogEntry, LogPosition, Moment, StoreResult,
 };
@@ -29,6 +30,9 @@ pub struct Replayed {
     pub history: Extended,
     /// The splits among the entries, whose children may have no disk yet.
     pub splits: Vec<Given>,
+    /// Its closed timestamp, as far as that is evidence. Old disks raise it once they have been started.
+    pub closed: Id,
+    closures: Vec<Unconfirmed>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,16 +45,18 @@ pub struct Given {
 
 impl Controller {
     /// `landmark` is the directory's for this group, and `keys` are those that it was founded with.
+    /// `closures` are those that the disks show, and that nobody has confirmed.
     pub fn read(
         group: &Group,
         keys: Option<KeyRange>,
         landmark: Option<&Landmark>,
         has_whole_directory: bool,
+        closures: &[Unconfirmed],
     ) -> Result<Self> {
         let commits = group.known_commits.iter().copied().chain(landmark.map(|it| it.position));
         let commits = commits.chain(group.last_on_every_disk());
-        let (committed, logged) =
-            replay(group, keys, &Vec::from_iter(commits)).map_err(Error::reading(&group.path))?;
+        let (committed, logged) = replay(group, keys, &Vec::from_iter(commits), closures)
+            .map_err(Error::reading(&group.path))?;
         // Under short members no commit is beyond the landmark, and under full ones each is on every
         // member's disk. Failing the landmark, each is on two.
         let has_enough_disks = match landmark.filter(|_| has_whole_directory) {
@@ -66,9 +72,10 @@ impl Controller {
     }
 
     pub fn holding(&self) -> Holding {
-        let [sure, at_most] = [&self.committed, &self.logged].map(|Replayed { state, .. }| {
-            complete_through(closed(state), state.pending().values().map(|it| &it.vote))
-        });
+        let [sure, at_most] =
+            [&self.committed, &self.logged].map(|Replayed { state, closed, .. }| {
+                complete_through(*closed, state.pending().values().map(|it| &it.vote))
+            });
         let retention = self.committed.state.retention();
         Holding {
             path: self.path.clone(),
@@ -89,6 +96,7 @@ fn replay(
     group: &Group,
     keys: Option<KeyRange>,
     commits: &[LogPosition],
+    closures: &[Unconfirmed],
 ) -> StoreResult<(Replayed, Replayed)> {
     let state = match &group.store.checkpoint.memory[..] {
         [] => StateMachine::new(keys),
@@ -101,8 +109,11 @@ fn replay(
     let entries = &group.log.entries;
     let (sure, unsure) =
         entries.split_at(entries.iter().rposition(is_committed).map_or(0, |it| it + 1));
-    let mut committed =
-        Replayed { state, history: Extended::new(group.store.clone()), splits: Vec::new() };
+    // A checkpoint from within a closure does not say how far the controller had come before.
+    let within = closures.iter().filter(|it| !precedes(&state, it));
+    let closed = within.map(|it| id_of(it.last_sure_cut())).fold(closed(&state), Id::min);
+    let (history, closures) = (Extended::new(group.store.clone()), closures.into());
+    let mut committed = Replayed { state, history, splits: Vec::new(), closed, closures };
     committed.apply_entries(sure)?;
     let mut logged = committed.duplicate()?;
     logged.apply_entries(unsure).map(|()| (committed, logged))
@@ -111,15 +122,19 @@ fn replay(
 impl Replayed {
     pub fn duplicate(&self) -> StoreResult<Self> {
         let state = StateMachine::restore(&self.state.save(), Moment::default())?;
-        Ok(Self { state, history: self.history.clone(), splits: self.splits.clone() })
+        let (history, splits) = (self.history.clone(), self.splits.clone());
+        Ok(Self { state, history, splits, closed: self.closed, closures: self.closures.clone() })
     }
 
     pub fn apply(&mut self, command: &Command) -> StoreResult<()> {
         self.state.apply(command, &mut self.history, Moment::default())?;
         self.state.take_letter_news();
+        if self.closures.iter().all(|it| precedes(&self.state, it)) {
+            self.closed = closed(&self.state);
+        }
         let keys = self.state.take_child().and_then(|child| child.lineage().keys);
         if let Some((keys, split)) = keys.zip(self.state.lineage().last_split) {
-            self.splits.push(Given { child: split.child, keys, through: closed(&self.state) });
+            self.splits.push(Given { child: split.child, keys, through: self.closed });
         }
         Ok(())
     }
@@ -134,7 +149,11 @@ impl Replayed {
     }
 }
 
-pub fn closed(state: &StateMachine) -> Id {
+fn precedes(state: &StateMachine, closure: &Unconfirmed) -> bool {
+    closure.is_preceded_by(state.closed_timestamp(), state.deployment())
+}
+
+fn closed(state: &StateMachine) -> Id {
     id_of(HistoryId::cut_at(state.closed_timestamp()))
 }
 

@@ -32,6 +32,8 @@ pub struct Extended {
 pub struct Part {
     store: Arc<Store>,
     keys: KeyRange,
+    /// It gives nothing above this.
+    end: HistoryId,
     /// In identifier order.
     added: Arc<[Item]>,
 }
@@ -41,18 +43,51 @@ impl Extended {
         Self { store, heads: HashMap::default(), added: Vec::new() }
     }
 
-    pub fn part(&self, keys: KeyRange) -> Part {
+    pub fn part(&self, keys: KeyRange, end: Id) -> Part {
         let own = self.added.iter().filter(|item| keys.contains(item.object().key()));
         let mut added = Vec::from_iter(own.cloned());
         added.sort_by_key(Item::history_id);
-        Part { store: self.store.clone(), keys, added: added.into() }
+        Part { store: self.store.clone(), keys, end: history_id(end), added: added.into() }
     }
 }
 
 impl Part {
+    /// How far all that lies above `after` can be read, before a block that no sibling could repair.
+    pub fn readable_through(mut self, mut after: Id) -> Result<Id> {
+        if self.store.is_sound() {
+            return Ok(Id::MAX);
+        }
+        while let Some(through) = self.end_of_page(after)? {
+            if through == Id::MAX {
+                return Ok(Id::MAX);
+            }
+            after = through;
+        }
+        // A page that ends below the bad block does not read it.
+        let (mut readable, mut unreadable) = (after.time(), u64::MAX);
+        while unreadable - readable > 1 {
+            let middle = readable.midpoint(unreadable);
+            self.end = HistoryId::cut_at(Time(middle));
+            match self.end_of_page(after)? {
+                Some(through) => (readable, after) = (middle, through),
+                None => unreadable = middle,
+            }
+        }
+        Ok(after)
+    }
+
+    /// `None` if the page needs a damaged block.
+    fn end_of_page(&self, after: Id) -> Result<Option<Id>> {
+        match self.page(history_id(after)) {
+            Ok((_, through)) => Ok(Some(id_of(through))),
+            Err(error) if error.is_damage() => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     /// And where it ends.
     fn page(&self, after: HistoryId) -> Result<(Vec<Item>, HistoryId)> {
-        let gathering = Gathering::new(after, history_id(Id::MAX), PAGE_BYTES).within(self.keys);
+        let gathering = Gathering::new(after, self.end, PAGE_BYTES).within(self.keys);
         let stretch = self.store.files.lock().stretch(gathering);
         let stretch = stretch.map_err(Error::reading(&self.store.path))?;
         let malformed = |id| Error::Malformed { path: self.store.path.clone(), id: id_of(id) };
@@ -70,8 +105,9 @@ impl History for Part {
     fn pages(&self, after: Id) -> Pages {
         let (part, mut next) = (self.clone(), Some(history_id(after)));
         Box::new(std::iter::from_fn(move || {
-            Some(part.page(next.take()?).map(|(items, through)| {
-                next = (id_of(through) < Id::MAX).then_some(through);
+            let after = next.take().filter(|&after| after < part.end)?;
+            Some(part.page(after).map(|(items, through)| {
+                next = Some(through);
                 items
             }))
         }))

@@ -3,6 +3,7 @@
 mod controller;
 mod copies;
 mod history;
+mod notes;
 mod overlay;
 mod shares;
 mod store;
@@ -12,9 +13,9 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use hopwire_backup::{ClusterId, Hash, Id, Identity, KeySpace};
+use hopwire_backup::{Backup, ClusterId, Hash, Id, Identity, KeySpace};
 use hopwire_consensus::Remains;
-use hopwire_directory::{Catalog, StoppedDirectory};
+use hopwire_directory::{Catalog, Landmark, Past, StoppedDirectory};
 use hopwire_format12::Error::{self as DiskError, Damaged, OtherCluster};
 use hopwire_machine::config::ClusterConfig;
 use hopwire_machine::{ObjectArchive, StoppedDir};
@@ -24,11 +25,14 @@ use rayon::prelude::*;
 
 use self::controller::Controller;
 use self::copies::Group;
+use self::notes::Notes;
 use self::store::Store;
 use self::votes::Controllers;
 use super::Disks;
+use crate::catalog::Found;
 use crate::terms::{id_of, listed};
 use crate::transactions::ENCODING;
+use crate::writer::program_of;
 use crate::{Error, Result};
 
 /// For all of a node's stores.
@@ -36,7 +40,12 @@ const MEMORY_BYTES: usize = 64 << 20;
 const OPEN_FILES: usize = 64;
 
 /// `unstamped` are data directories that came with `dirs`, and have no stamp of this format.
-pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Result<Disks> {
+pub fn open(
+    dirs: Vec<StoppedDir>,
+    unstamped: Vec<PathBuf>,
+    backup: Option<&Backup>,
+    salvage: bool,
+) -> Result<Disks> {
     let (path, cluster) = (dirs[0].path().to_owned(), ClusterId(dirs[0].cluster().0));
     if let Some(other) = dirs.iter().find(|dir| dir.cluster().0 != cluster.0) {
         let (other, found) = (other.path().into(), ClusterId(other.cluster().0));
@@ -46,14 +55,14 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
     let reason = || "no stamp says that it is of this cluster".into();
     let mut damage =
         Vec::from_iter(unstamped.into_iter().map(|path| Damaged { path, reason: reason() }));
+    let mut notes = Notes::read(&dirs, &mut damage);
     let mut groups = read_groups(&dirs, config.as_ref(), salvage, &mut damage)?;
     let config = config.map(|(config, _)| config);
 
-    let cached = dirs.iter().filter_map(StoppedDir::catalog);
-    let cached = BTreeMap::from_iter(cached.map(|catalog| (catalog.version(), catalog)));
     let directory = groups.remove(&GroupId::Directory);
     let directory = directory.map(|mut group| {
-        let (path, founding) = (group.path.clone(), founding_catalog(config.as_ref(), &cached));
+        let (path, founding) =
+            (group.path.clone(), founding_catalog(config.as_ref(), &notes.catalogs));
         let state = replay(&path, &group.store, &group.log, &founding)?;
         // On another disk, that node may have helped to commit what no disk here has.
         group.discount(|copy| {
@@ -63,6 +72,12 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
         Result::Ok((state, group))
     });
     let directory = directory.transpose()?;
+    notes.share_programs(|hash| {
+        let own = directory.as_ref().and_then(|(state, _)| state.catalog().program(hash));
+        own.cloned().or_else(|| program_of(&backup?.module(Hash(hash.0)).ok()?).ok())
+    });
+    let Notes { catalogs: cached, mut landmarks, mut settings } = notes;
+    landmarks.extend(backup.and_then(|it| it.landmark()?.0.parse::<Landmark>().ok()));
     let record = |id| directory.as_ref().and_then(|(state, _)| state.record(id));
     let groups =
         Vec::from_iter(groups.into_iter().filter_map(|(id, it)| Some((id.controller()?, it))));
@@ -71,29 +86,35 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
             |(id, it): &(_, Group)| record(*id).is_some_and(|own| own.term >= it.log.last.term);
         group.survivors(group.log.members) > 0
             && group.has_all_known_commits()
-            && dirs.iter().filter_map(StoppedDir::landmark).all(|it| state.has(it, &group.log))
+            && landmarks.iter().all(|&it| state.has(it, &group.log))
             && groups.iter().all(is_granted)
     });
     let has_whole_directory =
         current.is_some_and(|(_, it)| 2 * it.survivors(it.log.members) > it.log.members.len());
 
-    let catalogs =
-        Vec::from_iter(directory.iter().map(|(it, _)| it.catalog()).chain(cached.values()));
-    let newest = catalogs.iter().max_by_key(|catalog| catalog.version());
+    let catalogs = Vec::from_iter(directory.iter().map(|(it, _)| it.catalog()).chain(&cached));
+    let pasts = Vec::from_iter(catalogs.iter().map(|catalog| catalog.past()));
+    let newest = Past::newest(&Vec::from_iter(&pasts)).map(|place| catalogs[place]);
+    let is_outdated = |past| pasts.iter().any(|later| later.goes_on_from(past));
+    let lasting = catalogs.iter().zip(&pasts).filter(|(_, past)| !is_outdated(past));
+    let closures =
+        Vec::from_iter(lasting.filter_map(|(catalog, _)| catalog.unconfirmed().copied()));
     let map = newest
         .map(|it| Placement::clone(it.placement()))
         .or(config.as_ref().map(|it| it.placement()));
     let map = map.ok_or_else(|| Error::NoCatalog(path.display().to_string()))?;
     let read = groups.par_iter().map(|&(id, ref group)| {
         let landmark = record(id).map(|record| &record.landmark);
-        Ok((id, Controller::read(group, map.founding_range(id), landmark, has_whole_directory)?))
+        let keys = map.founding_range(id);
+        Ok((id, Controller::read(group, keys, landmark, has_whole_directory, &closures)?))
     });
     let mut by_id: BTreeMap<ControllerId, Controller> = read.collect::<Result<_>>()?;
     let is_unborn = |id| has_whole_directory && record(id).is_some_and(|it| it.leader.is_none());
     let unborn = map.controller_ids().filter(|&id| is_unborn(id) && !by_id.contains_key(&id));
     let unborn = unborn.filter(|&id| map.parent(id).is_some()).collect();
-    let (shares, sources) = shares::divide(&mut by_id, &map, is_unborn);
-    let mut settings = Vec::from_iter(dirs.iter().filter_map(StoppedDir::settings));
+    let (mut shares, mut sources) = shares::divide(&mut by_id, &map, is_unborn);
+    let mut held = shares.iter_mut().zip(&mut sources);
+    held.try_for_each(|it| shares::end_at_damage(it, &by_id, backup))?;
     let are_settings_noted = !settings.is_empty();
     settings.extend(config.iter().filter(|_| !are_settings_noted).map(|it| it.noted_settings()));
     Ok(Disks {
@@ -101,10 +122,13 @@ pub fn open(dirs: Vec<StoppedDir>, unstamped: Vec<PathBuf>, salvage: bool) -> Re
         path,
         possible_copy: dirs
             .iter()
-            .find(|dir| !dir.is_its_nodes_last())
+            .find(|dir| !dir.is_its_nodes_last() || !closures.is_empty())
             .map(|dir| dir.path().into()),
+        unconfirmed_above: closures.iter().map(|it| id_of(it.last_possible_cut())).min(),
         shares,
-        catalogs: catalogs.iter().map(|catalog| listed(catalog)).collect(),
+        catalogs: (catalogs.iter().zip(pasts))
+            .map(|(catalog, past)| Found { listed: listed(catalog), past })
+            .collect(),
         has_current_directory: current.is_some(),
         has_whole_directory,
         suspends_tokens: newest.is_some_and(|it| it.credentials().any(|token| it.suspends(token))),
@@ -183,11 +207,8 @@ fn unreadable(path: &Path) -> impl FnOnce(std::io::Error) -> DiskError {
     move |cause| DiskError::Io { path: path.into(), cause }
 }
 
-fn founding_catalog<K>(
-    config: Option<&ClusterConfig>,
-    cached: &BTreeMap<K, Catalog>,
-) -> Option<Catalog> {
-    let unchanged = cached.values().map(Catalog::placement).find(|map| map.version().0 == 0);
+fn founding_catalog(config: Option<&ClusterConfig>, cached: &[Catalog]) -> Option<Catalog> {
+    let unchanged = cached.iter().map(Catalog::placement).find(|map| map.version().0 == 0);
     config.map(ClusterConfig::founding_catalog).or(unchanged.cloned().map(Catalog::new))
 }
 
@@ -207,7 +228,7 @@ mod tests {
         };
         let (config, _) = ClusterConfig::generate(&map, Layout::Spread, address).unwrap();
         let config = ClusterConfig { founding_protocol: 7, ..config };
-        let cached = BTreeMap::from([((), Catalog::new(map.into()))]);
+        let cached = [Catalog::new(map.into())];
         assert_eq!(founding_catalog(Some(&config), &cached).unwrap().protocol().in_force, 7);
     }
 }

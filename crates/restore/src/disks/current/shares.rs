@@ -5,13 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use hopwire_backup::{Id, KeyRange};
+use hopwire_backup::{Backup, Id, KeyRange};
 use hopwire_model::{ControllerId, Key, Placement};
 
 use super::controller::Controller;
 use super::votes::Source;
+use crate::Result;
 use crate::disks::{Holding, Share};
-use crate::terms::{keys_of, pieces};
+use crate::sources::copied_parts;
+use crate::terms::{hashed_keys, keys_of, pieces};
 
 /// `map` is the newest that any disk has. `is_unborn` says that a child has surely committed nothing.
 pub fn divide(
@@ -20,16 +22,21 @@ pub fn divide(
     is_unborn: impl Fn(ControllerId) -> bool,
 ) -> (Vec<Share>, Vec<Option<Source>>) {
     // Ids rise with each split. An owner's own claim comes last, so that it wins.
-    let mut claims = Vec::new();
+    let (mut claims, readable_through) = (Vec::new(), Id::MAX);
     for (&controller, read) in controllers.iter() {
         for given in &read.logged.splits {
             let gave_at = (!is_unborn(given.child)).then_some(given.through);
-            claims.push((given.child, Source { controller, keys: keys_of(given.keys), gave_at }));
+            claims.push((
+                given.child,
+                Source { controller, keys: keys_of(given.keys), gave_at, readable_through },
+            ));
         }
     }
     for (&controller, read) in controllers.iter() {
         let keys = read.logged.state.lineage().keys.map(keys_of);
-        claims.extend(keys.map(|keys| (controller, Source { controller, keys, gave_at: None })));
+        claims.extend(keys.map(|keys| {
+            (controller, Source { controller, keys, gave_at: None, readable_through })
+        }));
     }
     let mapped = map.controllers().map(|id| keys_of(map.range(id)));
     let pieces = pieces(claims.iter().map(|(_, source)| source.keys).chain(mapped));
@@ -60,4 +67,22 @@ pub fn divide(
         (Share { controller: owner(keys).0, keys, disk }, source)
     };
     pieces.iter().copied().map(share).unzip()
+}
+
+/// Ends a share's history before its first damaged block, unless the backup has that part.
+pub fn end_at_damage(
+    (share, source): (&mut Share, &mut Option<Source>),
+    controllers: &BTreeMap<ControllerId, Controller>,
+    backup: Option<&Backup>,
+) -> Result<()> {
+    let (Some(disk), Some(source)) = (&mut share.disk, source) else { return Ok(()) };
+    let copied = copied_parts(backup, share.keys).map(|(_, through)| through).min();
+    let history = &controllers[&source.controller].committed.history;
+    let end = history
+        .part(hashed_keys(share.keys), Id::MAX)
+        .readable_through(copied.unwrap_or_default())?;
+    source.readable_through = end;
+    disk.seems_whole &= end == Id::MAX;
+    disk.surely_complete_through = disk.surely_complete_through.min(end);
+    Ok(())
 }

@@ -12,7 +12,7 @@ use hopwire_machine::StoppedDir;
 use hopwire_model::{AttemptId, ControllerId, HistoryId, StoreResult, Time};
 use hopwire_protocol::{AttemptStatus, Origin};
 
-use super::controller::{Controller, Replayed, closed, complete_through, least_id};
+use super::controller::{Controller, Replayed, complete_through, least_id};
 use crate::disks::{Settled, Votes};
 use crate::terms::{hashed_keys, id_of};
 use crate::{Error, Result};
@@ -33,6 +33,8 @@ pub struct Source {
     pub keys: KeyRange,
     /// If it gave these keys away, to a child that may have gone on from here.
     pub gave_at: Option<Id>,
+    /// In a salvage, where damage ends the part of its history that the restore needs. Else [`Id::MAX`].
+    pub readable_through: Id,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,10 +90,12 @@ impl Votes for Controllers {
                     let keys = hashed_keys(source.keys);
                     let doubts = records(&open, keys).map_err(Error::reading(&controller.path))?;
                     *settled = Some(Settled {
-                        complete_through: end.min(source.gave_at.unwrap_or(Id::MAX)),
+                        complete_through: end
+                            .min(source.gave_at.unwrap_or(Id::MAX))
+                            .min(source.readable_through),
                         newest_time,
                         doubts,
-                        history: Box::new(ended.history.part(keys)),
+                        history: Box::new(ended.history.part(keys, source.readable_through)),
                     });
                 }
             }
@@ -136,7 +140,7 @@ impl<'a> Judging<'a> {
             })?;
         }
         // Those commits do not raise this, since a lost vote may be below them.
-        let end = if self.whole.contains(&id) { Id::MAX } else { closed(&before.state) };
+        let end = if self.whole.contains(&id) { Id::MAX } else { before.closed };
         let end = complete_through(end, open.iter().copied());
         let tail = self.all.by_id[&id].logged.state.pending().values().map(|it| &it.vote);
         let unsure = tail.filter(|vote| standing(&before.state, vote.attempt) == Standing::NoVote);
