@@ -30,6 +30,7 @@ The test takes every sequence of trades, deliveries, saves, kills, seeks and res
 It then lets a worker catch up, and compares the sink with the cluster. It has the manual's receiver, the released receiver and a bucket whose reader deletes all that it may.
 
 CI runs five steps from a new cluster, and four from one whose feed has run. One run with a step more of each took 11.5 million sequences in 136 s, and found nothing.
+It fails within five steps if the sink's answer is ignored, if a lost lease reports only the last restore, or if a member's feed always begins at the present.
 The released receiver is tried only with restores from the last cluster's own past. The model has no late request of an old worker, and does not empty a bucket.
 
 ## What it costs

@@ -15,8 +15,9 @@ A call is now also given up on time when a `Retry-After` reaches beyond that.
 
 Asking once more before giving up was rejected: a payment that was meant for yesterday must not leave today.
 
-**What remains.** Answers are kept in the worker's memory. If it dies, or another worker gives the call up first, the outcome is `unknown`, which is then true of what the cluster knows.
+**What remains.** Answers are kept in the worker's memory. If it dies, or loses its lease while the request is still open, or another worker gives the call up first, the outcome is `unknown`, which is then true of what the cluster knows.
 
-**Test.** `a_rollback_neither_repeats_an_answered_call_nor_lets_another_be_made` and `nothing_in_an_undeclared_member_spoils_an_answer`. No test has the outage.
+**Test.** `a_rollback_neither_repeats_an_answered_call_nor_lets_another_be_made` and `nothing_in_an_undeclared_member_spoils_an_answer`.
+The outage was tried once, by halting the cluster in the middle of a request until the lease had run out, and the call was answered with no second request. That is not in CI, since a slow halt would end the tenure before the answer came.
 
 **Cost.** A worker keeps up to 10,000 answers for an endpoint, and makes no request beyond that.

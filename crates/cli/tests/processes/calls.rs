@@ -263,8 +263,10 @@ async fn a_rollback_neither_repeats_an_answered_call_nor_lets_another_be_made() 
         cluster.commit(id, "make", json!({})).await;
     };
     let bank = Receiver::start(Teller::default()).await;
-    let file =
-        bank.config("[endpoint.bank]\nurl = 'URL/bank'\nsecret_file = 'secret'\ntimeout = '10m'");
+    // A lease that ran out in the middle of the request would take the answer with it.
+    let file = bank.config(
+        "lease = '10m'\n[endpoint.bank]\nurl = 'URL/bank'\nsecret_file = 'secret'\ntimeout = '10m'",
+    );
 
     make("payment:waiting").await;
     run(&mut roll_to(&old.hash)).expect_code(0);
