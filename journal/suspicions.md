@@ -1,6 +1,6 @@
 # What is only suspected
 
-Readers of the code raised these, and none has a test. Each is still to be shown, and then fixed, or refuted.
+Readers of the code raised these, and none has a test. Each is still to be shown, and then fixed, or refuted. [Three later testers](three-testers-of-80eaa815.md#leads) left more.
 
 | Suspicion | Raised in |
 |---|---|

@@ -431,6 +431,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Disks, restarts and the rest | Status |
 |---|---|
+| [A letter's retry can come before its time](retry-comes-before-its-time.md) | Open |
 | [A date in `Retry-After` was ignored, and a signed id could have full stops](webhooks-depart-from-their-standards.md) | Fixed |
 | [A closed standard error aborted a command](closed-standard-error-aborts-a-command.md) | Fixed |
 | [Splits multiply the cost of old history](splits-multiply-the-cost-of-old-history.md) | Fixed |
