@@ -93,6 +93,8 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A library's call pays again once its key has expired](library-pays-again-after-the-retention.md) | Open |
 | [A table that was sent again after a deployment was rejected](table-is-rejected-after-a-deployment.md) | Fixed, with a limit |
 | [The Java client skipped an event, hung, and crawled](java-client-skips-and-hangs.md) | Fixed |
+| [An erasure that happened was called aborted](erasure-is-called-aborted.md) | Fixed |
+| [Clients changed a personal integer, and sent null as a name](clients-change-what-they-are-given.md) | Fixed |
 | [A file paid twice when another operator sent it again](file-pays-twice-under-another-name.md) | Fixed for a whole file that an operator sends |
 | [Files of payments were misread](files-of-payments-are-misread.md) | Fixed |
 | [A `Hopwire-Seen` from the future let a late command undo a later one](seen-from-the-future.md) | Fixed |
@@ -327,6 +329,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A deployment under load turns ordinary trades away](deployment-turns-cold-trades-away.md) | Open |
 | [A large cluster takes 13 s to restart, where 6 to 8 are promised](restart-of-many-objects-is-slow.md) | Open |
 | [A pause in an overload takes a node past its limit on memory](overload-outgrows-the-memory-limit.md) | Open |
+| [The Python client starved beside a lost controller, and raised errors of no outcome](python-client-starves-and-raises.md) | Fixed, except for many different lost objects |
 | [A silent store of personal data stopped the nodes](silent-personal-store-stops-the-nodes.md) | Fixed |
 | [A feed stopped for as long as a dead connection stayed open](feed-keeps-a-dead-connection.md) | Fixed |
 | [With the rights that the manual named, a feed to S3 never uploaded](export-needs-the-right-to-list.md) | Fixed |

@@ -6,7 +6,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from hopwire import Aborted, AsyncClient
+from hopwire import Aborted, AsyncClient, HopwireError
 
 
 def test_an_idle_client_follows_the_nodes(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -65,6 +65,69 @@ def test_resends_to_a_lost_controller_leave_room_for_other_sends() -> None:
             assert (await client.send("a:b", "m", key="sound")).history_id == "0a"
             mended.set()
             assert len(await stuck) == count
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("is_one_object", [False, True])
+def test_new_reads_of_a_lost_controller_leave_room_for_other_calls(is_one_object: bool) -> None:
+    """Sends go on in any case, and so do other reads if the lost object is known to be so."""
+    has_failed, is_held, mended = asyncio.Event(), asyncio.Event(), asyncio.Event()
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        if request.method == "POST":
+            rest = {"history_id": "0a", "result": None, "hops": 0, "attempts": 1}
+            return web.json_response({"outcome": "committed", "id": "a:b", "key": "k", **rest})
+        names = {"id": (name := request.path.rpartition("/")[2])}
+        if name.startswith("lost:") and not has_failed.is_set():
+            has_failed.set()
+            lost = {"outcome": "aborted", "code": "unreachable", "controller": 2}
+            return web.json_response(names | lost, status=503)
+        if name.startswith("lost:"):
+            is_held.set()
+            await mended.wait()
+        return web.json_response(names | {"outcome": "rejected", "code": "not_found"}, status=404)
+
+    async def run() -> None:
+        async with (
+            RawTestServer(answer) as server,
+            AsyncClient(str(server.make_url("/")), "t", timeout=99, patience=99) as client,
+            asyncio.timeout(40),
+        ):
+            first = asyncio.create_task(client.get("lost:0"))
+            await is_held.wait()
+            reads = (client.get(f"lost:{0 if is_one_object else n}") for n in range(400))
+            stuck = asyncio.gather(first, *reads)
+            # Each has a place by then, or is in line for one.
+            await asyncio.sleep(0)
+            try:
+                assert (await client.send("a:b", "m", key="k")).history_id == "0a"
+                assert not is_one_object or await client.get("a:b") is None
+            finally:
+                mended.set()
+            assert await stuck == [None] * 401
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("host", ["127.0.0.1", "localhost"])
+@pytest.mark.parametrize("count", [1, 2])
+def test_a_send_has_an_outcome_whenever_its_client_is_closed(host: str, count: int) -> None:
+    async def answer(request: web.BaseRequest) -> web.Response:
+        return web.json_response({}, status=502)
+
+    async def run() -> None:
+        async with RawTestServer(answer) as server:
+            for turns in range(16):
+                client = AsyncClient(f"http://{host}:{server.port}", "t")
+                sends = [client.send("a:b", "m", key="k") for _ in range(count)]
+                ended = asyncio.gather(*sends, return_exceptions=True)
+                for _ in range(turns):
+                    await asyncio.sleep(0)
+                await client.close()
+                for failure in await ended:
+                    assert isinstance(failure, HopwireError), turns
+                    assert failure.key == "k"
 
     asyncio.run(run())
 

@@ -232,7 +232,9 @@ export class Client {
     index: string,
     { is, from, to, ...rest }: Search = {},
   ): Promise<Page<HopwireObject<State>>> {
-    const [json, start, end] = [is, from, to].map((it) => (it === undefined ? it : encode(it)));
+    const [json, start, end] = [is ?? undefined, from, to].map((it) =>
+      it === undefined ? it : encode(it),
+    );
     const wanted = path(["kinds", kind, "objects"], {
       index,
       is: json,

@@ -8,7 +8,7 @@ import { ResendBudget } from "./budget.js";
 import { Dates, type Tries } from "./dates.js";
 import { chooseUrls, listsAny, type NodeList } from "./discovery.js";
 import { Aborted, HopwireError, Refused, Rejected, Unknown } from "./errors.js";
-import { headerText, type Request, success } from "./http.js";
+import { headerText, isRead, type Request, success } from "./http.js";
 import { Node } from "./node.js";
 import type { Options } from "./options.js";
 
@@ -71,7 +71,7 @@ export class Cluster {
       authorization: `Bearer ${headerText("token", token.trim())}`,
       "hopwire-timeout-ms": String(Math.ceil(this.#timeoutMs)),
     };
-    this.#follows = options.followNodes;
+    this.#follows = options.followNodes ?? undefined;
     if (this.#follows) this.#follow();
   }
 
@@ -99,7 +99,7 @@ export class Cluster {
       if ("body" in attempt) return attempt.body;
       const { failure, waitMs } = attempt;
       if (failure instanceof Refused || failure.code === "index_too_large") throw failure;
-      if (failure instanceof Unknown && request.message !== undefined) {
+      if (failure instanceof Unknown && !isRead(request)) {
         doubt = failure;
         tries.doubt ??= tries.latest;
       }
@@ -107,7 +107,7 @@ export class Cluster {
         this.#receiptsHeldUntil = performance.now() + Math.max(waitMs, HELD_MIN_MS);
       }
       if (failure instanceof Rejected || this.#isClosed || performance.now() + waitMs >= deadline) {
-        // A later abort or rejection says nothing of an earlier send that may yet commit.
+        // A later abort or rejection says nothing of an earlier try that may yet commit.
         throw doubt ?? failure;
       }
       if (failure.code === "overloaded") {

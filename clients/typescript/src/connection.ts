@@ -5,7 +5,7 @@ import { createConnection, type Socket } from "node:net";
 import { urlToHttpOptions } from "node:url";
 
 import { Aborted, Unknown } from "./errors.js";
-import type { Request, Response } from "./http.js";
+import { isRead, type Request, type Response } from "./http.js";
 import { append, demandRoomFor } from "./pieces.js";
 
 /** With HTTP/2's own 64 KiB, a page of the feed would take many round trips. */
@@ -116,24 +116,26 @@ export class Connection {
       const response: Response = { status: 0, retryAfterMs: 0, body: [] };
       const fail = (reason: string | Unknown) => {
         clearTimeout(timer);
+        // What has arrived behind a line that could not be read would leave a gap.
+        stream.removeAllListeners("data");
         if (reason instanceof Unknown) return reject(reason);
         reject(new Unknown("no_answer", `no answer from ${this.#url}: ${reason}`));
       };
       // A read's answer may be of any size, and may queue behind others. So only silence ends it.
-      const isRead = method === "GET" || request.isQuery;
+      const isDownload = isRead(request);
       let [atProgress, atCheck] = [this.#downloaded, this.#downloaded];
       const giveUpAfter = (ms: number): NodeJS.Timeout =>
         setTimeout(() => {
           const isBusy = this.#downloads > 0 && this.#downloaded > atCheck;
           atCheck = this.#downloaded;
-          if (isRead && isBusy && atCheck - atProgress < AHEAD_MAX) return void timer.refresh();
+          if (isDownload && isBusy && atCheck - atProgress < AHEAD_MAX) return void timer.refresh();
           fail(`waited ${ms} ms`);
           stream.close(constants.NGHTTP2_CANCEL);
         }, ms);
       const uploadSeconds = Math.floor(Buffer.byteLength(body ?? "") / UPLOAD_BYTES_PER_SECOND);
       let timer = giveUpAfter(waitMs + 1000 * uploadSeconds);
       stream.on("response", (answer) => {
-        if (isRead) {
+        if (isDownload) {
           this.#downloads += 1;
           stream.once("close", () => (this.#downloads -= 1));
         }
@@ -143,7 +145,7 @@ export class Connection {
         response.time = /^\d{1,18}$/.exec(String(answer["hopwire-time"]))?.[0];
       });
       stream.setEncoding("utf8").on("data", (text: string) => {
-        if (isRead) {
+        if (isDownload) {
           atProgress = atCheck = this.#downloaded += text.length;
           timer.refresh();
         }

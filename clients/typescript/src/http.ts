@@ -65,6 +65,11 @@ const FAILURES = new Map<string, typeof HopwireError>([
   ["aborted", Aborted],
 ]);
 
+/** Any other request may have changed something, even if it got no answer. */
+export function isRead({ method, isQuery = false }: Request): boolean {
+  return method === "GET" || isQuery;
+}
+
 /** The body of a node's success with this request. Anything else is thrown. */
 export function success({ status, body }: Response, { members = [], names = {} }: Request): object {
   const found = decodeObject(body);
@@ -92,7 +97,8 @@ export function failureOf(problem: Problem): HopwireError | undefined {
 }
 
 export function path(segments: string[], query: Record<string, unknown> = {}): string {
-  const given = Object.entries(query).filter(([, value]) => value !== undefined);
+  // The word "null" would pass for a name.
+  const given = Object.entries(query).filter(([, value]) => value !== undefined && value !== null);
   const spell = (it: unknown): string => (it instanceof Date ? it.toISOString() : String(it));
   const pairs = given.map(([name, value]) => `${name}=${encodeURIComponent(spell(value))}`);
   const start = `/v1/${segments.map((it) => encodeURIComponent(short("id or name", it))).join("/")}`;

@@ -9,7 +9,13 @@ const PAYLOADS = new Set(["fields", "result", "arguments", "lines", "value"]);
 /** From here on a number is written with an exponent, which no node takes for an integer. */
 const EXPONENT_FROM = 1e21;
 
+/** For a program, whose node would take a number beyond 64 bits for a float. */
 export function encode(value: unknown): string {
+  return stringify(value, (name, it) => (isWide(it) ? String(it) : forJson(name, it))) ?? "null";
+}
+
+/** For a value that is stored as it is written. */
+export function encodeVerbatim(value: unknown): string {
   return stringify(value, forJson) ?? "null";
 }
 
@@ -18,9 +24,12 @@ export function decode(pieces: string[]): unknown {
   return envelope(parse(pieces));
 }
 
-/** A `Map` would otherwise be sent as an empty object, and a huge integer be taken for a float. */
+function isWide(value: unknown): boolean {
+  return typeof value === "bigint" && BigInt.asIntN(64, value) !== value;
+}
+
+/** A `Map` would otherwise be sent as an empty object. */
 function forJson(name: string, value: unknown): unknown {
-  if (typeof value === "bigint") return BigInt.asIntN(64, value) === value ? value : String(value);
   return value instanceof Map ? Object.fromEntries(value) : refuseInexact(name, value);
 }
 

@@ -4,7 +4,7 @@ import type { Value } from "./answers.js";
 import type { Cluster } from "./cluster.js";
 import { Rejected } from "./errors.js";
 import { path } from "./http.js";
-import { encode } from "./json.js";
+import { encodeVerbatim } from "./json.js";
 
 /** What a program is given in place of the value. */
 export type Reference = `personal:${string}`;
@@ -31,7 +31,7 @@ export class Personal {
       method: "PUT",
       path: path(["personal", person, label]),
       headers: { "content-type": "application/json" },
-      body: encode({ value, readers }),
+      body: encodeVerbatim({ value, readers }),
       members: ["reference"],
     });
     return (answer as { reference: Reference }).reference;

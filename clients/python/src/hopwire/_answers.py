@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from datetime import date, datetime
 from typing import TYPE_CHECKING, Any, Generic
 
+from ._errors import Unknown
+
 if TYPE_CHECKING:
     from _typeshed import DataclassInstance
     from typing_extensions import TypeVar
@@ -169,7 +171,12 @@ def _names_in(answer: Any) -> tuple[str, ...]:
 
 def build(answer: type[Answer], body: dict[str, Any], **known: Any) -> Answer:
     """Passes over the members that a newer node may have added."""
-    members = {name: body[name] for name in _names_in(answer) if name in body}
-    for name in members.keys() & {"time", "committed_at"}:
-        members[name] = datetime.fromisoformat(members[name])
-    return answer(**members | known)
+    try:
+        members = {name: body[name] for name in _names_in(answer) if name in body}
+        for name in members.keys() & {"time", "committed_at"}:
+            members[name] = datetime.fromisoformat(members[name])
+        if not isinstance(members.get("history_id", ""), str):
+            raise TypeError("its history_id is no text")
+        return answer(**members | known)
+    except (TypeError, ValueError) as error:
+        raise Unknown("no_answer", f"an answer is not a Hopwire node's: {error}") from error

@@ -20,6 +20,7 @@ from ._discovery import choose_urls, lists_any
 from ._errors import Aborted, HopwireError, Refused, Unknown
 from ._gather import Batch, Gatherer
 from ._http import Request, Response, header_text
+from ._lost import LostObjects, blames_a_controller
 from ._node import Node
 from ._traffic import Connector
 from ._window import Window
@@ -35,7 +36,8 @@ _DISCOVER_EVERY_SECONDS = 5.0
 _HELD_MIN_SECONDS = 1.0
 _PAUSE_FIRST_SECONDS = 0.01
 _PAUSE_MAX_SECONDS = 0.5
-#: Each open request takes a socket. Further ones wait their turn.
+#: Each open request takes a socket. Further ones wait their turn. Reads have so many, and so do
+#: changes, since a node holds a read of a lost controller for the whole of its timeout.
 _OPEN_REQUESTS_MAX = 256
 
 
@@ -98,9 +100,11 @@ class Cluster:
         if self._trust:
             # The cluster's authority may be an intermediate one.
             self._trust.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
-        self._places = asyncio.Semaphore(_OPEN_REQUESTS_MAX)
+        self._places_of_reads = asyncio.Semaphore(_OPEN_REQUESTS_MAX)
+        self._places_of_changes = asyncio.Semaphore(_OPEN_REQUESTS_MAX)
         #: Those that a lost controller has failed would otherwise pile up, and take every place.
         self._places_of_the_stuck = asyncio.Semaphore(_OPEN_REQUESTS_MAX // 4)
+        self._lost = LostObjects()
         self._budget = ResendBudget()
         #: Apart from the sends' budget, which many waiting reads would otherwise use up.
         self._budget_of_receipts = ResendBudget()
@@ -119,7 +123,7 @@ class Cluster:
         deadline, longest = monotonic() + self._patience, _PAUSE_FIRST_SECONDS
         doubt: Unknown | None = None
         tries = Tries()
-        stuck: HopwireError | None = None
+        stuck: HopwireError | None = self._lost.failure_awaiting(request)
         resent_at: float | None = None
         budget = self._budget_of(request)
         if request.is_receipt and (held := self._receipts_held_until - monotonic()) > 0:
@@ -127,11 +131,13 @@ class Cluster:
                 raise Aborted("overloaded", "a node has just refused such a read; ask again later")
             resent_at = monotonic()
         while True:
-            async with self._place(deadline, stuck) if stuck else nullcontext():
+            confined = self._places_of_the_stuck
+            async with self._place(confined, deadline, stuck) if stuck else nullcontext():
                 answer, wait = await self._ask_once(request, tries, deadline)
             # A client that was idle is told the time this way. After a doubt, patience comes first.
             if isinstance(answer, Aborted) and answer.code == "too_old" and not doubt:
                 answer, wait = await self._ask_once(request, tries, deadline)
+            self._lost.learn(request, answer)
             if request.stream and request.stream.has_advanced:
                 return {}
             if resent_at is not None and not isinstance(answer, Aborted | Unknown):
@@ -140,10 +146,11 @@ class Cluster:
                 return answer
             if isinstance(answer, Refused) or answer.code == "index_too_large":
                 raise answer
-            if isinstance(answer, Unknown) and request.message is not None:
+            if isinstance(answer, Unknown) and request.is_change:
                 doubt, tries.doubt = answer, tries.doubt or tries.latest
-            is_stuck = answer.code == "unreachable" and answer.controller is not None
-            stuck = (doubt or answer) if is_stuck and not request.stream else None
+            stuck = (
+                (doubt or answer) if blames_a_controller(answer) and not request.stream else None
+            )
             may_pass = isinstance(answer, Aborted | Unknown) and not self._is_closed
             if may_pass and answer.code == "overloaded":
                 if request.is_receipt and answer.status == 429 and answer.limit is None:
@@ -153,7 +160,7 @@ class Cluster:
                     continue
                 may_pass = False
             if not may_pass or monotonic() + wait >= deadline:
-                # A later abort or rejection says nothing of an earlier send that may yet commit.
+                # A later abort or rejection says nothing of an earlier try that may yet commit.
                 raise doubt or answer
             # Random, so that clients that failed together do not return together.
             await asyncio.sleep(wait + random.uniform(0, max(longest, wait / 2)))
@@ -220,8 +227,9 @@ class Cluster:
     async def _ask_alone(
         self, request: Request, tries: Tries, deadline: float
     ) -> tuple[Node, Response]:
+        places = self._places_of_changes if request.is_change else self._places_of_reads
         # A stream would keep its place for good.
-        async with nullcontext() if request.stream else self._place(deadline):
+        async with nullcontext() if request.stream else self._place(places, deadline):
             session = self._open_session()
             node = self._choose_node(session)
             if request.message is not None:
@@ -230,7 +238,7 @@ class Cluster:
             return node, await node.exchange(session, request, self._timeout + _GRACE_SECONDS)
 
     async def _post_batch(self, batch: Batch) -> None:
-        async with self._place(batch.deadline):
+        async with self._place(self._places_of_changes, batch.deadline):
             session, tries = self._open_session(), Tries()
             node, dates = self._choose_node(session), self._dates.headers(tries)
             request = batch.request(node, dates, tries.latest)
@@ -272,10 +280,9 @@ class Cluster:
 
     @asynccontextmanager
     async def _place(
-        self, deadline: float, stuck: HopwireError | None = None
+        self, places: asyncio.Semaphore, deadline: float, stuck: HopwireError | None = None
     ) -> AsyncIterator[None]:
         """Only the wait has this deadline, or a request that had left would be called aborted."""
-        places = self._places_of_the_stuck if stuck else self._places
         try:
             async with asyncio.timeout(self._wait_for_place(deadline)):
                 await places.acquire()

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 
 from ._answers import Append, Cut, Transaction, build
 from ._cluster import Cluster
-from ._errors import Rejected
+from ._errors import Rejected, Unknown
 from ._http import Request, path
 
 _SPANS_MAX = 8
@@ -85,4 +85,7 @@ async def pages(
 
 
 def _transaction(body: dict[str, Any]) -> Transaction:
-    return build(Transaction, body, entries=tuple(build(Append, it) for it in body["entries"]))
+    match body:
+        case {"entries": list(entries)}:
+            return build(Transaction, body, entries=tuple(build(Append, it) for it in entries))
+    raise Unknown("no_answer", "a page of the feed is not a Hopwire node's")

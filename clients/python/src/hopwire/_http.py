@@ -36,6 +36,12 @@ class Request:
     stream: "Stream | None" = None
 
     @property
+    def is_change(self) -> bool:
+        """If so, it may have been applied even if it got no answer."""
+        has_sends = self.message is not None or self.on_line is not None
+        return has_sends or self.method in ("PUT", "DELETE")
+
+    @property
     def is_receipt(self) -> bool:
         return self.key is not None and self.message is None
 
@@ -62,7 +68,7 @@ class Response:
         """The body of a node's success with this request. Anything else is raised."""
         try:
             body = json.loads(self.body)
-        except ValueError:
+        except (ValueError, RecursionError):
             body = None
         if isinstance(body, dict) and not _answers(body, request):
             stray = Unknown("no_answer", f"HTTP {self.status}, and not about this object and key")

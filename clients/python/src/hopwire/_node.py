@@ -8,7 +8,7 @@ from time import monotonic
 import aiohttp
 from yarl import URL
 
-from ._errors import Aborted, Unknown
+from ._errors import Aborted, HopwireError, Unknown
 from ._http import Request, Response
 from ._traffic import OF_THIS_TASK, Traffic
 
@@ -60,7 +60,7 @@ class Node:
         self, session: aiohttp.ClientSession, request: Request, wait: float
     ) -> Response:
         """Raises `Aborted` if the request never left, and `Unknown` if no answer came."""
-        traffic = Traffic()
+        traffic = Traffic(goes_once=request.is_change)
         answer = asyncio.create_task(self._transmit(session, request, wait, traffic))
         # Pings for as long as a stream is quiet would cost more than the stream.
         silence = (
@@ -70,6 +70,9 @@ class Node:
             await asyncio.wait([answer, silence], return_when=asyncio.FIRST_COMPLETED)
             if not answer.done():
                 raise Unknown("no_answer", f"{self.url} has fallen silent")
+            if answer.cancelled():
+                # aiohttp does that to a request that awaits another's lookup of the same name.
+                raise Unknown("no_answer", "this client has been closed")
             response = answer.result()
         except (Aborted, Unknown):
             self._handle_silence()
@@ -97,10 +100,11 @@ class Node:
     async def _transmit(
         self, session: aiohttp.ClientSession, request: Request, wait: float, traffic: Traffic
     ) -> Response:
+        if session.closed:
+            raise Aborted("closed", "this client has been closed")
         OF_THIS_TASK.set(traffic)
         url = URL(self.url + request.path, encoded=True)
         upload = len(request.body or b"") // _UPLOAD_BYTES_PER_SECOND
-        is_read = not (request.message or request.on_line)
         try:
             async with (
                 asyncio.timeout(wait + upload) as limit,
@@ -121,7 +125,7 @@ class Node:
                     self._heard_at = monotonic()
                     body += piece
                     # A read's answer may be of any size, so only its silences are limited.
-                    if is_read and not limit.expired():
+                    if not request.is_change and not limit.expired():
                         silence = _STREAM_SILENCE_SECONDS if request.stream else wait
                         limit.reschedule(asyncio.get_running_loop().time() + silence)
                     has_lines = (request.on_line or request.stream) and response.status == 200
@@ -130,7 +134,9 @@ class Node:
                         await _hand_over(lines, request, time, limit)
         except aiohttp.ClientConnectorError as error:
             raise Aborted("unreachable", f"cannot connect to {self.url}: {error}") from error
-        except (aiohttp.ClientError, OSError) as error:
+        except HopwireError:
+            raise
+        except Exception as error:
             raise Unknown("no_answer", f"no answer from {self.url}: {error!r}") from error
         self._heard_at = monotonic()
         retry_after = response.headers.get("Retry-After", "")

@@ -27,7 +27,7 @@ class AsyncPersonal:
         `readers` are the other members that may read it.
         """
         target, headers = path("personal", person, label), {"Content-Type": "application/json"}
-        body = encode({"value": value, "readers": readers})
+        body = encode({"value": value, "readers": readers}, quotes_wide_integers=False)
         answer = await self._cluster.ask(Request("PUT", target, headers, body, ("reference",)))
         return str(answer["reference"])
 

@@ -20,8 +20,9 @@ _COUNTS = struct.Struct("=120xQQ")
 class Traffic:
     """That of one request's connection."""
 
-    def __init__(self) -> None:
+    def __init__(self, *, goes_once: bool = False) -> None:
         self.socket: Any = None
+        self.goes_once = goes_once
 
     def count(self) -> int:
         """It stands still where the system does not tell."""
@@ -42,7 +43,11 @@ class Connector(aiohttp.TCPConnector):
     """aiohttp shows a request's connection only once the answer has begun."""
 
     async def connect(self, *given: Any, **named: Any) -> Connection:
+        traffic = OF_THIS_TASK.get(None)
+        if traffic and traffic.goes_once and traffic.socket:
+            # aiohttp repeats a PUT or DELETE whose connection broke, and so would hide the doubt.
+            raise aiohttp.ServerDisconnectedError
         connection = await super().connect(*given, **named)
-        if connection.transport and (traffic := OF_THIS_TASK.get(None)):
+        if connection.transport and traffic:
             traffic.socket = connection.transport.get_extra_info("socket")
         return connection

@@ -11,8 +11,9 @@ from typing import Any, Literal, Union, get_args, get_origin
 _INT64 = range(-(2**63), 2**63)
 
 
-def encode(value: object) -> bytes:
-    text = json.dumps(_plain(value), allow_nan=False, ensure_ascii=False)
+def encode(value: object, *, quotes_wide_integers: bool = True) -> bytes:
+    """In a program's arguments, a node would take a number beyond 64 bits for a float."""
+    text = json.dumps(_plain(value, quotes_wide_integers), allow_nan=False, ensure_ascii=False)
     # Half of a surrogate pair has no UTF-8. It is escaped, for the node to reject.
     return text.encode(errors="backslashreplace")
 
@@ -23,23 +24,23 @@ def spell_time(time: date) -> str:
     return time.isoformat()
 
 
-def _plain(value: object) -> object:
+def _plain(value: object, quotes: bool) -> object:
     match value:
         case str() | bytes() | bytearray() | None:
             return value
-        case int():
-            # As a number, a node would take it for a float.
+        case int() if quotes:
             return value if _INT64.start <= value < _INT64.stop else str(value)
         case Mapping():
-            return {key: _plain(member) for key, member in value.items()}
+            return {key: _plain(member, quotes) for key, member in value.items()}
         case Sequence():
-            return [_plain(element) for element in value]
+            return [_plain(element, quotes) for element in value]
         case Decimal():
             return format(value, "f")
         case date():
             return spell_time(value)
     if dataclasses.is_dataclass(value):
-        return {_name(it): _plain(getattr(value, it.name)) for it in dataclasses.fields(value)}
+        members = {_name(it): getattr(value, it.name) for it in dataclasses.fields(value)}
+        return _plain(members, quotes)
     return value
 
 
