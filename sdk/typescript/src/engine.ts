@@ -18,6 +18,8 @@ export interface Layout {
   most?: number;
   /** What a retired field stores, if its sort does not say. */
   blank?: unknown;
+  /** What the host demands of a string. The engine leaves that check to the host. */
+  pattern?: RegExp;
 }
 
 export interface MemberLayout {

@@ -291,6 +291,7 @@ export const t = {
   personal: new Declared("personal", {
     ...layout("string", "a reference to personal data"),
     blank: `personal:retired@retired/retired/${"0".repeat(64)}`,
+    pattern: /^personal:[\w.-]{1,64}@[\w.-]{1,64}\/(?!\.)[\w.-]{1,64}\/[\da-f]{64}$/,
   }),
   enum: enumeration,
   id: (kind: string) =>

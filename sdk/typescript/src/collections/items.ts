@@ -8,6 +8,7 @@ import {
   type MemberCodec,
   type Members,
   bytesOf,
+  changeMembers,
   checkMembers,
   checkerOf,
   memberCodecOf,
@@ -166,15 +167,13 @@ export class Items implements TreeShape {
     return this.keyOf(record, this.#key.slice(0, last + 1));
   }
 
-  /** Members that only a later version of the program knows come last, and are kept. */
+  /** An optional record is changed as a record is, unless it is null or is to become so. */
   changed(rest: string, changes: unknown): string {
-    const record = this.#givenItem(changes);
     const packed: unknown[] = JSON.parse(rest);
-    this.#others.forEach((member, at) => {
-      if (at >= packed.length || member.given(record) !== undefined)
-        packed[at] = member.pack(record);
-    });
-    return this.#spell(packed);
+    const change = this.#isWrapped ? this.#others[0].change : undefined;
+    if (change && packed[0] !== null && changes !== null && changes !== undefined)
+      return this.#spell([change(packed[0], changes)]);
+    return this.#spell(changeMembers(this.#others, packed, this.#givenItem(changes)));
   }
 
   itemOf(entry: Entry | undefined): unknown {

@@ -3,6 +3,9 @@
 // The engine does the same for a field, but only when the handler has returned. An item is checked
 // as it is added, so that the error has the line that added it. The functions for each type are put
 // together while the program loads, since that costs a transaction nothing.
+//
+// The host sees an item only as text, so every rule of its `Type::admits` must be repeated here.
+// test/items.test.js gives the same values to a field and to an item, and compares the verdicts.
 
 import { EngineDate } from "../dates.js";
 import { type Layout, type MemberLayout, SORTS, engine } from "../engine.js";
@@ -13,6 +16,7 @@ const TIME_MAX = 253_402_300_799_999;
 const DECIMAL = /^(-?)0*(\d+?)(?:\.(?=\d)(\d*?)0*)?$/;
 const DECIMAL_DIGITS_MAX = 38;
 const NAME = /^(?=.{1,128}$)(?:~\d{1,13}-)?[\w.@-]+$/;
+const RESERVED_KEYS = "$serde_json::";
 
 /** @internal */
 export type Members = Record<string, unknown>;
@@ -24,6 +28,8 @@ export interface Codec {
   pack: Convert;
   /** What it gives is new, and is frozen so that nobody takes it for the stored value. */
   unpack: Convert;
+  /** Only for a record, or an optional one. It packs the members that are given, and keeps the rest. */
+  change?: ((packed: unknown, changes: unknown) => unknown) | undefined;
 }
 
 /** @internal Its `pack` takes the whole record, and gives a member that is left out its default. */
@@ -72,7 +78,7 @@ function decimalOf(text: string): string | undefined {
 }
 
 /** @internal A function that gives a copy of a value with no parts, as the engine would give it back. */
-export function checkerOf({ sort, of, expected }: Layout, where: string): Convert {
+export function checkerOf({ sort, of, expected, pattern }: Layout, where: string): Convert {
   const fail = (value: unknown): never => misfit(where, expected, value);
   switch (SORTS[sort]) {
     case "bool":
@@ -104,6 +110,12 @@ export function checkerOf({ sort, of, expected }: Layout, where: string): Conver
     case "decimal":
       return (value) => (typeof value === "string" && decimalOf(value)) || fail(value);
     default:
+      if (pattern)
+        return (value) => {
+          if (typeof value === "string" && pattern.test(value)) return value;
+          // The message is recorded, and the value may be the very data that was to be kept out.
+          engine.refuse("trapped", `${where} must be ${expected}`);
+        };
       return (value) => (typeof value === "string" && value.isWellFormed() ? value : fail(value));
   }
 }
@@ -113,7 +125,7 @@ export function memberCodecOf(
   { name, layout, fallback }: MemberLayout,
   within: string,
 ): MemberCodec {
-  const { pack, unpack } = codecOf(layout, name ? `${within}.${name}` : within);
+  const { pack, unpack, change } = codecOf(layout, name ? `${within}.${name}` : within);
   // What every object inherits, such as `constructor`, is nobody's data.
   const given =
     name in Object.prototype
@@ -123,7 +135,20 @@ export function memberCodecOf(
     const value = given(record);
     return pack(value === undefined ? fallback : value);
   };
-  return { name, given, pack: packIn, unpack };
+  return { name, given, pack: packIn, unpack, change };
+}
+
+/** @internal Members that only a later version of the program knows come last, and are kept. */
+export function changeMembers(
+  members: readonly MemberCodec[],
+  packed: unknown[],
+  changes: Members,
+): unknown[] {
+  members.forEach((member, at) => {
+    if (at >= packed.length || member.given(changes) !== undefined)
+      packed[at] = member.pack(changes);
+  });
+  return packed;
 }
 
 function mapCodecOf({ of, expected }: Layout, where: string): Codec {
@@ -133,6 +158,8 @@ function mapCodecOf({ of, expected }: Layout, where: string): Codec {
       const keys = map instanceof Map && [...map.keys()];
       if (!keys || keys.some((key) => typeof key !== "string" || !key.isWellFormed()))
         misfit(where, expected, map);
+      if (keys.some((key) => key.startsWith(RESERVED_KEYS)))
+        engine.refuse("trapped", `no key of ${where} may begin with ${RESERVED_KEYS}`);
       // The engine stores the keys of a map in this order.
       keys.sort((one, other) => (bytesOf(one) < bytesOf(other) ? -1 : 1));
       return keys.map((key) => [key, pack(map.get(key))]);
@@ -145,12 +172,17 @@ function mapCodecOf({ of, expected }: Layout, where: string): Codec {
 function recordCodecOf({ of }: Layout, where: string): Codec {
   const members = (of as MemberLayout[]).map((member) => memberCodecOf(member, where));
   const names = new Set(members.map(({ name }) => name));
+  const checked = (value: unknown): Members => {
+    const record = recordOf(value, where);
+    checkMembers(record, names, where);
+    return record;
+  };
   return {
     pack: (value) => {
-      const record = recordOf(value, where);
-      checkMembers(record, names, where);
+      const record = checked(value);
       return members.map((member) => member.pack(record));
     },
+    change: (packed, changes) => changeMembers(members, packed as unknown[], checked(changes)),
     unpack: (packed: unknown[]) => {
       const record: Members = {};
       members.forEach(({ name, unpack }, at) => (record[name] = unpack(packed[at])));
@@ -163,10 +195,11 @@ function codecOf(layout: Layout, where: string): Codec {
   const check = checkerOf(layout, where);
   switch (SORTS[layout.sort]) {
     case "optional": {
-      const { pack, unpack } = codecOf(layout.of as Layout, where);
+      const { pack, unpack, change } = codecOf(layout.of as Layout, where);
       return {
         pack: (value) => (value === null || value === undefined ? null : pack(value)),
         unpack: (packed) => (packed === null ? null : unpack(packed)),
+        change,
       };
     }
     case "array": {

@@ -80,7 +80,7 @@ export class Tree {
     if (at > 0 && this.#compare(key, page, at - 1) === 0) return false;
     this.#insertKey(page, at, key);
     page.items = page.items.toSpliced(at, 0, rest);
-    this.#split(path);
+    this.#split(path, key, rest);
     return true;
   }
 
@@ -92,7 +92,7 @@ export class Tree {
     const key = keyAfter(this.#entryAt(leaf)?.key);
     this.#insertKey(leaf.page, ++leaf.at, key);
     leaf.page.items.push(rest);
-    this.#split(path);
+    this.#split(path, key, rest);
   }
 
   /** Undefined if no item has this key. */
@@ -101,7 +101,7 @@ export class Tree {
     if (!path) return undefined;
     const { page, at } = path[path.length - 1];
     const rest = (page.items[at] = change(page.items[at]));
-    this.#split(path);
+    this.#split(path, key, rest);
     return { key, rest };
   }
 
@@ -231,9 +231,19 @@ export class Tree {
     return isLong && count > 1 && page.items.join("").length > LEAF_LENGTH_MAX;
   }
 
-  /** Splits each page of the path that is too full, from the leaf up. */
-  #split(path: Step[]): void {
+  /** Makes room for the item that has just been stored at the end of `path`. */
+  #split(path: Step[], key: Key, rest: string): void {
     this.#changes++;
+    while (this.#isOverfull(path[path.length - 1])) {
+      this.#halve(path);
+      // A long item's half may have other long items, and would go on gathering them.
+      if (rest.length <= LONG_ITEM) return;
+      path = this.#find(key) as Step[];
+    }
+  }
+
+  /** Halves each page of the path that is too full, from the leaf up. */
+  #halve(path: Step[]): void {
     for (let depth = path.length - 1; depth >= 0 && this.#isOverfull(path[depth]); depth--) {
       const { page } = path[depth];
       const count = this.#keyCount(page);
