@@ -55,6 +55,10 @@ pub enum Command {
     ConfirmHistory(ClosureName, Evidence),
     /// From a node: the store of personal data has this identity, unless one has been recorded already.
     AdoptPersonalStore(Digest),
+    /// Deploys a module even if it drops a conserved rule. Needs protocol 28.
+    DeployDroppingRules { program: Program, one_way: bool },
+    /// Rolls back even if that drops a conserved rule. Needs protocol 28.
+    RollBackDroppingRules { to: Digest, past_tallies: bool },
 }
 
 /// A command that has been checked as far as it can be outside the log. A module is inspected
@@ -96,6 +100,11 @@ pub(crate) enum Change {
     CloseAfterReboot(GroupId),
     ConfirmHistory(ClosureName, Evidence),
     AdoptPersonalStore(Digest),
+    DeployDroppingRules(Program),
+    RollBackDroppingRules {
+        to: Digest,
+        past_tallies: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -172,12 +181,20 @@ pub enum Rejection {
 }
 
 impl Change {
+    /// The version of a program that it would put in force.
+    pub fn version_named(&self) -> Option<Digest> {
+        match self {
+            Self::Deploy(program) | Self::DeployDroppingRules(program) => Some(program.hash),
+            Self::RollBack { to, .. } | Self::RollBackDroppingRules { to, .. } => Some(*to),
+            _ => None,
+        }
+    }
+
     /// Who must save its landmark before it is acknowledged.
     pub fn need(&self) -> Option<Need> {
         match self {
-            Self::Deploy(_) | Self::RollBack { .. } | Self::Record(_) | Self::Curtail(_) => {
-                Some(Need::Outsiders)
-            }
+            Self::Record(_) | Self::Curtail(_) => Some(Need::Outsiders),
+            _ if self.version_named().is_some() => Some(Need::Outsiders),
             // Repairs are made of these, and must not wait for the nodes that they do without.
             Self::Place(_) => None,
             // The history may be a false one, whose landmark would replace a paused node's proof of that.
@@ -188,16 +205,15 @@ impl Change {
 
     /// Whether requests must go by it from the moment that it is answered.
     pub fn concerns_access(&self) -> bool {
-        matches!(
-            self,
-            Self::Deploy(_)
-                | Self::RollBack { .. }
-                | Self::Record(_)
-                | Self::Curtail(_)
-                | Self::SetClosed(_)
-                | Self::CloseAfterReboot(_)
-                | Self::ConfirmHistory(..)
-        )
+        self.version_named().is_some()
+            || matches!(
+                self,
+                Self::Record(_)
+                    | Self::Curtail(_)
+                    | Self::SetClosed(_)
+                    | Self::CloseAfterReboot(_)
+                    | Self::ConfirmHistory(..)
+            )
     }
 
     /// Whether a node may give it of its own accord while the history is unconfirmed. These let the
@@ -239,8 +255,18 @@ impl Program {
 impl Command {
     /// The module that it deploys.
     pub fn module(&self) -> Option<&Bytes> {
-        let (Self::Deploy(program) | Self::DeployOneWay(program)) = self else { return None };
-        Some(&program.module)
+        match self {
+            Self::Deploy(program)
+            | Self::DeployOneWay(program)
+            | Self::DeployDroppingRules { program, .. } => Some(&program.module),
+            _ => None,
+        }
+    }
+
+    /// Whether it is a deployment or a rollback.
+    pub fn changes_a_program(&self) -> bool {
+        self.module().is_some()
+            || matches!(self, Self::RollBack { .. } | Self::RollBackDroppingRules { .. })
     }
 
     /// Whether a deployment would be obeyed, if nothing else came first. It is applied to a copy.
@@ -251,7 +277,9 @@ impl Command {
 
     pub(crate) fn check(self, catalog: &Catalog) -> Result<Change, Rejection> {
         match &self {
-            Self::Deploy(program) | Self::DeployOneWay(program) => {
+            Self::Deploy(program)
+            | Self::DeployOneWay(program)
+            | Self::DeployDroppingRules { program, .. } => {
                 let Program { schema, module, .. } = program;
                 if hopwire_vm::is_script(module) {
                     let past =
@@ -259,7 +287,10 @@ impl Command {
                     (schema.check_defaults(&past))
                         .map_err(|reason| Rejection::Incompatible(reason.to_string()))?;
                 }
-                let may_widen = matches!(self, Self::DeployOneWay(_));
+                let may_widen = matches!(
+                    self,
+                    Self::DeployOneWay(_) | Self::DeployDroppingRules { one_way: true, .. }
+                );
                 if !may_widen && let Some(widest) = catalog.widest_version(&schema.name) {
                     (schema.check_widens_nothing(&widest.schema))
                         .map_err(|reason| Rejection::OneWay(reason.to_string()))?;
@@ -287,6 +318,10 @@ impl From<Command> for Change {
         match command {
             Command::Deploy(program) | Command::DeployOneWay(program) => Self::Deploy(program),
             Command::RollBack { to, past_tallies } => Self::RollBack { to, past_tallies },
+            Command::DeployDroppingRules { program, .. } => Self::DeployDroppingRules(program),
+            Command::RollBackDroppingRules { to, past_tallies } => {
+                Self::RollBackDroppingRules { to, past_tallies }
+            }
             Command::Record(credentials) => Self::Record(credentials),
             Command::Curtail(credential) => Self::Curtail(credential),
             Command::SetQuotas { member, settings } => Self::SetQuotas { member, settings },

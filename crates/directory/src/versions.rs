@@ -18,6 +18,10 @@ pub mod since {
     pub const BUNDLES: u32 = 27;
     /// A node asks whether the directory's log has a landmark.
     pub const COMPARISONS: u32 = 27;
+    /// The directory keeps conserved rules in force, and has commands that may drop them.
+    pub const CONSERVED_RULES: u32 = 28;
+    /// A deployment compares the defaults of fields by their values, and not by their spellings.
+    pub const DEFAULTS_BY_VALUE: u32 = 28;
     /// Entries and checkpoints are compressed.
     pub const COMPRESSION: u32 = 27;
     /// The catalog says whether a restore's cut has been confirmed, and evidence can be of another era.

@@ -72,11 +72,33 @@ pub enum IncompatibleSchema {
     TooNarrow { kind: CompactString, field: CompactString },
 }
 
+/// How the defaults of two versions are compared. Widening a type can change a default's spelling, as
+/// from `[0]` to `["0"]`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Defaults {
+    /// As builds before protocol 28 did, whose commands must keep their results.
+    BySpelling,
+    ByValue,
+}
+
+impl Defaults {
+    /// Whether two defaults that are spelled differently count as one.
+    fn excuses(self, now: &Field, was: &Field) -> bool {
+        self == Self::ByValue
+            && now.shown_default().is_some_and(|it| Some(it) == was.shown_default())
+    }
+}
+
 type Checked = Result<(), IncompatibleSchema>;
 
 impl Schema {
     /// Whether this version can take over from `current`. `past` is every version so far.
-    pub fn check_replaces(&self, current: &Schema, past: &[&Schema]) -> Checked {
+    pub fn check_replaces(
+        &self,
+        current: &Schema,
+        past: &[&Schema],
+        defaults: Defaults,
+    ) -> Checked {
         for old in &current.kinds {
             let Some(new) = self.kind(&old.name) else {
                 return Err(IncompatibleSchema::KindRemoved(old.name.clone()));
@@ -84,7 +106,7 @@ impl Schema {
             let past = || past.iter().filter_map(|schema| schema.kind(&old.name));
             let fewest_fields = past().map(|kind| kind.fields.len()).min();
             let always_stored = fewest_fields.unwrap_or(old.fields.len());
-            check_fields(new, old, always_stored)?;
+            check_fields(new, old, always_stored, defaults)?;
             check_owner(new, always_stored)?;
             check_readers(new, always_stored)?;
             check_owner_is_kept(new, old)?;
@@ -92,8 +114,8 @@ impl Schema {
             past()
                 .filter(|earlier| old.extends(earlier))
                 .try_for_each(|it| check_names(new, it))?;
-            past().try_for_each(|earlier| check_letters(new, earlier))?;
-            check_letters_defaults(new, &Vec::from_iter(past()))?;
+            past().try_for_each(|earlier| check_letters(new, earlier, defaults))?;
+            check_letters_defaults(new, &Vec::from_iter(past()), defaults)?;
         }
         Ok(())
     }
@@ -117,7 +139,10 @@ impl Schema {
         earlier.kinds.iter().find_map(|old| {
             let mut pairs = self.kind(&old.name)?.fields.iter().zip(&old.fields);
             let (field, _) = pairs.find(|(now, was)| {
-                holds(&now.r#type, &was.r#type) && !holds(&was.r#type, &now.r#type)
+                let holds = |wide: &Field, narrow: &Field| {
+                    holds(&wide.r#type, &narrow.r#type, Defaults::ByValue)
+                };
+                holds(now, was) && !holds(was, now)
             })?;
             Some((old.name.clone(), field.name.clone()))
         })
@@ -157,7 +182,7 @@ impl Schema {
 impl Kind {
     /// Whether it has every field of `other` in its place, perhaps renamed or widened.
     pub fn extends(&self, other: &Kind) -> bool {
-        check_fields(self, other, usize::MAX).is_ok()
+        check_fields(self, other, usize::MAX, Defaults::ByValue).is_ok()
     }
 
     /// That of one of its fields, and then those that the field has had.
@@ -166,28 +191,28 @@ impl Kind {
         [field].into_iter().chain(earlier.map(|renamed| renamed.was.as_str()))
     }
 
-    fn keeps(&self, index: usize, was: &Field) -> Option<&Field> {
+    fn keeps(&self, index: usize, was: &Field, defaults: Defaults) -> Option<&Field> {
         self.fields.get(index).filter(|kept| {
             self.names_of(&kept.name).any(|name| name == was.name)
-                && holds(&kept.r#type, &was.r#type)
+                && holds(&kept.r#type, &was.r#type, defaults)
         })
     }
 }
 
 /// Whether every value of `narrow` is a value of `wide`, with the same encoding and meaning.
-fn holds(wide: &Type, narrow: &Type) -> bool {
+fn holds(wide: &Type, narrow: &Type, defaults: Defaults) -> bool {
     match (wide, narrow) {
         (Type::I64, Type::I32) => true,
         (Type::Enum(more), Type::Enum(words)) => words.iter().all(|word| more.contains(word)),
         (Type::Optional(wide), Type::Optional(narrow))
         | (Type::Array(wide), Type::Array(narrow))
-        | (Type::Map(wide), Type::Map(narrow)) => holds(wide, narrow),
+        | (Type::Map(wide), Type::Map(narrow)) => holds(wide, narrow, defaults),
         (Type::Record(wide), Type::Record(narrow)) => {
             wide.len() == narrow.len()
-                && wide
-                    .iter()
-                    .zip(narrow)
-                    .all(|(now, was)| takes(now, was) && now.default == was.default)
+                && wide.iter().zip(narrow).all(|(now, was)| {
+                    takes(now, was, defaults)
+                        && (now.default == was.default || defaults.excuses(now, was))
+                })
         }
         _ => wide == narrow,
     }
@@ -195,7 +220,9 @@ fn holds(wide: &Type, narrow: &Type) -> bool {
 
 /// So that extending is transitive, and the widest version can be found from any earlier one.
 fn check_names(new: &Kind, earlier: &Kind) -> Checked {
-    let lost = (0..).zip(&earlier.fields).find(|(index, was)| new.keeps(*index, was).is_none());
+    let lost = (0..)
+        .zip(&earlier.fields)
+        .find(|(index, was)| new.keeps(*index, was, Defaults::ByValue).is_none());
     lost.map_or(Ok(()), |(_, was)| {
         Err(IncompatibleSchema::NameForgotten { kind: new.name.clone(), field: was.name.clone() })
     })
@@ -210,13 +237,16 @@ fn check_names_are_new(new: &Kind, old: &Kind) -> Checked {
 }
 
 /// Every object has the first `always_stored` fields. For the rest it may rely on the default.
-fn check_fields(new: &Kind, old: &Kind, always_stored: usize) -> Checked {
+fn check_fields(new: &Kind, old: &Kind, always_stored: usize, defaults: Defaults) -> Checked {
     for (index, was) in old.fields.iter().enumerate() {
         let (kind, field) = (old.name.clone(), was.name.clone());
-        let Some(kept) = new.keeps(index, was) else {
+        let Some(kept) = new.keeps(index, was, defaults) else {
             return Err(IncompatibleSchema::FieldChanged { kind, field });
         };
-        if index >= always_stored && kept.default_json() != was.default_json() {
+        if index >= always_stored
+            && kept.default_json() != was.default_json()
+            && !defaults.excuses(kept, was)
+        {
             return Err(IncompatibleSchema::DefaultChanged { kind, field });
         }
     }
@@ -262,17 +292,21 @@ fn check_owner_is_kept(new: &Kind, old: &Kind) -> Checked {
 impl Message {
     /// Whether it can be given a letter that a version with `posted` sent.
     pub fn takes_letters_for(&self, posted: &Message) -> bool {
+        self.takes_letters(posted, Defaults::ByValue)
+    }
+
+    fn takes_letters(&self, posted: &Message, defaults: Defaults) -> bool {
         self.parameters.split_at_checked(posted.parameters.len()).is_some_and(|(kept, added)| {
             self.creates == posted.creates
-                && kept.iter().zip(&posted.parameters).all(|(kept, was)| takes(kept, was))
+                && kept.iter().zip(&posted.parameters).all(|(kept, was)| takes(kept, was, defaults))
                 && added.iter().all(|parameter| parameter.default.is_some())
         })
     }
 }
 
-fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
+fn check_letters(new: &Kind, earlier: &Kind, defaults: Defaults) -> Checked {
     let is_deliverable =
-        |was: &Message| new.message(&was.name).is_some_and(|now| now.takes_letters_for(was));
+        |was: &Message| new.message(&was.name).is_some_and(|now| now.takes_letters(was, defaults));
     let stranded = earlier.messages.iter().find(|was| was.posted && !is_deliverable(was));
     stranded.map_or(Ok(()), |was| {
         let (kind, message) = (earlier.name.clone(), was.name.clone());
@@ -281,7 +315,7 @@ fn check_letters(new: &Kind, earlier: &Kind) -> Checked {
 }
 
 /// A letter lacks the parameters that were added after it was sent, and gets their defaults.
-fn check_letters_defaults(new: &Kind, past: &[&Kind]) -> Checked {
+fn check_letters_defaults(new: &Kind, past: &[&Kind], defaults: Defaults) -> Checked {
     for now in &new.messages {
         let earlier = || past.iter().filter_map(|kind| kind.message(&now.name));
         let always_sent = earlier().filter(|was| was.posted).map(|was| was.parameters.len()).min();
@@ -291,10 +325,11 @@ fn check_letters_defaults(new: &Kind, past: &[&Kind]) -> Checked {
             let known = earlier().filter_map(|was| was.parameters.get(index));
             let known = known.filter(|was| was.name == added.name);
             // Versions from an earlier release may differ among themselves.
-            let defaults = Vec::from_iter(known.filter_map(Field::default_json));
-            if !defaults.is_empty()
-                && !added.default_json().is_some_and(|it| defaults.contains(&it))
-            {
+            let known = Vec::from_iter(known.filter(|was| was.default_json().is_some()));
+            let is_kept = |was: &&Field| {
+                added.default_json() == was.default_json() || defaults.excuses(added, was)
+            };
+            if !known.is_empty() && !known.iter().any(is_kept) {
                 let (kind, message, parameter) =
                     (new.name.clone(), now.name.clone(), added.name.clone());
                 return Err(IncompatibleSchema::LettersChanged { kind, message, parameter });
@@ -304,12 +339,14 @@ fn check_letters_defaults(new: &Kind, past: &[&Kind]) -> Checked {
     Ok(())
 }
 
-fn takes(now: &Field, was: &Field) -> bool {
-    now.name == was.name && holds(&now.r#type, &was.r#type)
+fn takes(now: &Field, was: &Field, defaults: Defaults) -> bool {
+    now.name == was.name && holds(&now.r#type, &was.r#type, defaults)
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::IncompatibleSchema::*;
     use super::*;
     use crate::schema::Renamed;
@@ -337,7 +374,7 @@ mod tests {
 
     fn last_after_the_rest(versions: &[Schema]) -> Checked {
         let (new, past) = versions.split_last().unwrap();
-        new.check_replaces(past.last().unwrap(), &Vec::from_iter(past))
+        new.check_replaces(past.last().unwrap(), &Vec::from_iter(past), Defaults::ByValue)
     }
 
     #[test]
@@ -389,11 +426,38 @@ mod tests {
         };
         for pair in [[r#""i32""#, r#""i64""#], [r#"{"enum": ["b"]}"#, r#"{"enum": ["a", "b"]}"#]] {
             let [narrow, wide] = pair.map(typed);
-            assert_eq!(wide.check_replaces(&narrow, &[&narrow]), Ok(()));
+            assert_eq!(wide.check_replaces(&narrow, &[&narrow], Defaults::ByValue), Ok(()));
             assert!(matches!(wide.check_widens_nothing(&narrow), Err(Widened { .. })));
             assert_eq!(wide.check_widens_nothing(&wide), Ok(()));
             assert!(matches!(wide.check_rolls_back_to(&narrow, true), Err(TooNarrow { .. })));
-            assert!(matches!(narrow.check_replaces(&wide, &[&wide]), Err(FieldChanged { .. })));
+            assert!(matches!(
+                narrow.check_replaces(&wide, &[&wide], Defaults::ByValue),
+                Err(FieldChanged { .. })
+            ));
+        }
+    }
+
+    #[test]
+    fn widening_may_respell_a_default_but_not_change_its_value() {
+        let added = |field: &serde_json::Value| {
+            let (mut schema, field) = (version("a", Some("!a")), field.clone());
+            let field: Field = serde_json::from_value(field).unwrap();
+            schema.kinds[0].fields.push(field.clone());
+            schema.kinds[0].messages[0].parameters.push(field);
+            schema
+        };
+        let array = |of, default| json!({"name": "b", "type": {"array": of}, "default": default});
+        let all = [array("i32", "[0]"), array("i64", r#"["0"]"#), array("i64", r#"["1"]"#)];
+        let in_record = |it| json!({"name": "r", "type": {"record": [it]}, "default": "{}"});
+        for fields in [all.clone(), all.map(in_record)] {
+            let (first, [narrow, wide, other]) =
+                (version("a", Some("!a")), fields.each_ref().map(added));
+            let after =
+                |new: &Schema, defaults| new.check_replaces(&narrow, &[&first, &narrow], defaults);
+            assert_eq!(after(&wide, Defaults::ByValue), Ok(()));
+            assert!(matches!(wide.check_widens_nothing(&narrow), Err(Widened { .. })));
+            assert!(after(&wide, Defaults::BySpelling).is_err());
+            assert!(after(&other, Defaults::ByValue).is_err());
         }
     }
 

@@ -387,9 +387,8 @@ impl Housekeeping {
         seen: Option<CatalogVersion>,
         view: &View,
     ) {
-        let is_deployment =
-            command.module().is_some() || matches!(command, Command::RollBack { .. });
-        let petitioner = if is_deployment { Petitioner::Deployer } else { Petitioner::Client };
+        let petitioner =
+            if command.changes_a_program() { Petitioner::Deployer } else { Petitioner::Client };
         let own = self.enrol(petitioner(ticket), view);
         self.subscriber.submit(own, (command, token), seen, view.now);
     }

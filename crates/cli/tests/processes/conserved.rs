@@ -165,6 +165,11 @@ async fn a_deployment_or_a_rollback_drops_a_rule_only_when_told_to() {
         run(command.arg("--drop-rules")).expect_code(0);
         committed(exchange(&cluster.client).await);
     }
+    let logged = json!(cluster.client.changes(0).await.unwrap().changes).to_string();
+    assert_eq!(
+        logged.matches(r#"dropping the conserved rules of \"account.available\""#).count(),
+        2
+    );
     let sums = audit(&cluster, &["--sum", "account.available", "--by", "currency"])["sums"].take();
     assert_eq!(sums[0]["changed_by"]["account.pay"], json!(null));
     for (part, amount) in [(&sums[1], 9), (&sums[2], -9)] {

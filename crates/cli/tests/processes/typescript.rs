@@ -113,7 +113,14 @@ fn a_generated_schema_builds_and_has_the_kinds_that_it_was_made_from() {
     let sampler = built("sampler", |dir| copy_dir("../../clients/sampler".as_ref(), dir));
     assert_eq!(regenerated("sampler", &sampler), inspect(&sampler).unwrap());
     let old = inspect(TALLYHALL).unwrap();
-    assert_eq!(regenerated("tallyhall", TALLYHALL).check_replaces(&old, &[&old]), Ok(()));
+    assert_eq!(
+        regenerated("tallyhall", TALLYHALL).check_replaces(
+            &old,
+            &[&old],
+            hopwire_model::Defaults::BySpelling
+        ),
+        Ok(())
+    );
 }
 
 const DEALS: &str = "

@@ -105,10 +105,10 @@ impl Catalog {
 
     /// To ask for a setting that is in force raises the catalog's version, but changes nothing.
     fn is_in_force(&self, change: &Change) -> bool {
-        let is_current = |hash: Digest| self.programs().any(|program| program.hash == hash);
+        if let Some(hash) = change.version_named() {
+            return self.programs().any(|program| program.hash == hash);
+        }
         match change {
-            Change::Deploy(program) => is_current(program.hash),
-            Change::RollBack { to, .. } => is_current(*to),
             Change::Relocate { node, address, .. } => self.address(*node) == Some(address),
             Change::SetQuotas { member, settings } => {
                 let set = self.listing.quotas.get(member.as_deref().unwrap_or(EVERY_MEMBER));
@@ -128,11 +128,12 @@ impl Catalog {
     fn describe(&self, change: &Change) -> Option<Deed> {
         let (action, what) = match change {
             Change::Record(_) | Change::Curtail(_) | Change::AdoptPersonalStore(_) => return None,
-            Change::Deploy(program) => {
+            Change::Deploy(program) | Change::DeployDroppingRules(program) => {
                 let name = quoted(&program.schema.name);
                 ("deploy", format!("deployed module {} of the program {name}", program.hash))
             }
-            Change::RollBack { to, past_tallies } => {
+            Change::RollBack { to, past_tallies }
+            | Change::RollBackDroppingRules { to, past_tallies } => {
                 let past = if *past_tallies { ", past any later tallies" } else { "" };
                 ("rollback", format!("rolled back to module {to}{past}"))
             }
@@ -191,7 +192,22 @@ impl Catalog {
                 ("upgrade", format!("finished the upgrade to protocol {to}"))
             }
         };
+        let what = what + &self.describe_dropped_rules(change).unwrap_or_default();
         Some(Deed { action, what, tokens: Vec::new() })
+    }
+
+    fn describe_dropped_rules(&self, change: &Change) -> Option<String> {
+        let next = match change {
+            Change::DeployDroppingRules(program) => program,
+            Change::RollBackDroppingRules { to, .. } => self.program(*to)?,
+            _ => return None,
+        };
+        let dropped = self.rules_dropped_by(&next.schema).into_iter();
+        let mut names =
+            Vec::from_iter(dropped.map(|it| quoted(&format!("{}.{}", it.kind, it.tally))));
+        names.dedup();
+        (!names.is_empty())
+            .then(|| format!(", dropping the conserved rules of {}", names.join(", ")))
     }
 
     fn describe_machine_change(&self, change: &MachineChange) -> (&'static str, String) {

@@ -1,9 +1,11 @@
 //! Tallies that together hold something, such as money, which only certain messages may make or destroy.
 
+use std::collections::BTreeSet;
+
 use compact_str::CompactString;
 use serde::{Deserialize, Serialize};
 
-use super::{Kind, Schema, Type};
+use super::{Field, Kind, Schema, Type};
 use crate::value::{Reader, Token};
 
 /// One tally's part in a total that no transaction may change, unless its message issues that total.
@@ -33,16 +35,16 @@ pub struct CurrencyField {
     pub default: CompactString,
 }
 
-/// A version of a program does not conserve a tally as the version in force does.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+/// A version of a program does not conserve a tally as an earlier version does.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
 #[error(
-    "that version does not conserve {kind}.{tally} as part of \"{total}\" in the way that the version \
-     in force does; to accept that, give --drop-rules"
+    "that version does not conserve {kind}.{tally} as part of \"{total}\" in the way that an earlier \
+     version does; to accept that, give --drop-rules"
 )]
 pub struct RuleDropped {
-    kind: CompactString,
-    tally: CompactString,
-    total: CompactString,
+    pub kind: CompactString,
+    pub tally: CompactString,
+    pub total: CompactString,
 }
 
 impl CurrencyField {
@@ -58,10 +60,14 @@ impl CurrencyField {
 }
 
 impl Kind {
+    fn tallies(&self) -> impl Iterator<Item = &Field> {
+        self.fields.iter().filter(|field| field.r#type == Type::Tally)
+    }
+
     /// `None` unless it names a tally, and either no field or one whose values are always strings.
     pub fn locate(&self, Conserved { tally, total, by }: &Conserved) -> Option<ConservedTally> {
-        let tallies = self.fields.iter().filter(|field| field.r#type == Type::Tally);
-        let (index, _) = (0..=u8::MAX).zip(tallies).find(|(_, field)| field.name == tally)?;
+        let (index, _) =
+            (0..=u8::MAX).zip(self.tallies()).find(|(_, field)| field.name == tally)?;
         let by = match by {
             Some(name) => Some(self.currency_field(name)?),
             None => None,
@@ -90,28 +96,44 @@ impl Schema {
         }
     }
 
-    /// Whether this version conserves all that `current` does. Fields go by their places, since they
-    /// can be renamed. To lack a field or a whole kind is to drop its rules, since the next version is
-    /// held only to this one.
-    pub fn check_keeps_rules_of(&self, current: &Schema) -> Result<(), RuleDropped> {
+    /// The rules that would end if this version took over from `current`. `past` is every version so far.
+    ///
+    /// To lack a tally or its whole kind is to drop its rule. A tally that only `current` lacks has been
+    /// rolled back past, and still holds its balances, so it is held to every version that conserved it.
+    pub fn rules_dropped<'a>(
+        &self,
+        current: &Schema,
+        past: impl Iterator<Item = &'a Schema>,
+    ) -> BTreeSet<RuleDropped> {
+        let comes_back = |(kind, rule): &(&Kind, &Conserved)| {
+            let has = |schema: &Schema| {
+                let both = schema.kind(&kind.name).zip(kind.locate(rule));
+                both.is_some_and(|(it, rule)| it.tallies().count() > rule.index.into())
+            };
+            has(self) && !has(current)
+        };
+        let returning = Vec::from_iter(past.flat_map(Self::rules).filter(comes_back));
+        let dropped = current.rules().chain(returning).filter(|(kind, it)| !self.keeps(kind, it));
+        let named = dropped.map(|(kind, Conserved { tally, total, .. })| RuleDropped {
+            kind: kind.name.clone(),
+            tally: tally.clone(),
+            total: total.clone(),
+        });
+        named.collect()
+    }
+
+    fn rules(&self) -> impl Iterator<Item = (&Kind, &Conserved)> {
+        self.kinds.iter().flat_map(|kind| kind.conserved.iter().map(move |rule| (kind, rule)))
+    }
+
+    /// Fields go by their places, since they can be renamed.
+    fn keeps(&self, old: &Kind, rule: &Conserved) -> bool {
         let places = |kind: &Kind, rule| {
             let ConservedTally { index, total, by } = kind.locate(rule)?;
             Some((index, total, by.map(|field| field.place)))
         };
-        for old in &current.kinds {
-            let is_kept = |rule| {
-                self.kind(&old.name).is_some_and(|new| {
-                    new.conserved.iter().any(|it| places(new, it) == places(old, rule))
-                })
-            };
-            if let Some(Conserved { tally, total, .. }) =
-                old.conserved.iter().find(|it| !is_kept(it))
-            {
-                let (kind, tally, total) = (old.name.clone(), tally.clone(), total.clone());
-                return Err(RuleDropped { kind, tally, total });
-            }
-        }
-        Ok(())
+        self.kind(&old.name)
+            .is_some_and(|new| new.conserved.iter().any(|it| places(new, it) == places(old, rule)))
     }
 }
 
@@ -176,7 +198,8 @@ mod tests {
             (bank(NAMES, json!([rule("balance", "money", Some("firm"))])), false),
             (bank(NAMES, json!([rule("balance", "money", None)])), false),
         ] {
-            assert_eq!(next.check_keeps_rules_of(&current).is_ok(), is_kept, "{next:?}");
+            let dropped = next.rules_dropped(&current, [&current].into_iter());
+            assert_eq!(dropped.is_empty(), is_kept, "{next:?}");
         }
     }
 

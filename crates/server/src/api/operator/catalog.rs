@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
-use hopwire_directory::{Catalog, CatalogVersion, Command, DirectoryError, Program};
+use hopwire_directory::{Catalog, CatalogVersion, Command, DirectoryError, Program, since};
 use hopwire_model::schema::{Kind, Shown};
 use hopwire_model::value::Reader;
 use hopwire_model::{Digest, ObjectId, Record};
@@ -137,16 +137,18 @@ pub async fn deploy(
 ) -> Reply {
     let module = input::body_within(UPLOAD_TIMEOUT, body, MODULE_BYTES_MAX, None).await?;
     let InQuery(Deployment { one_way, drop_rules, check }) = terms?;
-    let deploy = if one_way { Command::DeployOneWay } else { Command::Deploy };
     let seen = require_seen(&api, &headers).await?;
     let program = api.inspector.inspect(module.into(), &api.node.catalog()).await;
     let program = program.inspect_err(log_refusal)?;
     if let Some((protocol, what)) = program.protocol_needed() {
         require_protocol(&api, protocol, what).await?;
     }
-    if !drop_rules {
-        check_keeps_rules(&*at_least(&api, seen).await?, &program)?;
-    }
+    let says_dropping = hand_over_rules(&*at_least(&api, seen).await?, Some(&program), drop_rules)?;
+    let deploy = |program| match (says_dropping, one_way) {
+        (true, _) => Command::DeployDroppingRules { program, one_way },
+        (false, true) => Command::DeployOneWay(program),
+        (false, false) => Command::Deploy(program),
+    };
     if check {
         let catalog = refreshed(&api).await?;
         deploy(program.clone()).rehearse(&catalog).map_err(DirectoryError::from)?;
@@ -170,11 +172,12 @@ pub async fn roll_back(
 ) -> Reply {
     let hash = hash.parse().map_err(|_| Code::NotFound.because("/v1/modules lists the hashes"))?;
     let seen = require_seen(&api, &headers).await?;
-    if !drop_rules {
-        let catalog = at_least(&api, seen).await?;
-        catalog.program(hash).map(|program| check_keeps_rules(&catalog, program)).transpose()?;
-    }
-    put_in_force(&api, &headers, hash, Command::RollBack { to: hash, past_tallies }).await
+    let catalog = at_least(&api, seen).await?;
+    let command = match hand_over_rules(&catalog, catalog.program(hash), drop_rules)? {
+        true => Command::RollBackDroppingRules { to: hash, past_tallies },
+        false => Command::RollBack { to: hash, past_tallies },
+    };
+    put_in_force(&api, &headers, hash, command).await
 }
 
 /// A catalog with every change that the sender of a command had seen.
@@ -183,9 +186,21 @@ async fn at_least(api: &Api, seen: CatalogVersion) -> Result<Arc<Catalog>, Probl
     if known.version() >= seen { Ok(known) } else { refreshed(api).await }
 }
 
-fn check_keeps_rules(catalog: &Catalog, next: &Program) -> Result<(), Problem> {
-    let kept = catalog.check_keeps_rules(&next.schema).map_err(DirectoryError::from);
-    kept.map_err(Problem::from).inspect_err(log_refusal)
+/// Whether the directory must be told that `next` may drop conserved rules. Until an upgrade is finished
+/// the directory knows nothing of them, so they are checked here.
+fn hand_over_rules(
+    catalog: &Catalog,
+    next: Option<&Program>,
+    may_drop: bool,
+) -> Result<bool, Problem> {
+    if catalog.may_use(since::CONSERVED_RULES) {
+        return Ok(may_drop);
+    }
+    if !may_drop && let Some(next) = next {
+        let kept = catalog.check_keeps_rules(&next.schema).map_err(DirectoryError::from);
+        kept.map_err(Problem::from).inspect_err(log_refusal)?;
+    }
+    Ok(false)
 }
 
 async fn put_in_force(api: &Api, headers: &HeaderMap, hash: Digest, command: Command) -> Reply {
