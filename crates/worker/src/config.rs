@@ -149,6 +149,7 @@ impl JobTable {
             conditions: self.r#where.into_iter().map(|(name, it)| (name, json_of(it))).collect(),
             rate: self.rate.unwrap_or(0),
             declared: Default::default(),
+            first_size: Default::default(),
         })
     }
 }

@@ -9,6 +9,7 @@ mod declared;
 mod orders;
 mod pace;
 mod schedule;
+mod sizes;
 mod steps;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use tokio::time::sleep;
 
 pub use self::declared::{Declared, JobName, check_schedules, declared_jobs};
 pub use self::orders::{Failure, Place, Run, RunName, Start, State, StoredJob};
+use self::sizes::FirstSize;
 use crate::Worker;
 use crate::lease::{self, Lease, Task};
 use crate::retry::committed;
@@ -38,6 +40,7 @@ pub(crate) struct Job {
     pub rate: u32,
     /// As of one version of the catalog.
     pub declared: Mutex<Option<(u64, Arc<Declared>)>>,
+    pub first_size: FirstSize,
 }
 
 /// What a job needs next.
@@ -157,7 +160,7 @@ impl Job {
         };
         let stop: Result<_> = match declared.version == run.version {
             true => tokio::select! {
-                stop = steps::take_all(client, lease, declared, name, run) => stop,
+                stop = steps::take_all(client, lease, declared, name, run, &self.first_size) => stop,
                 stop = await_change => stop,
             },
             false => await_change.await,

@@ -1,5 +1,6 @@
 // Makes one script of a program, its packages and the SDK.
 
+import { createHash } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { isBuiltin } from "node:module";
 import { join, resolve } from "node:path";
@@ -16,6 +17,8 @@ const OUTPUT = "program.js";
 const CODE = /\.[cm]?[jt]sx?$/;
 /** A byte order mark, and a line that begins with `#!`. */
 const BEFORE_CODE = /^\uFEFF?(?:#!.*\r?\n)?/;
+/** Stands for the hash of the code, and is as long, so that the source map stays right. */
+const UNHASHED = "the hash of this program's code ";
 const LINK_TO_MAP = /\/\/[#@] sourceMappingURL=[^\s"'`]*\s*$/;
 const NO_NODE =
   "is part of Node.js. A program has no files, network or processes, so use a package in plain JavaScript";
@@ -44,6 +47,7 @@ export async function bundle(folder, name) {
     define: {
       "process.env.NODE_ENV": '"production"',
       global: "globalThis",
+      CODE_HASH: JSON.stringify(UNHASHED),
       LACKING_GLOBALS: JSON.stringify([...LACKING].join(" ")),
     },
     format: "esm",
@@ -72,7 +76,8 @@ export async function bundle(folder, name) {
  * @returns {Bundled}
  */
 function bundledIn({ outputFiles: [map, code] }) {
-  return { code: code.text, map: JSON.parse(map.text) };
+  const hash = createHash("sha256").update(code.text).digest("hex").slice(0, UNHASHED.length);
+  return { code: code.text.replaceAll(UNHASHED, hash), map: JSON.parse(map.text) };
 }
 
 /**

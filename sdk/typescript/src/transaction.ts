@@ -5,11 +5,22 @@ import { engine } from "./engine.js";
 import { DeclaredMessage, type Message } from "./kinds.js";
 import type { Id } from "./types.js";
 
+let reservedCode: string | undefined;
+
+/** @internal For the rest of this transaction, refusing with this code is a trap. */
+export function reserveCode(code: string): void {
+  reservedCode = code;
+}
+
 /**
  * Ends the transaction, and undoes it. It is not an exception, so no `catch` or `finally` runs.
  * A code is 1 to 64 of `a-z`, `0-9` and `_`.
  */
-export const refuse: (code: string, message?: string) => never = engine.refuse;
+export function refuse(code: string, message?: string): never {
+  if (reservedCode !== undefined && code === reservedCode)
+    engine.refuse("trapped", `the code ${code} is reserved; refuse with another`);
+  engine.refuse(code, message);
+}
 
 export interface Caller {
   /** The name that its token was issued for. */

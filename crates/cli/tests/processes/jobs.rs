@@ -3,9 +3,12 @@
 //! The rules of their messages are tested in `sdk/typescript/test`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
+use futures_util::{StreamExt, stream};
 use hopwire_client::{Client, Cursor};
 use hopwire_local::Shape;
+use hopwire_model::{Digest, Layout};
 use serde_json::{Value, json};
 
 use crate::audits::audit;
@@ -235,4 +238,87 @@ async fn scheduled_runs_are_all_made_in_order_and_rivals_and_mistakes_start_none
         .expect_code(0)
         .expect_text("account.stamp is next due at")
         .expect_text(RUN);
+}
+
+/// Each account links to a chain of ten positions. `class` declares the field that holds `client`.
+fn linked(class: &str, handler: &str) -> Vec<u8> {
+    let (name, _) = class.split_once(':').unwrap();
+    module(&format!(
+        "const next = t.optional(t.id('position'));
+        const db = schema({{ account: kind({{ {class}, visits: t.tally, next }}), position: kind({{ next }}) }});
+        db.kinds.account.create('open', {{}}, (id) => {{
+          const chain = Array.from({{ length: 10 }}, (_, at) => `position:${{id.slice(8)}}.${{at}}` as const);
+          db.prefetch(chain);
+          chain.forEach((link, at) => db.create(link, {{ next: chain[at + 1] }}));
+          return {{ {name}: id.endsWith('0') ? 'own' : 'client', next: chain[0] }};
+        }});
+        db.kinds.account.job('count', {{}}, (self) => {{ {handler} }});"
+    ))
+}
+
+async fn with_linked(module: Vec<u8>, shape: Shape, accounts: usize) -> TestCluster {
+    let cluster = TestCluster::start_shaped(Shape { is_empty: true, ..shape }).await;
+    cluster.client.deploy(module).await.unwrap();
+    let open = async |number| cluster.commit(&format!("account:{number}"), "open", json!({})).await;
+    stream::iter(0..accounts).map(open).buffer_unordered(16).count().await;
+    install(&cluster);
+    cluster
+}
+
+async fn visits(cluster: &TestCluster) -> i64 {
+    accounts(&cluster.client).await.values().map(|it| it["visits"].as_i64().unwrap()).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_condition_finds_its_field_by_any_of_its_names_even_after_a_rollback() {
+    let [first, renamed] = ["class: t.string", "tier: t.string.was('class')"]
+        .map(|class| linked(class, "self.visits.add(1n);"));
+    let cluster = with_linked(first.clone(), packed(1), 20).await;
+    let (file, token) = (WorkerFile::new("[job.account.count]"), token_that_may(&cluster, SCOPES));
+    job(&cluster, "run account.count --where class=client").expect_code(0);
+    cluster.client.deploy(renamed).await.unwrap();
+    let _worker = file.start(&cluster, &token);
+    until(&cluster, "the end", |run| run["state"] == "done").await;
+    cluster.client.roll_back(&Digest::of(&first).to_string(), false).await.unwrap();
+    for name in ["class", "tier"] {
+        job(&cluster, &format!("run account.count --where {name}=client --wait")).expect_code(0);
+    }
+    assert_eq!(visits(&cluster).await, 3 * 18);
+}
+
+/// The test stands in for a worker that has yet to hear of the deployment.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_step_that_meets_other_code_pauses_its_run_and_visits_nothing() {
+    let [first, second] =
+        [1, 100].map(|it| linked("class: t.string", &format!("self.visits.add({it}n);")));
+    let cluster = with_linked(first, packed(1), 2).await;
+    let holder = "account_job:count";
+    cluster.commit(holder, "open", json!({})).await;
+    cluster.commit(holder, "count-start", json!({"args": {}, "mark": "a"})).await;
+    let step = async |mark: &str, next: &str, id: &str| {
+        let step = json!({"run": "count.1", "cursor": 0, "mark": mark, "next": next, "ids": [id], "args": {}});
+        cluster.commit(holder, "count-step", step).await;
+        (status(&cluster, RUN)["state"] == "paused", visits(&cluster).await)
+    };
+    assert_eq!(step("a", "b", "account:0").await, (false, 1));
+    cluster.client.deploy(second).await.unwrap();
+    assert_eq!(step("b", "c", "account:1").await, (true, 1));
+    job(&cluster, &format!("resume {RUN}")).expect_code(0);
+    assert_eq!(step("b", "d", "account:1").await, (false, 101));
+}
+
+/// Following one chain takes about 0.4 s, so no step of 25 accounts ends within its timeout.
+#[tokio::test(flavor = "multi_thread")]
+async fn steps_that_run_out_of_time_are_shortened_until_they_end() {
+    let follow = "for (let id = self.next; id; id = db.get(id).next) self.visits.add(1n);";
+    let (link_delay, layout) = (Duration::from_millis(30), Layout::Homed);
+    let shape = Shape { link_delay, layout, ..Shape::default() };
+    let cluster = with_linked(linked("class: t.string", follow), shape, 400).await;
+    let (file, token) = (WorkerFile::new("[job.account.count]"), token_that_may(&cluster, SCOPES));
+    job(&cluster, "run account.count").expect_code(0);
+    let _worker = file.start(&cluster, &token);
+    for at_least in (1..=8).map(|part| part * 50) {
+        until(&cluster, "more steps", |run| run["visited"].as_u64() >= Some(at_least)).await;
+    }
+    assert_eq!(visits(&cluster).await, 4000);
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use hopwire_client::{Client, fresh_key};
 use hopwire_model::schema::{Field, Kind, Message, Type};
 use hopwire_model::{ObjectId, Rfc3339, Schema, Time};
@@ -27,8 +27,8 @@ pub struct Declared {
     /// The hash of the program that is in force.
     pub(super) version: String,
     pub(super) schedule: Option<Schedule>,
-    /// Those of the kind that it visits.
-    fields: Vec<Field>,
+    /// The kind that it visits, as a listing shows it. After a rollback, that is by a later version.
+    listed: Kind,
     /// Stands for the job, to check arguments.
     message: Message,
 }
@@ -72,18 +72,22 @@ pub async fn declared_jobs(client: &Client) -> Result<Vec<(JobName, Result<Decla
     struct Program {
         hash: String,
         kinds: Vec<Kind>,
+        stored: Option<Vec<Kind>>,
     }
     let programs: Vec<Program> =
         serde_json::from_value(client.programs().await?["programs"].take())?;
-    Ok(programs.iter().flat_map(|program| jobs_in(&program.kinds, &program.hash)).collect())
+    let jobs =
+        |it: &Program| jobs_in(&it.kinds, it.stored.as_deref().unwrap_or_default(), &it.hash);
+    Ok(programs.iter().flat_map(jobs).collect())
 }
 
 /// For the build, since the SDK has no parser for schedules.
 pub fn check_schedules(schema: &Schema) -> Result<()> {
-    jobs_in(&schema.kinds, "").into_iter().try_for_each(|(_, declared)| declared.map(drop))
+    jobs_in(&schema.kinds, &[], "").into_iter().try_for_each(|(_, declared)| declared.map(drop))
 }
 
-fn jobs_in(kinds: &[Kind], version: &str) -> Vec<(JobName, Result<Declared>)> {
+/// `stored` has the kinds of a later version that was rolled back, if there is one.
+fn jobs_in(kinds: &[Kind], stored: &[Kind], version: &str) -> Vec<(JobName, Result<Declared>)> {
     let jobs_of = |visited: &Kind| {
         let holder = kinds.iter().find(|it| it.name.strip_suffix("_job") == Some(&visited.name))?;
         let jobs = holder.messages.iter().filter_map(|start| {
@@ -101,7 +105,11 @@ fn jobs_in(kinds: &[Kind], version: &str) -> Vec<(JobName, Result<Declared>)> {
                     name: name.clone(),
                     version: version.into(),
                     schedule,
-                    fields: visited.fields.clone(),
+                    listed: stored
+                        .iter()
+                        .find(|it| it.name == visited.name)
+                        .unwrap_or(visited)
+                        .clone(),
                     message: Message { parameters, ..Message::default() },
                 });
             Some((name, declared))
@@ -162,19 +170,25 @@ impl Declared {
         Ok(self.message.encode_arguments(args).map(drop)?)
     }
 
-    /// Each value as a listing shows it, so that equal values compare equal.
+    /// Each name and value as a listing shows it, so that equal values compare equal. A field can be
+    /// given by any name that it has had.
     pub(super) fn respell(&self, conditions: &Map<String, Value>) -> Result<Map<String, Value>> {
         let respell = |(name, value): (&String, &Value)| {
-            let field = self.fields.iter().find(|field| field.name == *name).ok_or_else(|| {
-                let known = Vec::from_iter(self.fields.iter().map(|field| field.name.as_str()));
+            let is_named = |it: &&Field| self.listed.names_of(&it.name).any(|had| had == name);
+            let field = self.listed.fields.iter().find(is_named).ok_or_else(|| {
+                let known =
+                    Vec::from_iter(self.listed.fields.iter().map(|field| field.name.as_str()));
                 anyhow!("{} has no field {name:?}; it has: {}", self.name.kind, known.join(", "))
             })?;
             let r#type = if field.r#type == Type::Tally { &Type::I64 } else { &field.r#type };
             // On a command line, the string 17 looks like a number.
             let spelled =
                 r#type.respell(value).or_else(|| r#type.respell(&value.to_string().into()));
-            Ok((name.clone(), spelled.with_context(|| format!("{name} can never be {value}"))?))
+            let spelled = spelled.with_context(|| format!("{name} can never be {value}"))?;
+            anyhow::Ok((field.name.to_string(), spelled))
         };
-        conditions.iter().map(respell).collect()
+        let respelled: Map<_, _> = conditions.iter().map(respell).collect::<Result<_>>()?;
+        ensure!(respelled.len() == conditions.len(), "two conditions name the same field");
+        Ok(respelled)
     }
 }

@@ -1,7 +1,7 @@
 //! Lists a run's objects, divides them among its cursors, and sends the steps.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, anyhow};
 use futures_util::future::try_join_all;
@@ -11,17 +11,13 @@ use serde_json::{Map, Value, json};
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
 use super::pace::Pace;
+use super::sizes::{FirstSize, STEP_OBJECTS_MAX, STEP_TIME_MAX};
 use super::{Declared, Failure, Place, Run, RunName};
 use crate::lease::Lease;
 use crate::retry::committed;
 
 /// The refusal of a message whose sender has an old view of the run.
 pub const STALE: &str = "job_stale";
-const STEP_OBJECTS_MAX: usize = 400;
-/// A cursor begins with this, since a starved cluster might finish no long step within its timeout.
-const STEP_OBJECTS_FIRST: usize = 25;
-/// A step that takes longer is halved, so that neither steps nor the lease's renewals time out.
-const STEP_TIME_MAX: Duration = Duration::from_secs(1);
 /// A node gives fewer, if it has a lower limit.
 const PAGE_OBJECTS: u32 = 10_000;
 /// For each cursor. A slow cursor holds up the listing once it has this many.
@@ -41,6 +37,11 @@ pub enum Stop {
 #[error("the run has changed")]
 struct Stale;
 
+/// To take this for no match would leave objects out.
+#[derive(Debug, thiserror::Error)]
+#[error("a deployment has renamed the field {0} of its conditions")]
+struct Unlisted(String);
+
 struct Steps<'a> {
     client: &'a Client,
     lease: &'a Lease,
@@ -48,6 +49,7 @@ struct Steps<'a> {
     run: &'a Run,
     args: Value,
     pace: Pace,
+    first_size: &'a FirstSize,
 }
 
 pub async fn take_all(
@@ -56,6 +58,7 @@ pub async fn take_all(
     declared: &Declared,
     name: &RunName,
     run: &Run,
+    first_size: &FirstSize,
 ) -> Result<Stop> {
     let args = serde_json::from_str(&run.args)?;
     let conditions = declared
@@ -67,7 +70,7 @@ pub async fn take_all(
             return Ok(Stop::Pause(format!("it does not fit the program in force: {error}")));
         }
     };
-    let steps = Steps { client, lease, name, run, args, pace: Pace::new(run.rate) };
+    let steps = Steps { client, lease, name, run, args, pace: Pace::new(run.rate), first_size };
     let (senders, receivers): (Vec<_>, Vec<_>) =
         run.cursors.iter().map(|_| mpsc::channel(WAITING_MAX)).unzip();
     let cursors =
@@ -82,6 +85,7 @@ pub async fn take_all(
     match tokio::try_join!(list, try_join_all(cursors)) {
         Ok(((), marks)) => Ok(Stop::End(marks)),
         Err(error) if error.is::<Stale>() => Ok(Stop::Stale),
+        Err(error) if error.is::<Unlisted>() => Ok(Stop::Pause(error.to_string())),
         Err(error) => Err(error),
     }
 }
@@ -89,6 +93,12 @@ pub async fn take_all(
 /// Stored cursors depend on this, so it can never change. A key's low half is the hash of the whole id.
 fn cursor_of(id: &ObjectId, cursors: usize) -> usize {
     id.key().0 as u32 as usize % cursors
+}
+
+fn meets(conditions: &Map<String, Value>, fields: &Value) -> Result<bool, Unlisted> {
+    conditions.iter().try_fold(true, |so_far, (name, value)| {
+        Ok(so_far & (fields.get(name).ok_or_else(|| Unlisted(name.clone()))? == value))
+    })
 }
 
 impl Steps<'_> {
@@ -109,9 +119,7 @@ impl Steps<'_> {
             let page = self.client.list(&self.name.job.kind, page).await?;
             for object in page.objects {
                 let number = cursor_of(&object.id.parse()?, places.len());
-                let is_wanted =
-                    conditions.iter().all(|(name, value)| object.fields.get(name) == Some(value));
-                if is_wanted && object.id > places[number].after {
+                if meets(conditions, &object.fields)? && object.id > places[number].after {
                     cursors[number].send(object.id).await?;
                 }
             }
@@ -140,7 +148,7 @@ impl Steps<'_> {
     /// Gives the cursor's last mark. A step that is refused is halved, until one object is left to blame.
     async fn move_cursor(&self, number: usize, mut listed: Receiver<String>) -> Result<String> {
         let Place { mut mark, .. } = self.run.cursors[number].clone();
-        let (mut waiting, mut size) = (VecDeque::new(), STEP_OBJECTS_FIRST);
+        let (mut waiting, mut size) = (VecDeque::new(), self.first_size.get());
         // So many of the waiting ids were in a step that was refused.
         let mut suspects = 0_usize;
         let (client, mut since_failure) = (self.client_for(number)?, 0);
@@ -161,13 +169,15 @@ impl Steps<'_> {
                 json!({"run": self.name.own, "cursor": number, "mark": mark, "next": next});
             self.pace.admit(count).await;
             let sent = Instant::now();
-            let (outcome, met_others) = self.send_step(&client, place.clone(), ids).await;
-            size = if met_others {
-                count.div_ceil(2)
-            } else if sent.elapsed() > STEP_TIME_MAX {
-                (size / 2).max(size.min(STEP_OBJECTS_FIRST))
-            } else {
-                (size + size.div_ceil(4)).min(STEP_OBJECTS_MAX)
+            let Some((outcome, met_others)) = self.send_step(&client, place.clone(), ids).await
+            else {
+                // It may still commit, but the shorter step names the same mark, so only one of them can.
+                (size, suspects) = (self.first_size.after_timeout(count), 0);
+                continue;
+            };
+            size = match met_others {
+                true => count.div_ceil(2),
+                false => self.first_size.after_step(size, sent.elapsed()),
             };
             match outcome {
                 Outcome::Refused(refused) if refused.code == STALE => return Err(anyhow!(Stale)),
@@ -206,10 +216,16 @@ impl Steps<'_> {
     }
 
     /// Also says whether the step conflicted with other work, or found the cluster full.
-    async fn send_step(&self, client: &Client, mut step: Value, ids: &[String]) -> (Outcome, bool) {
+    /// `None` if it ran out of time, and could be shorter.
+    async fn send_step(
+        &self,
+        client: &Client,
+        mut step: Value,
+        ids: &[String],
+    ) -> Option<(Outcome, bool)> {
         (step["ids"], step["args"]) = (json!(ids), self.args.clone());
         let (object, message) = (self.name.job.object(), self.name.job.message("step"));
-        let key = fresh_key();
+        let (key, sent) = (fresh_key(), Instant::now());
         let first = client.send_once(&object, &message, &step, &key).await;
         let (is_final, met_others) = match &first {
             Outcome::Committed(commit) => (true, commit.attempts > 1),
@@ -217,11 +233,30 @@ impl Steps<'_> {
                 self.pace.halve();
                 (problem.code == "contended", true)
             }
+            Outcome::Aborted(_) | Outcome::Unknown(_)
+                if ids.len() > 1 && sent.elapsed() > STEP_TIME_MAX =>
+            {
+                return None;
+            }
             other => (other.is_settled(), false),
         };
-        match is_final {
+        Some(match is_final {
             true => (first, met_others),
             false => (client.send_with_key(&object, &message, &step, &key).await, met_others),
-        }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_object_that_is_listed_without_a_conditions_field_is_not_passed_over() {
+        let conditions = json!({"class": "client", "region": null});
+        let meets = |fields| meets(conditions.as_object().unwrap(), &fields).ok();
+        assert_eq!(meets(json!({"class": "client", "region": null})), Some(true));
+        assert_eq!(meets(json!({"class": "own", "region": null})), Some(false));
+        assert_eq!(meets(json!({"tier": "client", "region": null})), None);
     }
 }

@@ -2,9 +2,10 @@
 
 import { engine } from "../engine.js";
 import type { JobOptions, JobRun, Kind } from "../kinds.js";
-import { nameOf, now, refuse } from "../transaction.js";
+import { nameOf, now, refuse, reserveCode } from "../transaction.js";
 import { type Id, type ValueShape, record, t } from "../types.js";
-import { type Job, Runs, placeArguments } from "./runs.js";
+import { argumentsOfVisits } from "./arguments.js";
+import { type Job, Runs, STALE, placeArguments } from "./runs.js";
 
 /** With the longest ending, `-schedule`, it is still a message's name. */
 const NAME = /^[A-Za-z0-9_-]{1,48}$/;
@@ -58,22 +59,17 @@ function visitor({ find, at, prefetch }: Objects, handler: Handler): Visit {
         return new Date(time);
       },
     });
+    const argumentsOfVisit = argumentsOfVisits(args);
+    reserveCode(STALE);
     for (current of ids) {
       const self = find(current);
       if (!self) continue;
       visited++;
-      if (handler(self, args, run) !== undefined)
+      if (handler(self, argumentsOfVisit(), run) !== undefined)
         engine.refuse("trapped", "a job's handler must return nothing, and cannot be async");
     }
     return visited;
   };
-}
-
-/** One step runs many handlers with the same arguments, and none may change what the next sees. */
-function freeze<T>(value: T): T {
-  if (typeof value !== "object" || value === null) return value;
-  for (const part of value instanceof Map ? value.values() : Object.values(value)) freeze(part);
-  return Object.freeze(value);
 }
 
 function declareJob(
@@ -107,7 +103,7 @@ function declareJob(
   runs.jobs.message(`${name}-start`, { args: start, returns: t.string }, (job, given) => {
     checkIsOwn(job);
     if (given.scheduled && (given.schedule !== schedule || job.schedule !== schedule))
-      refuse("job_stale", "the schedule has changed");
+      refuse(STALE, "the schedule has changed");
     return runs.start(job, JSON.stringify(toJson(given.args as never)), given);
   });
 
@@ -117,8 +113,13 @@ function declareJob(
     const { ids } = given;
     for (const id of ids) engine.prefetch(id, "");
     const [run, cursor] = runs.enter(job, given);
+    if (runs.pauseIfCodeChanged(run)) {
+      // The worker takes this step for done, so the mark that it expects must not be the cursor's.
+      cursor.mark = given.mark;
+      return;
+    }
     runs.pass(run, cursor, ids);
-    const visited = visit(ids, freeze(given.args), `${kind}.${given.run}`, run.cut);
+    const visited = visit(ids, given.args, `${kind}.${given.run}`, run.cut);
     cursor.visited += BigInt(visited);
     cursor.gone += BigInt(ids.length - visited);
   });

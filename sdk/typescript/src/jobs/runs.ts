@@ -7,6 +7,12 @@ import { type Kind, kind } from "../kinds.js";
 import { caller, nameOf, now, refuse } from "../transaction.js";
 import { type Id, type Infer, t } from "../types.js";
 
+/** The build puts in a hash of all the program's code. A handler cannot learn its module's hash. */
+declare const CODE_HASH: string;
+
+/** @internal The worker reads the run again when it meets this code. */
+export const STALE = "job_stale";
+
 /** Each step waits for its commit, so a run moves this many cursors side by side. */
 const CURSORS = 16;
 const OPEN_RUNS_MAX = 32;
@@ -43,6 +49,8 @@ function kindsOfRuns() {
       retrying: t.bool.default(false),
       startedAt: t.time,
       endedAt: t.optional(t.time),
+      /** The `CODE_HASH` that it began or was resumed under. */
+      code: t.string.default(""),
     }),
     cursor: kind({
       /** Changes with every step, to a value that is never used again, even after a restore. */
@@ -86,9 +94,8 @@ interface Start {
   scheduled: Date | null;
 }
 
-/** The worker reads the run again when it meets this. */
 function stale(why: string): never {
-  refuse("job_stale", why);
+  refuse(STALE, why);
 }
 
 /** @internal The runs of all the jobs of one kind. */
@@ -126,7 +133,8 @@ export class Runs {
     // A time means the cut just before it, and this millisecond may hold what was acknowledged.
     const cut = scheduled ?? new Date(now().getTime() + 1);
     const by = caller().name;
-    this.#db.create(this.#runId(name), { cut, args, where, rate, by, startedAt: now() });
+    const code = CODE_HASH;
+    this.#db.create(this.#runId(name), { cut, args, where, rate, by, startedAt: now(), code });
     for (const id of cursors) this.#db.create(id, { mark });
     return name;
   }
@@ -139,6 +147,16 @@ export class Runs {
     if (cursor.mark !== mark || next === mark) stale("the cursor has moved");
     cursor.mark = next;
     return [run, cursor];
+  }
+
+  /**
+   * Pauses a run that began under other code, and says whether it did. The worker would do the same,
+   * but its steps can arrive before it has heard of the deployment.
+   */
+  pauseIfCodeChanged(run: Run): boolean {
+    if (run.code === CODE_HASH) return false;
+    [run.state, run.reason] = ["paused", "its program was deployed or rolled back"];
+    return true;
   }
 
   /** Moves the cursor over these ids. Each must lie above the one before, so none can come twice. */
@@ -167,7 +185,7 @@ export class Runs {
     );
     this.jobs.message("resume", { args: { ...args, rate: t.optional(t.i32) } }, (job, given) => {
       const run = this.#inState(job, given.run, ["paused"]);
-      [run.state, run.reason, run.version] = ["running", "", ""];
+      [run.state, run.reason, run.version, run.code] = ["running", "", "", CODE_HASH];
       run.rate = given.rate ?? run.rate;
       if (run.rate < 0) refuse("bad_rate", "the rate cannot be negative");
     });
@@ -181,6 +199,7 @@ export class Runs {
         refuse("no_failures", "no object has failed in this run");
       for (const cursor of cursors) [cursor.mark, cursor.after] = [given.mark, ""];
       [run.state, run.retrying, run.version, run.endedAt] = ["running", true, "", null];
+      run.code = CODE_HASH;
       this.#enqueue(job, given.run);
     });
   }
@@ -189,7 +208,7 @@ export class Runs {
     this.jobs.message("begin", { args: { run: t.string, version: t.string } }, (job, given) => {
       const run = this.#current(job, given.run);
       if (run.version !== "") stale("it has begun");
-      run.version = given.version;
+      [run.version, run.code] = [given.version, CODE_HASH];
     });
     const failure = { ...placeArguments(), failure: failureType() };
     this.jobs.message("fail", { args: failure }, (job, given) => {
