@@ -14,6 +14,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A second start of a restore gave identifiers out again](second-start-reuses-identifiers.md) | Fixed if the evidence is true |
 | [One bad sector made a salvage fail](salvage-refuses-a-damaged-segment.md) | Fixed |
 | [A leftover `--last-backup` kept nodes down, and a drill refused its own cut](evidence-that-stood-in-the-way.md) | Fixed |
+| [`updateFirst` wiped the members of an optional record](update-first-wipes-a-record.md) | Fixed |
 | [The true time confirmed old disks if the cluster's time was ahead](true-time-confirms-old-disks.md) | Fixed |
 | [A replica that had forgotten entries vouched for its log](vouching-for-a-forgotten-log.md) | Fixed |
 | [Two machines can hold one seat](two-machines-in-one-seat.md) | Fixed |
@@ -108,6 +109,15 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [`hopwire feed` exited with 0 when it was stopped early](stopped-feed-command-passes-for-whole.md) | Fixed |
 | [A receiver that was being filled again got the newest event first, and dropped all the rest](old-cursor-delivers-after-a-seek.md) | Fixed |
 | [After a restore, a webhook or a bucket lacked trades or kept dropped ones](feeds-guess-after-a-restore.md) | Fixed |
+| [A conserved rule was lost after a rollback past its kind](rule-is-lost-after-a-rollback.md) | Fixed |
+| [A job's condition missed a renamed field, and the run was called done](job-misses-a-renamed-field.md) | Fixed |
+| [The objects of a job's step shared one date](job-shares-its-arguments.md) | Fixed |
+| [A run treated objects by two versions unasked](job-runs-two-versions.md) | Fixed for programs that are built again |
+| [Schedules dropped or repeated a run when clocks changed, and had old zones' rules](schedules-and-changing-clocks.md) | Fixed, but for one kind of change of rules |
+| [Two recipes failed for members, and for late runs](recipes-that-misled.md) | Fixed |
+| [The audit's sums counted dollars as euros](audit-mixes-two-currencies.md) | Fixed |
+| [A statement showed an overdraft that never was](statement-opens-below-zero.md) | Fixed |
+| [A replay took arguments that were not kept for nulls](replay-invents-null-arguments.md) | Fixed |
 | [Restoring a controller's backup delivered its letters a second time](restore-delivers-letters-again.md) | Closed by [the restore](../backups.md) |
 | [Reads were stale when several clocks were wrong](stale-reads-by-clocks.md) | Fixed |
 | [A witness that had been replaced dated a read](replaced-witness-dates-a-read.md) | Fixed |
@@ -272,6 +282,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | Security holes | Status |
 |---|---|
 | [A halt was missing from the log of changes](halt-is-missing-from-the-log.md) | Fixed |
+| [A collection's items skipped two of a field's checks](items-skip-the-hosts-checks.md) | Fixed |
 | [The operator's token went to a revoked founder](token-goes-to-a-revoked-founder.md) | Fixed |
 | [A stolen signer can pose to clients after its revocation](revoked-signer-still-signs.md) | Open |
 | [A restore from a backup revived a token that was revoked after it](restore-misses-a-late-revocation.md) | Fixed |
@@ -334,6 +345,9 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A feed stopped for as long as a dead connection stayed open](feed-keeps-a-dead-connection.md) | Fixed |
 | [With the rights that the manual named, a feed to S3 never uploaded](export-needs-the-right-to-list.md) | Fixed |
 | [A feed to S3 stopped at its own folder after a seek](lake-stops-after-a-seek.md) | Fixed |
+| [One member's long items got a rival's refused](long-items-fill-a-page.md) | Fixed |
+| [A handler that refused with `job_stale` was tried for ever](job-stale-is-tried-for-ever.md) | Fixed |
+| [A run's steps never became short enough to end](job-never-ends-on-long-links.md) | Fixed |
 | [With homed placement, the reboot of one region closes the whole cluster](homed-region-closes-the-cluster.md) | Open. That an operator is needed is a stated limit |
 | [Three bounds that the last release met](bounds-that-the-release-met.md) | Open. Each was given up for another gain |
 | [A rolling restart takes an index away](rolling-restart-takes-an-index-away.md) | Open |
@@ -437,6 +451,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A letter's retry can come before its time](retry-comes-before-its-time.md) | Open |
 | [A date in `Retry-After` was ignored, and a signed id could have full stops](webhooks-depart-from-their-standards.md) | Fixed |
 | [A closed standard error aborted a command](closed-standard-error-aborts-a-command.md) | Fixed |
+| [A member that was added to a collection's items could not be widened](widening-respells-a-default.md) | Fixed |
 | [Splits multiply the cost of old history](splits-multiply-the-cost-of-old-history.md) | Fixed |
 | [A leftover `--last-backup` kept a node from starting](leftover-backup-flag-stops-a-node.md) | Fixed |
 | [An unreadable sector stopped a start](unreadable-sector-at-a-start.md) | Fixed |

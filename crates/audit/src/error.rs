@@ -40,6 +40,10 @@ pub enum Error {
         "--by names no field of {0} that holds a string, an enum or an id; list one for each kind"
     )]
     NoCurrency(String),
+    #[error(
+        "--by does not show which field is the currency of {0}; list the field by which it is conserved, or just one field of its kind"
+    )]
+    UnclearCurrency(String),
     #[error("{what} is beyond the cut {end}; give an earlier one, or read further")]
     BeyondTheCut { what: &'static str, end: PublicId },
     #[error(

@@ -132,6 +132,12 @@ fn arguments_for(version: Digest, record: &Record, programs: &Programs) -> Resul
     if version == record.program || call.object.is_letter() {
         return Ok(call.arguments.clone());
     }
+    if call.is_abridged() {
+        return Err(Error::CannotReplay(
+            "it was refused before its handler ran, so its long arguments were not kept for another version to be given"
+                .into(),
+        ));
+    }
     let kind = programs.kind_in(version, call.object.kind());
     let message = kind.and_then(|kind| kind.message(&call.message)).ok_or_else(|| {
         let (kind, message) = (call.object.kind(), &call.message);

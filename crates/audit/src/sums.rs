@@ -66,9 +66,9 @@ impl Sum {
             return Ok(self);
         }
         for term in &mut self.terms {
-            let kind = programs.kind(&term.kind);
-            let found = fields.iter().find_map(|it| Some((kind?.currency_field(it)?, it.clone())));
-            term.by = Some(found.ok_or_else(|| Error::NoCurrency(term.kind.clone()))?);
+            let kind =
+                programs.kind(&term.kind).ok_or_else(|| Error::NoCurrency(term.kind.clone()))?;
+            term.by = Some(term.currency_among(fields, kind)?);
         }
         Ok(Self { name: format!("{} by {}", self.name, fields.join(",")), ..self })
     }
@@ -126,6 +126,27 @@ impl Sum {
     pub(crate) fn check(&self, Total { sum, total, .. }: &Total) -> Option<Finding> {
         let expected = self.expected.filter(|expected| expected != total)?;
         Some(Check::Sum.failed(format_args!("{sum} is {total}, and not {expected}")))
+    }
+}
+
+impl Term {
+    /// The field that its conserved rule names, or else the only one of `fields` that could be its currency.
+    fn currency_among(&self, fields: &[String], kind: &Kind) -> Result<(CurrencyField, String)> {
+        let named = fields.iter().filter_map(|it| Some((it.as_str(), kind.currency_field(it)?)));
+        let mut named = BTreeMap::from_iter(named);
+        if named.is_empty() {
+            return Err(Error::NoCurrency(self.kind.clone()));
+        }
+        let own_rule = kind.conserved.iter().find(|rule| rule.tally == self.names[0]);
+        if let Some(own) = own_rule.and_then(|rule| rule.by.as_deref()) {
+            let is_named = named.contains_key(own);
+            let is_anothers = |name| kind.conserved.iter().any(|it| it.by.as_deref() == Some(name));
+            named.retain(|&name, _| name == own || !is_named && !is_anothers(name));
+        }
+        match (named.pop_first(), named.is_empty()) {
+            (Some((name, field)), true) => Ok((field, name.into())),
+            _ => Err(Error::UnclearCurrency(format!("{}.{}", self.kind, self.name))),
+        }
     }
 }
 
@@ -195,5 +216,40 @@ impl Total {
         let changes = self.changed_by.entry(message).or_default();
         changes.transactions += 1;
         changes.amount += amount;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn each_tally_is_divided_by_its_own_currency_and_an_unclear_choice_is_refused() {
+        let field = |name, of| json!({"name": name, "type": of});
+        let rule = |tally, by| json!({"tally": tally, "total": "money", "by": by});
+        let strings = ["firm", "sells", "buys"].map(|name| field(name, "string"));
+        let fields =
+            [strings, ["sold", "bought", "fees"].map(|name| field(name, "tally"))].concat();
+        let conserved = [rule("sold", "sells"), rule("bought", "buys")];
+        let deal =
+            json!({"name": "deal", "fields": fields, "messages": [], "conserved": conserved});
+        let deal: Kind = serde_json::from_value(deal).unwrap();
+        for (tally, by, chosen) in [
+            ("sold", "currency,sells,buys", Some("sells")),
+            ("bought", "currency,sells,buys", Some("buys")),
+            ("bought", "firm,buys", Some("buys")),
+            ("bought", "firm", Some("firm")),
+            ("bought", "currency,sells", None),
+            ("fees", "sells,sells", Some("sells")),
+            ("fees", "sells,buys", None),
+        ] {
+            let (name, names) = (tally.into(), vec![tally.into()]);
+            let term = Term { kind: "deal".into(), name, names, index: 0, by: None };
+            let found =
+                term.currency_among(&Vec::from_iter(by.split(',').map(String::from)), &deal);
+            assert_eq!(found.ok().map(|it| it.1).as_deref(), chosen, "{tally} by {by}");
+        }
     }
 }

@@ -85,6 +85,11 @@ impl Call {
         }
     }
 
+    /// Whether it has only the hash of its arguments.
+    pub fn is_abridged(&self) -> bool {
+        is_abridged(&self.arguments)
+    }
+
     /// Whether or not it has been abridged.
     pub fn has_arguments(&self, arguments: &[u8]) -> bool {
         match is_abridged(&self.arguments) {

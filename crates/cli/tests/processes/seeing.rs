@@ -283,3 +283,21 @@ async fn no_command_gives_a_members_text_to_the_terminal_to_obey() {
     let fed: Transaction = serde_json::from_str(&printed(&format!("feed --at {id}"))).unwrap();
     assert_eq!(fed.arguments["text"], text);
 }
+
+#[tokio::test]
+async fn another_version_is_not_given_nulls_for_arguments_that_were_not_kept() {
+    let [closed, opened] = ["owner", "members"].map(|senders| {
+        let annotate = format!(
+            "account.message('annotate', {{ from: '{senders}', args: {{ text: t.optional(t.string) }} }},
+              (_, {{ text }}) => console.log('given', text?.length));\nconst check ="
+        );
+        version(&[("const check =", &annotate)])
+    });
+    let cluster = with_accounts(closed).await;
+    let (rival, dir) = (cluster.client_as("member", "bolt").await, tempfile::tempdir().unwrap());
+    for (length, code, told) in [(30, 0, "given 30"), (300, 1, "arguments were not kept")] {
+        let sent = rival.send(PAYER, "annotate", &json!({"text": "x".repeat(length)})).await;
+        let line = ["replay", &refusal_id(sent), "--with", &saved(dir.path(), &opened)];
+        ask(&cluster, &line).expect_code(code).expect_text(told);
+    }
+}

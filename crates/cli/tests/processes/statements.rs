@@ -164,3 +164,26 @@ async fn a_member_sees_the_lines_of_its_own_time_and_no_earlier_balance() {
     let newest = run(&mut cluster.hopwire(["history", PAYEE, "--desc", "--json"])).expect_code(0);
     assert_eq!(newest.json()["entries"][0]["seq"], 21);
 }
+
+#[tokio::test]
+async fn an_opening_balance_comes_first_and_no_overdraft_is_shown_that_plain_adds_covered() {
+    let more = r#"account.message("move", { args: { id: t.id("account"), opening: t.optional(t.i64), posted: t.i64, added: t.i64 }, issues: ["money"] }, (_, it) => {
+          const moved = it.opening === null ? db.get(it.id) : db.create(it.id, { firm: "", available: it.opening });
+          moved.available.add(it.added);
+          post(moved, "available", it.posted, {});
+        });
+        const payment ="#;
+    let cluster = with_accounts(version(&[("const payment =", more)])).await;
+    for (id, opening, posted, added, balances) in [
+        ("account:a", Some(100), -30, 0, [100, 70]),
+        ("account:b", Some(100), 5, 0, [100, 105]),
+        ("account:c", Some(0), 100, -30, [100, 70]),
+        ("account:a", None, -90, 50, [120, 30]),
+        ("account:a", None, -10, 50, [20, 70]),
+    ] {
+        let moved = json!({"id": id, "opening": opening, "posted": posted, "added": added});
+        cluster.commit(PAYER, "move", moved.clone()).await;
+        let lines = statement(&cluster.client, id).await.pop().unwrap().lines.unwrap();
+        assert_eq!(Vec::from_iter(lines.iter().map(|line| line.balance)), balances, "{moved}");
+    }
+}

@@ -180,7 +180,7 @@ async fn tallies_before(
     Ok([opening].into_iter().chain(later).collect())
 }
 
-/// Those that were posted, in their order, and then one for whatever else each tally changed by.
+/// Those that were posted, in their order, and one for whatever else each tally changed by.
 fn lines<'a>(
     kind: &'a Kind,
     opening: &Tallies,
@@ -190,8 +190,25 @@ fn lines<'a>(
     let names = kind.fields.iter().filter(|field| field.r#type == Type::Tally);
     let opening = opening.iter().map(|&value| i128::from(value)).chain(std::iter::repeat(0));
     let mut tallies = Vec::from_iter(names.map(|field| field.name.as_str()).zip(opening));
-    let mut lines = Vec::new();
-    for (memo, posting) in memos.iter().flat_map(|it| it.postings.iter().map(move |to| (it, to))) {
+    let postings = memos.iter().flat_map(|it| it.postings.iter().map(move |to| (it, to)));
+    let (mut lines, mut last_lines) = (Vec::new(), Vec::new());
+    for (place, (tally, balance)) in (0..).zip(&mut tallies) {
+        let own = postings.clone().filter(|(_, posting)| posting.tally == place);
+        let posted = Vec::from_iter(own.map(|(_, posting)| i128::from(posting.amount)));
+        let closing = i128::from(entry.version.tally(place));
+        let amount = closing - *balance - posted.iter().sum::<i128>();
+        let (message, counterparty, r#ref) = (None, None, None);
+        let rest = StatementLine { tally, amount, balance: closing, message, counterparty, r#ref };
+        if amount == 0 {
+            continue;
+        } else if goes_first(amount, *balance, &posted, entry.seq == Seq(1)) {
+            *balance += amount;
+            lines.push(StatementLine { balance: *balance, ..rest });
+        } else {
+            last_lines.push(rest);
+        }
+    }
+    for (memo, posting) in postings {
         let Some((tally, balance)) = tallies.get_mut(usize::from(posting.tally)) else { continue };
         *balance += i128::from(posting.amount);
         lines.push(StatementLine {
@@ -203,11 +220,21 @@ fn lines<'a>(
             r#ref: posting.reference.as_deref(),
         });
     }
-    let rest = (0..).zip(tallies).map(|(place, (tally, so_far))| {
-        let balance = i128::from(entry.version.tally(place));
-        let (amount, message, counterparty, r#ref) = (balance - so_far, None, None, None);
-        StatementLine { tally, amount, balance, message, counterparty, r#ref }
-    });
-    lines.extend(rest.filter(|line| line.amount != 0));
+    lines.append(&mut last_lines);
     lines
+}
+
+/// Nothing records when the `unposted` amount was added. It goes before what was `posted` in a new object,
+/// whose opening balance it is, and otherwise after. But no overdraft is shown that the other order avoids.
+fn goes_first(unposted: i128, opening: i128, posted: &[i128], is_new: bool) -> bool {
+    let overdraws = |amounts: Vec<i128>| {
+        let mut balance = opening;
+        amounts.iter().any(|amount| {
+            balance += amount;
+            balance < 0
+        })
+    };
+    let if_first = overdraws([&[unposted], posted].concat());
+    let if_last = overdraws([posted, &[unposted]].concat());
+    if if_first == if_last { is_new } else { if_last }
 }
