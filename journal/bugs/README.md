@@ -282,6 +282,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | Security holes | Status |
 |---|---|
 | [A halt was missing from the log of changes](halt-is-missing-from-the-log.md) | Fixed |
+| [A retired field was copied to another firm's object](retired-field-is-copied.md) | Fixed |
 | [A collection's items skipped two of a field's checks](items-skip-the-hosts-checks.md) | Fixed |
 | [The operator's token went to a revoked founder](token-goes-to-a-revoked-founder.md) | Fixed |
 | [A stolen signer can pose to clients after its revocation](revoked-signer-still-signs.md) | Open |

@@ -162,7 +162,8 @@ static no_inline bool encode_members(const Type *record, JSValue value) {
     for (const Member *member = record->members; member < record->members + record->count;
          member++) {
         if (member->type->sort == TALLY) continue;
-        JSValue given = plain_property(JS_VALUE_GET_OBJ(value), member->name);
+        JSValue given = member->is_retired ? JS_UNDEFINED
+                                           : plain_property(JS_VALUE_GET_OBJ(value), member->name);
         if (JS_IsUndefined(given) && member->fallback)
             encode_bytes(member->fallback, member->fallback_length);
         else if (!encode_member(member, given)) return false;

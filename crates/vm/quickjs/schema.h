@@ -39,6 +39,7 @@ static Type *read_type(JSValue layout);
 
 static void read_member(Member *member, JSValue declared) {
     member->name = JS_ValueToAtom(ctx, property(declared, "name"));
+    member->is_retired = JS_IsSymbol(property(declared, "name"));
     member->type = read_type(property(declared, "layout"));
     JSValue fallback = property(declared, "fallback");
     if (JS_IsUndefined(fallback)) return;
@@ -57,7 +58,8 @@ static JSShape *shape_for(const Type *record, bool is_stored) {
     if (is_stored) JS_DefinePropertyValueStr(ctx, model, "id", JS_NULL, JS_PROP_ENUMERABLE);
     for (const Member *member = record->members; member < record->members + record->count;
          member++) {
-        int flags = JS_PROP_ENUMERABLE | (member->type->sort == TALLY ? 0 : JS_PROP_WRITABLE) |
+        int flags = (member->is_retired ? 0 : JS_PROP_ENUMERABLE) |
+                    (member->type->sort == TALLY ? 0 : JS_PROP_WRITABLE) |
                     (is_stored ? 0 : JS_PROP_CONFIGURABLE);
         JS_DefinePropertyValue(ctx, model, member->name, JS_NULL, flags);
     }

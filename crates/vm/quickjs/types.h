@@ -33,6 +33,8 @@ typedef struct {
     /// Its default, encoded. Null if it has none.
     uint8_t *fallback;
     int fallback_length;
+    /// A retired field, which the SDK names by a symbol. No copy of its object may carry its value.
+    bool is_retired;
 } Member;
 
 struct Type {

@@ -34,7 +34,7 @@ static ENGINES: [(&str, &[u8]); 3] = [
         include_bytes!("../quickjs/2.wasm"),
     ),
     (
-        "77b9677adb2a406c52bf42f7dbf49fd76b2f94531b8e26326b091438af8956ee",
+        "e4e21c2b04648483a522442d1933037e6615f4a5406d32c4b856d09662281963",
         include_bytes!("../quickjs/3.wasm"),
     ),
 ];

@@ -35,6 +35,30 @@ test("a new object stores the default of a retired field, or else a blank of its
   assert.ok(printed.includes('| {"id":"jar:a"}'), printed);
 });
 
+test("no copy of an object carries the value of a retired field to another", () => {
+  // No handler of this version can store the secret, so the test reaches it by its symbol.
+  passes({
+    "index.ts": `import { kind, schema, t } from "hopwire";
+      const db = schema({ jar: kind({ name: t.string, old: t.retired(t.string) }) });
+      db.kinds.jar.create("open", {}, (id) => ({ name: id }));
+      db.kinds.jar.create("copy", {}, () => db.get("jar:a"));
+      db.kinds.jar.message("share", {}, (self) => {
+        Reflect.set(self, Object.getOwnPropertySymbols(self)[0]!, "secret");
+        const { id: _, ...rest } = self;
+        db.create("jar:spread", { ...self });
+        db.create("jar:whole", self);
+        Object.assign(db.get("jar:assigned"), rest);
+      });`,
+    "tests/jar.test": [
+      "test it\nsend jar:a open\nsend jar:assigned open\nsend jar:a share\nsend jar:returned copy",
+      "get jar:a => old=secret",
+      ...["spread", "whole", "assigned", "returned"].map(
+        (it) => `get jar:${it} => name=jar:a old=""`,
+      ),
+    ].join("\n"),
+  });
+});
+
 for (const [program, complaint] of [
   [programOf("old: t.retired(t.string)", "(self) => void self.old"), "'old' does not exist"],
   [programOf("old: t.retired(t.tally as never)"), "cannot be retired"],
