@@ -19,7 +19,7 @@ An export's manifest names it, and the digest covers it, so `audit --dated-id-wi
 
 **Cost.** Only a migration can choose a window. The digest of a cluster whose window is not an hour has changed, which concerns no released cluster.
 
-**What is left.** If every node's note and `cluster.toml` are lost and there is no backup, the restore takes `--dated-id-window` or an hour.
+If every node's note and `cluster.toml` are lost and there is no backup, the restore used to guess an hour. It now demands `--dated-id-window`, and the first test below ends with that.
 
 **Tests.** `a_restore_keeps_the_window_even_without_the_configuration_and_refuses_another` and `an_export_names_its_window_and_its_digest_covers_that`.
 

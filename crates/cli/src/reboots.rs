@@ -26,7 +26,7 @@ pub struct Args {
     last_served: Vec<String>,
     // Gains service without an identifier, or from a restore whose sources end early; there is no figure to measure.
     // Off because what was acknowledged can be lost. Turn it on when no record or source has more. See journal/naming-closures.md.
-    /// With --last-served: go on by a time alone, which can hide a loss of acknowledged transactions. At the first start
+    /// With --last-served: go on by a time alone, or without a controller that is down, which can hide a loss of acknowledged transactions. At the first start
     /// of a restored cluster it can take a duration, and the cut may then be up to that long before --last-served
     #[arg(long, value_name = "DURATION", value_parser = hopwire_model::parse_span, requires = "last_served")]
     accept_loss: Option<Option<Duration>>,

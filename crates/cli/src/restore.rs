@@ -200,6 +200,12 @@ fn destination(args: &Args, folder: ClusterFolder, sources: &Sources) -> Result<
             humantime::format_duration(kept)
         );
     }
+    anyhow::ensure!(
+        old.is_migration || old.dated_id_window.or(args.dated_id_window).is_some(),
+        "no source says which window of dated ids the old cluster had, and its record replays only with that; \
+         put the old cluster.toml beside the disks, or give --dated-id-window, which was {} unless it was set",
+        humantime::format_duration(config.dated_id_window)
+    );
     config.dated_id_window =
         args.dated_id_window.or(old.dated_id_window).unwrap_or(config.dated_id_window);
     // A cluster of `dev` stays one whose links can be cut, but only while it stays on this machine.

@@ -14,6 +14,8 @@ pub const SPOKEN: Protocols = Protocols { oldest: 26, newest: 28 };
 pub mod since {
     /// Earlier builds write no boot notes, so until then a missing note means nothing.
     pub const BOOT_NOTES: u32 = 27;
+    /// A confirmation says that it waits for a controller's machines.
+    pub const AWAITED_WITNESSES: u32 = 28;
     /// Many small messages of one turn travel as one.
     pub const BUNDLES: u32 = 27;
     /// A node asks whether the directory's log has a landmark.

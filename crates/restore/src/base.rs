@@ -3,6 +3,7 @@
 //! ```text
 //! CLUSTER_ID.prepared-FORMAT/series             which series of bases is in use
 //! CLUSTER_ID.prepared-FORMAT/latest-SERIES      the hash and the length of its latest base
+//! CLUSTER_ID.prepared-FORMAT/damaged-SERIES     a run has found a damaged file in that series
 //! CLUSTER_ID.prepared-FORMAT/base-HASH          a base, which names the one before it
 //! CLUSTER_ID.prepared-FORMAT/controller-N/...   the stores' files, which later bases share
 //! ```
@@ -142,6 +143,11 @@ impl Bases {
     /// The latest at or below `at`. It must be of the past that the backup of `cut` has.
     pub fn find(&self, cut: &Cut, at: Id) -> Result<Option<Prepared>> {
         let Some(series) = self.series()? else { return Ok(None) };
+        match self.bucket.get(&self.name(&series.damaged()), 0..1) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(failed(error)),
+            Ok(_) => return Err(self.unusable("a run has found one of its files damaged")),
+        }
         let mut next = Some(self.latest(series)?);
         while let Some(link) = next {
             let base = self.read(link)?;
@@ -172,21 +178,28 @@ impl Bases {
 
     /// `continued` is the series of the base that this one was built on, if any.
     pub fn publish(&self, base: &Base, continued: Option<Series>) -> Result<()> {
-        let put = |name: &str, bytes: Vec<u8>| {
-            let (name, mut parts) = (self.name(name), std::iter::once(Ok(bytes.into())));
-            self.bucket.put(&name, &mut parts).map_err(failed)
-        };
         let bytes = encode(base);
         let link = Link { hash: Hash::of(&bytes).0, length: bytes.len() as u64 };
-        put(&link.name(), bytes)?;
+        self.put(&link.name(), bytes)?;
         self.read(link)?;
         let series = continued.unwrap_or_else(|| Series(rand::random()));
-        put(&series.latest(), [&link.hash[..], &link.length.to_le_bytes()].concat())?;
+        self.put(&series.latest(), [&link.hash[..], &link.length.to_le_bytes()].concat())?;
         match continued {
-            None => put(SERIES, series.0.to_le_bytes().into()),
+            None => self.put(SERIES, series.0.to_le_bytes().into()),
             Some(_) if self.series()? == continued => Ok(()),
             Some(_) => Err(Error::Overtaken(self.url.clone())),
         }
+    }
+
+    /// Keeps every later run and restore from building on a `series` whose `file` is damaged.
+    pub fn condemn(&self, series: Series, file: &str) -> Error {
+        let noted = self.put(&series.damaged(), file.into());
+        noted.err().unwrap_or_else(|| self.unusable(&format!("{file} is damaged")))
+    }
+
+    fn put(&self, name: &str, bytes: Vec<u8>) -> Result<()> {
+        let (name, mut parts) = (self.name(name), std::iter::once(Ok(bytes.into())));
+        self.bucket.put(&name, &mut parts).map_err(failed)
     }
 
     fn series(&self) -> Result<Option<Series>> {
@@ -222,6 +235,10 @@ impl Bases {
 }
 
 impl Series {
+    fn damaged(self) -> String {
+        format!("damaged-{:016x}", self.0)
+    }
+
     fn latest(self) -> String {
         format!("latest-{:016x}", self.0)
     }

@@ -10,12 +10,15 @@ use hopwire_machine::config::ArchiveUrl;
 use hopwire_model::{ControllerId, DATED_ID_WINDOW_DEFAULT, PublicId};
 use hopwire_storage::{Image, Options, folder_name};
 
-use crate::base::{Base, Bases, ControllerBase, last_transactions};
+use crate::base::{Base, Bases, ControllerBase, Series, last_transactions};
 use crate::lists::Lists;
 use crate::restoring::{Posters, Programs};
 use crate::terms::{history_id, id_of};
 use crate::writer::{Filling, NewStore, store_options};
 use crate::{Cut, Error, Progress, Result};
+
+/// Of older files, a run reads back at least this much, and otherwise as much as the history that it adds.
+const SCRUB_BYTES_MIN: u64 = 1 << 30;
 
 pub struct Preparation<'a> {
     pub archive: &'a ArchiveUrl,
@@ -34,7 +37,8 @@ pub struct Standing {
     pub controllers: usize,
 }
 
-/// `cut` is of a backup alone. `watch` is as for [`crate::restore`]. An error changes no base.
+/// `cut` is of a backup alone. `watch` is as for [`crate::restore`]. An error changes no base, but a
+/// damaged file has all of them refused from then on.
 pub fn prepare(
     cut: &Cut,
     Preparation { archive, scratch, afresh }: Preparation,
@@ -52,10 +56,11 @@ pub fn prepare(
     let mut base = base.unwrap_or_else(|| Base { dated_id_window, ..Base::default() });
     let before = base.progress.transactions;
     if id_of(base.through) < cut.at {
-        let advanced = advance(cut, &base, &bases, scratch, watch).map_err(|error| match error {
-            Error::NewDisk(cause) => Error::Scratch(cause),
-            other => other,
-        });
+        let advanced =
+            advance(cut, &base, (&bases, series), scratch, watch).map_err(|error| match error {
+                Error::NewDisk(cause) => Error::Scratch(cause),
+                other => other,
+            });
         base = Base { previous, ..advanced? };
         bases.publish(&base, series)?;
     }
@@ -70,7 +75,7 @@ pub fn prepare(
 fn advance(
     cut: &Cut,
     base: &Base,
-    bases: &Bases,
+    (bases, series): (&Bases, Option<Series>),
     scratch: &Path,
     mut watch: impl FnMut(Progress) -> ControlFlow<()>,
 ) -> Result<Base> {
@@ -94,7 +99,8 @@ fn advance(
     }
     let read = |file: &Path| fs::read_to_string(file).map_err(Error::writing(file));
     let halves = lists.finish()?.1.map(|halves| read(&halves.file)).transpose()?;
-    let controllers = upload(&mut filling, base, bases)?;
+    let scrub_bytes = (progress.bytes - base.progress.bytes).max(SCRUB_BYTES_MIN);
+    let controllers = upload(&mut filling, base, (bases, series), scrub_bytes)?;
     let letters = filling.letters.into_iter();
     Ok(Base {
         through: history_id(cut.at),
@@ -124,11 +130,21 @@ fn begin(cut: &Cut, base: &Base, bases: &Bases, scratch: &Path) -> Result<Fillin
     })
 }
 
-fn upload(filling: &mut Filling, base: &Base, bases: &Bases) -> Result<Vec<ControllerBase>> {
+/// It first reads back `scrub_bytes` of what earlier runs have uploaded, since no restore will.
+fn upload(
+    filling: &mut Filling,
+    base: &Base,
+    (bases, series): (&Bases, Option<Series>),
+    scrub_bytes: u64,
+) -> Result<Vec<ControllerBase>> {
     let (map, expiries) = (filling.map.clone(), filling.expiries.clone());
     // No name is used twice, so a run that is late or fails spoils no other's files.
     let (run, empty) = (rand::random::<u64>(), Image::default());
     filling.finish(|id, NewStore { store, storage }, state| {
+        let (start, share) = (rand::random::<u32>() as usize, scrub_bytes / expiries.len() as u64);
+        if let Some((series, file)) = series.zip(store.scrub_archived(start, share)?) {
+            return Err(bases.condemn(series, &file));
+        }
         let (number, folder) = (usize::from(id.0), folder_name(id.into()));
         let earlier = base.controllers.get(number).map_or(&empty, |part| &part.image);
         let name = |file| bases.name(&format!("{folder}/{file}.{run:016x}"));

@@ -42,6 +42,8 @@ pub struct Settings {
     pub layout: Layout,
     pub receipt_retention: Option<Duration>,
     pub dated_id_window: Option<Duration>,
+    /// An earlier format had no dated ids, so any window will do.
+    pub is_migration: bool,
     pub tls: bool,
     pub rehearsal: bool,
 }
@@ -105,6 +107,7 @@ impl Sources {
                 .max(kept.map(|it| it.receipt_retention)),
             dated_id_window: (disks.and_then(|it| it.dated_id_window))
                 .or(kept.and_then(|it| it.dated_id_window)),
+            is_migration: self.format12_through() == Id::MAX,
             tls: disks.is_some_and(|it| it.used_tls) || kept.is_some_and(|it| it.tls),
             rehearsal: disks.is_some_and(|it| it.is_for_rehearsal),
         }

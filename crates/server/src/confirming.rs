@@ -3,6 +3,8 @@
 //! The directory judges a time by itself, but only to within 2 s. So whatever names an exact point of
 //! the history is first looked up here.
 
+mod witnesses;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,7 +53,7 @@ pub struct ClosureReport(Option<Unconfirmed>);
 pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
     let (node, name) = (NodeHandle::new(host.clone()), confirmation.closure);
     let mut reading = confirmation.backup.clone().map(|read| begin_reading(read, name));
-    let mut backup = None;
+    let (mut backup, mut has_heard_witnesses) = (None, false);
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         if !host.node.is_proven()
@@ -75,6 +77,14 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
         if let Some(reading) = reading.take() {
             let Ok(end) = reading.await else { return };
             backup = Some(end);
+            continue;
+        }
+        if confirmation.accepted_loss.is_none() && !has_heard_witnesses {
+            // Disks that end too early are refused without that wait.
+            if closure.check(Evidence::LastServed(confirmation.last_served)).is_ok() {
+                witnesses::await_all(&host, name).await;
+            }
+            has_heard_witnesses = true;
             continue;
         }
         match confirmation.examine(&closure, backup, &node).await {

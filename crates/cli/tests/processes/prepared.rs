@@ -200,6 +200,24 @@ async fn a_base_that_is_missing_damaged_or_of_another_past_is_refused() {
 }
 
 #[tokio::test]
+async fn a_run_finds_a_segment_that_has_rotted_and_no_restore_then_builds_on_it() {
+    let ((cluster, acme), places) = (start().await, Places::new());
+    pay(&acme, "first").await;
+    places.back_up(&cluster);
+    places.prepare(&[]).expect_code(0);
+    let files = files_under(places.archive.as_ref()).unwrap();
+    for path in files.iter().filter(|it| it.to_string_lossy().contains("/segment-")) {
+        let sound = fs::read(path).unwrap();
+        fs::write(path, [&[!sound[0]], &sound[1..]].concat()).unwrap();
+    }
+    places.back_up(&cluster);
+    places.prepare(&[]).expect_code(1).expect_text("/segment-").expect_text("is damaged");
+    places.assert_refused("found one of its files damaged");
+    places.prepare(&["--afresh"]).expect_code(0);
+    restore(&[], &places.flags());
+}
+
+#[tokio::test]
 async fn a_backup_in_s3_is_prepared_and_restored_there() {
     let (s3, (cluster, acme)) = (S3::new().await, start().await);
     let places = IN_S3;

@@ -18,7 +18,7 @@ use crate::harness::{
 };
 use crate::ledger::Ledger;
 use crate::letters::time_of;
-use crate::restoring::restore;
+use crate::restoring::{named_apart, restore};
 
 /// More than the disks may end before the time that an operator gives.
 const BEYOND_THE_MARGIN: Duration = Duration::from_secs(3);
@@ -350,6 +350,31 @@ async fn a_restore_that_dev_has_run_still_asks_for_its_loss_and_no_loss_lets_it_
     machines.boot_from(unconfirmed.path());
     let refusal = machines.await_refusal_of(&["--last-served", &last, "--accept-loss=1h"]).await;
     assert!(refusal.contains("served from these folders before"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_confirmation_waits_for_two_machines_of_every_controller_and_then_goes_on_by_itself() {
+    let cluster = TestCluster::start_shaped(named_apart(3)).await;
+    let machines = Machines { ledger: Ledger::open(&cluster, 3).await, cluster };
+    let (cluster, down) = (&machines.cluster, ["c1-a", "c1-b"]);
+    let probed = cluster.client.now().await.unwrap();
+    cluster.kill_all();
+    let (up, client) = (cluster.names(), cluster.client_of("dir-a"));
+    up.iter().filter(|it| !down.contains(&it.as_str())).for_each(|it| machines.start_node(it, &[]));
+    let mut given = None;
+    // The closure may get a new name while the nodes come up.
+    let is_waiting = async || {
+        let Unconfirmed { closure, refusal, .. } = client.cluster().await.ok()?.unconfirmed?;
+        if given.replace(closure.clone()).as_ref() != Some(&closure) {
+            machines.start_node("c0-a", &["--closure", &closure, "--last-served", &probed]);
+        }
+        refusal.filter(|it| it.contains("machines of controller 1"))
+    };
+    eventually("the confirmation to say what it waits for", is_waiting).await;
+    machines.assert_serves_nothing(&client).await;
+    machines.start_node(down[0], &[]);
+    let has_ended = async || client.cluster().await.ok()?.unconfirmed.is_none().then_some(());
+    eventually("the closure to end", has_ended).await;
 }
 
 #[tokio::test]

@@ -42,6 +42,13 @@ async fn a_restore_keeps_the_window_even_without_the_configuration_and_refuses_a
     assert_eq!(audit(&new, &[])["replayed"], 2);
     let refused = try_restore(&disks, &["--dated-id-window", "10m"], scratch.path());
     refused.expect_code(1).expect_text("3h");
+
+    // With no note of it either, the restore does not guess.
+    for name in cluster.names() {
+        fs::remove_file(cluster.folder().data_dir(&name).join("settings")).unwrap();
+    }
+    try_restore(&disks, &[], scratch.path()).expect_code(1).expect_text("give --dated-id-window");
+    restore(&disks, &["--dated-id-window", "3h"]);
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
-use hopwire_model::{Digest, GroupId, HistoryId, Rfc3339, Time};
+use hopwire_model::{ControllerId, Digest, GroupId, HistoryId, Rfc3339, Time};
 use serde::{Deserialize, Serialize};
 
 use super::trust::End;
@@ -84,6 +84,8 @@ pub enum Evidence {
     AbandonedPast,
     /// From protocol 28: a cluster that ran from the folders of this very restore gave out this identifier.
     ServedBefore(HistoryId),
+    /// From protocol 28: the word must wait, since too few machines of this controller have been heard.
+    Unheard(ControllerId),
 }
 
 /// Why evidence did not confirm the history.
@@ -128,6 +130,13 @@ pub enum Mismatch {
          --last-served the old cluster's last identifier"
     )]
     ServedBefore,
+    #[error(
+        "too few machines of controller {} have been heard, and they may have half of a transaction that \
+         other disks have lost; start them, and the confirmation goes on by itself; if they will never run \
+         again, give --gone; to serve without them meanwhile, add --accept-loss",
+        .0.0
+    )]
+    Unheard(ControllerId),
 }
 
 impl ClosureName {
@@ -174,6 +183,9 @@ impl fmt::Display for Evidence {
             Self::WallClock => write!(f, "a wall clock's time alone"),
             Self::AbandonedPast => {
                 write!(f, "an identifier from a past that a restore left behind")
+            }
+            Self::Unheard(ControllerId(id)) => {
+                write!(f, "a word that the machines of controller {id} could not check")
             }
             Self::ServedBefore(id) => write!(f, "{id}, which an earlier start of it gave out"),
         }
@@ -240,6 +252,7 @@ impl Unconfirmed {
             Evidence::WallClock => Err(Mismatch::WallClock),
             Evidence::AbandonedPast => Err(Mismatch::AbandonedPast),
             Evidence::ServedBefore(_) => Err(Mismatch::ServedBefore),
+            Evidence::Unheard(controller) => Err(Mismatch::Unheard(controller)),
         }
     }
 }

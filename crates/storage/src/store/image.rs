@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::FileStore;
 use crate::Storage;
 use crate::files::catalog::Progress;
-use crate::files::copies::{fetch, upload};
+use crate::files::copies::{fetch, upload, verify};
 use crate::files::manifest::{Manifest, OnDisk, STAGED};
 use crate::files::remote;
 use crate::files::stored::{Reach, Stored};
@@ -123,6 +123,32 @@ impl FileStore {
             }
         }
         Ok(())
+    }
+
+    /// Reads segments and indexes that stay in the archive from end to end, until it has read `bytes`. It goes
+    /// round from the one that `start` falls on. Returns the name of the first that reads back wrongly.
+    pub fn scrub_archived(&self, start: usize, bytes: u64) -> StoreResult<Option<String>> {
+        let (catalog, mut read) = (&self.catalog, 0);
+        let indexes = catalog.of(FileKind::Index);
+        let segments = Vec::from_iter(catalog.spans().flat_map(|(numbers, _)| numbers));
+        let count = indexes.len() + segments.len();
+        for place in (0..count).map(|step| (start % count + step) % count) {
+            let file = match place.checked_sub(indexes.len()) {
+                Some(place) => catalog.segment(segments[place], Reach::Archive)?,
+                None => indexes[place].clone(),
+            };
+            if let Some(copy) = file.description.archived.as_ref().filter(|_| file.local.is_none())
+            {
+                if !verify(&file, copy)? {
+                    return Ok(Some(copy.name.to_string()));
+                }
+                read += copy.contents.end();
+            }
+            if read >= bytes {
+                break;
+            }
+        }
+        Ok(None)
     }
 
     fn stage(&self, description: &Description, copy: &Archived) -> StoreResult<Source> {
