@@ -62,6 +62,8 @@ impl Storage {
             descriptors: Descriptors::new(options.open_files),
             options,
             cache: cache::new(budget.cache_bytes()),
+            large_tables: Default::default(),
+            residents: Default::default(),
             budget,
             jobs: Arc::default(),
             next_serial: AtomicU64::new(0),
@@ -146,7 +148,8 @@ impl Storage {
             let store = shared.upgrade().filter(|it| !it.is_stopped()).zip(answers.upgrade());
             store.map(|store| stores.push(store)).is_some()
         });
-        let Resources { budget, options, .. } = &*self.0.node;
+        let Resources { budget, options, large_tables, .. } = &*self.0.node;
+        large_tables.forget_idle(now);
         let has_room = !options.room.is_awaited();
         budget.divide(stores.iter().map(|(shared, _)| shared.heads_bytes.load(Relaxed)).collect());
         for (shared, answers) in &stores {

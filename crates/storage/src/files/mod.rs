@@ -8,6 +8,7 @@ mod kept;
 pub mod leftovers;
 pub mod manifest;
 pub mod remote;
+pub mod residents;
 pub mod stored;
 pub mod table;
 pub mod twins;

@@ -10,13 +10,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use hopwire_model::{Damage, Digest, Extent, FileId, FileKind, Part, StoreError, StoreResult};
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::folder::{self, Folder, Name};
 use super::remote;
 use crate::format::contents::{Block, Contents, Description, fills};
 use crate::format::filter::{Filter, Probe};
 use crate::format::keyed::KeyedBlock;
 use crate::node::budget::{Charge, Use};
-use crate::node::cache::{Cached, Key};
+use crate::node::cache::{self, Cached, Key};
 use crate::node::descriptors::Held;
 use crate::sectors::read_around;
 
@@ -94,10 +96,19 @@ impl Stored {
         self
     }
 
-    /// Reads the contents and the filter of a sorted file into memory, as far as they are sound.
+    /// Reads the contents and the filter of a sorted file into memory, as far as they are sound. If another
+    /// store has them there already, this copy's filter is left to the scrubber.
     pub fn loaded(mut self, found: &mut Vec<Damage>) -> StoreResult<Self> {
         self.resident = None;
-        let contents = noting_damage(self.read_contents(), found)?;
+        let table = self.read(self.contents_extent().unwrap_or_default());
+        let Some(table) = noting_damage(table, found)? else { return Ok(self) };
+        let (node, damaged_before) = (self.folder.node.clone(), found.len());
+        let likeness = (self.description.digest, xxh3_64(&table));
+        if let Some(shared) = node.residents.get(likeness) {
+            return Ok(Self { resident: Some(shared), ..self });
+        }
+        let contents = noting_damage(self.decode_contents(&table), found)?;
+        drop(table);
         let Some(contents) = contents.filter(|_| self.description.has_filter()) else {
             return Ok(self);
         };
@@ -110,7 +121,9 @@ impl Stored {
                 None => filter.push_lost_block(bytes(number)),
             }
         }
-        self.resident = Some(Resident::new(Arc::new(contents), filter, &self.folder));
+        let own = Resident::new(Arc::new(contents), filter, &self.folder);
+        let is_sound = found.len() == damaged_before;
+        self.resident = Some(if is_sound { node.residents.share(likeness, own) } else { own });
         Ok(self)
     }
 
@@ -118,6 +131,15 @@ impl Stored {
     pub fn released(&self) -> Self {
         let local = self.local.clone().map(|local| Local { held: None, ..local });
         Self { local, resident: None, ..self.clone() }
+    }
+
+    /// Whether it has another name on this disk, as a file from before a split has.
+    pub fn is_linked(&self) -> bool {
+        let names = |local: &Local| match &local.held {
+            Some(file) => file.names(),
+            None => self.folder.node.fs.open(&local.name.path)?.names(),
+        };
+        self.local.as_ref().is_some_and(|local| names(local).is_ok_and(|names| names > 1))
     }
 
     pub fn may_hold(&self, key: Probe) -> bool {
@@ -145,12 +167,27 @@ impl Stored {
             return Ok(contents);
         }
         self.check_within(reach)?;
+        let node = &self.folder.node;
+        if self.has_large_table() {
+            let load = || self.read_contents();
+            return node.large_tables.get_or_load(self.contents_key(), &node.budget, load);
+        }
         Ok(self.cache_contents(self.read_contents()?))
+    }
+
+    /// Only a closed index has a table of contents that grows without bound.
+    fn has_large_table(&self) -> bool {
+        let bytes_max = cache::item_bytes_max(self.folder.node.budget.cache_bytes());
+        self.id().kind == FileKind::Index
+            && self.contents_extent().is_some_and(|it| it.length as usize > bytes_max)
     }
 
     pub fn contents_in_memory(&self) -> Option<Arc<Contents>> {
         if let Some(resident) = &self.resident {
             return Some(resident.contents.clone());
+        }
+        if self.has_large_table() {
+            return self.folder.node.large_tables.get(self.contents_key());
         }
         match self.folder.node.cache.get(&self.contents_key())? {
             Cached::Contents(contents) => Some(contents),

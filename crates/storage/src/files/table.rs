@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use hopwire_model::{FileKind, StoreResult};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::folder::{Folder, Name};
 use super::stored::{Local, Reach, Resident, Stored};
@@ -90,7 +91,7 @@ impl Writer {
         let filter = Filter::of(&self.probes);
         filter.blocks().try_for_each(|block| self.add_block(&block, false))?;
         let encoded = self.contents.encode();
-        let extent = extent_of(&encoded, self.end());
+        let (extent, table_hash) = (extent_of(&encoded, self.end()), xxh3_64(&encoded));
         self.unwritten.extend(encoded);
         self.write()?;
         self.folder.sync(&*self.file)?;
@@ -101,8 +102,10 @@ impl Writer {
         description.digest = contents.digest();
         let held = Some(folder.node.descriptors.hold(file));
         let local = Some(Local { name, contents: Some(extent), held });
-        let resident =
-            description.has_filter().then(|| Resident::new(Arc::new(contents), filter, &folder));
+        let resident = description.has_filter().then(|| {
+            let own = Resident::new(Arc::new(contents), filter, &folder);
+            folder.node.residents.share((description.digest, table_hash), own)
+        });
         Ok(Stored { description, folder, local, resident }.held_if_room())
     }
 

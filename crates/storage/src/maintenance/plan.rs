@@ -5,11 +5,14 @@
 //!
 //! Large runs skip the first of those merges. Sixteen of them make the same run in one merge as in five,
 //! and each row is written once less. See journal/fewer-merges.md.
+//!
+//! The parts of a split share their parent's runs, on the disk and in memory. Each part that merged those
+//! would make a copy of its own, so they stay as they are until only one part on this node has them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use hopwire_model::{FileId, FileKind, Part, StoreError, StoreResult};
+use hopwire_model::{FileId, FileKind, KeyRange, Part, StoreError, StoreResult};
 use tracing::warn;
 
 use super::build::{self, Build, Built, FAN_IN, Goal};
@@ -18,7 +21,7 @@ use super::shared::Shared;
 use super::{Maintainer, lacks_runs};
 use crate::files::stored::Stored;
 
-/// Bounds a merge's memory, and a table of contents, which must fit a message to a peer.
+/// Bounds a merge's memory.
 const RUN_KEYS_MAX: u64 = 12 << 20;
 /// Those have no filter, and 24 times as many keys to a page. A look reads a page of every run.
 const USED_KEYS_MAX: u64 = 16 * RUN_KEYS_MAX;
@@ -117,10 +120,23 @@ impl Maintainer {
             let origin = if kind == FileKind::Heads { self.catalog.progress.closed } else { 0 };
             let runs = self.catalog.within(kind, origin..u32::MAX).windows(FAN_IN as usize);
             let due = runs.filter_map(|runs| self.merge_of(runs, origin));
-            merges.extend(due.filter_map(|id| self.widened(id, origin)));
+            let due = due.filter_map(|id| self.widened(id, origin));
+            merges.extend(due.filter(|&id| !self.copies_what_is_shared(id)));
         }
         merges.sort_by_key(|id| id.end - id.first);
         merges
+    }
+
+    /// Whether a merge would copy more of the runs that other stores have too than it has of its own.
+    fn copies_what_is_shared(&self, id: FileId) -> bool {
+        if self.catalog.progress.keys == KeyRange::ALL {
+            return false;
+        }
+        let (mut shared, mut own) = (0, self.folder.node.options.block_bytes as u64);
+        for run in self.catalog.within(id.kind, id.segments()) {
+            *(if run.is_linked() { &mut shared } else { &mut own }) += run.description.plain_bytes;
+        }
+        shared > own
     }
 
     /// The merge to make in place of `id`, which is usually itself. `None` if it waits for more runs.

@@ -11,7 +11,6 @@ use quick_cache::{OptionsBuilder, Weighter};
 use crate::format::contents::Contents;
 use crate::format::keyed::KeyedBlock;
 
-/// Large enough for a closed index's contents.
 const SHARD_BYTES_MIN: usize = 8 << 20;
 const SHARDS_MAX: usize = 16;
 const USUAL_ITEM_BYTES: usize = 16 << 10;
@@ -64,9 +63,19 @@ impl Weighter<Key, Cached> for ByBytes {
 /// Its hasher and its shards are fixed, so that a simulation repeats on any machine.
 pub type Cache = quick_cache::sync::Cache<Key, Cached, ByBytes, FixedState>;
 
+fn shards(bytes: usize) -> usize {
+    (bytes / SHARD_BYTES_MIN).clamp(1, SHARDS_MAX)
+}
+
+/// What a cache of so many bytes is sure to take. It keeps nothing that is larger than a shard, rounds the
+/// number of shards up to a power of two, and a table of contents grows when it is decoded.
+pub fn item_bytes_max(bytes: usize) -> usize {
+    bytes / shards(bytes) / 8
+}
+
 pub fn new(bytes: usize) -> Cache {
     let options = OptionsBuilder::new()
-        .shards((bytes / SHARD_BYTES_MIN).clamp(1, SHARDS_MAX))
+        .shards(shards(bytes))
         .estimated_items_capacity((bytes / USUAL_ITEM_BYTES).max(64))
         .weight_capacity(bytes as u64)
         .build()

@@ -5,6 +5,7 @@ pub mod budget;
 pub mod cache;
 pub mod descriptors;
 pub mod jobs;
+pub mod large_tables;
 pub mod options;
 
 use std::collections::BTreeSet;
@@ -16,7 +17,9 @@ use self::budget::Budget;
 use self::cache::Cache;
 use self::descriptors::Descriptors;
 use self::jobs::Jobs;
+use self::large_tables::LargeTables;
 use self::options::Options;
+use crate::files::residents::Residents;
 use crate::files::twins::Twins;
 use crate::fs::FileSystem;
 
@@ -25,6 +28,8 @@ pub struct Resources {
     pub options: Options,
     pub budget: Arc<Budget>,
     pub cache: Cache,
+    pub large_tables: LargeTables,
+    pub residents: Residents,
     pub descriptors: Descriptors,
     pub jobs: Arc<Jobs>,
     /// Names files and folders. Being the node's, it keeps a job that outlives its store from

@@ -10,8 +10,8 @@ use hopwire_disk::Disk;
 use hopwire_model::*;
 use hopwire_storage::{FileStore, Options, Storage};
 
-use crate::reference::{id_at, object, put, seal};
-use crate::replica::{Replica, tiny};
+use crate::reference::{close_index, id_at, object, put, seal};
+use crate::replica::{MemoryBucket, Replica, archive_all, tiny};
 
 const BUDGET: usize = 4 << 20;
 
@@ -133,4 +133,31 @@ fn a_restarted_store_reads_its_heads_ahead_and_answers_rightly_meanwhile() {
         }
         replica.check();
     }
+}
+
+/// Reads of the archive are counted, so they show whether the table is read again.
+#[test]
+fn a_table_of_contents_that_is_larger_than_the_cache_is_read_once_and_dropped_when_idle() {
+    let bucket = Arc::<MemoryBucket>::default();
+    let mut replica = Replica::with(bucket.options(), 1, 1);
+    for period in 0..4 {
+        (0..2_000).for_each(|it| {
+            put(&mut replica.store, &object(it), "x", 2_000 * period + u64::from(it))
+        });
+        seal(&mut replica.store).and_then(|()| close_index(&mut replica.store)).unwrap();
+        replica.fill(0);
+        archive_all(&mut [&mut replica]).unwrap();
+        replica.fill(0);
+    }
+    (0..12).for_each(|_| replica.settle().unwrap());
+    let before = replica.storage.usage();
+    for number in (0..2_000).step_by(20) {
+        let entry = replica.wait(|store| store.entry_at(&object(number), id_at(1_999))).unwrap();
+        assert_eq!(entry.unwrap().seq, Seq(1));
+    }
+    let gets = replica.storage.usage().archive_gets - before.archive_gets;
+    assert!((90..110).contains(&gets), "{gets} requests for 100 pages");
+    assert!(replica.storage.usage().filters_bytes > before.filters_bytes + (8 << 10));
+    (0..12).for_each(|_| replica.settle().unwrap());
+    assert_eq!(replica.storage.usage().filters_bytes, before.filters_bytes);
 }

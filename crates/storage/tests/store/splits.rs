@@ -7,7 +7,7 @@ use hopwire_disk::Fault;
 use hopwire_model::*;
 use hopwire_storage::FileStore;
 
-use crate::reference::{close_index, id_at, seal};
+use crate::reference::{close_index, id_at, object, put, seal};
 use crate::replica::*;
 
 const CHILD_DIR: &str = "/data/controller-2";
@@ -269,4 +269,60 @@ fn a_store_that_prepares_to_split_has_its_open_segment_sealed_and_indexed() {
     assert!(!parent.store.prepare_split(), "it has yet to be indexed");
     parent.settle().unwrap();
     assert!(parent.store.prepare_split());
+}
+
+/// Seals a segment with so many new objects, and waits for every merge.
+fn add_run(node: &hopwire_storage::Storage, store: &mut FileStore, objects: u32) {
+    let first = 1_000 * store.open_segment();
+    (first..first + objects).for_each(|it| put(store, &object(it), "x", it.into()));
+    seal(store).unwrap();
+    store.begin_checkpoint(checkpoint(store.open_segment().into())).unwrap();
+    for _ in 0..2 {
+        node.run_jobs();
+        node.tick(Moment::default());
+        store.poll_repairs().unwrap();
+    }
+}
+
+/// A store whose next run is due to be merged with the three that it has.
+fn parent_of_three_runs() -> Replica {
+    let options = hopwire_storage::Options { memory_bytes: 64 << 20, ..tiny() };
+    let mut parent = Replica::with(options, 1, 1);
+    (0..3).for_each(|_| add_run(&parent.storage, &mut parent.store, 900));
+    parent
+}
+
+#[test]
+fn the_halves_on_one_node_have_their_common_filters_in_memory_once() {
+    let mut node = parent_of_three_runs();
+    let filters = |node: &Replica| node.storage.usage().filters_bytes;
+    apply_split(&mut node).unwrap();
+    for _ in ["after the split", "after a restart"] {
+        let alone = filters(&node);
+        let (mut child, _) = node.storage.open(Path::new(CHILD_DIR), || {}).unwrap();
+        assert!(filters(&node) < alone + alone / 10, "{} bytes, from {alone}", filters(&node));
+        assert!(child.version(&object(7)).unwrap().state.is_some());
+        drop(child);
+        node = node.restarted();
+    }
+}
+
+#[test]
+fn a_half_merges_the_runs_that_it_shares_only_once_the_other_has_left() {
+    let mut node = parent_of_three_runs();
+    apply_split(&mut node).unwrap();
+    let (mut child, _) = node.storage.open(Path::new(CHILD_DIR), || {}).unwrap();
+    let before = node.disk.used_bytes();
+    for half in [&mut node.store, &mut child] {
+        add_run(&node.storage, half, 1);
+    }
+    let added = node.disk.used_bytes() - before;
+    assert!(added < before / 10, "{added} bytes were added to {before}");
+    assert_eq!(node.files_named("heads-").len(), 4);
+
+    drop(child);
+    node.storage.delete(Path::new(CHILD_DIR)).unwrap();
+    add_run(&node.storage, &mut node.store, 1);
+    node.settle().unwrap();
+    assert_eq!(node.files_named("heads-0-4.").len(), 1);
 }
