@@ -37,7 +37,7 @@ impl Reader {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Query {
     Object(ObjectId),
     History {
@@ -65,7 +65,7 @@ pub enum Query {
 pub const SCAN_PAGE_BYTES: u32 = 512 << 10;
 
 /// A page of all that is in a range of keys. It may be shorter than was asked for.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Scan {
     /// Entries and records, in identifier order.
     Stretch { after: HistoryId, bytes: u32 },

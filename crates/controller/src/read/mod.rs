@@ -2,6 +2,7 @@
 //! below the cut can still change.
 
 mod scan;
+mod unfinished;
 
 use hopwire_model::{
     Entry, HistoryId, Moment, Seq, Store, StoreError, StoreResult, Subject, letter, value,
@@ -12,6 +13,8 @@ use hopwire_protocol::{
 use hopwire_task::{Obstacle, Outputs, View};
 
 pub use self::scan::ScanPages;
+use self::unfinished::Gathered;
+pub use self::unfinished::UnfinishedPages;
 use crate::Replica;
 use crate::backlog::Chore;
 use crate::state::StateMachine;
@@ -80,7 +83,8 @@ impl<S: Store> Replica<S> {
             out.send(read.node, Message::Gateway(read.gateway, word));
         }
         self.store.read_for(Some(&read.reader.caller));
-        let answered = obstacle.map_or_else(|| Ok(self.answer(&read, out)), Err);
+        let mut gathered = self.unfinished_pages.take(&read);
+        let answered = obstacle.map_or_else(|| Ok(self.answer(&read, &mut gathered, out)), Err);
         self.store.read_for(None);
         let obstacle = match answered {
             Err(obstacle) => obstacle,
@@ -100,6 +104,7 @@ impl<S: Store> Replica<S> {
             }
             Ok(answered) => return answered,
         };
+        self.unfinished_pages.keep(&read, gathered, view);
         // Later than this, its gateway has gone on to another replica.
         if view.now < began + view.timing.run_patience
             && let Some(portion) = view.pool().take(Some(&read.reader.caller), 0)
@@ -127,7 +132,12 @@ impl<S: Store> Replica<S> {
         Some(ToGateway::WaitsFor { read: read.serial, others })
     }
 
-    fn answer(&mut self, read: &Read, out: &mut Outputs) -> StoreResult<()> {
+    fn answer(
+        &mut self,
+        read: &Read,
+        gathered: &mut Gathered,
+        out: &mut Outputs,
+    ) -> StoreResult<()> {
         let (cut, room, mut is_cut_short) = (read.at, read.reader.room as usize, false);
         let found = match &read.query {
             Query::Object(object) => Found::Object(self.store.entry_at(object, cut)?),
@@ -138,30 +148,24 @@ impl<S: Store> Replica<S> {
             }
             Query::History { object, after, limit } => {
                 let fetch = |after, count| self.store.entries(object, after, count);
-                let entries;
-                (entries, is_cut_short) =
-                    page(fetch, *after, *limit as usize, cut, room.min(PAGE_BYTES_MAX))?;
-                Found::History(entries)
+                let (entries, bytes_max) = (&mut gathered.history, room.min(PAGE_BYTES_MAX));
+                is_cut_short = fill_page(entries, fetch, *after, *limit as usize, cut, bytes_max)?;
+                Found::History(std::mem::take(entries))
             }
             Query::Receipt { key, .. } => {
                 let receipt = self.store.receipt(*key)?.filter(|(id, _)| *id <= cut);
                 Found::Receipt(receipt.map(|(id, record)| Box::new(Receipt::abridged(id, record))))
             }
             Query::Scan(keys, Scan::Kind { kind, after, limit }) => {
-                scan::list((*keys, kind), after.as_ref(), *limit, cut, |_| false, &mut self.store)?
+                let (begun, span) = (&mut gathered.list, (after.as_ref(), *limit));
+                scan::list(begun, (*keys, kind), span, cut, |_| false, &mut self.store)?
             }
             Query::Scan(keys, Scan::RefusedLetters { after, limit }) => {
                 // One that still waits for its first try was not refused at any earlier cut either.
                 let is_untried =
                     |id: &_| self.state.outbox().get(id).is_some_and(|it| it.retries == 0);
-                scan::list(
-                    (*keys, letter::KIND),
-                    after.as_ref(),
-                    *limit,
-                    cut,
-                    is_untried,
-                    &mut self.store,
-                )?
+                let (begun, span) = (&mut gathered.list, (after.as_ref(), *limit));
+                scan::list(begun, (*keys, letter::KIND), span, cut, is_untried, &mut self.store)?
             }
             Query::Scan(_, Scan::Stretch { after, bytes } | Scan::Entries { after, bytes, .. }) => {
                 self.scan_pages.begin(read, (*after, *bytes), &self.state, &mut self.store);
@@ -212,16 +216,20 @@ fn outline(found: Found, reader: &str) -> Option<Entry> {
     Some(entry)
 }
 
-/// Up to `limit` entries of one history, none of them above `cut`, and whether more would have
-/// followed but for `bytes_max`. There is always room for the first.
-fn page(
+/// Fills `page` with up to `limit` entries of one history, none of them above `cut`. Returns whether more
+/// would have followed but for `bytes_max`. There is always room for the first.
+///
+/// If a fetch is pending, `page` keeps what has come so far, and the next call goes on from there.
+fn fill_page(
+    page: &mut Vec<Entry>,
     mut fetch: impl FnMut(Seq, usize) -> StoreResult<Vec<Entry>>,
     after: Seq,
     limit: usize,
     cut: HistoryId,
     bytes_max: usize,
-) -> StoreResult<(Vec<Entry>, bool)> {
-    let (mut page, mut bytes, mut largest) = (Vec::<Entry>::new(), 0, 0);
+) -> StoreResult<bool> {
+    let sizes = page.iter().map(entry_bytes);
+    let (mut bytes, mut largest) = (sizes.clone().sum::<usize>(), sizes.max().unwrap_or(0));
     loop {
         let may_fit = bytes_max.saturating_sub(bytes).checked_div(largest);
         let wanted = may_fit.map_or(ENTRIES_IN_FIRST_FETCH, |count| count + 1);
@@ -230,12 +238,12 @@ fn page(
         for entry in fetched.into_iter().take_while(|entry| entry.history_id <= cut) {
             (bytes, largest) = (bytes + entry_bytes(&entry), largest.max(entry_bytes(&entry)));
             if bytes > bytes_max && !page.is_empty() {
-                return Ok((page, true));
+                return Ok(true);
             }
             page.push(entry);
         }
         if page.len() == limit || page.len() < had + wanted {
-            return Ok((page, false));
+            return Ok(false);
         }
     }
 }
@@ -262,7 +270,8 @@ mod tests {
             Ok((after.0 + 1..=1_000).take(count).map(entry).inspect(|_| fetched += 1).collect())
         };
         let cut = HistoryId::cut_at(Time(cut));
-        let (page, _) = page(fetch, Seq(after), limit, cut, PAGE_BYTES_MAX).unwrap();
+        let mut page = Vec::new();
+        fill_page(&mut page, fetch, Seq(after), limit, cut, PAGE_BYTES_MAX).unwrap();
         (page.iter().map(|entry| entry.seq.0).collect(), fetched)
     }
 

@@ -2,11 +2,15 @@
 //! can come from any replica. A page of a list is one ordinary turn of the replica. A
 //! stretch is gathered by the store, in the background.
 
+use std::collections::VecDeque;
+
 use hopwire_model::{
     Entry, Expired, Gathering, HistoryId, HistoryStore, KeyRange, NodeId, ObjectId, Retentions,
     Store, StoreError, StoreResult,
 };
-use hopwire_protocol::{Counter, Found, Message, Query, Read, SCAN_PAGE_BYTES, Scan, ToGateway};
+use hopwire_protocol::{
+    Counter, Found, Message, Query, Read, SCAN_PAGE_BYTES, Scan, ToGateway, entry_bytes,
+};
 use hopwire_task::{Footprint, Obstacle, Outputs, View};
 
 use crate::archiving::Archiver;
@@ -112,48 +116,98 @@ pub fn obstacle(state: &StateMachine, cut: HistoryId) -> Option<Obstacle> {
     early.find_map(|vote| vote.changes().next()).map(|subject| Obstacle::Pending(subject, cut.time))
 }
 
+/// A page of a list, once its ids are known.
+pub struct Listing {
+    unread: VecDeque<ObjectId>,
+    living: Vec<(ObjectId, Entry)>,
+    /// Of the states in `living`.
+    state_bytes: usize,
+    stopped_at: Option<ObjectId>,
+}
+
+/// If an entry is pending, `begun` keeps all before it, and the next call goes on from there.
 pub fn list(
+    begun: &mut Option<Listing>,
     (keys, kind): (KeyRange, &str),
-    after: Option<&ObjectId>,
-    limit: u32,
+    span: (Option<&ObjectId>, u32),
     cut: HistoryId,
     is_unwanted: impl Fn(&ObjectId) -> bool,
     archive: &mut impl HistoryStore,
 ) -> StoreResult<Found> {
-    let (prefix, limit) = (format!("{kind}:"), limit.clamp(1, OBJECTS_MAX) as usize);
-    let after = after.map_or("", ObjectId::as_str).max(&prefix);
-    let (mut ids, mut asked) = (archive.objects(keys, after, limit, cut)?, limit);
-    if 2 * ids.iter().filter(|id| is_unwanted(id)).count() > limit {
-        (ids, asked) = (archive.objects(keys, after, PASSED_OVER_MAX, cut)?, PASSED_OVER_MAX);
-    }
-    ids.retain(|id| id.kind() == kind);
-    let last = ids.get(asked - 1).cloned();
-    ids.retain(|id| !is_unwanted(id));
-    ids.truncate(limit);
-    let mut stopped_at = ids.get(limit - 1).cloned().or(last);
-    let (mut living, mut bytes) = (Vec::<(ObjectId, Entry)>::new(), 0);
-    let mut pending = 0;
-    for id in ids {
-        let entry = match archive.living_at(&id, cut) {
-            // Those after it are asked for too, so that the store reads many at once.
-            Err(StoreError::Pending) if pending < COLD_READS_AT_ONCE => {
-                pending += 1;
-                continue;
-            }
-            entry => entry?,
-        };
-        let Some(entry) = entry else { continue };
-        let Some(state) = &entry.version.state else { continue };
-        bytes += state.plain.len();
-        living.push((id.clone(), entry));
-        if bytes >= SCAN_PAGE_BYTES as usize {
-            stopped_at = Some(id);
-            break;
+    let listing = match begun {
+        Some(listing) => listing,
+        None => begun.insert(Listing::begin((keys, kind), span, cut, is_unwanted, archive)?),
+    };
+    listing.read_entries(cut, archive)?;
+    let (living, stopped_at) = (std::mem::take(&mut listing.living), listing.stopped_at.take());
+    Ok(Found::Kind { keys, living, stopped_at })
+}
+
+impl Listing {
+    fn begin(
+        (keys, kind): (KeyRange, &str),
+        (after, limit): (Option<&ObjectId>, u32),
+        cut: HistoryId,
+        is_unwanted: impl Fn(&ObjectId) -> bool,
+        archive: &mut impl HistoryStore,
+    ) -> StoreResult<Self> {
+        let (prefix, limit) = (format!("{kind}:"), limit.clamp(1, OBJECTS_MAX) as usize);
+        let after = after.map_or("", ObjectId::as_str).max(&prefix);
+        let (mut ids, mut asked) = (archive.objects(keys, after, limit, cut)?, limit);
+        if 2 * ids.iter().filter(|id| is_unwanted(id)).count() > limit {
+            (ids, asked) = (archive.objects(keys, after, PASSED_OVER_MAX, cut)?, PASSED_OVER_MAX);
         }
+        ids.retain(|id| id.kind() == kind);
+        let last = ids.get(asked - 1).cloned();
+        ids.retain(|id| !is_unwanted(id));
+        ids.truncate(limit);
+        ids.shrink_to_fit();
+        let stopped_at = ids.get(limit - 1).cloned().or(last);
+        Ok(Self { unread: ids.into(), living: Vec::new(), state_bytes: 0, stopped_at })
     }
-    if pending > 0 {
-        Err(StoreError::Pending)
-    } else {
-        Ok(Found::Kind { keys, living, stopped_at })
+
+    fn read_entries(&mut self, cut: HistoryId, archive: &mut impl HistoryStore) -> StoreResult<()> {
+        while let Some(id) = self.unread.front() {
+            let entry = match archive.living_at(id, cut) {
+                Err(StoreError::Pending) => {
+                    self.read_ahead(cut, archive)?;
+                    return Err(StoreError::Pending);
+                }
+                entry => entry?,
+            };
+            let id = self.unread.pop_front().expect("it was just read");
+            let Some(entry) = entry else { continue };
+            let Some(state) = &entry.version.state else { continue };
+            self.state_bytes += state.plain.len();
+            self.living.push((id.clone(), entry));
+            if self.state_bytes >= SCAN_PAGE_BYTES as usize {
+                self.stopped_at = Some(id);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Asks for the entries after one that is pending, so that the store reads many at once.
+    fn read_ahead(&self, cut: HistoryId, archive: &mut impl HistoryStore) -> StoreResult<()> {
+        let (mut pending, mut bytes) = (0, self.state_bytes);
+        for id in self.unread.iter().skip(1) {
+            match archive.living_at(id, cut) {
+                Err(StoreError::Pending) => pending += 1,
+                entry => {
+                    bytes += entry?.and_then(|it| it.version.state).map_or(0, |it| it.plain.len())
+                }
+            }
+            if pending >= COLD_READS_AT_ONCE || bytes >= SCAN_PAGE_BYTES as usize {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn bytes(&self) -> usize {
+        let ids = self.unread.iter().chain(self.living.iter().map(|(id, _)| id));
+        let entries = self.living.iter().map(|(_, entry)| entry_bytes(entry));
+        ids.map(|id| size_of::<ObjectId>() + id.as_str().len()).chain(entries).sum()
     }
 }
