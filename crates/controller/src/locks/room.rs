@@ -15,6 +15,9 @@ use hopwire_task::Footprint;
 use crate::state::outbox::{Outbox, Poster, sends};
 
 const LETTERS_PER_FREE_PLACE: usize = 4;
+/// For a delivery that ends a letter on another controller, and sends one here. New requests cannot take
+/// those places, so two controllers that they have filled do not wait for each other for ever.
+const LEEWAY_TO_MOVE: usize = 2;
 
 /// The letters that have had a Yes, and are not in the outbox yet. The attempts that one caller
 /// can have under way would be enough to fill it many times.
@@ -27,7 +30,7 @@ pub struct Room {
 impl Room {
     /// A caller can always put one letter in the place of another, as a timer that repeats does.
     pub fn admits(&self, part: &Part, outbox: &Outbox, places: usize) -> bool {
-        let (claims, leeway) = (&part.claims, part.payer.leeway());
+        let claims = &part.claims;
         let Some((poster, sent)) = posting(claims) else { return true };
         // An adopted letter waits here, but may be claimed at another controller. A first try's key names it.
         let delivered: Option<ObjectId> =
@@ -36,6 +39,8 @@ impl Room {
         let others = written.filter(|&object| Some(object) != delivered.as_ref());
         let ended = others.chain(&delivered).filter_map(|letter| outbox.get(letter));
         let added = sent.saturating_sub(ended.filter(|ended| ended.poster == poster).count());
+        let is_a_move = added == 1 && delivered.is_some_and(|letter| outbox.get(&letter).is_none());
+        let leeway = part.payer.leeway().max(if is_a_move { LEEWAY_TO_MOVE } else { 1 });
         let own = outbox.shares().of(&poster) + self.promised.of(&poster) + added;
         let all = outbox.shares().total() + self.promised.total() + added;
         added == 0 || own <= leeway * LETTERS_PER_FREE_PLACE * places.saturating_sub(all)
@@ -130,6 +135,20 @@ mod tests {
         assert!(admits(true, &[send("flood", 90)]));
         assert!(!admits(false, &[send("flood", 90)]), "a client may choose any key");
         assert!(!admits(true, &[end("flood", 0), send("flood", 90), send("flood", 91)]));
+    }
+
+    #[test]
+    fn a_delivery_that_brings_its_letter_here_has_places_that_nothing_else_can_take() {
+        let admits = |waiting, is_delivery, claims: &[Claim]| {
+            let mut outbox = Outbox::default();
+            (1..=waiting).for_each(|it| outbox.commit(&send("flood", it), HistoryId::default()));
+            Room::default().admits(&Part { is_delivery, ..part(claims) }, &outbox, 100)
+        };
+        let (one, other) = (send("flood", 100), send("flood", 101));
+        assert!(!admits(80, true, &[one.clone(), other]));
+        let one = [one];
+        assert!(admits(80, true, &one) && !admits(80, false, &one));
+        assert!(!admits(88, true, &one), "other callers are left no room");
     }
 
     #[test]

@@ -247,3 +247,19 @@ fn a_slow_letter_arrives_although_its_controller_keeps_changing_leader() {
     world.run_for(ms(3_000));
     assert_eq!(history(&mut world, &purses[199]).len(), 2);
 }
+
+#[test]
+fn timers_between_two_controllers_that_they_have_filled_arrive_though_each_sends_a_letter() {
+    let mut world = stage_with_room_for_letters(100, 3);
+    let [one, other, _] = open_cells(&mut world);
+    for (from, to) in [(&one, &other), (&other, &one)] {
+        let step = format!("post {to} 3000 post {to} 0 append {to}");
+        let set = |count, key| send(from, probe::RUN, &vec![step.clone(); count], key);
+        settled(world.ask(GATEWAY, set(80, "share")));
+    }
+    world.run_for(ms(60_000));
+    for controller in [0, 1] {
+        assert_eq!(replica_on(&world, leader(&world, controller)).letters.waiting, 0);
+    }
+    assert_eq!([&one, &other].map(|cell| history(&mut world, cell).len()), [81; 2]);
+}
