@@ -344,6 +344,11 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A large cluster takes 13 s to restart, where 6 to 8 are promised](restart-of-many-objects-is-slow.md) | Open |
 | [A pause in an overload takes a node past its limit on memory](overload-outgrows-the-memory-limit.md) | Open |
 | [The Python client starved beside a lost controller, and raised errors of no outcome](python-client-starves-and-raises.md) | Fixed, except for many different lost objects |
+| [A few transactions over many controllers stopped the whole cluster](wide-transactions-stop-the-cluster.md) | Fixed |
+| [Pages of history that were read at once never finished](concurrent-pages-never-finish.md) | Fixed |
+| [A large controller could not be repaired, or read at an old cut](large-tables-of-contents.md) | Fixed |
+| [Letters between two full controllers never arrived](letters-between-full-controllers.md) | Fixed, with a limit |
+| [A split into k parts took k times the memory, and then k times the disk](splits-multiply-memory-and-disk.md) | Fixed |
 | [A silent store of personal data stopped the nodes](silent-personal-store-stops-the-nodes.md) | Fixed |
 | [A feed stopped for as long as a dead connection stayed open](feed-keeps-a-dead-connection.md) | Fixed |
 | [With the rights that the manual named, a feed to S3 never uploaded](export-needs-the-right-to-list.md) | Fixed |

@@ -52,6 +52,8 @@ pub mod since {
     pub const STORE_FORMS: u32 = 27;
     /// A module names the third JavaScript engine. [`hopwire_vm::protocol_needed`] answers this for one.
     pub const THIRD_ENGINE: u32 = 28;
+    /// A replica that repairs a large table of contents asks for it in parts.
+    pub const TABLES_IN_PARTS: u32 = 28;
 }
 
 /// The versions that a build speaks.

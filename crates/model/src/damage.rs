@@ -88,6 +88,9 @@ pub trait Repairs {
     /// place can still repair a peer that is damaged in another.
     fn copy(&self, piece: Piece) -> Bytes;
 
+    /// The length of [`Self::copy`], and as much of `range` as lies within it.
+    fn copy_part(&self, piece: Piece, range: std::ops::Range<u32>) -> (u32, Bytes);
+
     /// A peer's [`Self::copy`] of a wanted piece. Only what proves sound is used.
     fn take_copy(&mut self, peer: u8, piece: Piece, bytes: Bytes) -> StoreResult<()>;
 }

@@ -135,6 +135,15 @@ pub enum Repair {
         piece: Piece,
         bytes: Bytes,
     },
+    /// Asks for these bytes of a piece that may be too large for one message. Since protocol 28.
+    AskPart(Piece, std::ops::Range<u32>),
+    Part {
+        piece: Piece,
+        start: u32,
+        /// Of the sender's whole copy, or zero if it has none. Replicas may compress differently.
+        length: u32,
+        bytes: Bytes,
+    },
 }
 
 /// Between a controller's leader, which has put a file in the archive, and a follower.

@@ -161,7 +161,8 @@ impl LeaderRequest {
         let unweighed = match self {
             Self::Prepare(prepare) => {
                 let receipts = prepare.parts.iter().filter_map(|part| part.receipt.as_deref());
-                BYTES_PER_OBJECT + receipts.map(|it| of_leased(&it.record)).sum::<usize>()
+                let leased: usize = receipts.map(|it| of_leased(&it.record)).sum();
+                BYTES_PER_OBJECT + leased + size_of_val(&prepare.participants[..])
             }
             Self::CommitSnapshot(_, record, _) => BYTES_PER_OBJECT + of_leased(record),
             _ => 0,

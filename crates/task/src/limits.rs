@@ -42,12 +42,20 @@ pub struct Limits {
     /// A new leader of a busy controller inherits thousands of votes. Asking about all of them at
     /// once would bury it in the answers.
     pub inquiries_per_tick: usize,
+    /// About how many questions all of an attempt's participants ask each other in one round. If that is
+    /// too few for each to ask each, they ask in turn, and a few of them ask the directory for the rest.
+    pub inquiries_per_round: usize,
+    /// Up to so many participants of one attempt all log each other's positions. See
+    /// [`View::position_keepers`](crate::View::position_keepers).
+    pub position_keepers: usize,
     /// How many attempts a leader lets pass after it has lost the directory, and so the time. Until
     /// that is back, nobody learns that it has settled them, so nobody can forget them. It is
     /// high, since beyond it the controller takes no work.
     pub votes_without_time: usize,
     /// A single command may be larger, as far as the limits on one transaction allow.
     pub entry_bytes: usize,
+    /// A larger table of contents goes to a peer that repairs its own in parts of this size.
+    pub copy_bytes: u32,
     /// What a program may read in a row between replicas' turns. It reads as many again through
     /// their windows, and the next is made for it in a turn, as when a replica is busy.
     /// So a low value makes it really suspend within one node.
@@ -111,8 +119,11 @@ impl Default for Limits {
             earned_deliveries: 12_288,
             long_line: 2,
             inquiries_per_tick: 64,
+            inquiries_per_round: 256,
+            position_keepers: 64,
             votes_without_time: 1_000_000,
             entry_bytes: 1 << 20,
+            copy_bytes: 2 << 20,
             reads_between_turns: usize::MAX,
             unbroken_fuel: None,
             letters: 250_000,

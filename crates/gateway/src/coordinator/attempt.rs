@@ -150,7 +150,7 @@ impl Attempt {
     ) -> Coordinator {
         let Self { id: attempt, origin, now_ms, not_after, sample, shares, .. } = self;
         let participants: Participants = shares.iter().map(|(controller, _)| *controller).collect();
-        let share = |(controller, parts)| {
+        let share = |((controller, parts), keeps_positions)| {
             let (coordinator, participants) =
                 (ReplyTo { address, reporter: reporter(controller) }, participants.clone());
             let prepare = Prepare {
@@ -164,10 +164,12 @@ impl Attempt {
                 parts,
             };
             let resend_at = view.now + view.timing.resend_after;
-            Share { controller, prepare: prepare.into(), standing: Standing::Asked, resend_at }
+            let (prepare, standing) = (prepare.into(), Standing::Asked);
+            Share { controller, prepare, standing, resend_at, keeps_positions }
         };
         let stage = Stage::Voting { withdraw_at: view.now + view.vote_patience() };
-        let shares = shares.into_iter().map(share).collect();
+        let shares =
+            shares.into_iter().zip(view.position_keepers(&participants)).map(share).collect();
         Coordinator {
             attempt,
             address,

@@ -16,6 +16,8 @@ const SPLICES_MAX: usize = 16;
 pub fn mend(extent: Extent, copies: &[&[u8]], is_right: impl Fn(&[u8]) -> bool) -> Option<Vec<u8>> {
     let mut copies = copies.to_vec();
     copies.retain(|copy| copy.len() == extent.length as usize);
+    // The search for a flipped bit takes seconds in a large table of contents.
+    copies.sort_by_cached_key(|copy| !fills(extent, copy));
     let whole = copies.iter().map(|copy| copy.to_vec()).chain(majority(&copies));
     let corrected = whole.filter_map(|bytes| without_a_flipped_bit(bytes, extent.crc));
     corrected

@@ -31,6 +31,8 @@ pub struct Mending {
     has_written: bool,
     /// `None` until the table of contents is known to be sound.
     contents: Option<Contents>,
+    /// The CRC of what this disk gave for a bad table of contents, when that was last tried.
+    table_tried: Option<u32>,
     is_sealed: bool,
     /// Blocks lie elsewhere than the file's table of contents says.
     is_rearranged: bool,
@@ -54,6 +56,7 @@ impl Mending {
             file: stored.folder.open_or_create(&local.name.path)?,
             has_written: false,
             contents: None,
+            table_tried: None,
             is_sealed: false,
             is_rearranged: false,
             blocks_checked: 0,
@@ -69,19 +72,23 @@ impl Mending {
     pub fn step(&mut self, stored: &Stored) -> StoreResult<bool> {
         self.follow(stored)?;
         self.write_patches(stored)?;
-        if self.bad.contains_key(&None) {
+        // The disk may only have refused it for a while. But to try the same bytes again is slow, and in vain.
+        if let Some(extent) = stored.contents_extent().filter(|_| self.bad.contains_key(&None))
+            && self.table_tried != Some(crc32fast::hash(&self.read(extent)))
+        {
             self.mend_contents(stored)?;
         }
-        let mut bytes = 0;
+        let step_bytes = stored.folder.node.options.step_bytes;
+        let (mut bytes, mut read_ahead) = (0, self.read_next_blocks(step_bytes).into_iter());
         while let Some(&block) =
             self.contents.as_ref().and_then(|it| it.blocks.get(self.blocks_checked))
         {
-            if bytes >= stored.folder.node.options.step_bytes {
+            if bytes >= step_bytes {
                 return Ok(true);
             }
             let number = self.blocks_checked as u32;
-            let on_device = folder::read_from_device(&*self.file, block.extent).unwrap_or_default();
-            if block.unpack(on_device.into()).is_none() {
+            let alone = || folder::read_from_device(&*self.file, block.extent).unwrap_or_default();
+            if block.unpack(read_ahead.next().unwrap_or_else(|| alone().into())).is_none() {
                 self.bad.entry(Some(number)).or_default();
                 self.mend_block(number, stored)?;
             } else {
@@ -92,6 +99,22 @@ impl Mending {
                 (self.blocks_checked + 1, bytes + u64::from(block.extent.length));
         }
         Ok(false)
+    }
+
+    /// In one read from the device, about so many bytes of the next blocks that lie end to end. A closed
+    /// index has millions. It gives none if the disk refuses any.
+    fn read_next_blocks(&self, bytes: u64) -> Vec<Bytes> {
+        let rest = self.contents.as_ref().and_then(|it| it.blocks.get(self.blocks_checked..));
+        let Some(rest @ [first, ..]) = rest else { return Vec::new() };
+        let is_next = |pair: &&[Block]| {
+            pair[0].extent.end() == pair[1].extent.offset
+                && pair[1].extent.offset < first.extent.offset + bytes
+        };
+        let blocks = &rest[..=rest.windows(2).take_while(is_next).count()];
+        let length = blocks.iter().map(|block| block.extent.length).sum();
+        let read = folder::read_from_device(&*self.file, Extent { length, ..first.extent });
+        let Ok(mut all) = read.map(Bytes::from) else { return Vec::new() };
+        blocks.iter().map(|block| all.split_to(block.extent.length as usize)).collect()
     }
 
     pub fn check_again(&mut self) {
@@ -138,6 +161,7 @@ impl Mending {
         let extent = stored.contents_extent().expect("it is sealed");
         let remembered = stored.contents(Reach::Disk).map(|contents| contents.encode());
         let own = [self.read(extent), remembered.unwrap_or_default()];
+        self.table_tried = Some(crc32fast::hash(&own[0]));
         let copies = self.copies(&own, None);
         let decode = |bytes: &[u8]| Contents::decode(bytes, stored.description.digest);
         // A table ends with its own CRC, so any sound one of this length fills the extent. One that lists

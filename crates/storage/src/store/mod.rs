@@ -337,6 +337,22 @@ impl Repairs for FileStore {
         copy.unwrap_or_default()
     }
 
+    fn copy_part(&self, piece: Piece, range: std::ops::Range<u32>) -> (u32, Bytes) {
+        let within = |length: u32| range.start.min(range.end).min(length)..range.end.min(length);
+        let stored = self.catalog.get(piece.file).filter(|it| it.local.is_some());
+        if let Some(stored) = stored.filter(|_| piece.block.is_none())
+            && let Some(table) = stored.contents_extent()
+        {
+            let part = within(table.length);
+            let (offset, length) = (table.offset + u64::from(part.start), part.end - part.start);
+            let read = stored.read(hopwire_model::Extent { offset, length, ..table });
+            return read.map(|bytes| (table.length, bytes)).unwrap_or_default();
+        }
+        let whole = self.copy(piece);
+        let part = within(whole.len() as u32);
+        (whole.len() as u32, whole.slice(part.start as usize..part.end as usize))
+    }
+
     fn take_copy(&mut self, peer: u8, piece: Piece, bytes: Bytes) -> StoreResult<()> {
         self.shared.post(Task::Copies(peer, vec![(piece, bytes)]));
         Ok(())

@@ -444,6 +444,10 @@ impl Repairs for CheckedStore {
         self.real().copy(piece)
     }
 
+    fn copy_part(&self, piece: Piece, range: std::ops::Range<u32>) -> (u32, Bytes) {
+        self.real().copy_part(piece, range)
+    }
+
     fn take_copy(&mut self, peer: u8, piece: Piece, bytes: Bytes) -> StoreResult<()> {
         self.real().take_copy(peer, piece, bytes)
     }

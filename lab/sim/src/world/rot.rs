@@ -37,6 +37,18 @@ impl World {
         }
     }
 
+    /// Overwrites the end of the table of contents of every closed index. Returns how many there are.
+    pub fn rot_indexes(&mut self, node: NodeId, group: GroupId) -> usize {
+        self.trace(format_args!("FAULT {node:?}: the closed indexes of {group} rot"));
+        let disk = &self.machine(node).disk;
+        let mut files = disk.stored_files(group);
+        files.retain(|file| file.name.starts_with("index-"));
+        for file in &files {
+            disk.files.corrupt(&file.path, |bytes| bytes[file.size - 20..].fill(0));
+        }
+        files.len()
+    }
+
     /// The scrubber of a running `node` finds all the rot that there is in its stores.
     pub fn scrub(&mut self, node: NodeId) {
         let stores = self.process(node).into_iter().flat_map(|process| process.stores.values());

@@ -1,9 +1,10 @@
 //! Damage on several replicas of one controller at once, where each piece is sound somewhere.
 
+use hopwire_check::probe;
 use hopwire_consensus::Tuning;
 use hopwire_model::{ControllerId, GroupId, HistoryId, NodeId};
-use hopwire_node::Request;
-use hopwire_protocol::{Answer, Counter, Query, Scan};
+use hopwire_node::{Limits, Request};
+use hopwire_protocol::{Answer, Counter, Message, Query, Repair, Scan, ToReplica};
 use hopwire_sim::world::{Cut, Death, World};
 use hopwire_sim::{Plan, StoragePlan, await_drained};
 
@@ -169,4 +170,42 @@ fn a_read_of_what_every_replica_has_lost_is_told_so() {
         let Answer::Failed(failure) = world.ask(GATEWAY, request) else { panic!("it was read") };
         assert!(failure.to_string().contains("has damage"), "{failure}");
     }
+}
+
+#[test]
+fn a_table_of_contents_that_is_larger_than_a_message_is_repaired_in_parts() {
+    const COPY_BYTES: u32 = 300;
+    let tuning = Tuning { checkpoint_every: ms(200), ..Tuning::default() };
+    let limits = Limits { copy_bytes: COPY_BYTES, ..Limits::default() };
+    let storage =
+        StoragePlan { page_bytes: 200, close_index_every: ms(500), ..StoragePlan::forgetful() };
+    let mut world = stage_planned(Plan { tuning, limits, storage, ..Plan::ordinary(1, 3) });
+    let many = Vec::from_iter(cells(&world, 0).take(200));
+    let steps = Vec::from_iter(many[1..].iter().map(|cell| format!("create {cell}")));
+    settled(world.ask(GATEWAY, send(&many[0], probe::OPEN, &steps, "open")));
+    pay(&mut world, &many[0], 0..10);
+    world.run_for(ms(2_000));
+    let victim = sibling(&world, leader(&world, 0), 1);
+    world.crash(victim, Death::Killed, ms(10));
+    assert!(world.rot_indexes(victim, GROUP) > 0);
+
+    let mut parts = 0;
+    for _ in 0..500 {
+        world.run_for(ms(20));
+        for (.., message) in world.messages_in_flight() {
+            if let Message::Replica(_, ToReplica::Repair(repair)) = message
+                && let Repair::Copy { bytes, .. } | Repair::Part { bytes, .. } = repair
+            {
+                assert!(bytes.len() <= COPY_BYTES as usize, "{} bytes went at once", bytes.len());
+                parts += 1;
+            }
+        }
+        // Some questions and answers are lost.
+        if parts == 4 {
+            world.drop_in_flight();
+            parts += 1;
+        }
+    }
+    assert!(parts > 6 && world.status(victim).unwrap().ready, "after {parts} parts");
+    assert_heals_with(&mut world, &many[0], 10);
 }

@@ -81,4 +81,5 @@ mod timeless;
 mod together;
 mod unfit_claims;
 mod unreachable;
+mod wide;
 mod wrong_clocks;
