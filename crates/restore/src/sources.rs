@@ -176,6 +176,15 @@ impl Sources {
             && self.disks.as_ref().is_some_and(|it| it.has_current_directory)
     }
 
+    /// Whether the catalog may be from the backup command of a release that knew no scoped tokens, and left
+    /// them out of an upgraded cluster's. Only the lack of a log of changes shows that.
+    pub fn may_lack_scoped_tokens(&self) -> bool {
+        let is_old = |it: &Backup| {
+            it.identity().item_encoding == ENCODING && it.catalog().changes.is_empty()
+        };
+        self.backup().is_some_and(is_old) && !self.has_newest_catalog()
+    }
+
     /// Whether a controller has heard of a deployment that the catalog lacks.
     pub fn lacks_a_deployment(&self) -> bool {
         self.disks.as_ref().is_some_and(|disks| disks.last_deployment > self.catalog.version)

@@ -187,6 +187,9 @@ Others may have left no trace, so members must send again all that is above the 
         if self.sources.may_lack_a_revocation() {
             warnings.push("a token may have been revoked after these sources end, so the old ones are suspended; revoke any such again, and open the cluster with --keep-tokens".into());
         }
+        if self.sources.may_lack_scoped_tokens() {
+            warnings.push("the backup has no log of changes; if its cluster was at protocol 27 or later, an earlier release wrote it and left out every scoped token too, so issue those again".into());
+        }
         if self.sources.lacks_a_deployment() {
             warnings.push("a controller had heard of a deployment or a halt that no source has; deploy your programs again before you open the cluster".into());
         }

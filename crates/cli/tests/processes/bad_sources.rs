@@ -4,15 +4,20 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
+use hopwire_local::ArchiveConfig;
 use serde_json::{Value, json};
 
+use crate::archive::await_checkpoints;
 use crate::audits::audit;
 use crate::damage::{erase, files_named};
 use crate::frozen::{Frozen, assert_has_digest, told};
-use crate::harness::{BINARY, TestCluster, copy_dir, hopwire, run};
+use crate::harness::{BINARY, TestCluster, copy_dir, eventually, hopwire, packed, run};
+use crate::ledger::Ledger;
 use crate::restoring::{
-    assert_refused, crash_with_segments, disks_in, restore, start_again, try_restore,
+    assert_refused, crash_under_load, crash_with_segments, disks_in, has_file, quick_archive,
+    restore, start_again, start_traffic, try_restore,
 };
 
 const HISTORY: &str = "replica/data/archive/history";
@@ -179,6 +184,32 @@ async fn a_salvage_ends_before_a_bad_block_that_no_disk_has_unless_the_backup_ha
     assert_eq!(count(&salvaged.report), count(&restore(&sound, &["--at", &end[..32]]).report));
     let beside_the_backup = ["--salvage", "--from", backup.path().to_str().unwrap()];
     assert_eq!(count(&restore(&damaged, &beside_the_backup).report), all);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_it_does_if_the_block_keeps_the_store_from_learning_its_heads() {
+    // No index is ever made of these segments, so a store reads them all when it opens.
+    let never = Duration::from_secs(24 * 60 * 60);
+    let archive = ArchiveConfig { close_index_every: never, ..quick_archive(false) };
+    let cluster = TestCluster::start_with(BINARY.as_ref(), packed(3), Some(archive)).await;
+    let ledger = Ledger::open(&cluster, 60).await;
+    let traffic = start_traffic(&cluster, &ledger);
+    let is_third_begun = async || has_file(&cluster, "east-1", "segment-2.").then_some(());
+    eventually("a third segment", is_third_begun).await;
+    traffic.stop().await;
+    await_checkpoints(&cluster).await;
+    crash_under_load(&cluster, &ledger).await;
+    let (folder, sound) = (cluster.folder().path().to_owned(), tempfile::tempdir().unwrap());
+    erase(&folder.join("archive"));
+    copy_dir(&folder, sound.path());
+    let disk = cluster.folder().data_dir("east-1");
+    spoil(&files_named("segment-1.", &disk.join(STORE))[0], 4);
+
+    let salvaged = restore(&[disk], &["--salvage"]).report;
+    let end = &salvaged["kept_through"].as_str().unwrap()[..32];
+    let expected = restore(&[sound.path().to_owned()], &["--at", end]).report;
+    assert_eq!(salvaged["transactions"], expected["transactions"]);
+    assert!(expected["transactions"] != 0 && expected["dropped"] != 0, "{expected}");
 }
 
 #[test]

@@ -180,6 +180,11 @@ fn the_oldest_history_is_only_in_the_archive() {
 async fn the_backup_restores_all_up_to_the_last_cut_that_it_reported() {
     let (backup, mut told) = (Frozen::of_format(17, "backup"), told());
     let restored = restore(&[], &["--from", backup.path.to_str().unwrap(), "--nodes=3"]);
+    assert!(
+        restored.report["warnings"].to_string().contains("scoped token"),
+        "{}",
+        restored.report
+    );
     let cut = restored.cut().to_owned();
     assert!(cut.as_str() >= told["backup_cut"].as_str().unwrap(), "{}", restored.report);
     let is_kept = |receipt: &Value| receipt["answer"]["history_id"].as_str() <= Some(&cut);

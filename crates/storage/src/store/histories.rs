@@ -18,6 +18,7 @@ use super::past::{self, END_OF_TIME, Past};
 use super::recent::Append;
 use crate::files::stored::{Reach, cached_block};
 use crate::files::table::find_in;
+use crate::format::contents::Span;
 use crate::format::filter::Probe;
 use crate::format::index::{Head, HeadRow, Receipt, Tombstone, short_hash};
 use crate::format::row::{self, Address, Row};
@@ -260,6 +261,21 @@ impl FileStore {
     pub fn stretch(&mut self, gathering: Gathering) -> StoreResult<Stretch> {
         self.check_readable()?;
         Past { reach: Reach::Archive, ..self.past(true) }.stretch(gathering)
+    }
+
+    /// The same, even if damage has kept the store from learning its heads. It then has what its last
+    /// checkpoint has, and fails only if the stretch needs a damaged block.
+    pub fn salvage_stretch(&mut self, gathering: Gathering) -> StoreResult<Stretch> {
+        let mut past = match self.check_readable() {
+            Err(StoreError::Damaged(_)) => {
+                let any = Span { lowest: HistoryId::default(), highest: END_OF_TIME };
+                let blocks = vec![(Address::default(), self.durable.tail.clone(), any)];
+                Past { blocks, ..self.past(true) }
+            }
+            readable => readable.map(|()| self.past(true))?,
+        };
+        past.reach = Reach::Archive;
+        past.stretch(gathering)
     }
 }
 

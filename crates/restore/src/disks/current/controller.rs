@@ -19,6 +19,8 @@ use crate::{Error, Result};
 pub struct Controller {
     pub path: PathBuf,
     pub seems_whole: bool,
+    /// Damage hides the heads of its objects, so no command can be applied to its checkpoint.
+    pub is_stuck: bool,
     /// After the part of the log that is known to be committed. A deposed leader's tail may be false.
     pub committed: Replayed,
     /// After all of the log.
@@ -55,8 +57,14 @@ impl Controller {
     ) -> Result<Self> {
         let commits = group.known_commits.iter().copied().chain(landmark.map(|it| it.position));
         let commits = commits.chain(group.last_on_every_disk());
-        let (committed, logged) = replay(group, keys, &Vec::from_iter(commits), closures)
-            .map_err(Error::reading(&group.path))?;
+        let commits = Vec::from_iter(commits);
+        let replay = |entries| {
+            replay(group, keys, (entries, &commits), closures).map_err(Error::reading(&group.path))
+        };
+        let replayed = replay(&group.log.entries);
+        let is_stuck =
+            !group.store.has_its_heads() || replayed.as_ref().is_err_and(Error::is_damage);
+        let (committed, logged) = if is_stuck { replay(&[]) } else { replayed }?;
         // Under short members no commit is beyond the landmark, and under full ones each is on every
         // member's disk. Failing the landmark, each is on two.
         let has_enough_disks = match landmark.filter(|_| has_whole_directory) {
@@ -66,9 +74,10 @@ impl Controller {
             None => group.survivors(group.log.members) + 1 >= group.log.members.len(),
         };
         let seems_whole = has_enough_disks
+            && !is_stuck
             && group.has_all_known_commits()
             && landmark.is_none_or(|it| group.log.holds(it.position));
-        Ok(Self { path: group.path.clone(), seems_whole, committed, logged })
+        Ok(Self { path: group.path.clone(), seems_whole, is_stuck, committed, logged })
     }
 
     pub fn holding(&self) -> Holding {
@@ -95,7 +104,7 @@ impl Controller {
 fn replay(
     group: &Group,
     keys: Option<KeyRange>,
-    commits: &[LogPosition],
+    (entries, commits): (&[LogEntry], &[LogPosition]),
     closures: &[Unconfirmed],
 ) -> StoreResult<(Replayed, Replayed)> {
     let state = match &group.store.checkpoint.memory[..] {
@@ -106,7 +115,6 @@ fn replay(
     let is_committed = |LogEntry { position, .. }: &LogEntry| {
         commits.iter().any(|it| it.term == position.term && it.index >= position.index)
     };
-    let entries = &group.log.entries;
     let (sure, unsure) =
         entries.split_at(entries.iter().rposition(is_committed).map_or(0, |it| it + 1));
     // A checkpoint from within a closure does not say how far the controller had come before.

@@ -88,7 +88,7 @@ impl Part {
     /// And where it ends.
     fn page(&self, after: HistoryId) -> Result<(Vec<Item>, HistoryId)> {
         let gathering = Gathering::new(after, self.end, PAGE_BYTES).within(self.keys);
-        let stretch = self.store.files.lock().stretch(gathering);
+        let stretch = self.store.files.lock().salvage_stretch(gathering);
         let stretch = stretch.map_err(Error::reading(&self.store.path))?;
         let malformed = |id| Error::Malformed { path: self.store.path.clone(), id: id_of(id) };
         let rows = stretch.rows().map_err(|_| malformed(after))?.into_iter();

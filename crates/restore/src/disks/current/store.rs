@@ -2,9 +2,12 @@
 
 use std::path::PathBuf;
 
-use hopwire_model::{Checkpoint, Health, Repairs, StoreResult};
+use hopwire_backup::Id;
+use hopwire_model::{Checkpoint, Gathering, Health, Repairs, StoreError, StoreResult};
 use hopwire_storage::{FileStore, Storage};
 use parking_lot::Mutex;
+
+use crate::terms::history_id;
 
 pub struct Store {
     pub path: PathBuf,
@@ -28,6 +31,12 @@ impl Store {
 
     pub fn is_sound(&self) -> bool {
         self.health().repairs.is_empty()
+    }
+
+    /// It learns them from its latest segments, which one damaged block prevents.
+    pub fn has_its_heads(&self) -> bool {
+        let nothing = Gathering::new(history_id(Id::MAX), history_id(Id::MAX), 1);
+        !matches!(self.files.lock().stretch(nothing), Err(StoreError::Damaged(_)))
     }
 
     /// Takes each bad block from whichever sibling has it, as a running replica would. It ends when

@@ -131,6 +131,10 @@ impl<'a> Judging<'a> {
         let before = self.replayed(id).expect("it has a disk");
         let (mut ended, mut open) = (before.duplicate()?, Vec::new());
         for (&attempt, pending) in before.state.pending().in_order() {
+            if self.all.by_id[&id].is_stuck {
+                open.push(&pending.vote);
+                continue;
+            }
             let outcome = self.outcome(&pending.vote);
             open.extend((outcome == Outcome::Unknown).then_some(&pending.vote));
             // One in doubt is aborted too, so that the commits that waited for it can be listed.
