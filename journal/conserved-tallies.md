@@ -35,7 +35,7 @@ so it could bring the kind back without its rule, [and make money](batches-in-fl
 | Hold it to the last version in force that had it | It is exact, but the catalog does not keep the order of versions. Backups and restores would have to carry that too. Not built |
 | **Count a missing kind as dropping its rules** | It removes an exception, since a missing tally already counted so. No rule leaves force without the flag, whatever the order of deployments and rollbacks |
 
-The price is one more flag on such a rollback, after which nothing warns of a version that brings the kind back without the rule.
+The price is one more flag on such a rollback, after which nothing warned of a version that brought the kind back without the rule. [That was mended later](bugs/rule-is-lost-after-a-rollback.md), and the directory now judges `--drop-rules` itself.
 
 ## With the last release
 

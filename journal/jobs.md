@@ -22,7 +22,7 @@ So a cursor has a *mark*, which each step replaces with a random one. The step a
 - **Failures are a `t.sorted` in each cursor.** A retry is then the same loop with another listing, and takes each object out of the collection in the transaction that visits it. An array would have needed a limit.
 - **The schedule is the default of a message's arguments.** That shows it in `/v1/programs` with no new field in the stored schema, and so with no gate for the protocol.
 - **A job holds its lease only while it has work,** so a daily job writes nothing between its runs.
-- **The worker notices a deployment, and a step does not.** A handler cannot learn its own module's hash, so up to a second of steps can run the new code.
+- **The worker notices a deployment, and a step does not.** A handler cannot learn its own module's hash, so up to a second of steps could run the new code. [A step now notices too](bugs/job-runs-two-versions.md).
 
 ## What it costs
 

@@ -387,7 +387,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A lane that ended kept its reservations](ended-lane-keeps-reservations.md) | Fixed |
 | [Waiting letters hang a healthy controller](waiting-letters-hang-a-leader.md) | Fixed |
 | [A lost controller delays letters that do not need it](lost-controller-delays-letters.md) | Fixed |
-| [Each election resets a slow letter's time](elections-reset-a-slow-letter.md) | Fixed |
+| [Each election resets a slow letter's time](elections-reset-a-slow-letter.md) | Partly fixed |
 | [A lost controller stalls a lane whose objects are named by the time](lane-enlists-a-lost-controller.md) | Fixed |
 | [A refusal after naming an object by the time never settles](refusal-after-naming-by-the-time.md) | Fixed |
 | [A slow transaction that follows a moving pointer starves](slow-scout.md) | Partly fixed |

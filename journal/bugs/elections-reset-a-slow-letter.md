@@ -1,6 +1,6 @@
 # Each election resets a slow letter's time
 
-**Status.** Fixed.
+**Status.** Partly fixed.
 
 **Found by.** The developers, who admitted it in [Slow letters](../slow-letters.md).
 
@@ -16,3 +16,7 @@ ledger has that time, so nothing new is logged. A handler that takes longer than
 
 **Cost.** After an election, an overdue letter whose try hangs keeps its place for longer, [within its firm's
 share](slow-letters-stop-others.md).
+
+**What is left.** A delivery runs on the gateway of the leader's own node, and dies with that node. A letter whose handler takes longer than any leader lasts therefore waits until one lasts long enough. It is not lost.
+Handing the delivery to another node would only move the limit to that node's life, and a new leader would need to learn of the try in flight. That has not been tried.
+`a_letter_arrives_although_no_leader_lasts_as_long_as_its_handler`, in `lab/sim/tests/sim/letters.rs`, is expected to fail.

@@ -248,6 +248,22 @@ fn a_slow_letter_arrives_although_its_controller_keeps_changing_leader() {
     assert_eq!(history(&mut world, &purses[199]).len(), 2);
 }
 
+/// An open bug: see journal/bugs/elections-reset-a-slow-letter.md.
+#[test]
+#[should_panic(expected = "the letter is not delivered")]
+fn a_letter_arrives_although_no_leader_lasts_as_long_as_its_handler() {
+    let mut world = homed_auction(Limits::default());
+    let (lots, purses) = (open(&mut world, "lot", 1), open(&mut world, "purse", 200));
+    let later = call(&lots[0], "touchLater", json!({"purses": purses}), "slow");
+    assert!(is_committed(&world.ask(GATEWAY, later)));
+    for _ in 0..12 {
+        world.run_for(ms(5_000));
+        world.crash(leader(&world, 0), Death::Killed, ms(2_000));
+    }
+    world.run_for(ms(3_000));
+    assert_eq!(history(&mut world, &purses[199]).len(), 2, "the letter is not delivered");
+}
+
 #[test]
 fn timers_between_two_controllers_that_they_have_filled_arrive_though_each_sends_a_letter() {
     let mut world = stage_with_room_for_letters(100, 3);
