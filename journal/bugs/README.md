@@ -99,6 +99,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [The Java client skipped an event, hung, and crawled](java-client-skips-and-hangs.md) | Fixed |
 | [An erasure that happened was called aborted](erasure-is-called-aborted.md) | Fixed |
 | [Clients changed a personal integer, and sent null as a name](clients-change-what-they-are-given.md) | Fixed |
+| [AssemblyScript gave wrong texts, ran a literal's initializers, and copied numbers wrongly](assemblyscript-texts-literals-and-typed-arrays.md) | Fixed, except for the cases of rare letters |
 | [A file paid twice when another operator sent it again](file-pays-twice-under-another-name.md) | Fixed for a whole file that an operator sends |
 | [Files of payments were misread](files-of-payments-are-misread.md) | Fixed |
 | [A `Hopwire-Seen` from the future let a late command undo a later one](seen-from-the-future.md) | Fixed |

@@ -1,8 +1,8 @@
 // Corrections to how the compiler treats a program's classes. See compiler.js.
 
-import { CommonFlags, Compiler, Constraints, ElementKind, Node, NodeKind, ReportMode, Resolver, Type, TypeRef } from "assemblyscript";
-import { complain, withoutParentheses } from "./expressions.js";
-import { isProgram } from "./sources.js";
+import { CommonFlags, Compiler, Constraints, ElementKind, LiteralKind, Node, NodeKind, ReportMode, Resolver, Token, Type, TypeRef } from "assemblyscript";
+import { STEPS, UPDATES, complain, withoutParentheses } from "./expressions.js";
+import { childrenOf, isProgram } from "./sources.js";
 
 export function correctClasses() {
   setFieldsAfterSuper();
@@ -12,12 +12,18 @@ export function correctClasses() {
   refuseDefaultsThatMissTheMethod();
   refuseMethodsThatAnInterfaceMisses();
   refuseAccessorsInLiterals();
+  skipInitializersInLiterals();
   refuseThisOfAnyClass();
 }
 
 /** Any one class that extends this. */
 export function subclassOf(type) {
   return [...type.program.elementsByName.values()].find((each) => each.kind === ElementKind.ClassPrototype && each.basePrototype === type);
+}
+
+/** The class and its bases, from the class up. */
+export function lineOf(type) {
+  return type ? [type, ...lineOf(type.base)] : [];
 }
 
 function isDerived({ prototype }) {
@@ -177,6 +183,34 @@ function refuseAccessorsInLiterals() {
     }
     return compileObjectLiteral.call(this, node, wanted);
   };
+}
+
+/**
+ * A literal was made by its class's constructor, which ran every initializer. In TypeScript it runs none. One that leaves out a
+ * field, which TypeScript does not allow, still needs the constructor, so what it gives may not have an initializer that acts.
+ */
+function skipInitializersInLiterals() {
+  const { compileInstantiate } = Compiler.prototype;
+  Compiler.prototype.compileInstantiate = function (constructor, values, constraints, node) {
+    if (!node.isLiteralKind(LiteralKind.Object) || !isProgram(node)) return compileInstantiate.call(this, constructor, values, constraints, node);
+    const { module } = this;
+    const made = constructor.parent;
+    const fields = lineOf(made).flatMap(ownFields);
+    const given = fields.filter(({ name }) => node.names.some(({ text }) => text === name));
+    if (given.length < fields.length) {
+      const acting = given.find(({ initializerNode }) => initializerNode && callsOrAssigns(initializerNode));
+      if (acting) complain(this, node, `the initializer of \`${acting.name}\` would run too, since this literal leaves out another field; give every field`);
+      return compileInstantiate.call(this, constructor, values, constraints, node);
+    }
+    const { index } = this.currentFlow.getTempLocal(made.type);
+    const steps = [module.local_set(index, module.i32(0), false), this.makeConditionalAllocation(made, index), module.local_get(index, TypeRef.I32)];
+    this.currentType = made.type;
+    return module.flatten(steps, TypeRef.I32);
+  };
+}
+
+function callsOrAssigns(node) {
+  return node.kind === NodeKind.Call || [Token.Equals, ...UPDATES, ...STEPS].includes(node.operator) || childrenOf(node).some(callsOrAssigns);
 }
 
 /** In a static method `this` was the class that declares it, even if it was called on a subclass. */

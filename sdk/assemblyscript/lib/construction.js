@@ -5,7 +5,7 @@
 // stands a check at run time, so that a reference which this misses costs a trap.
 
 import { CommonFlags, Compiler, ElementKind, NodeKind, Token } from "assemblyscript";
-import { ownFields } from "./classes.js";
+import { lineOf, ownFields } from "./classes.js";
 import { complain, withoutParentheses } from "./expressions.js";
 import { childrenOf, isProgram } from "./sources.js";
 
@@ -46,11 +46,6 @@ function mayBeSeenUnfinished(type) {
     return fields.some((field) => field.name === name) ? usesThis(node.right) : isSelf(node) || childrenOf(node).some(usesThis);
   };
   return [constructorOf(type), ...fields.map((field) => field.initializerNode)].some((node) => node && usesThis(node));
-}
-
-/** The class and its bases, from the class up. */
-function lineOf(type) {
-  return type ? [type, ...lineOf(type.base)] : [];
 }
 
 function isSelf(node) {

@@ -5,7 +5,7 @@ import {
 } from "assemblyscript";
 import { isProgram } from "./sources.js";
 
-const STEPS = [Token.Plus_Plus, Token.Minus_Minus];
+export const STEPS = [Token.Plus_Plus, Token.Minus_Minus];
 export const UPDATES = [
   ...["Plus", "Minus", "Asterisk", "Asterisk_Asterisk", "Slash", "Percent", "Ampersand", "Bar", "Caret"],
   ...["LessThan_LessThan", "GreaterThan_GreaterThan", "GreaterThan_GreaterThan_GreaterThan"],

@@ -13,6 +13,7 @@ const NO_POWER = "a negative power of zero is a division by zero";
 export function correctLibrary() {
   correctMemory();
   correctCollections();
+  correctTypedArrays();
   trapAtHoles();
   correctStrings();
   correctNumbers();
@@ -76,6 +77,31 @@ function correctCollections() {
   }
 }
 
+function correctTypedArrays() {
+  // The end of what `set` writes may not fit in an i32.
+  replace("typedarray", "sourceLen + offset > target.length", "offset > target.length - sourceLen");
+  // Between types, `set` read elements that it had already overwritten.
+  const loop = "for (let i = 0; i < sourceLen; i++) {";
+  replace("typedarray", loop, `const sourceBytes = <usize>sourceLen << alignof<valueof<UArray>>();
+    if (sourceStart < targetStart + (<usize>sourceLen << alignof<valueof<TArray>>()) && targetStart < sourceStart + sourceBytes) {
+      const copy = heap.alloc(sourceBytes);
+      memory.copy(copy, sourceStart, sourceBytes);
+      sourceStart = copy;
+    }
+    ${loop}`);
+  // A fraction keeps its low bits, as in a cast. A clamped array rounds it to the nearest.
+  replace("typedarray", "isFinite<valueof<UArray>>(value) ? <valueof<TArray>>value : 0", "isFinite(value) ? <valueof<TArray>>__lowBits(value) : 0");
+  replace("typedarray", "isFinite<valueof<UArray>>(value)\n              ? <valueof<TArray>>max<valueof<UArray>>(0, min<valueof<UArray>>(255, value))",
+    "!isNaN(value) ? <valueof<TArray>>nearest<f64>(max<f64>(0, min<f64>(255, value)))");
+  // An i64 was cut to 32 bits before it was clamped.
+  replace("typedarray", "} else if (sizeof<valueof<TArray>>() <= 4) {", "} else if (sizeof<valueof<UArray>>() <= 4) {");
+  // A NaN whose sign is set was sorted first.
+  for (const bits of ["i32", "i64"]) {
+    const first = `let ia = reinterpret<${bits}>(`;
+    replace("util/sort", first, `if (isNaN(a) || isNaN(b)) return i32(isNaN(a)) - i32(isNaN(b)); ${first}`);
+  }
+}
+
 /** Only `[]` and `at` checked for a hole, or for an element that a callback had removed. Now every element is got by `[]`. */
 function trapAtHoles() {
   for (const [file, start] of [["array", "this.dataStart"], ["staticarray", "changetype<usize>(this)"]]) {
@@ -106,7 +132,11 @@ function correctStrings() {
   // The empty string is found wherever the search starts.
   replace("string", "if (!searchLen) return 0;", "if (!searchLen) return min(max(start, 0), this.length);");
   replace("string", "if (!searchLen) return this.length;", "if (!searchLen) return min(max(start, 0), this.length);");
-  replace("string", "let hasSur = surr > 0;", "let hasSur = surr >= 0;");
+  // A second code of zero or less was taken for none.
+  replace("string", "surr: i32 = -1): String {\n    let hasSur = surr > 0;", "surr: i32 = i32.MIN_VALUE): String {\n    let hasSur = surr != i32.MIN_VALUE;");
+  // Only the nearest letter before a sigma decides whether it ends a word, however far off that letter is.
+  replace("util/string", "found = true;", "found = true; break;");
+  replace("util/string", "const lookaheadLimit = 30;", "const lookaheadLimit = len;");
   // A negative width pads nothing.
   replace("string", "let targetSize = <usize>length << 1;", "let targetSize = <usize>max(length, 0) << 1;");
   // It compared code units, which puts "Z" before "a".

@@ -7,7 +7,7 @@ import asc from "assemblyscript/asc";
 import ts from "typescript";
 import "../lib/build.js"; // It corrects the compiler.
 
-const STRINGS = ["", " ", "a", "aa", "ab", "A", "abcabc", "   a", "\t\n a b  ", "a,b,,c,", ",", "é😀ß", "ΑΣ İ", "$&$$$`$'$1$", "x".repeat(40)];
+const STRINGS = ["", " ", "a", "aa", "ab", "A", "abcabc", "   a", "\t\n a b  ", "a,b,,c,", ",", "é😀ß", "ΑΣ İ", "ΝΙΚΟΣ ΠΑΠΑΣ-1ΑΣ", `Α${".".repeat(31)}Σ ΑΣ${".".repeat(31)}Α`, "$&$$$`$'$1$", "x".repeat(40)];
 const NUMERALS = [
   ...["", " ", "-", "+1", "0", "007", " 12 ", "1\t", "1\n2", "12abc", "abc", "1 2", "1,000", "0x1f", "0x", "-0x10", "0b11", "0o7"],
   ...["1.5", ".5", "5.", ".", "1e3", "1e", "1e+", "1E-2", "-.5e1", "1.2.3", "1_000", "Infinity", "-Infinity", "NaN", "1e400", "1e-400", "0.1", "19.99"],
@@ -56,6 +56,23 @@ const SHARED = `
   function countKeys(first: f64, second: f64): string {
     return new Set<f64>().add(first).add(second).size.toString() + new Map<f64, i32>().set(first, 1).has(second).toString();
   }
+  /** Copies between two views of one buffer, the one \`shift\` elements into it. */
+  function widen(shift: i32, isNarrowing: bool): string {
+    const wide = new Uint16Array(12), bytes = bytesOf(wide);
+    for (let at = 0; at < bytes.length; at++) bytes[at] = at + 1;
+    if (isNarrowing) bytes.set(wide.subarray(0, 4), shift);
+    else wide.set(bytes.subarray(2, 10), shift);
+    return bytes.join();
+  }
+  function setIn<T, U>(target: T, source: U): string {
+    target.set(source);
+    return target.join();
+  }
+  function sorted(first: f64, second: f64): string {
+    const all = new Float64Array(2);
+    all.set([first, second]);
+    return all.sort().join();
+  }
   function hashStep(hash: i32, next: i32): i32 {
     hash = hash * 31 + next;
     hash = hash & hash;
@@ -74,7 +91,7 @@ const EXPRESSIONS = {
     s.endsWith(t, i); s.endsWith(t); s.padStart(i, t); s.padEnd(i, t); s.repeat(i); s.replace(t, u); s.replaceAll(t, u)
     s.split(t).join("|"); s.split(t, i).length; s < t; s <= t; s > t; s >= t; s == t; s + t; s || t; s && t; !s; choose(s)
     [s, t, u].sort().join("|"); [s, t].join(u); [s, t].indexOf(u); \`\${s}-\${i}-\${x}\`; encodeURIComponent(s); encodeURI(s)
-    decodeURIComponent(encodeURIComponent(s)); String.fromCharCode(65 + i * i, l); String.fromCodePoint(l * 128)`,
+    decodeURIComponent(encodeURIComponent(s)); String.fromCharCode(65 + i * i, l); String.fromCharCode(65, i); String.fromCodePoint(l * 128)`,
   arrays: `
     a.at(i); a.slice(i, j); a.splice(i, j); (a.splice(i, j), a); (a.splice(i), a); a.fill(7, i, j); a.copyWithin(i, j, k); a.concat(b)
     a.indexOf(i, j); a.lastIndexOf(i, j); a.includes(i, j); a.reverse(); a.pop(); a.shift(); (a.unshift(i), a); (a.push(i), a); a.join(s)
@@ -82,6 +99,10 @@ const EXPRESSIONS = {
     a.reduceRight((sum, v) => sum * 2 + v, 0); a.every((v) => v > 0); a.some((v) => v < 0); [x, y].includes(x); [x, y].indexOf(x); [x, y].join()
     [i > 0, j > 0].join(s); [p, q].join(s); mixed(l).sort((v, z) => v - z); mixed(l).sort((v, z) => (v >> 11) - (z >> 11)); mixed(l).reverse()
     mixed(l).sort((v, z) => (z % 3) - (v % 3)); mixed(l).sort((v, z) => (z >> 12) - (v >> 12)); mixed(l).sort((v, z) => 0)`,
+  "typed arrays": `
+    widen(i, true); widen(i, false); widen(p, false); sorted(x, y); sorted(-x, y)
+    ${["Int8", "Uint8", "Uint8Clamped", "Int16", "Uint16", "Int32", "Uint32"].flatMap((type) => ["x", "x * 101", "p"].map((value) =>
+      `setIn(new ${type}Array(1), [${value}])`)).join(";")}`,
   "maps and sets": `churn(l); countKeys(x, y); new Map<string, i32>().set(s, i).get(t); new Set<string>().add(s + t).has(u)`,
   numbers: `
     parseInt(n); parseInt(n.slice(0, 9), r); parseFloat(n); x.toString(); parseFloat((x / y + 0).toString()); parseFloat((x * y + 0).toString()); Math.round(0.49999999999999994); p.toString(r); w.toString(r); x % y; x < y; !x
@@ -107,9 +128,10 @@ const IN_A_PROGRAM = `
     else return value.toString();
   }
   export function reset(): void { heap.reset(); }
+  function bytesOf(wide: Uint16Array): Uint8Array { return Uint8Array.wrap(wide.buffer); }
   function list<T>(values: T[]): T[] { return values; }
   function time(text: string): i64 { return Date.parse(text).getTime(); }`;
-const IN_NODE = `const list = Array.from, abs = Math.abs, time = Date.parse;`;
+const IN_NODE = `const list = Array.from, abs = Math.abs, time = Date.parse, bytesOf = (wide) => new Uint8Array(wide.buffer);`;
 
 /** Whether what a program gave, or `undefined` if it trapped, is what Node.js did. */
 function agree(got, expected, mayOverflow) {

@@ -11,6 +11,10 @@ const PLAN = "class Plan { percent: i32 = 1; limit: i32 = 50; }";
 
 /** What the test is named, declarations, and the body of a function of `n`, which is 0, 1, 2 and 3 in turn. */
 const AGREE = [
+  ["a literal that gives every field runs no initializer, and no constructor of a base", `let last = 0;
+    class Paper { sheet: i32 = ++last; constructor() { last += 100; } } class Line extends Paper { amount: i32 = ++last; }
+    class Note { text: string = [""][last]; }`,
+    `last = n; const line: Line = { sheet: 7, amount: n }, note: Note = { text: "ab" }; return [line.sheet, line.amount, note.text.length, last];`],
   ["a statement after a switch whose cases may break is run", "", `let paid = 0;
     if (n > 0) { switch (n) { case 1: case 2: if (n < 2) break; throw new Error("no"); default: return 7; } paid = 50; } return paid;`],
   ["a change to a target that ends in `!` is made", `${BOX} let calls = 0; function same(box: Box): Box { calls++; return box; }
@@ -136,6 +140,9 @@ const REFUSED = [
     "const plan: Base = new Sub(); return plan.fee();", /another default for `p`/],
   ["a default that is worked out for `super`", `function usual(): i32 { return 1; } class Base { days(x: i32 = usual()): i32 { return 30 + x; } }
     class Sub extends Base { days(x: i32 = usual()): i32 { return x > 1 ? super.days() : 0; } }`, "return new Sub().days(n);", /through `super`/],
+  ...["next()", "++last", "1 + (last += 1)"].map((initializer) => [`a literal that leaves out a field, and gives one that is otherwise \`${initializer}\``,
+    `let last = 0; function next(): i32 { return ++last; } class Line { id: i32 = ${initializer}; amount: i32 = 0; }`,
+    "const line: Line = { id: n }; return line.id;", /give every field/]),
   ["a setter in a literal", "class Order { id: i32; cents: i32; get price(): i32 { return this.cents; } set price(x: i32) { this.cents = x; } }",
     "const order: Order = { id: 77, price: 250 }; return order.price;", /is no field/],
   ["`this` in a static method that is inherited", `class Base { static who(): i32 { return 1; } static ask(): i32 { return this.who(); } }
@@ -202,6 +209,11 @@ for (const [name, declarations, body] of AGREE) {
 for (const [name, declarations, body, expected] of REFUSED) {
   test(`${name} does not build`, () => assert.rejects(asProgram(`${declarations}\nexport function run(n: i32): i32 { ${body} }`), expected));
 }
+
+test("a field that a literal leaves out has its initializer's value", async () => {
+  const program = await asProgram(sourceOf("let last = 4; class Line { id: i32 = ++last; amount: i32 = 0; }", "const line: Line = { amount: n }; return [line.id, line.amount];"));
+  assert.equal(program("run", 2), "5,2");
+});
 
 test("the message of an `assert` is worked out after its test, even if that holds", async () => {
   const program = await asProgram(`let log = ""; function note(text: string): string { return (log += text); }

@@ -189,7 +189,7 @@ function writeUnicode(text: string): void {
   writeHead(STRING, length);
   reserve(length);
   const units = changetype<usize>(text);
-  String.UTF8.encodeUnsafe(units, text.length, cursor, false, String.UTF8.ErrorMode.REPLACE);
+  String.UTF8.encodeUnsafe(units, text.length, cursor, false, String.UTF8.ErrorMode.ERROR);
   cursor += length;
 }
 

@@ -243,6 +243,10 @@ class Queue {
     return "Re: {note}.".replaceAll("{note}", note.trim());
   }
 
+  @message shorten(note: string, length: i32): string {
+    return note.slice(0, length);
+  }
+
   @message parse(text: string): i64 {
     return i64.parse(text);
   }
