@@ -15,5 +15,9 @@
 ## What is left
 
 The kernel counts a closed window as silence too. Over loopback, whose segments are large, a tester saw a steady reader of 2 kB a second or less reset. With an MTU of 1,500 it was not.
-The fix was kept, since a member that is shut out for a quarter of an hour is worse. Left to try: set the timeout only once a connection carries a stream.
-The case `clients/steady_slow_reader_is_reset` is expected to fail.
+So the timeout is now set only once an HTTP/1.1 connection carries a stream. HTTP/2 has its pings, and any other connection ends when a write has waited 30 s or it has been idle as long.
+A stream's reader that is so slow can still be reset, and then goes on from its place.
+
+**Cost.** If a client never takes the rest of an answer, the kernel keeps the closed socket for as long as its own rules say, and not for 60 s.
+
+**Test.** The case `clients/steady_slow_reader_is_reset`, which showed the bug just before the change. After it, on two busy cores, ten runs passed. Three more could not be set up while seven clusters and the simulator shared those cores.

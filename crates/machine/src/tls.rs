@@ -54,6 +54,8 @@ pub trait Transport: AsyncRead + AsyncWrite + Unpin + Send {
         &[]
     }
 
+    fn socket(&self) -> &TcpStream;
+
     /// Takes the connection away from its runtime.
     fn detach(self: Box<Self>) -> io::Result<Detached>;
 }
@@ -134,6 +136,10 @@ impl Tls {
 }
 
 impl Transport for TcpStream {
+    fn socket(&self) -> &TcpStream {
+        self
+    }
+
     fn detach(self: Box<Self>) -> io::Result<Detached> {
         Ok(Detached { socket: self.into_std()?, session: None, read_ahead: Vec::new() })
     }
@@ -142,6 +148,10 @@ impl Transport for TcpStream {
 impl Transport for TlsStream<BufReader<TcpStream>> {
     fn certificates(&self) -> &[CertificateDer<'static>] {
         self.get_ref().1.peer_certificates().unwrap_or_default()
+    }
+
+    fn socket(&self) -> &TcpStream {
+        self.get_ref().0.get_ref()
     }
 
     fn detach(self: Box<Self>) -> io::Result<Detached> {

@@ -42,8 +42,6 @@ const HEADER_BYTES_MAX: u32 = 16 << 10;
 /// It also ends an idle HTTP/1.1 connection.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 const PING_AFTER: Duration = Duration::from_secs(30);
-/// HTTP/1.1 has no ping, and a stream's small events would never fill the socket of a client that has vanished.
-const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(60);
 const HTTP2_PREFACE: &[u8; 24] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 pub async fn serve(listener: Listener, tls: Option<Tls>, api: Arc<Api>, threads: HttpThreads) {
@@ -74,7 +72,6 @@ pub async fn serve(listener: Listener, tls: Option<Tls>, api: Arc<Api>, threads:
 /// With whether the client speaks HTTP/2.
 async fn open(socket: TcpStream, tls: Option<Tls>) -> io::Result<(Stream, bool)> {
     socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
     // Not every kernel has it, and the connection works without.
     let _ = SockRef::from(&socket).set_tcp_notsent_lowat(SOCKET_UNSENT_BYTES_MAX);
     match tls {

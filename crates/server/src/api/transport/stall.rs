@@ -13,6 +13,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinHandle;
 use tokio::time::{Sleep, sleep};
@@ -22,6 +23,9 @@ use super::inflow::Inflow;
 use hopwire_machine::tls::Stream;
 
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// HTTP/1.1 has no ping, and a stream's small events would never fill the socket of a client that
+/// has vanished. Other connections go without, since the kernel also counts a slow reader as silent.
+const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_BYTES_PER_TURN: usize = 16 << 10;
 /// Enough to show a token, without waiting behind other strangers.
 const OPENING_BYTES: usize = 1 << 10;
@@ -33,6 +37,7 @@ pub struct Endless;
 pub struct StallGuard {
     /// Set once an HTTP/1 connection carries an [`Endless`] answer, which is its last.
     pub is_streaming: Arc<AtomicBool>,
+    has_unacknowledged_timeout: bool,
     stream: Stream,
     /// While a write is waiting.
     deadline: Option<Pin<Box<Sleep>>>,
@@ -50,6 +55,7 @@ impl StallGuard {
         let (opening_left, inflow) = (OPENING_BYTES, is_http2.then(Inflow::new));
         Self {
             is_streaming: Arc::default(),
+            has_unacknowledged_timeout: false,
             stream,
             deadline: None,
             read_this_turn: 0,
@@ -92,6 +98,11 @@ impl StallGuard {
         cx: &mut Context,
         write: impl FnOnce(Pin<&mut Stream>, &mut Context) -> Poll<io::Result<T>>,
     ) -> Poll<io::Result<T>> {
+        if self.is_streaming.load(Relaxed) && !self.has_unacknowledged_timeout {
+            let socket = SockRef::from(self.stream.socket());
+            socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+            self.has_unacknowledged_timeout = true;
+        }
         let written = write(Pin::new(&mut self.stream), cx);
         if written.is_pending() {
             let deadline = self.deadline.get_or_insert_with(|| Box::pin(sleep(WRITE_TIMEOUT)));
