@@ -13,4 +13,4 @@ A program may have 8 MiB of memory, so a version could cost far more.
 
 **Test.** `a_replaced_version_is_dropped_and_work_that_was_accepted_under_it_still_runs`, in `vm`. In the same measurement a controller's replicas now grow by 14 to 28 MB.
 
-**Cost.** Work that is under way across a deployment may compile its version once more. Every node's catalog still keeps each version's module and schema, which the feed, the audit and resends need. An audit still loads them all.
+**Cost.** Work that is under way across a deployment may compile its version once more. Every node's catalog still keeps each version's module and schema, which the feed, the audit and resends need. An audit loaded them all, until [a later fix](audit-outgrows-its-memory.md).

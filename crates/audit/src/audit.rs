@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use crate::digest::Fingerprint;
 use crate::keys::Retention;
-use crate::past::{Before, Past, Reach};
+use crate::past::{Before, Former, Past, Reach};
 use crate::replay::Case;
 use crate::source::Pass;
 use crate::sums::{count, message_of};
@@ -90,6 +90,9 @@ impl Audit {
             }
         };
         check_what_is_ahead(workspace.past.furthest(), &progress.digest, source, watcher)?;
+        if !self.is_temporary {
+            workspace.keep_modules_of(&self.sums, source.programs())?;
+        }
         progress.receipt_retention = self.receipt_retention;
         progress.believes_shorter_retentions = self.believes_shorter_retentions;
         progress.unjudged.get_or_insert_default();
@@ -242,7 +245,7 @@ impl Audit {
         is_export: bool,
         progress: &mut Progress,
     ) -> Result<()> {
-        let before = past.add(&window.transactions)?;
+        let Former { entries: before, is_whole } = past.add(&window.transactions)?;
         progress.entries += before.iter().map(|entries| entries.len() as u64).sum::<u64>();
         window.transactions.iter().for_each(|it| progress.versions.note(it));
         if let Some((start, listed)) = window.earlier_versions
@@ -269,7 +272,12 @@ impl Audit {
         // One transaction can be a hundred times the work of the next, so shares are kept small.
         let examined: Vec<_> = cases
             .with_max_len(SHARE_TRANSACTIONS)
-            .map(|(transaction, before)| self.examine(&transaction, &before, past, programs))
+            .map(|(transaction, mut before)| {
+                if !is_whole {
+                    past.fill_in(&transaction, &mut before)?;
+                }
+                self.examine(&transaction, &before, past, programs)
+            })
             .collect();
         window.findings.into_iter().for_each(|finding| note(&mut progress.findings, finding));
         for examined in examined {

@@ -64,7 +64,9 @@ impl Reuses {
         let mut findings = Vec::new();
         // This also frees them on every core.
         let last_use = |(before, _): (Vec<Before>, _)| Some(before.first()?.get()?.history_id);
-        let last_uses: Vec<_> = past.add(&uses)?.into_par_iter().zip(uses).map(last_use).collect();
+        // Uses have no state, so there is room for all that came before them.
+        let last_uses: Vec<_> =
+            past.add(&uses)?.entries.into_par_iter().zip(uses).map(last_use).collect();
         for (Transaction { id, records, .. }, earlier) in transactions.iter().zip(last_uses) {
             let Some(earlier) = earlier else { continue };
             let call = &records[0].call;

@@ -16,6 +16,7 @@
 mod audit;
 mod chain;
 mod cluster;
+mod compiled;
 mod digest;
 mod error;
 mod export;
@@ -30,6 +31,7 @@ mod single;
 mod slices;
 mod source;
 mod stream;
+mod summed;
 mod sums;
 mod workspace;
 

@@ -4,6 +4,8 @@
 //! It is kept in the same store that a replica uses, split by object so that all cores can read.
 
 use std::path::Path;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::{array, iter};
@@ -29,6 +31,11 @@ const BLOCK_BYTES: usize = 8 << 10;
 const SEGMENT_BYTES: u64 = 2 << 20;
 /// A window's entries are dealt out to the shards in about this many pieces at once.
 const DEALERS: usize = 64;
+/// How much of the states before a window's entries is held. The window's own size is no bound on them,
+/// since an entry of a few bytes can destroy the largest state.
+const HELD_BYTES_MAX: usize = 64 << 20;
+/// A state up to this size takes about what its entry does, and is always held.
+const SMALL_STATE_BYTES: usize = 256;
 
 pub(crate) struct Past {
     shards: Vec<Mutex<Shard>>,
@@ -39,6 +46,13 @@ pub(crate) struct Past {
 
 /// The entry before another in its history. It stays empty for the first.
 pub(crate) type Before = OnceLock<Entry>;
+
+/// What came before each entry of each transaction of a window.
+pub(crate) struct Former {
+    pub entries: Vec<Vec<Before>>,
+    /// If not, some that are empty had no room, and need [`Past::fill_in`].
+    pub is_whole: bool,
+}
 
 /// An entry for a shard, and where to put the one before it.
 type Dealt<'a> = (&'a (ObjectId, Entry), &'a Before);
@@ -103,7 +117,8 @@ impl Past {
 
     /// Returns what came before each entry of each transaction. Appending finds that anyway,
     /// where a later search for it would have to go back through a hot object's history.
-    pub fn add(&self, transactions: &[Transaction]) -> Result<Vec<Vec<Before>>> {
+    pub fn add(&self, transactions: &[Transaction]) -> Result<Former> {
+        let large_bytes = AtomicUsize::new(0);
         let blanks = |found: &Transaction| vec![Before::new(); found.entries.len()];
         let before: Vec<_> = transactions.par_iter().map(blanks).collect();
         let piece = transactions.len() / DEALERS + 1;
@@ -111,10 +126,25 @@ impl Past {
             transactions.par_chunks(piece).zip(before.par_chunks(piece)).map(deal).collect();
         (0..SHARDS).into_par_iter().with_max_len(1).try_for_each(|number| {
             let mut shard = self.shard(number);
-            deals.iter().flat_map(|deal| &deal[number]).try_for_each(|dealt| shard.add(*dealt))?;
+            deals
+                .iter()
+                .flat_map(|deal| &deal[number])
+                .try_for_each(|dealt| shard.add(*dealt, &large_bytes))?;
             Ok::<_, Error>(shard.store.keep_itself_up()?)
         })?;
-        Ok(before)
+        Ok(Former { entries: before, is_whole: large_bytes.into_inner() <= HELD_BYTES_MAX })
+    }
+
+    /// Looks up what [`Self::add`] had no room for.
+    pub fn fill_in(&self, transaction: &Transaction, before: &mut [Before]) -> Result<()> {
+        for ((object, entry), before) in transaction.entries.iter().zip(before) {
+            if before.get().is_none()
+                && let Some(last) = self.entry_at(object, entry.history_id.previous())?
+            {
+                *before = last.into();
+            }
+        }
+        Ok(())
     }
 
     /// Starts making one shard durable. It has had everything up to `through`, and is not being saved already.
@@ -157,7 +187,8 @@ impl Shard {
         Ok(Self { store, saved, position, state_bytes: 0 })
     }
 
-    fn add(&mut self, ((object, entry), before): Dealt) -> Result<()> {
+    /// `large_bytes` counts the window's large former states, whether or not they are held.
+    fn add(&mut self, ((object, entry), before): Dealt, large_bytes: &AtomicUsize) -> Result<()> {
         let mut last = self.store.head(object)?;
         // The store takes no gaps, and a forged history may have them.
         let seq = Seq(last.as_ref().map_or(0, |head| head.seq.0) + 1);
@@ -165,12 +196,16 @@ impl Shard {
         if last.as_ref().is_some_and(|head| head.history_id >= entry.history_id) {
             last = self.store.entry_at(object, entry.history_id.previous())?;
         }
-        if let Some(last) = last {
+        if let Some(last) = last
+            && let bytes = state_bytes(&last)
+            && (bytes <= SMALL_STATE_BYTES
+                || large_bytes.fetch_add(bytes, Relaxed) + bytes <= HELD_BYTES_MAX)
+        {
             before.set(last).expect("each entry is dealt once");
         }
         if entry.history_id > self.saved.cut {
             let (request, version) = (RequestKey::default(), entry.version.clone());
-            self.state_bytes += version.state.as_ref().map_or(0, |state| state.plain.len() as u64);
+            self.state_bytes += state_bytes(entry) as u64;
             self.store.append(object, Entry { seq, request, version, ..*entry })?;
         }
         Ok(())
@@ -194,6 +229,10 @@ impl Shard {
     }
 }
 
+fn state_bytes(entry: &Entry) -> usize {
+    entry.version.state.as_ref().map_or(0, |state| state.plain.len())
+}
+
 fn deal<'a>(
     (transactions, before): (&'a [Transaction], &'a [Vec<Before>]),
 ) -> [Vec<Dealt<'a>>; SHARDS] {
@@ -208,4 +247,42 @@ fn deal<'a>(
 /// Not by slot: all of one firm's objects may share that.
 fn shard_of(object: &ObjectId) -> usize {
     xxhash_rust::xxh3::xxh3_64(object.as_str().as_bytes()) as usize % SHARDS
+}
+
+#[cfg(test)]
+mod tests {
+    use hopwire_model::{Change, State, Time, Version};
+
+    use super::*;
+
+    #[test]
+    fn a_window_that_destroys_large_states_holds_only_some_and_finds_the_rest() {
+        const STATE_BYTES: usize = 200_000;
+        const OBJECTS: usize = HELD_BYTES_MAX / STATE_BYTES + 50;
+        let folder = tempfile::tempdir().unwrap();
+        let past = Past::open(folder.path(), 256 << 20, true).unwrap();
+        let window = |seq: u64, change: Change, state: Option<State>| {
+            Vec::from_iter((0..OBJECTS as u64).map(|number| {
+                let id = HistoryId { time: Time(seq * 1_000 + number), ..HistoryId::default() };
+                let version = Version { state: state.clone(), ..Version::default() };
+                let (request, hash) = Default::default();
+                let entry = Entry { seq: Seq(seq), history_id: id, request, change, version, hash };
+                let entries = vec![(format!("blob:{number}").parse().unwrap(), entry)];
+                Transaction { id, records: Vec::new(), entries }
+            }))
+        };
+        let large = State { plain: vec![7; STATE_BYTES].into(), tallies: Default::default() };
+        assert!(past.add(&window(1, Change::Created, Some(large))).unwrap().is_whole);
+
+        let destroying = window(2, Change::Destroyed, None);
+        let Former { mut entries, is_whole } = past.add(&destroying).unwrap();
+        let held = |entries: &[Vec<Before>]| -> usize {
+            entries.iter().flatten().filter_map(Before::get).map(state_bytes).sum()
+        };
+        assert!(!is_whole && held(&entries) <= HELD_BYTES_MAX);
+        for (transaction, before) in destroying.iter().zip(&mut entries) {
+            past.fill_in(transaction, before).unwrap();
+        }
+        assert_eq!(held(&entries), OBJECTS * STATE_BYTES);
+    }
 }

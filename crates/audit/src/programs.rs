@@ -68,6 +68,18 @@ impl Programs {
         self.versions.get(&hash).map(|module| &module.bytes)
     }
 
+    /// Of a version that it has.
+    pub(crate) fn name_of(&self, hash: Digest) -> &str {
+        &self.versions[&hash].schema.name
+    }
+
+    /// The version that has the kind as [`Self::kind`] gives it.
+    pub(crate) fn widest_version(&self, name: &str) -> Option<(Digest, &Bytes)> {
+        let kind = self.kind(name)?;
+        let mut versions = self.versions.iter().map(|(&hash, module)| (hash, &module.bytes));
+        versions.find(|&(hash, _)| self.kind_in(hash, name) == Some(kind))
+    }
+
     /// The same version, under the rules of `FORMAT` 12.
     pub(crate) fn interpreted(&self, hash: Digest) -> Result<&Interpreted> {
         let module = &self.versions[&hash];

@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::fmt::Display;
+use std::sync::LazyLock;
 
 use hopwire_model::{
     Change, Claim, Entry, HistoryId, LeasedRead, ObjectId, Record, Revision, Transaction, Verdict,
@@ -11,8 +12,11 @@ use hopwire_rules12::Finished;
 use hopwire_vm::{Invocation, Machine, Need, Step, World};
 use smallvec::SmallVec;
 
+use crate::compiled::Compiled;
 use crate::past::Before;
 use crate::{Check, Error, Finding, Programs, Result};
+
+static COMPILED: LazyLock<Compiled> = LazyLock::new(Compiled::default);
 
 thread_local! {
     static MACHINE: RefCell<Machine> = RefCell::default();
@@ -153,7 +157,8 @@ impl Case<'_> {
         let failed =
             |reason: &dyn Display| Error::Engine { hash: *program, reason: reason.to_string() };
         let step = MACHINE.with_borrow_mut(|machine| {
-            let loaded = machine.load(*program, module);
+            let loaded =
+                COMPILED.install(self.programs.name_of(*program), *program, module, machine);
             loaded.map(|()| machine.start(&invocation, Revision::UNBORN, &mut world))
         });
         match step.map_err(|error| failed(&error))? {

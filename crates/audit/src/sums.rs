@@ -73,6 +73,10 @@ impl Sum {
         Ok(Self { name: format!("{} by {}", self.name, fields.join(",")), ..self })
     }
 
+    pub(crate) fn kinds(&self) -> impl Iterator<Item = &str> {
+        self.terms.iter().map(|term| term.kind.as_str())
+    }
+
     pub(crate) fn zero(&self) -> Total {
         Total::zero(self.name.clone())
     }

@@ -114,6 +114,10 @@ impl Workspace {
         Ok((workspace, progress))
     }
 
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
     /// For between windows. It waits only if the disk has fallen so far behind that memory would
     /// pass its bound.
     pub fn keep_saving(&mut self, progress: &Progress) -> Result<()> {
@@ -173,18 +177,23 @@ impl Workspace {
     }
 
     fn write_standing(&self, body: &[u8]) -> Result<()> {
-        let draft = self.path.with_extension("new");
-        let mut file = File::options()
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600)
-            .open(&draft)
-            .at(&draft)?;
-        file.write_all(&[&Digest::of(body).0[..], body].concat()).at(&draft)?;
-        file.sync_all().and_then(|()| fs::rename(&draft, &self.path)).at(&draft)?;
+        write_whole(&self.path, &[&Digest::of(body).0[..], body].concat())?;
         self.folder.as_file().sync_all().at(&self.dir)
     }
+}
+
+/// After a crash the file is whole, or as it was. Its folder has yet to be synced.
+pub(crate) fn write_whole(path: &Path, bytes: &[u8]) -> Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::options()
+        .write(true)
+        .create(true)
+        .truncate(true)
+        .mode(0o600)
+        .open(&draft)
+        .at(&draft)?;
+    file.write_all(bytes).at(&draft)?;
+    file.sync_all().and_then(|()| fs::rename(&draft, path)).at(&draft)
 }
 
 impl Round {
@@ -228,7 +237,7 @@ mod tests {
     fn take_window(workspace: &mut Workspace, progress: &mut Progress) {
         let times = progress.entries + 1..=progress.entries + WINDOW;
         let window: Vec<_> = times.clone().map(transaction).collect();
-        for (time, before) in times.zip(workspace.past.add(&window).unwrap()) {
+        for (time, before) in times.zip(workspace.past.add(&window).unwrap().entries) {
             let found = before[0].get().map(|entry| (entry.history_id.time.0, entry.seq.0));
             assert_eq!(found, (time > OBJECTS).then(|| (time - OBJECTS, (time - 1) / OBJECTS)));
         }

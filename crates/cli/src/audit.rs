@@ -86,14 +86,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let started = Instant::now();
     let against = args.against.as_deref().map(KeptDigest::load).transpose()?;
     let mut source = args.reading.open()?;
-    let programs = source.programs();
-    let sums = args.sum.iter().map(|sum| Sum::parse(sum, programs)?.divided_by(&args.by, programs));
+    let sums = Sum::parse_all(&args.sum, &args.by, source.programs(), args.work.as_deref())?;
     let temporary = tempfile::Builder::new().prefix("hopwire-audit-").tempdir()?;
     let eras = source.programs().eras.clone();
     let from = args.from.map(|from| from.resolve(&eras)).transpose().map_err(Error::from)?;
     let audit = Audit {
         from: from.unwrap_or_default(),
-        sums: sums.collect::<Result<_, _>>()?,
+        sums,
         against,
         allows_later: args.allow_later,
         receipt_retention: (args.retention.or(source.receipt_retention()))

@@ -354,6 +354,28 @@ async fn a_work_folder_remembers_a_digest_only_if_it_matched_and_only_at_its_own
 }
 
 #[tokio::test]
+async fn a_nightly_sum_goes_on_over_a_day_on_which_its_program_did_not_run() {
+    let (cluster, scratch) = (TestCluster::start().await, tempfile::tempdir().unwrap());
+    let folder = |day: usize| scratch.path().join(day.to_string());
+    for (day, (opens, total)) in [(true, 100), (false, 100), (true, 200)].into_iter().enumerate() {
+        if opens {
+            cluster.commit(&format!("account:a{day}"), "open", json!({"balance": 100})).await;
+        }
+        let mut export = cluster.hopwire(["export"]);
+        if day > 0 {
+            export.arg("--after").arg(folder(day - 1));
+        }
+        run(export.arg(folder(day))).expect_code(0);
+        let audit = |sum: &str| {
+            let mut audit = hopwire(["audit", "--sum", sum, "--work"]);
+            run(audit.arg(scratch.path().join("books")).arg("--export").arg(folder(day)))
+        };
+        audit("account.balanse").expect_text("not a tally");
+        audit("account.balance").expect_code(0).expect_text(&format!("account.balance = {total}"));
+    }
+}
+
+#[tokio::test]
 async fn the_documented_query_leaves_out_objects_that_were_destroyed() {
     let cluster = TestCluster::start().await;
     cluster.commit("account:acme", "open", json!({"balance": 1000})).await;
