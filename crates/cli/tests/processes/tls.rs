@@ -10,7 +10,7 @@ use hopwire_local::Shape;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
-use crate::harness::{Background, TestCluster, committed, hopwire, run};
+use crate::harness::{Background, TestCluster, committed, eventually, hopwire, run};
 use crate::joining::{NewMachine, secure_cluster};
 use crate::ledger::Ledger;
 
@@ -34,6 +34,28 @@ async fn a_client_must_speak_tls_and_trust_this_clusters_authority() {
     run(status().env("HOPWIRE_CA", own)).expect_code(0);
     run(&mut status()).expect_code(4).expect_text("ca.pem");
     run(hopwire(["status", "--cluster"]).arg(cluster.folder().path())).expect_code(0);
+}
+
+#[tokio::test]
+async fn a_running_client_goes_by_what_its_file_of_authorities_holds_now() {
+    let (cluster, other) = (secure_cluster().await, tempfile::tempdir().unwrap());
+    run(hopwire(["init", "--tls", "--dir"]).arg(other.path())).expect_code(0);
+    let (manifest, file) = (cluster.manifest(), other.path().join("tls/ca.pem"));
+    let [foreign, own] = [&file, manifest.ca.as_ref().unwrap()].map(|it| fs::read(it).unwrap());
+    let trust = Trust::load(Some(&file)).unwrap();
+    let both = [&foreign[..], &own].concat();
+    for (pem, is_believed) in [(&foreign, false), (&both, true), (&vec![], true), (&foreign, false)]
+    {
+        fs::write(&file, pem).unwrap();
+        let client = Client::pinned_to([&manifest.nodes[0].url], &manifest.token).unwrap();
+        let client = client.with_trust(&trust);
+        let ask = async || client.request(Method::GET, "/v1/now", None, "").await;
+        if is_believed {
+            eventually("the node to be believed", async || ask().await.ok()).await;
+        } else {
+            assert!(matches!(ask().await, Err(Error::Unreachable { .. })));
+        }
+    }
 }
 
 #[test]
