@@ -93,6 +93,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Wrong answers | Status |
 |---|---|
+| [One node's outdated setting shortened the retention](one-node-shortens-the-retention.md) | Fixed |
 | [A late send commits after its resend was rejected](late-send-commits-after-its-rejection.md) | Open |
 | [A library's call pays again once its key has expired](library-pays-again-after-the-retention.md) | Open |
 | [A table that was sent again after a deployment was rejected](table-is-rejected-after-a-deployment.md) | Fixed, with a limit |
@@ -342,6 +343,8 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Stalls | Status |
 |---|---|
+| [A following backup never read the new authority](client-keeps-the-old-authority.md) | Fixed |
+| [Many deployed modules kept every new machine out](modules-keep-machines-out.md) | Fixed |
 | [A deployment under load turns ordinary trades away](deployment-turns-cold-trades-away.md) | Open |
 | [A large cluster takes 13 s to restart, where 6 to 8 are promised](restart-of-many-objects-is-slow.md) | Open |
 | [A pause in an overload takes a node past its limit on memory](overload-outgrows-the-memory-limit.md) | Open |
@@ -459,6 +462,9 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | Disks, restarts and the rest | Status |
 |---|---|
 | [A letter's retry can come before its time](retry-comes-before-its-time.md) | Open |
+| [Every module that was ever deployed is in a node's memory several times over](old-modules-stay-in-memory.md) | Open |
+| [An audit's memory grew with destroyed objects and with versions](audit-outgrows-its-memory.md) | Fixed |
+| [A day on which a program did not run stopped the nightly audit of its sum](quiet-day-stops-a-sum.md) | Fixed |
 | [A date in `Retry-After` was ignored, and a signed id could have full stops](webhooks-depart-from-their-standards.md) | Fixed |
 | [A closed standard error aborted a command](closed-standard-error-aborts-a-command.md) | Fixed |
 | [A member that was added to a collection's items could not be widened](widening-respells-a-default.md) | Fixed |

@@ -13,6 +13,8 @@ use crate::{
 };
 
 const ADDRESS_BYTES_MAX: usize = 512;
+/// Of all the modules that were ever deployed. A checkpoint holds them in one frame, which has room for 4 GiB.
+const MODULES_BYTES_MAX: usize = 1 << 30;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -281,6 +283,7 @@ impl Command {
             | Self::DeployOneWay(program)
             | Self::DeployDroppingRules { program, .. } => {
                 let Program { schema, module, .. } = program;
+                check_room_for(program, catalog)?;
                 if hopwire_vm::is_script(module) {
                     let past =
                         Vec::from_iter(catalog.versions_of(&schema.name).map(|past| &past.schema));
@@ -313,6 +316,19 @@ impl Command {
     }
 }
 
+/// A version that was deployed before needs none.
+fn check_room_for(program: &Program, catalog: &Catalog) -> Result<(), Rejection> {
+    let kept: usize = catalog.programs.values().map(|kept| kept.module.len()).sum();
+    if catalog.program(program.hash).is_none() && kept + program.module.len() > MODULES_BYTES_MAX {
+        return Err(Rejection::InvalidModule(format!(
+            "all the modules that a cluster has ever deployed can take {} MiB, and this one has no \
+             room; the versions in force go on running, and can be rolled back",
+            MODULES_BYTES_MAX >> 20
+        )));
+    }
+    Ok(())
+}
+
 impl From<Command> for Change {
     fn from(command: Command) -> Self {
         match command {
@@ -343,5 +359,27 @@ impl From<Command> for Change {
             Command::UseProtocol(to) => Self::UseProtocol(to),
             Command::Relocate { node, address, how } => Self::Relocate { node, address, how },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_module_is_refused_before_a_checkpoint_would_outgrow_its_frame() {
+        let module = Bytes::from(vec![0; 1 << 20]);
+        let version = |number: usize| Program {
+            hash: Digest::of(&number.to_le_bytes()),
+            schema: Default::default(),
+            module: module.clone(),
+        };
+        let (mut catalog, last) = (Catalog::example(), MODULES_BYTES_MAX / module.len());
+        catalog.programs.extend((1..last).map(version).map(|it| (it.hash, it.into())));
+        let change = Command::Deploy(version(last)).check(&catalog).unwrap();
+        catalog.apply(change, catalog.version()).unwrap();
+        let refusal = Command::Deploy(version(last + 1)).check(&catalog).err().unwrap();
+        assert!(refusal.to_string().contains("1024 MiB"));
+        assert!(Command::Deploy(version(1)).check(&catalog).is_ok());
     }
 }

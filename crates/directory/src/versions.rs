@@ -36,6 +36,8 @@ pub mod since {
     pub const LANE_NEWS: u32 = 27;
     /// A halt of a cluster that wrong clocks have closed has an entry in the log of changes.
     pub const LOGGED_HALTS: u32 = 28;
+    /// A new machine that speaks this takes the modules in pages. Here its own build is the gate.
+    pub const PAGED_MODULES: u32 = 28;
     /// The catalog records which store of personal data is the cluster's.
     pub const PERSONAL_IDENTITY: u32 = 28;
     /// Nodes keep personal values in a store outside the record.
@@ -44,6 +46,8 @@ pub mod since {
     pub const PROGRAMS_APART: u32 = 27;
     /// A scan passes over letters that cannot have been refused.
     pub const REFUSED_LETTERS: u32 = 27;
+    /// A leader asks the other replicas' nodes how long they keep receipts.
+    pub const RETENTIONS: u32 = 28;
     /// Annexes, the log of changes, and the attributes of tokens.
     pub const SCOPES: u32 = 27;
     /// Nodes tell each other their vitals, and how long programs wait.

@@ -50,9 +50,10 @@ impl Machine {
         let client =
             Client::pinned_to(&token.urls, &token.secret)?.with_trust(&self.trust(uses_tls)?);
         let client = Lookout::new(client).guarded();
-        let welcome: Welcome = client.command(Method::POST, "/v1/join", &enrolment).await?;
-        let config = kept.map_or_else(|| welcome.config(), Ok)?;
-        self.settle(config, &welcome, &key)
+        let ask = async |query: &str| {
+            client.command(Method::POST, &format!("/v1/join{query}"), &enrolment).await
+        };
+        self.settle(kept, ask("").await?, ask, &key).await
     }
 
     /// Becomes a new node in place of the one that has its name, which is revoked. It asks the nodes at
@@ -95,19 +96,33 @@ impl Machine {
         let client = client.as_of(cluster.catalog_version);
         let (key, path) = (PrivateKey::generate()?, format!("/v1/members/{name}/machine"));
         let newcomer = self.newcomer(&key, config.uses_tls());
-        let welcome = client.command(Method::PUT, &path, &newcomer).await?;
+        let ask = async |query: &str| {
+            client.command(Method::PUT, &format!("{path}{query}"), &newcomer).await
+        };
+        let welcome = ask("").await?;
         self.keys.save_key(name, &key)?;
-        self.settle(config, &welcome, &key)
+        self.settle(Some(config), welcome, ask, &key).await
     }
 
-    /// The configuration is written last, since it is what lets the node start.
-    fn settle(
+    /// The configuration is written last, since it is what lets the node start. `kept` is the one that
+    /// the machine has already, and `ask` repeats the request that was answered by `welcome`, with a query.
+    async fn settle(
         &self,
-        mut config: ClusterConfig,
-        welcome: &Welcome,
+        kept: Option<ClusterConfig>,
+        welcome: Welcome,
+        ask: impl AsyncFn(&str) -> Result<Welcome, hopwire_client::Error>,
         key: &PrivateKey,
     ) -> Result<ClusterConfig, LocalError> {
-        let (catalog, id) = (welcome.catalog()?, welcome.node);
+        let (mut catalog, id) = (welcome.catalog()?, welcome.node);
+        while let Some(lacked) = catalog.first_lacked_program() {
+            ask(&format!("?modules_from={lacked}")).await?.add_programs_to(&mut catalog)?;
+        }
+        let mut config = match kept {
+            // It has joined before, so the file is its own, and any edit there is meant for it.
+            Some(own) if own.joined.iter().any(|node| node.id == id) => own,
+            Some(copy) => welcome.config()?.located_by(copy),
+            None => welcome.config()?,
+        };
         let map = catalog.placement();
         let listed = NodeConfig {
             id,

@@ -1,6 +1,7 @@
 //! `cluster.toml`: what every node of a cluster is told before it starts.
 
 mod archive;
+mod copied;
 mod edits;
 #[cfg(any(test, feature = "testing"))]
 mod example;

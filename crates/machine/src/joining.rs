@@ -71,7 +71,7 @@ pub struct Welcome {
     pub node: NodeId,
     /// The text of `cluster.toml`.
     config: String,
-    /// Opaque.
+    /// Opaque. It may lack modules, which the machine then asks for with `modules_from`.
     catalog: String,
     /// Opaque. Null without TLS.
     sponsors: Option<String>,
@@ -100,16 +100,25 @@ impl Welcome {
         decode_part(&self.catalog, "catalog")
     }
 
+    /// Fails unless that includes the first which `catalog` lacks.
+    pub fn add_programs_to(&self, catalog: &mut Catalog) -> Result<(), ConfigError> {
+        let lacked = catalog.first_lacked_program();
+        catalog.take_programs_of(&self.catalog()?);
+        let is_further = catalog.first_lacked_program() != lacked;
+        is_further.then_some(()).ok_or_else(|| malformed("it lacks a module".into()))
+    }
+
     pub fn sponsors(&self) -> Result<Option<Sponsors>, ConfigError> {
         self.sponsors.as_ref().map(|it| decode_part(it, "list of sponsors")).transpose()
     }
 }
 
 fn decode_part<T: DeserializeOwned>(text: &str, name: &str) -> Result<T, ConfigError> {
-    from_text(text).ok_or_else(|| ConfigError::Malformed {
-        path: "the cluster's answer".into(),
-        cause: format!("its {name} does not decode"),
-    })
+    from_text(text).ok_or_else(|| malformed(format!("its {name} does not decode")))
+}
+
+fn malformed(cause: String) -> ConfigError {
+    ConfigError::Malformed { path: "the cluster's answer".into(), cause }
 }
 
 /// `folder` is that of `cluster.toml`. Nodes may share it, so a later catalog there is kept.

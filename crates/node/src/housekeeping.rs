@@ -309,6 +309,10 @@ impl Housekeeping {
                 self.lag.hear(from, (at, lag), view, out)
             }
             ToNode::ProgramWait(wait) => view.peers.note_program_wait(from, wait, view.now),
+            ToNode::AskRetention => {
+                out.send(from, Message::Node(ToNode::Retention(view.timing.receipt_retention)))
+            }
+            ToNode::Retention(retention) => view.peers.retentions.note(from, retention),
             ToNode::DiskHasRoom(overdrafts) => {
                 view.peers.overdrafts.note(from, overdrafts, view.now + view.timing.full_disk_lasts)
             }

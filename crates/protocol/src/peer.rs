@@ -67,6 +67,9 @@ pub enum ToNode {
     Vitals(Vitals),
     /// Programs wait this long for a thread at the sender. Needs protocol 27.
     ProgramWait(Duration),
+    /// From a controller's leader: how long the receiver is set to keep receipts. Needs protocol 28.
+    AskRetention,
+    Retention(Duration),
 }
 
 /// How a node is doing, for its peers to obey and to compare themselves with.

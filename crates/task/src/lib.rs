@@ -20,6 +20,7 @@ mod patience;
 mod peers;
 mod programs;
 mod reported;
+mod retentions;
 mod room;
 pub mod timing;
 

@@ -97,7 +97,8 @@ pub struct Timing {
     pub vote_cutoff: Duration,
     /// How often old attempts are closed and forgotten.
     pub forget_every: Duration,
-    /// For at least how long a resend gets its first answer. The leader's counts.
+    /// For at least how long a resend gets its first answer. The longest among a controller's
+    /// replicas counts.
     pub receipt_retention: Duration,
     /// How far from its date a dated id can be created. Unlike the rest, it must be the same on
     /// every node, and for ever.

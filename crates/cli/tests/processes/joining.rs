@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopwire_client::{Client, Method};
 use hopwire_local::{ArchiveConfig, ArchiveUrl, PortPair, Shape};
 use hopwire_machine::config::ClusterConfig;
-use hopwire_machine::joining::JoinToken;
+use hopwire_machine::joining::{JoinToken, first_catalog};
 use serde_json::{Value, json};
 
 use crate::harness::{
@@ -118,6 +118,49 @@ async fn one_command_and_a_token_make_a_node_that_serves_and_is_known_after_ever
     }
     pay_through(&ledger, &client).await;
     ledger.audit(&client).await;
+}
+
+#[tokio::test]
+async fn a_newcomer_takes_the_clusters_settings_and_more_modules_than_one_answer_holds() {
+    let cluster = secure_cluster().await;
+    let probe = include_bytes!("../../../../programs/probe/probe.wasm");
+    for fill in 0..8 {
+        // A custom section of 48 << 14 bytes, with an empty name.
+        let module = [&probe[..], &[0, 0x80, 0x80, 48, 0], &vec![fill; (48 << 14) - 1]].concat();
+        let file = cluster.folder().path().join("padded.wasm");
+        fs::write(&file, module).unwrap();
+        run(cluster
+            .hopwire(["deploy", "--patience=60s", "--ca"])
+            .args([cluster.manifest().ca.unwrap(), file]))
+        .expect_code(0);
+    }
+    let running = ClusterConfig::load(&cluster.folder().config_path()).unwrap();
+    let (receipt_retention, replace_after) =
+        (running.receipt_retention / 7, Duration::from_secs(7));
+    let stale = ClusterConfig { receipt_retention, replace_after, ..running.clone() };
+    cluster.kill("north-2").unwrap();
+    let [joiner, heir] = ["south-1", "north-2"].map(|name| NewMachine::new(&cluster, name));
+    let token = invite(&cluster, "5m");
+    for (machine, mut command) in [(&heir, heir.replace(&cluster)), (&joiner, joiner.join(&token))]
+    {
+        let path = machine.folder.join("cluster.toml");
+        stale.save(&path).unwrap();
+        command.arg("--no-run");
+        eventually("the machine to be admitted", async || {
+            run(&mut command).stdout.contains("is now at").then_some(())
+        })
+        .await;
+        let written = ClusterConfig::load(&path).unwrap();
+        assert_eq!(ClusterConfig { joined: Vec::new(), ..written }, running);
+        let catalog = first_catalog(&machine.folder, running.cluster_id).unwrap();
+        assert!(catalog.versions().count() >= 8 && catalog.first_lacked_program().is_none());
+    }
+
+    let path = joiner.folder.join("cluster.toml");
+    let edited = ClusterConfig { replace_after, ..ClusterConfig::load(&path).unwrap() };
+    edited.save(&path).unwrap();
+    run(joiner.join(&token).arg("--no-run")).expect_code(0);
+    assert_eq!(ClusterConfig::load(&path).unwrap(), edited, "a repeat undoes no edit");
 }
 
 #[tokio::test]

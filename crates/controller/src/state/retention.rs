@@ -4,12 +4,17 @@
 //! that its transaction committed. So a controller keeps its own *uptime*, which its leaders
 //! measure and log, and notes now and then which outcomes it has. A receipt expires when such a
 //! note is old enough. This is all in the state machine, so replicas agree whatever their settings.
+//!
+//! Each node has a setting of its own, and one may be out of date. So a leader goes by the longest among
+//! the replicas, and lets nothing expire on its own word alone.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use hopwire_model::{Moment, Retentions, Sent, Time};
-use hopwire_task::View;
+use hopwire_directory::since;
+use hopwire_model::{ControllerId, Moment, Retentions, Sent, Time};
+use hopwire_protocol::{Message, ToNode};
+use hopwire_task::{Outputs, View};
 use serde::{Deserialize, Serialize};
 
 /// About as many notes are kept, and a receipt may outlive its retention by three such parts.
@@ -26,7 +31,7 @@ pub struct Retention {
     /// By that uptime, every receipt from before that time was here. Oldest first.
     notes: VecDeque<(Duration, Time)>,
     expired_before: Time,
-    /// The setting of the leader under which receipts last expired.
+    /// The setting under which receipts last expired.
     expired_under: Duration,
     used: Retentions,
 }
@@ -37,7 +42,7 @@ pub struct Aging {
     /// All of it passed after the last such command had committed.
     pub elapsed: Duration,
     pub keep_for: Duration,
-    /// Its setting, which is that without the grace.
+    /// The setting, which is that without the grace.
     pub retention: Duration,
 }
 
@@ -109,7 +114,14 @@ impl Stopwatch {
     ///
     /// A request grows old by the `closed` timestamp, so receipts must not age while the witnesses
     /// stand still. Nor must they while any `is_withheld` by the archive.
-    pub fn read(&mut self, closed: Time, is_withheld: bool, view: &View) -> Option<Aging> {
+    pub fn read(
+        &mut self,
+        controller: ControllerId,
+        closed: Time,
+        is_withheld: bool,
+        view: &View,
+        out: &mut Outputs,
+    ) -> Option<Aging> {
         let last = self.read_at.replace(view.now).filter(|_| !self.is_stopped)?;
         let before = if self.passed == Time(0) { closed } else { self.passed };
         self.passed = view.passed_time()?.max(before);
@@ -118,10 +130,13 @@ impl Stopwatch {
             self.counted += elapsed.min(2 * view.timing.forget_every);
         }
         let part = view.timing.receipt_retention / PARTS;
-        self.is_stopped = self.counted >= if self.is_idle { part } else { part.min(LOG_EVERY_MAX) };
-        let retention = view.timing.receipt_retention;
-        let keep_for = retention.saturating_add(view.timing.grace());
-        self.is_stopped.then_some(Aging { elapsed: self.counted, keep_for, retention })
+        if self.counted < if self.is_idle { part } else { part.min(LOG_EVERY_MAX) } {
+            return None;
+        }
+        let retention = consult_replicas(controller, view, out)?;
+        let keep_for = retention.saturating_add(view.timing.grace_under(retention));
+        self.is_stopped = true;
+        Some(Aging { elapsed: self.counted, keep_for, retention })
     }
 
     pub fn restart(&mut self, now: Moment) {
@@ -131,6 +146,19 @@ impl Stopwatch {
     pub fn note_activity(&mut self) {
         self.is_idle = false;
     }
+}
+
+/// The longest retention of the nodes that hold `controller`, or `None` until another has told its own.
+/// It asks them again, so that the next call knows of any edit.
+fn consult_replicas(controller: ControllerId, view: &View, out: &mut Outputs) -> Option<Duration> {
+    let own = view.timing.receipt_retention;
+    let hosts = &view.placement().replicas(controller).hosted;
+    let others = || hosts.nodes().filter(|&node| node != view.me);
+    if !view.catalog().may_use(since::RETENTIONS) || others().next().is_none() {
+        return Some(own);
+    }
+    others().for_each(|node| out.send(node, Message::Node(ToNode::AskRetention)));
+    Some(view.peers.retentions.longest_of(others())?.max(own))
 }
 
 /// A resend needs an open cluster, and a date from most witnesses. This node's clock runs on for

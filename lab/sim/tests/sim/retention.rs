@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use hopwire_check::probe;
 use hopwire_consensus::Tuning;
-use hopwire_model::ControllerId;
+use hopwire_model::{ControllerId, NodeId};
 use hopwire_node::{Request, Timing};
 use hopwire_protocol::{Answer, Failure};
 use hopwire_sim::Plan;
@@ -43,6 +43,31 @@ pub fn pass(world: &mut World, span: Duration) {
 fn cut_power(world: &mut World, span: Duration) {
     world.placement().nodes().for_each(|node| world.crash(node, Death::PowerCut, span));
     world.run_for(span + ms(9_000));
+}
+
+/// Starts `node` again with another setting.
+fn edit_retention(world: &mut World, node: NodeId, retention: Duration) {
+    world.set_retention(retention);
+    world.crash(node, Death::Killed, ms(10));
+    world.run_for(ms(6_000));
+}
+
+#[test]
+fn a_retention_is_shortened_only_once_every_replica_has_the_shorter_one() {
+    let timing = Timing { receipt_retention: 100 * RETENTION, ..Timing::default() };
+    let mut world = stage_planned(Plan { timing, ..Plan::ordinary(1, 3) });
+    let (cells, stale) = (open_cells(&mut world), leader(&world, 0));
+    edit_retention(&mut world, stale, RETENTION);
+    pass(&mut world, RETENTION);
+    assert_eq!(leader(&world, 0), stale, "the preferred leader has taken over again");
+    assert_eq!(pay(&mut world, &cells), 1);
+    pass(&mut world, 2 * RETENTION + SLACK);
+    assert_eq!(pay(&mut world, &cells), 1);
+
+    let others = Vec::from_iter(world.placement().replicas(ControllerId(0)).other_than(stale));
+    others.into_iter().for_each(|node| edit_retention(&mut world, node, RETENTION));
+    pass(&mut world, RETENTION + SLACK);
+    assert_eq!(pay(&mut world, &cells), 2);
 }
 
 #[test]

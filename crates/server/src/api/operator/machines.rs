@@ -6,17 +6,17 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use hopwire_directory::{Catalog, Command, MachineChange, PublicKey, Rejection};
+use hopwire_directory::{Catalog, Command, MachineChange, PublicKey, Rejection, since};
 use hopwire_model::{Digest, GroupId, NodeId};
 use hopwire_node::Request;
 use http::HeaderMap;
 use http::request::Parts;
 use serde::{Deserialize, Serialize};
 use tracing::info;
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::{catalog, revoking, tokens};
-use crate::api::input::{self, InPath};
+use crate::api::input::{self, InPath, InQuery};
 use crate::api::problem::{Code, Problem};
 use crate::api::{Api, Reply, Shared, access, ok};
 use crate::peer::Announcement;
@@ -36,6 +36,20 @@ const ENROLMENT_BYTES_MAX: usize = 4 << 10;
 struct InvitationTerms {
     /// A day at most.
     expires_in_seconds: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Page {
+    /// Repeats a request, for the modules that its answer had no room for, from the one with this hash on.
+    modules_from: Option<String>,
+}
+
+impl Page {
+    fn start(&self) -> Result<Option<Digest>, Problem> {
+        let start = self.modules_from.as_deref().map(str::parse).transpose();
+        start.map_err(|_| Code::InvalidParameter.because("`modules_from` must be a module's hash"))
+    }
 }
 
 #[derive(Serialize, ToSchema)]
@@ -87,13 +101,17 @@ pub async fn invite(State(api): Shared, headers: HeaderMap, body: Body) -> Reply
 ///
 /// The same machine may ask again, whatever has become of the token.
 #[utoipa::path(
-    post, path = "/v1/join", tag = "cluster", request_body = Enrolment,
+    post, path = "/v1/join", tag = "cluster", params(Page), request_body = Enrolment,
     responses((status = 200, body = Welcome, description = "The directory has saved it")),
 )]
-pub async fn join(State(api): Shared, request: axum::extract::Request) -> Reply {
+pub async fn join(
+    State(api): Shared,
+    InQuery(page): InQuery<Page>,
+    request: axum::extract::Request,
+) -> Reply {
     let (parts, body) = request.into_parts();
     let span = crate::api::security_log::span(&api, &parts);
-    let joining = tracing::Instrument::instrument(enrol(&api, &parts, body), span);
+    let joining = tracing::Instrument::instrument(enrol(&api, &parts, page.start()?, body), span);
     joining.await.inspect_err(|problem| {
         if problem.is_unauthorized() {
             api.failed_logins.note(&api, &parts, problem);
@@ -101,12 +119,12 @@ pub async fn join(State(api): Shared, request: axum::extract::Request) -> Reply 
     })
 }
 
-async fn enrol(api: &Api, head: &Parts, body: Body) -> Reply {
+async fn enrol(api: &Api, head: &Parts, page: Option<Digest>, body: Body) -> Reply {
     let headers = &head.headers;
     let invitation = access::token_hash(headers)?;
     let body = input::body(body, ENROLMENT_BYTES_MAX, None).await?;
     let Enrolment { name, region, machine, claim } = input::parse_json(&body)?;
-    let claim = Digest::of(claim.to_string().as_bytes());
+    let (claim, protocol) = (Digest::of(claim.to_string().as_bytes()), machine.protocol);
     // The answer holds the cluster's secret, so it must not rest on an old catalog. And only one
     // who is invited may write to the directory's log.
     access::refresh_for_stranger(api, head).await?;
@@ -120,7 +138,7 @@ async fn enrol(api: &Api, head: &Parts, body: Body) -> Reply {
     }
     let catalog = api.node.catalog();
     let node = catalog.enrolled_by(&claim).filter(|&node| catalog.is_admitted(node));
-    welcome(api, &catalog, node.ok_or(Rejection::RevokedKey)?)
+    welcome(api, &catalog, node.ok_or(Rejection::RevokedKey)?, protocol, page)
 }
 
 /// Tells every node that a node's machine, with its disk, has other addresses.
@@ -190,15 +208,17 @@ pub async fn log_own_address(api: Arc<Api>) {
 /// Revokes a node, and adds a new one with its name, to which its replicas move.
 #[utoipa::path(
     put, path = "/v1/members/{name}/machine", tag = "cluster",
-    params(("name" = String, Path, example = "east-1"), input::Seen), request_body = Newcomer,
+    params(("name" = String, Path, example = "east-1"), input::Seen, Page), request_body = Newcomer,
     responses((status = 200, body = Welcome, description = "The directory has saved it")),
 )]
 pub async fn replace(
     State(api): Shared,
     InPath(name): InPath<String>,
+    InQuery(page): InQuery<Page>,
     headers: HeaderMap,
     body: Body,
 ) -> Reply {
+    let page = page.start()?;
     let (machine, catalog): (Newcomer, _) = (json(body).await?, catalog::refreshed(&api).await?);
     let key = machine.key.clone();
     // A repeat finds its own node under that name.
@@ -214,7 +234,7 @@ pub async fn replace(
     }
     let catalog = api.node.catalog();
     let node = catalog.holder_of(&key).filter(|&node| catalog.is_admitted(node));
-    welcome(&api, &catalog, node.ok_or(Rejection::RevokedKey)?)
+    welcome(&api, &catalog, node.ok_or(Rejection::RevokedKey)?, machine.protocol, page)
 }
 
 /// Shuts a node's machine out for good. Its replicas move, and the node is then retired.
@@ -275,7 +295,14 @@ fn check_newcomer(
     })
 }
 
-fn welcome(api: &Api, catalog: &Catalog, node: NodeId) -> Reply {
+/// `protocol` is the newcomer's.
+fn welcome(
+    api: &Api,
+    catalog: &Catalog,
+    node: NodeId,
+    protocol: u32,
+    page: Option<Digest>,
+) -> Reply {
     // If this node is a copy, the newcomer would list the original, and lend it the copy's catalog.
     if api.address(catalog, api.me).peer != api.config.address(api.me).peer {
         return Err(Code::NotReady.because("this node has yet to log its new address; try again"));
@@ -292,7 +319,8 @@ fn welcome(api: &Api, catalog: &Catalog, node: NodeId) -> Reply {
     let key = catalog.key(node).filter(|_| config.uses_tls());
     let sponsors = key.map(|key| sponsor(api, key)).transpose();
     let sponsors = sponsors.map_err(|error| Code::NotReady.because(error))?;
-    ok(&Welcome::new(node, &config, catalog, sponsors))
+    let page = (protocol >= since::PAGED_MODULES).then(|| catalog.page(page));
+    ok(&Welcome::new(node, &config, page.as_ref().unwrap_or(catalog), sponsors))
 }
 
 fn sponsor(api: &Api, newcomer: &PublicKey) -> Result<Sponsors, KeyError> {
