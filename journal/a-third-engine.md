@@ -38,6 +38,6 @@ so they show only that there is no large change.
 | With three hops | 86.2, 85.1, 125.6 | 102.0, 88.0, 93.9 |
 | Bytes of a `buy`'s last hop | 4,336 | 4,356 |
 | Seconds to build the program | 0.35 to 0.39 | 0.40 to 0.46 |
-| Lines that the frozen program's endless loop logs | 31,011 | 30,889 |
+| Lines that the frozen program's endless loop logs | 31,011 | 30,925 |
 
 That is under 0.1% more fuel in one place, and 0.3% with hops. The times of the builds also compare a release binary with a dev one. A cluster that has programs on several engines compiles and keeps each of them.

@@ -14,12 +14,14 @@ The fixes are in `crates/vm/quickjs/fixes.pl`. Each has a case in `sdk/typescrip
 | Lots went to the second and fourth of equal bids | A quicksort, which keeps ties only if the comparison answers 0 | Insertion and merging, with the arguments in the order that Node.js gives them. That order is the other way round for typed arrays |
 | Code after a `for await` ran before the generator's `finally` had ended | An error closed the iterator without awaiting it | The loop has a handler of its own |
 | * `for await` closed an iterator whose `next` had failed, and only by that accident closed a generator of rejected promises | The same unwinding | The handler knows when the loop is stepping, and the wrapper of an ordinary iterator closes it on a rejection |
+| * Two concurrent functions went on in another order, in one random program of 100,000 | An asynchronous `yield*` awaited the value that its iterator's `return` ended with, which took one more turn | It does not |
+| * An asynchronous `yield*` that was told to return a rejected promise threw, and never told its iterator | No handler round that `await` | The error goes to the iterator's `throw`, as in the standard and Node.js 20. Node.js 26 calls `next` |
 | A generator's `finally` never ran after an error in `groupBy` | No close on that path | It closes |
 | * `groupBy` gave its callback the global object as `this`, and read a key twice | | Mended |
 | A spread, `new Set`, `Array.from` and others closed an iterator that had failed. * `flatMap` closed one that had ended | One exit for all errors | They do not |
 | `Array.from` refused a null `Symbol.iterator` | | It takes it for none |
 | `{ ...text }` was empty | It returned at once for anything but an object | A string becomes an object first |
-| A spread kept a member that a getter had deleted | It listed the members once | If the source has a getter, it asks again for each |
+| A spread kept a member that a getter had deleted. * So did `Object.assign`, after a setter | It listed the members once | If either can run, it asks again for each |
 | A computed key became text after its value was worked out | | It does so first |
 | A proxy reported a getter as `undefined` | A flag was never set | It is set |
 | An array behind a proxy could not grow | A descriptor that said nothing of `writable` was taken to say false. * So was one that said true | Only false counts |
@@ -27,6 +29,7 @@ The fixes are in `crates/vm/quickjs/fixes.pl`. Each has a case in `sdk/typescrip
 | `sort` did not throw on a frozen array that was in order | It wrote only what had moved | It writes every item |
 | `join` on an array that holds itself overflowed the stack | | That item is empty, as in Node.js |
 | An assigned `stack` was among an error's keys. * Assigning `undefined` threw | | Neither |
+| * `Error.captureStackTrace` did nothing for an object that is no error | | It gives it a `stack` |
 | `Number` could be wrong in the last bit | It dropped all digits after the 38th | It keeps 770, and whether any later one is not zero |
 | `toString(3)` had other last digits | The standard leaves them open | They are worked out as Node.js does |
 | `fees.default / 2n` in a pattern failed the build. * So did `of / 2`, and a template before a slash | The look ahead took the slash for a regular expression | It knows that those end an operand |

@@ -96,6 +96,21 @@ static int emit_async_loop_start(JSParseState *parser, int label_step) {
     return is_stepping;
 }
 
+/// Awaits the top of the stack. If that is rejected, the error takes its place at `label_rejected`.
+static void emit_await_or_jump(JSParseState *parser, int label_rejected) {
+    int label_error = emit_goto(parser, OP_catch, -1);
+    emit_op(parser, OP_dup2);
+    emit_op(parser, OP_drop); // promise handler promise
+    emit_op(parser, OP_await);
+    emit_op(parser, OP_nip_catch);
+    int label_done = emit_goto(parser, OP_goto, -1);
+    emit_label(parser, label_error);
+    emit_op(parser, OP_nip);
+    emit_goto(parser, OP_goto, label_rejected);
+    emit_label(parser, label_done);
+    emit_op(parser, OP_nip);
+}
+
 static JSValue close_and_throw(JSContext *ctx, JSValueConst this, int count, JSValueConst *reason,
                                int magic, JSValueConst *iterator) {
     JS_Throw(ctx, js_dup(*reason));
@@ -108,6 +123,16 @@ static bool has_accessor(JSObject *object) {
     for (int i = 0; i < object->shape->prop_count; i++)
         if ((members[i].flags & JS_PROP_TMASK) == JS_PROP_GETSET) return true;
     return false;
+}
+
+static JSValue give_stack(JSContext *ctx, JSValueConst object) {
+    JSValue error = JS_NewError(ctx);
+    if (JS_IsException(error)) return error;
+    JSValue stack = js_error_get_stack(ctx, error);
+    JS_FreeValue(ctx, error);
+    int flags = JS_PROP_CONFIGURABLE | JS_PROP_WRITABLE | JS_PROP_THROW;
+    bool failed = JS_DefinePropertyValue(ctx, object, JS_ATOM_stack, stack, flags) < 0;
+    return failed ? JS_EXCEPTION : JS_UNDEFINED;
 }
 
 static JSValue js_array_join(JSContext *ctx, JSValueConst array, int count, JSValueConst *argument,

@@ -148,6 +148,19 @@ sub fix_iterators {
     in_function js_async_from_sync_iterator_next => 'JS_FreeValue(ctx, resolve_reject[0]);',
         '$& JS_FreeValue(ctx, resolve_reject[1]);';
 
+    # An asynchronous `yield*` does not await the value that its iterator's `return` ends with.
+    in_file 'static void emit_return(JSParseState *s, bool hasval);',
+        'enum { HAS_AWAITED_VALUE = 2 }; static void emit_return(JSParseState *s, int hasval);';
+    in_function emit_return => 'bool hasval', 'int hasval';
+    in_function emit_return => '== JS_FUNC_ASYNC_GENERATOR', '$& && hasval != HAS_AWAITED_VALUE';
+    in_file 'emit_label(s, label_return1);', 'if (is_async) {
+            for (int i = 0; i < 3; i++) emit_op(s, OP_nip);
+            emit_return(s, HAS_AWAITED_VALUE);
+        } $&';
+
+    # If it is told to return a promise that is rejected, it passes the error to its iterator's `throw`.
+    in_file '/* return handling */ if (is_async) emit_op(s, OP_await);', 'if (is_async) emit_await_or_jump(s, label_throw);';
+
     # An asynchronous generator that has ended answers every request that is waiting.
     in_function js_async_generator_resume_next =>
         'js_async_generator_reject(ctx, s, next->result); } goto done;',
@@ -173,7 +186,7 @@ sub fix_objects {
         'if (name == JS_ATOM_NULL) emit_op(s, OP_to_propkey); $&';
 
     # A spread takes the characters of a string, and asks whether each member is still there when its
-    # turn comes, since a getter may have changed that.
+    # turn comes, since a getter or a setter may have changed that.
     in_function JS_CopyDataProperties => 'if (JS_VALUE_GET_TAG(source) != JS_TAG_OBJECT)',
         'if (JS_IsString(source)) {
             val = JS_ToObject(ctx, source);
@@ -182,7 +195,7 @@ sub fix_objects {
             return ret;
         } $&';
     in_function JS_CopyDataProperties => 'if (p->is_exotic) {',
-        'if (has_accessor(p)) gpn_flags &= ~JS_GPN_ENUM_ONLY; $&';
+        'if (setprop || has_accessor(p)) gpn_flags &= ~JS_GPN_ENUM_ONLY; $&';
 
     in_function js_proxy_get_own_property => 'if (res < 0) return -1; if (target_desc_ret) {',
         'if (res < 0) return -1;
@@ -196,6 +209,8 @@ sub fix_objects {
         'if ((flags & (JS_PROP_HAS_WRITABLE | JS_PROP_WRITABLE)) == JS_PROP_HAS_WRITABLE)';
 
     # An error's `stack` takes any value, and is not among its keys.
+    # `captureStackTrace` gives one to any other object.
+    in_function js_error_capture_stack_trace => 'build_backtrace(', 'if (!JS_IsError(v)) return give_stack(ctx, v); $&';
     in_function js_error_set_stack => 'if (!JS_IsString(value))', 'if (false)';
     in_function js_error_set_stack => 'JS_PROP_C_W_E |',
         '(JS_IsError(this_val) ? JS_PROP_C_W_E & ~JS_PROP_ENUMERABLE : JS_PROP_C_W_E) |';
@@ -243,14 +258,16 @@ if ($ARGV =~ /quickjs\.c$/) {
         'if (base != 10 && isfinite(d)) return text_in_radix(ctx, d, base); $&';
     my $declarations = 'struct JSFunctionDef; struct JSParseState; struct BlockEnv; struct ValueSlot; struct array_sort_context;
         static void close_captured(struct JSFunctionDef *, int, DynBuf *),
-            copy_redeclared_parameters(struct JSFunctionDef *, DynBuf *), emit_flag(struct JSParseState *, int, int);
+            copy_redeclared_parameters(struct JSFunctionDef *, DynBuf *), emit_flag(struct JSParseState *, int, int),
+            emit_await_or_jump(struct JSParseState *, int);
         static int find_shared_parameter(struct JSFunctionDef *, JSAtom),
             find_var_of_body(JSContext *, struct JSFunctionDef *, JSAtom), emit_async_loop_start(struct JSParseState *, int),
             compare_typed(const void *, const void *, void *), sort_indices(JSContext *, uint32_t *, size_t, cmp_f, void *),
             write_sorted(struct array_sort_context *, JSValueConst, struct ValueSlot *, size_t);
         static bool has_label(struct BlockEnv *, JSAtom), has_accessor(JSObject *);
         static JSValue close_and_throw(JSContext *, JSValueConst, int, JSValueConst *, int, JSValueConst *),
-            js_array_join(JSContext *, JSValueConst, int, JSValueConst *, int), text_in_radix(JSContext *, double, int);';
+            js_array_join(JSContext *, JSValueConst, int, JSValueConst *, int), text_in_radix(JSContext *, double, int),
+            give_stack(JSContext *, JSValueConst);';
     in_file 'static int JS_InitAtoms(JSRuntime *rt);', "$declarations \$&";
 }
 fix_number_text if $ARGV =~ /dtoa\.c$/;

@@ -34,7 +34,7 @@ static ENGINES: [(&str, &[u8]); 3] = [
         include_bytes!("../quickjs/2.wasm"),
     ),
     (
-        "e4e21c2b04648483a522442d1933037e6615f4a5406d32c4b856d09662281963",
+        "eab405909d5067721ce2a3507af158db61c9b121ac2963613a884b29e62957c5",
         include_bytes!("../quickjs/3.wasm"),
     ),
 ];

@@ -45,6 +45,15 @@ export const CASES = {
     `const ended = (async function* () { yield 1; })(), stopped = (async function* () { yield 1; })();
       return Promise.all([ended.next(), ended.next(), ended.next(), ended.next(), stopped.return(2), stopped.next()].map(async (it) => (await it).done));`,
     [false, true, true, true, true, true]],
+  "yield* does not await what its iterator returns": [
+    `const inner = { [Symbol.asyncIterator]: () => ({ next: () => ({}), return: () => ({ done: true, value: Promise.resolve(1) }) }) };
+      const outer = (async function* () { yield* inner; })(); await outer.next(); return (await outer.return()).value instanceof Promise;`,
+    true],
+  // This is the answer of the standard and of Node.js 20. Node.js 26 calls `next`.
+  "yield* passes a rejection that it is told to return to its iterator's throw": [
+    `const inner = { [Symbol.asyncIterator]: () => ({ next: () => ({}), throw: (error) => ({ value: error }) }) };
+      const outer = (async function* () { yield* inner; })(); await outer.next(); return outer.return(Promise.reject(7));`,
+    { value: 7, done: false }],
   "for await waits for its iterator to close, and keeps the first error": [
     `async function* items() { try { yield 1; } finally { await 0; await 0; all.push("closed"); throw "second"; } }
       try { for await (const _ of items()) throw "first"; } catch (error) { all.push(error); } return all;`,
@@ -89,6 +98,9 @@ export const CASES = {
   "a spread leaves out what a getter has deleted": [
     "return Object.keys({ ...{ get a() { delete this.b; }, b: 1 } });",
     ["a"]],
+  "Object.assign leaves out what a setter has deleted": [
+    "const source = { a: 1, b: 2 }; return Object.keys(Object.assign({ set a(_) { delete source.b; } }, source));",
+    ["a"]],
   "a computed key becomes text before its value is worked out": [
     "const key = [1]; return { [key]: key.push(2) };",
     { 1: 2 }],
@@ -101,6 +113,9 @@ export const CASES = {
   "an error's stack takes any value, and is not among its keys": [
     "const error = new Error(); error.stack = undefined; error.stack = 'mine'; return [error.stack, Object.keys(error)];",
     ["mine", []]],
+  "any object can be given a stack": [
+    "const old = {}; Error.captureStackTrace(old); return [typeof old.stack, Object.keys(old)];",
+    ["string", []]],
   "every digit counts in reading a number": [
     "return ['9007199254740993.' + '0'.repeat(60) + '1', '9007199254740993.' + '0'.repeat(900) + '1', '9007199254740993.' + '0'.repeat(900), '0.' + '0'.repeat(323) + '9'.repeat(900)].map(Number);",
     [9007199254740994, 9007199254740994, 9007199254740992, 1e-323]],

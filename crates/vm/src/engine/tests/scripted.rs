@@ -102,7 +102,7 @@ fn so_does_a_script_for_the_third_javascript_engine() {
         ("litter", json!({}), "30; 4 read, 0 written, 0 logged"),
         ("dive", json!({"depth": 300}), "300; 2 read, 0 written, 0 logged"),
         ("dive", json!({"depth": 9999}), "stack_overflow index.ts:11: the program's calls nest too deeply; 1 read, 0 written, 0 logged"),
-        ("burn", json!({}), "out_of_fuel index.ts:33: the program ran for too long; look for an endless loop, or do less at once; 10 read, 0 written, 30889 logged"),
+        ("burn", json!({}), "out_of_fuel index.ts:33: the program ran for too long; look for an endless loop, or do less at once; 10 read, 0 written, 30925 logged"),
         ("hoard", json!({}), "out_of_memory index.ts:37: the program used more than 16777216 bytes of memory; do less at once; 3 read, 0 written, 0 logged"),
         ("crash", json!({}), "trapped index.ts:40: TypeError: cannot read property 'length' of undefined; 2 read, 0 written, 0 logged"),
     ]);
