@@ -9,7 +9,9 @@ A tester, which was a language model, sent a file of 1,000 as the operator `olga
 | Note the caller in a file beside the payments | No. After a disaster the file is sent from another machine, or from standard input |
 | Give all operators one set of keys | No. It changes what a stored receipt means, and two operators' counters would collide |
 | Look up every line for every operator | No. It costs a read for each line and each name |
-| **Look up 256 lines, evenly spread from the first, for each operator's name and the object's firm** | Built, in `crates/cli/src/send/other_callers.rs` |
+| **Look up 256 lines, evenly spread from the first, for each operator's name and each firm that the object names** | Built, in `crates/cli/src/send/other_callers.rs` |
+
+The first version took the firm only from an `@` in the id. A tester of the fix then had an operator pay a member's file again, from `account:acme`. So the object is now read too.
 
 The summary also says how many lines had committed before, so that a harmless repeat no longer looks like a second payment.
 

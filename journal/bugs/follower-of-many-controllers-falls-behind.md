@@ -28,6 +28,11 @@ The stored form is unchanged, but for drafts named `manifest.N.new`.
 
 The node first makes an empty read at the fresh cut, and takes the permit only for the page itself. That costs one more read for each range at each beat. A page that small could have been answered at once, but one transaction can make it megabytes, which only the permits bound.
 
+## A fault of the fix
+
+A tester of the fix made each sync of the folder fail after a second. The follower went on reporting new cuts, and with an emulated power cut 85 payments below the last one were lost.
+A failed commit had renamed its manifest, the writer took that for committed when it began again, and a report no longer waited for a commit. The writer now syncs the folder before it reads the manifest. The case is `copies/follower_reports_cuts_whose_sync_failed`.
+
 ## What is left
 
 - **A folder bears syncs of about 2 s, by reckoning, where 4 s are promised.** One round would need a manifest that may reach the disk before its history, and so a reader that checks the end of each file and can fall back on an earlier manifest. That is a change of the backup's format, and has not been tried.

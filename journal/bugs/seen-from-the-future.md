@@ -9,3 +9,4 @@ A script that sends a version just ahead of the present one is refused at first,
 An announcement of a new address while the directory is out of reach cannot ask, and is not checked.
 
 The test is `a_command_that_names_no_version_or_a_future_one_is_told_the_one_to_send`. The test beside it sent version 7 to a catalog of version 1, which pinned the bug, and now sends 1.
+A second reader found that this left out a node that is behind, so that has a test of its own, and the refusal is tried with the very next version.

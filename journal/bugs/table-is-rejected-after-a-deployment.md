@@ -14,6 +14,8 @@ After a version that added an argument, the whole file was called bad input. The
 
 ## What is left
 
-The spellings are all empty cells as texts, and all left out. A row with several, of which a deployment changed only some, still gets `key_reused`. So does one whose argument has since been dropped or has changed its type, unless it was a text or a number.
+The spellings are all empty cells as texts, and all left out. A row with several, of which a deployment changed only some, still gets `key_reused`. So can one whose argument has since been dropped or has changed its type.
+This entry first said that texts and numbers were safe. A tester of the fix showed that an empty text and `5.00` are not: `clients/paid_rows_are_rejected_after_an_argument_is_dropped`.
+More spellings would only move that limit. The fix to try is to give a caller the arguments' types of the version in its receipt.
 
 It costs nothing for a file that fits. The test is `a_table_that_is_sent_again_after_a_deployment_gets_its_receipts`.

@@ -85,7 +85,9 @@ impl Folder {
 
     pub fn roll_back(&mut self) -> Result<()> {
         (self.commits, self.unsynced, self.created) = Default::default();
-        self.check_is_held()
+        self.check_is_held()?;
+        // A commit that failed or was killed may have renamed its manifest, which the writer then reports.
+        files::sync_name(&self.path.join(files::MANIFEST))
     }
 
     pub fn replace(&mut self, path: &Path, contents: &[u8]) -> Result<()> {

@@ -18,7 +18,7 @@ const LOOKUPS_AT_ONCE: usize = 256;
 /// A controller that cannot be read would otherwise hold back the sends to all the others.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// A line that has committed for another operator or for its object's firm and not for this caller,
+/// A line that has committed for another operator or for a firm that its object names and not for this caller,
 /// and who sent it.
 pub async fn find_earlier_send<'a>(
     client: &Client,
@@ -26,23 +26,25 @@ pub async fn find_earlier_send<'a>(
 ) -> Option<(&'a Listed<'a>, String)> {
     let client = &client.clone().with_patience(PATIENCE);
     let tokens = client.tokens().await.ok()?;
-    let operators = tokens.iter().filter(|it| it.role == "operator").map(|it| it.name.as_str());
-    let operators = &BTreeSet::from_iter(operators);
+    let named = |role: &str| {
+        BTreeSet::from_iter(tokens.iter().filter(|it| it.role == role).map(|it| it.name.as_str()))
+    };
+    let (operators, members) = (&named("operator"), &named("member"));
     if operators.is_empty() {
         return None;
     }
     let sample = sends.iter().step_by(sends.len().div_ceil(LINES_MAX).max(1));
-    let lookups = sample.flat_map(|send| {
-        let firm = send.object.rsplit_once('@').map(|(_, firm)| ("member", firm));
-        let callers = operators.iter().map(|&name| ("operator", name)).chain(firm);
-        callers.map(move |caller| (send, caller))
-    });
-    let found = stream::iter(lookups).map(async |(send, (role, name))| {
+    let found = stream::iter(sample).map(async |send| {
         let Listed { object, key, .. } = send;
-        let theirs = client.receipt_of(role, name, object, key).await.ok()??;
-        let is_only_theirs = matches!(theirs, Outcome::Committed(_))
-            && client.receipt(object, key).await.is_ok_and(|own| own.is_none());
-        is_only_theirs.then(|| (send, format!("the {role} {name:?}")))
+        let firms = firms_of(client, object, members).await.into_iter().map(|it| ("member", it));
+        for (role, name) in operators.iter().map(|&it| ("operator", it)).chain(firms) {
+            let theirs = client.receipt_of(role, name, object, key).await.ok()?;
+            if matches!(theirs, Some(Outcome::Committed(_))) {
+                let own = client.receipt(object, key).await.ok()?;
+                return own.is_none().then(|| (send, format!("the {role} {name:?}")));
+            }
+        }
+        None
     });
     let mut found = found.buffered(LOOKUPS_AT_ONCE);
     while let Some(lookup) = found.next().await {
@@ -51,4 +53,13 @@ pub async fn find_earlier_send<'a>(
         }
     }
     None
+}
+
+/// Those of `members` that the object's id or one of its fields names, as its owner's does.
+async fn firms_of<'a>(client: &Client, object: &str, members: &BTreeSet<&'a str>) -> Vec<&'a str> {
+    let read =
+        if members.is_empty() { None } else { client.get(object, None).await.ok().flatten() };
+    let fields = read.iter().filter_map(|it| it.fields.as_object()).flat_map(|it| it.values());
+    let names = fields.filter_map(|it| it.as_str()).chain(object.split('@').skip(1));
+    Vec::from_iter(names.filter_map(|name| members.get(name).copied()))
 }

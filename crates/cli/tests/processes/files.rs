@@ -124,6 +124,12 @@ async fn a_file_that_another_operator_has_sent_is_not_paid_again_and_steers_no_t
     let wages = String::from_iter((1..=3).map(|it| payment(format!("wage-{it}"), 10)));
     send(&wages).expect_code(2).expect_text("line 2: the operator \"olga\" has already sent");
     assert_eq!(cluster.field("account:b", "balance").await, 10);
+    cluster.commit("account:own", "open", json!({"balance": 10, "firm": "acme"})).await;
+    let acme = cluster.client_as("member", "acme").await;
+    committed(acme.send_with_key("account:own", "pay", &arguments, "k").await);
+    let again =
+        json!({"object": "account:own", "message": "pay", "arguments": arguments, "key": "k"});
+    send(&again.to_string()).expect_code(2).expect_text("the member \"acme\" has already sent");
     send(&payment("bonus", 1)).expect_code(0);
     send(&payment("bonus", 1)).expect_code(0).expect_text("1 had committed before");
 

@@ -97,6 +97,12 @@ async fn a_command_goes_by_the_catalog_that_its_client_names() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_behind_a_commands_version_asks_the_directory_before_it_judges() {
+    let asked = asked("PUT /v1/quotas", &[("hopwire-seen", 2)]).await;
+    assert!(matches!(asked, Asked::Refresh), "{asked:?}");
+}
+
+#[tokio::test]
 async fn a_command_that_names_no_version_or_a_future_one_is_told_the_one_to_send() {
     for (line, body) in [
         ("POST /v1/programs", "module"),
@@ -109,8 +115,7 @@ async fn a_command_that_names_no_version_or_a_future_one_is_told_the_one_to_send
         ("DELETE /v1/nodes/east-1/drain", ""),
     ] {
         assert_rejected(line, &[TOKEN], body, (428, "seen_required")).await;
-        assert_rejected(line, &[TOKEN, ("hopwire-seen", "1000")], body, (428, "seen_required"))
-            .await;
+        assert_rejected(line, &[TOKEN, ("hopwire-seen", "1")], body, (428, "seen_required")).await;
         assert_rejected(line, &[TOKEN, SEEN, SEEN], body, (400, "invalid_parameter")).await;
     }
 }
