@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use hopwire_lane::InLine;
 use hopwire_model::letter::delivery;
-use hopwire_model::{Caller, ControllerId, Moment, ObjectId, StoreResult, Time};
+use hopwire_model::{Caller, ControllerId, Moment, ObjectId, Revision, StoreResult, Time};
 use hopwire_protocol::{BlockedLetter, Counter, Failure};
 use hopwire_task::timing::TICK;
 use hopwire_task::{Delivery, Footprint, Local, Outputs, View};
@@ -199,8 +199,15 @@ impl Dispatcher {
         settled
     }
 
-    /// Begins the deliveries that are due.
-    pub fn set_out(&mut self, from: ControllerId, outbox: &Outbox, view: &View, out: &mut Outputs) {
+    /// Begins the deliveries that are due. `revision_of` reads a letter's latest revision.
+    pub fn set_out(
+        &mut self,
+        from: ControllerId,
+        outbox: &Outbox,
+        mut revision_of: impl FnMut(&ObjectId) -> Option<Revision>,
+        view: &View,
+        out: &mut Outputs,
+    ) {
         self.rounds.retain(|_, round| !round.is_empty());
         self.posters.pacing.release_due(view);
         self.posters.windows.forget(view.now);
@@ -214,6 +221,13 @@ impl Dispatcher {
                     break;
                 };
                 let Some(waiting) = outbox.get(&letter) else { continue };
+                // Its refusal was slow to commit, or the answer to an earlier try has put it here.
+                let retry =
+                    (waiting.retries > 0).then(|| retry_time(waiting, revision_of(&letter)));
+                if let Some(time) = retry.filter(|&time| time > now) {
+                    round.agenda.insert(time, letter, waiting.poster);
+                    continue;
+                }
                 let look = Look { letter, waiting, place_of, now };
                 if self.may_go(&look, round, outbox, view, out) {
                     let (serial, delivery) = self.begin(look, round, outbox, view, out);
@@ -234,11 +248,6 @@ impl Dispatcher {
         out: &mut Outputs,
     ) -> bool {
         let mut look_again = |time, poster| round.agenda.insert(time, letter.clone(), poster);
-        // The answer to an earlier try has put it here, before the time of this one.
-        if waiting.retries > 0 && first_look(waiting) > now {
-            look_again(first_look(waiting), waiting.poster);
-            return false;
-        }
         let place = place(letter, waiting);
         let ahead = place.and_then(|place| self.lines.before(place));
         // The first of a shared line is watched, and goes out of turn if its poster is held
@@ -374,4 +383,11 @@ struct Look<'a> {
 
 fn first_look(waiting: &Waiting) -> Time {
     waiting.due.map_or(waiting.sent.time, |due| due.max(waiting.sent.time))
+}
+
+/// A retry's `due` was counted from when the refused delivery began, which is the time in the revision
+/// that it wrote. The pause is to be counted from that delivery's commit instead.
+fn retry_time(waiting: &Waiting, written: Option<Revision>) -> Time {
+    let pause = waiting.due.zip(written).map(|(due, written)| due.since(written.parts().0));
+    first_look(waiting).max(waiting.sent.time + pause.unwrap_or_default())
 }

@@ -1,10 +1,10 @@
 //! Each letter appends to a *gate* of its own, a cell that is opened late. Until then it is refused.
 
-use hopwire_check::probe;
+use hopwire_check::{Call, probe};
 use hopwire_model::{Verdict, letter, value};
 use hopwire_node::{NamedCall, Priority, Request};
-use hopwire_protocol::Answer;
-use hopwire_sim::interface::{JUST_SENT, operator};
+use hopwire_protocol::{Answer, Found};
+use hopwire_sim::interface::{self, JUST_SENT, operator};
 use hopwire_sim::world::World;
 use rand::Rng;
 use serde_json::{Value, json};
@@ -103,4 +103,27 @@ fn a_letter_that_is_tried_by_policy_and_by_hand_arrives_once_unless_it_is_cancel
     }
     println!("{by_hand} letters were retried by hand amid faults");
     assert!(by_hand > 20);
+}
+
+#[test]
+fn no_retry_comes_sooner_after_its_refusal_than_its_policy_says() {
+    for seed in seeds() {
+        let mut squall = Squall::<()>::new(seed, |kind| {
+            kind["messages"][2]["retry"] = json!({ "every_ms": 1_000, "times": 8 });
+        });
+        let letters = post(&mut squall.world);
+        (0..600).for_each(|_| drop(squall.blow()));
+        let mut world = squall.end();
+        for letter in letters {
+            let call = Call::History { object: letter, after: 0, limit: 100, at: None };
+            let answer = world.ask(GATEWAY, interface::request(&call, Priority::FIRST, ms(5_000)));
+            let Answer::Found { found: Found::History(entries), .. } = answer else {
+                panic!("{answer:?}")
+            };
+            let refusals = Vec::from_iter(entries[1..].iter().map(|it| it.history_id.time));
+            assert!(refusals.len() > 5, "{refusals:?}");
+            // The time at which a letter is due is rounded down to a millisecond.
+            assert!(refusals.windows(2).all(|it| it[1].since(it[0]) > ms(999)), "{refusals:?}");
+        }
+    }
 }
