@@ -20,9 +20,9 @@
 ## Details
 
 - An identifier carries its era's tag, so `kept` lets a sink judge each event by itself, whichever clusters it has followed.
-- A feed never goes back beyond the cursor with which its lease was opened. That is read from the lease's history, since `from` in the file counts only the first time.
+- A feed goes back beyond the cursor with which its lease was opened only if its sink has earlier events. That cursor is read from the lease's history, since `from` in the file counts only the first time.
 - A member's feed without a lease may be new, or may have lost its lease. It begins at the cut only in the first 23 hours that the restored cluster serves.
-  Doing so for ever would have each new feed of a cluster that was once migrated read a day of every member's history. A worker that stays away for longer than that after such a restore begins at the present.
+  Doing so for ever would have each new feed of a cluster that was once migrated read a day of every member's history. After that, only its receiver's answer shows that the feed is an old one.
 
 ## The model
 
@@ -31,7 +31,7 @@ It then lets a worker catch up, and compares the sink with the cluster. It has t
 
 CI runs five steps from a new cluster, and four from one whose feed has run. One run with a step more of each took 11.5 million sequences in 136 s, and found nothing.
 It fails within five steps if the sink's answer is ignored, if a lost lease reports only the last restore, or if a member's feed always begins at the present.
-The released receiver is tried only with restores from the last cluster's own past. The model has no late request of an old worker, and does not empty a bucket.
+The released receiver is tried only with restores from the last cluster's own past. The model has no late request of an old worker. A later step empties the bucket, and has a worker begin to fill it again.
 
 ## What it costs
 

@@ -109,6 +109,8 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [The bundler moved functions that were declared in blocks, and hid early uses of constants](bundler-moves-declarations.md) | Fixed |
 | [A built-in function that is given a missing global traps for another argument's error](trap-for-another-argument.md) | Partly fixed |
 | [A feed for a name that no member can have was called running](feed-for-no-member.md) | Fixed |
+| [A bucket had two folders for one stretch of history after a change of `every`](lake-overlaps-after-a-change-of-period.md) | Fixed |
+| [A call whose answer omits thousands of members ends as unknown](sparse-answer-ends-unknown.md) | Open |
 | [A call whose key had been used was given the first call's answer](call-key-used-twice.md) | Fixed |
 | [A call that had been answered was made again, and ended as unknown](answered-call-ends-unknown.md) | Fixed |
 | [`hopwire feed` exited with 0 when it was stopped early](stopped-feed-command-passes-for-whole.md) | Fixed |
@@ -123,6 +125,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [The audit's sums counted dollars as euros](audit-mixes-two-currencies.md) | Fixed |
 | [A statement showed an overdraft that never was](statement-opens-below-zero.md) | Fixed |
 | [A replay took arguments that were not kept for nulls](replay-invents-null-arguments.md) | Fixed |
+| [After a restore, a webhook or a bucket lacked trades or kept dropped ones](feeds-guess-after-a-restore.md) | Partly fixed |
 | [Restoring a controller's backup delivered its letters a second time](restore-delivers-letters-again.md) | Closed by [the restore](../backups.md) |
 | [Reads were stale when several clocks were wrong](stale-reads-by-clocks.md) | Fixed |
 | [A witness that had been replaced dated a read](replaced-witness-dates-a-read.md) | Fixed |
@@ -465,6 +468,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Every module that was ever deployed is in a node's memory several times over](old-modules-stay-in-memory.md) | Open |
 | [An audit's memory grew with destroyed objects and with versions](audit-outgrows-its-memory.md) | Fixed |
 | [A day on which a program did not run stopped the nightly audit of its sum](quiet-day-stops-a-sum.md) | Fixed |
+| [A letter's retry could come before its time](retry-comes-before-its-time.md) | Fixed |
 | [A date in `Retry-After` was ignored, and a signed id could have full stops](webhooks-depart-from-their-standards.md) | Fixed |
 | [A closed standard error aborted a command](closed-standard-error-aborts-a-command.md) | Fixed |
 | [A member that was added to a collection's items could not be widened](widening-respells-a-default.md) | Fixed |

@@ -20,6 +20,8 @@
 A key that is too long for an id is cut, and gets a hash of 128 bits. That is not a cryptographic hash, since a collision only refuses a call.
 
 **What remains.** A firm that can guess another's key can still get that call refused, unless the program puts the firm's name in its keys. Programs must be built again.
+The endpoint knows a call only by its key, so two calls with one key cannot both be made. Sending another key for the second firm alone would depend on who came first, which a restore can change, and the endpoint would then pay twice.
+`a_firm_that_guesses_anothers_key_does_not_stop_that_call` shows it, and is expected to fail.
 
 **Test.** "a key serves one call" in `sdk/typescript/test/calls`.
 

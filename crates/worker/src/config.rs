@@ -134,8 +134,8 @@ impl EndpointTable {
             (1..=CONCURRENCY_MAX).contains(&concurrency),
             "concurrency must be from 1 to {CONCURRENCY_MAX}"
         );
-        let webhook = webhook(&url, secret_file, ca_file, timeout, folder)?.into();
-        Ok(Endpoint { name: name.into(), webhook, concurrency, commits: Default::default() })
+        let webhook = webhook(&url, secret_file, ca_file, timeout, folder)?;
+        Ok(Endpoint::new(name.into(), webhook, concurrency))
     }
 }
 

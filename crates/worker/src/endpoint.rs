@@ -32,12 +32,28 @@ use crate::retry::{Pauses, is_fatal};
 use crate::webhook::{Answer, Webhook};
 
 pub struct Endpoint {
-    pub name: String,
-    pub webhook: Arc<Webhook>,
-    /// The most requests that it is sent at once.
-    pub concurrency: usize,
-    /// They outlast a tenure.
-    pub commits: Mutex<Commits>,
+    name: String,
+    webhook: Arc<Webhook>,
+    under_way: Mutex<UnderWay>,
+}
+
+/// The calls that this worker has begun. They outlast a tenure.
+struct UnderWay {
+    turns: Turns<(Call, Arc<Type>)>,
+    commits: Commits,
+    /// A call gives up its place when its request ends, by sending its caller's name here.
+    free_place: mpsc::UnboundedSender<String>,
+    freed_places: mpsc::UnboundedReceiver<String>,
+}
+
+impl Endpoint {
+    /// `concurrency` is the most requests that it is sent at once.
+    pub fn new(name: String, webhook: Webhook, concurrency: usize) -> Self {
+        let (free_place, freed_places) = mpsc::unbounded_channel();
+        let (turns, commits) = (Turns::new(concurrency), Commits::default());
+        let under_way = UnderWay { turns, commits, free_place, freed_places }.into();
+        Self { name, webhook: webhook.into(), under_way }
+    }
 }
 
 #[derive(Deserialize)]
@@ -45,11 +61,17 @@ pub struct Endpoint {
 struct Call {
     key: String,
     caller: Caller,
-    give_up_at: String,
+    #[serde(deserialize_with = "milliseconds")]
+    give_up_at: i64,
     /// The object and the message that the answer goes to.
     on: String,
     message: String,
     args: Value,
+}
+
+fn milliseconds<'de, D: serde::Deserializer<'de>>(input: D) -> Result<i64, D::Error> {
+    let time = DateTime::parse_from_rfc3339(&String::deserialize(input)?);
+    Ok(time.map_err(serde::de::Error::custom)?.timestamp_millis())
 }
 
 #[derive(Deserialize)]
@@ -91,9 +113,9 @@ struct Calls<'a> {
     known: HashMap<String, Known>,
     /// The ids in this pass's pages so far.
     listed: HashSet<String>,
-    turns: Turns<(Call, Arc<Type>)>,
-    requests: JoinSet<Turn<Tried<Value>>>,
+    turns: &'a mut Turns<(Call, Arc<Type>)>,
     commits: &'a mut Commits,
+    free_place: &'a mpsc::UnboundedSender<String>,
     /// Why a call in this pass's pages cannot be made until another version is in force.
     held_back: Option<String>,
 }
@@ -111,31 +133,30 @@ impl Task for Endpoint {
         // Reading never waits for a request, or one firm's slow calls would hide the others'.
         let ((sender, mut pages), mut reader) = (mpsc::channel(1), JoinSet::new());
         reader.spawn(waiting::read(worker.client.clone(), self.name.clone(), sender));
-        let commits = &mut *self.commits.lock().await;
+        let UnderWay { turns, commits, free_place, freed_places } =
+            &mut *self.under_way.lock().await;
         let mut calls = Calls {
             endpoint: self,
             client: &worker.client,
             lease,
             known: commits.calls().map(|id| (id.clone(), Known::new(Stage::UnderWay))).collect(),
             listed: HashSet::new(),
-            turns: Turns::new(self.concurrency),
-            requests: JoinSet::new(),
+            turns,
             commits,
+            free_place,
             held_back: None,
         };
         loop {
             tokio::select! {
                 Some(failed) = reader.join_next() => match failed?? {},
                 Some(page) = pages.recv() => calls.note_page(page)?,
-                Some(asked) = calls.requests.join_next() => calls.commit_answer(asked?)?,
-                Some((id, ended)) = calls.commits.next() => {
-                    calls.note_end(&id, ended.map_err(|error| (error, Duration::ZERO)))?;
-                }
+                Some(caller) = freed_places.recv() => calls.turns.end(&caller),
+                Some((id, ended)) = calls.commits.next() => calls.note_end(&id, ended)?,
             }
-            while calls.commits.has_room()
+            while calls.commits.has_room(calls.turns.open())
                 && let Some(turn) = calls.turns.take()
             {
-                calls.start(turn)?;
+                calls.start(turn);
             }
         }
     }
@@ -179,37 +200,28 @@ impl Calls<'_> {
     }
 
     /// A call whose time is up is given up with no further request.
-    fn start(&mut self, turn: Turn<(Call, Arc<Type>)>) -> Result<()> {
+    fn start(&mut self, turn: Turn<(Call, Arc<Type>)>) {
         let Turn { caller, id, call: (call, returns) } = turn;
         // If the last pass did not list it, somebody else has ended it.
         let Some(known) = self.known.get_mut(&id).filter(|it| matches!(it.stage, Stage::Due(_)))
         else {
-            self.turns.end(&caller);
-            return Ok(());
+            return self.turns.end(&caller);
         };
         known.stage = Stage::UnderWay;
-        let deadline = DateTime::parse_from_rfc3339(&call.give_up_at)?.timestamp_millis();
+        let deadline = call.give_up_at;
         let has_time = (self.client.time_told() as i64) < deadline;
         known.deadline = has_time.then_some(deadline);
-        let webhook = self.endpoint.webhook.clone();
-        self.requests.spawn(async move {
-            if !has_time {
-                tracing::warn!(call = id, "its time is up, and its outcome is unknown");
-                return Turn { caller, id, call: Ok(Value::Null) };
-            }
-            Turn { caller, id, call: ask(&webhook, &call, &returns).await }
-        });
-        Ok(())
-    }
-
-    /// A call gives up its place when its request ends, and not when its answer has committed.
-    fn commit_answer(&mut self, Turn { caller, id, call }: Turn<Tried<Value>>) -> Result<()> {
-        self.turns.end(&caller);
-        match call {
-            Ok(answer) => self.commits.begin(self.client, id, answer),
-            Err(failure) => self.note_end(&id, Err(failure))?,
+        if !has_time {
+            tracing::warn!(call = id, "its time is up, and its outcome is unknown");
         }
-        Ok(())
+        let (webhook, free_place) = (self.endpoint.webhook.clone(), self.free_place.clone());
+        self.commits.begin(self.client, id, async move {
+            let answer =
+                if has_time { ask(&webhook, &call, &returns).await } else { Ok(Value::Null) };
+            // This fails only while the process is stopping.
+            let _ = free_place.send(caller);
+            answer
+        });
     }
 
     fn note_end(&mut self, id: &str, tried: Tried<()>) -> Result<()> {

@@ -7,6 +7,7 @@
 mod batches;
 mod events;
 mod parquet;
+mod periods;
 mod resuming;
 
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use serde_json::json;
 
 pub use self::batches::Batches;
 pub use self::parquet::Parquet;
-use self::resuming::{Holding, Reach, Standing, era_of, parse_cursor, show_cursor};
+use self::resuming::{Standing, era_of, parse_cursor, show_cursor};
 use crate::Worker;
 use crate::lease::{self, Lease, Progress, Task};
 
@@ -76,12 +77,13 @@ impl Task for Feed {
         let standing = Standing { eras: &delivery.eras, era: &era, cursor: parse_cursor(&cursor)? };
         match &self.sink {
             Sink::Webhook(batches) => {
-                batches.report_restores(&delivery, &standing).await?;
+                batches.report_restores(&delivery, &standing, self.from.is_some()).await?;
                 batches.deliver(&delivery).await
             }
             Sink::Parquet(parquet) => {
-                parquet.report_restores(&delivery, &standing).await?;
-                parquet.deliver(&delivery).await
+                let periods = parquet.read_periods().await?;
+                parquet.report_restores(&delivery, &standing, periods.as_ref()).await?;
+                parquet.deliver(&delivery, periods.unwrap_or_default()).await
             }
         }
     }
@@ -92,16 +94,10 @@ impl Delivery<'_> {
         era_of(&self.eras)
     }
 
-    /// Gives [`Standing::resume`] the cursor with which the feed's lease was opened.
-    async fn place_to_resume(
-        &self,
-        standing: &Standing<'_>,
-        reach: Reach,
-        holding: Option<Holding>,
-    ) -> Result<HistoryId> {
+    /// The cursor with which the feed's lease was opened.
+    async fn origin(&self) -> Result<HistoryId> {
         let opened = lease::read_first(&self.worker.client, &task_of(self.name)).await?;
-        let origin = parse_cursor(&opened.progress.cursor)?.unchecked();
-        Ok(standing.resume(origin, reach, holding.as_ref()))
+        Ok(parse_cursor(&opened.progress.cursor)?.unchecked())
     }
 
     /// The sink has been told of every restore, and has everything up to `place`.
@@ -132,13 +128,18 @@ fn task_of(feed: &str) -> String {
 }
 
 async fn beginning_of_member(client: &Client, eras: &Eras) -> Result<HistoryId> {
+    let (restores, now) = (restores_of(client, eras).await?, now_of(client).await?);
+    Ok(resuming::beginning_of_member(&restores, horizon_at(now), now))
+}
+
+/// Each restore's cut, and the moment at which the cluster that it made first served.
+async fn restores_of(client: &Client, eras: &Eras) -> Result<Vec<(HistoryId, HistoryId)>> {
     let mut restores = Vec::new();
     for era in eras.iter() {
         let first_served = first_after(client, eras, era.kept_through).await?;
         restores.push((era.after, first_served));
     }
-    let now = now_of(client).await?;
-    Ok(resuming::beginning_of_member(&restores, horizon_at(now), now))
+    Ok(restores)
 }
 
 /// The earliest place from which a member's stream is resumed.

@@ -1,6 +1,7 @@
 //! Calls to another system, through a flaky endpoint, lost workers, a lost node, a split and a restore.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -11,7 +12,7 @@ use serde_json::{Value, json};
 use crate::audits::audit;
 use crate::harness::{TestCluster, committed, eventually, hopwire, packed, run};
 use crate::indexes::restart_with_a_small_budget;
-use crate::receiver::{Behaviour, Receiver, install, signal, token_that_may};
+use crate::receiver::{Behaviour, Receiver, install, signal, start, token_that_may};
 use crate::restoring::open_anyway;
 use crate::splitting::split;
 use crate::typescript::module;
@@ -263,10 +264,8 @@ async fn a_rollback_neither_repeats_an_answered_call_nor_lets_another_be_made() 
         cluster.commit(id, "make", json!({})).await;
     };
     let bank = Receiver::start(Teller::default()).await;
-    // A lease that ran out in the middle of the request would take the answer with it.
-    let file = bank.config(
-        "lease = '10m'\n[endpoint.bank]\nurl = 'URL/bank'\nsecret_file = 'secret'\ntimeout = '10m'",
-    );
+    let file =
+        bank.config("[endpoint.bank]\nurl = 'URL/bank'\nsecret_file = 'secret'\ntimeout = '10m'");
 
     make("payment:waiting").await;
     run(&mut roll_to(&old.hash)).expect_code(0);
@@ -283,4 +282,100 @@ async fn a_rollback_neither_repeats_an_answered_call_nor_lets_another_be_made() 
     run(&mut roll_to(&new.hash)).expect_code(0);
     assert_eq!(heard(&cluster, "payment:overtaken").await, json!(["answered"]));
     assert_eq!(bank.state().requests, asked);
+}
+
+/// With a program whose `payment` asks the bank with a `key`, and hears the outcome and the number of lines.
+async fn cluster_of_payments() -> TestCluster {
+    let module = module(
+        "import { call, endpoint } from 'hopwire';
+        const db = schema({ payment: kind({ heard: t.array(t.string) }) });
+        const note = t.optional(t.string);
+        const line = t.record({ ok: t.bool, rejectionReason: note, rejectionDetails: note, clearingReference: note,
+          returnedByAgent: note, additionalInformation: note, originalEndToEndId: note, chargesBearer: note });
+        const bank = endpoint('bank', { args: t.i32, returns: t.record({ lines: t.array(line) }), giveUpAfter: '1h' });
+        const then = db.kinds.payment.message('said', { posted: true, args: bank.reply }, (self, reply) => {
+          self.heard.push(`${reply.outcome} ${reply.answer?.lines.filter((it) => it.chargesBearer === null).length}`);
+        });
+        db.kinds.payment.create('make', { from: 'members', args: { key: t.string } }, (id, { key }) => {
+          call(bank, 1, { key, then, on: id });
+          return { heard: [] };
+        });",
+    );
+    let cluster = TestCluster::start_shaped(Shape { is_empty: true, ..packed(1) }).await;
+    cluster.client.deploy(module).await.unwrap();
+    install(&cluster);
+    cluster
+}
+
+const PATIENT_ENDPOINT: &str =
+    "[endpoint.bank]\nurl = 'URL/bank'\nsecret_file = 'secret'\ntimeout = '10m'";
+
+/// It reports each request, and answers with as many lines as it is then told to.
+struct Clerk {
+    asked: tokio::sync::mpsc::UnboundedSender<()>,
+    lines: mpsc::Receiver<usize>,
+}
+
+impl Behaviour for Clerk {
+    fn answer(&mut self, _: &str, _: &str, _: Value) -> (u16, String) {
+        self.asked.send(()).unwrap();
+        let lines = tokio::task::block_in_place(|| self.lines.recv()).unwrap_or_default();
+        (200, json!({"lines": vec![json!({"ok": true}); lines]}).to_string())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_that_comes_in_an_outage_is_kept_although_the_lease_is_lost() {
+    let cluster = cluster_of_payments().await;
+    let ((asked, mut requests), (answers, lines)) =
+        (tokio::sync::mpsc::unbounded_channel(), mpsc::channel());
+    let file = Receiver::start(Clerk { asked, lines }).await.config(PATIENT_ENDPOINT);
+    let log = tempfile::NamedTempFile::new().unwrap();
+    let mut worker = file.command(&cluster, &token_that_may(&cluster, SCOPES));
+    worker.arg("--patience=1s").stderr(log.reopen().unwrap());
+    let _worker = start(worker);
+    let await_line = async |text: &str| {
+        let is_logged = || std::fs::read_to_string(&log).unwrap().contains(text);
+        eventually(text, async || is_logged().then_some(())).await;
+    };
+
+    cluster.commit("payment:1", "make", json!({"key": "1"})).await;
+    eventually("the request", async || requests.try_recv().ok()).await;
+    run(&mut cluster.hopwire(["halt", "--patience=90s"])).expect_code(0);
+    // The worker logs this only outside a tenure.
+    await_line("(closed)").await;
+    answers.send(1).unwrap();
+    await_line("an answer is kept").await;
+    open_anyway(&cluster).await;
+    assert_eq!(heard(&cluster, "payment:1").await, json!(["answered 1"]));
+    assert!(requests.try_recv().is_err(), "the endpoint was asked again");
+}
+
+/// Open: see journal/bugs/sparse-answer-ends-unknown.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "its first answer was not taken")]
+async fn an_answer_counts_however_long_its_omitted_members_would_make_it() {
+    let cluster = cluster_of_payments().await;
+    let ((asked, _requests), (answers, lines)) =
+        (tokio::sync::mpsc::unbounded_channel(), mpsc::channel());
+    let file = Receiver::start(Clerk { asked, lines }).await.config(PATIENT_ENDPOINT);
+    let _worker = file.start(&cluster, &token_that_may(&cluster, SCOPES));
+    // That is just under 64 KiB. A second request would be given no lines.
+    answers.send(5400).unwrap();
+    drop(answers);
+    cluster.commit("payment:1", "make", json!({"key": "1"})).await;
+    let heard = heard(&cluster, "payment:1").await;
+    assert_eq!(heard, json!(["answered 5400"]), "its first answer was not taken");
+}
+
+/// Open: see journal/bugs/call-key-used-twice.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "a rival has taken its key")]
+async fn a_firm_that_guesses_anothers_key_does_not_stop_that_call() {
+    let (cluster, key) = (cluster_of_payments().await, json!({"key": "invoice-17"}));
+    let (acme, bolt) =
+        (cluster.client_as("member", "acme").await, cluster.client_as("member", "bolt").await);
+    committed(bolt.send("payment:1@bolt", "make", &key).await);
+    let outcome = acme.send("payment:1@acme", "make", &key).await;
+    assert_ne!(outcome.code(), Some("already_exists"), "a rival has taken its key");
 }

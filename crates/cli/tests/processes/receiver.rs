@@ -80,8 +80,7 @@ pub struct WorkerFile(TempDir);
 impl WorkerFile {
     pub fn new(contents: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
-        let lease = if contents.starts_with("lease =") { "" } else { "lease = '3s'\n" };
-        fs::write(dir.path().join("worker.toml"), format!("{lease}{contents}")).unwrap();
+        fs::write(dir.path().join("worker.toml"), format!("lease = '3s'\n{contents}")).unwrap();
         fs::write(dir.path().join("secret"), format!("{NEXT_SECRET}\n{SECRET}\n")).unwrap();
         fs::set_permissions(dir.path().join("secret"), fs::Permissions::from_mode(0o600)).unwrap();
         Self(dir)

@@ -198,3 +198,44 @@ async fn a_feed_to_s3_can_be_moved_before_its_first_export_and_into_the_middle_o
         assert_exported(&cluster, &s3, |_| true).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_to_s3_that_repeats_exports_keeps_their_ends_whatever_its_period_has_become() {
+    let (s3, cluster) = (S3::new().await, cluster_of_notes().await);
+    let token = token_that_may(&cluster, SCOPES);
+    // A seek takes the cursor back, as a crash before its save does.
+    for (every, must_seek) in [(2, false), (5, true), (1, true)] {
+        if must_seek {
+            seek(&cluster, "lake", "2020-01-01");
+        }
+        let file = crate::receiver::WorkerFile::new(&format!(
+            "[feed.lake]\nto = 's3://bucket/days'\nevery = '{every}s'"
+        ));
+        let (before, _worker) =
+            (exports(&s3).len(), start(s3.serve(file.command(&cluster, &token))));
+        eventually("more exports", async || (exports(&s3).len() >= before + 2).then_some(())).await;
+        assert_exported(&cluster, &s3, |_| true).await;
+    }
+}
+
+/// Open: see journal/bugs/feeds-guess-after-a-restore.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the drill has undone a real event")]
+async fn a_drill_that_is_opened_leaves_the_real_clusters_receiver_alone() {
+    let (cluster, receiver) =
+        (cluster_of_notes().await, Receiver::start(Receivers::default()).await);
+    let file = receiver.config("[feed.all]\nto = 'URL/all'\nsecret_file = 'secret'");
+    let token = token_that_may(&cluster, SCOPES);
+    let (backup, dir) = (back_up(&cluster), tempfile::tempdir().unwrap());
+    let _worker = file.start(&cluster, &token);
+    await_cursor(&cluster, "all", &note(&cluster, "real").await).await;
+
+    run(hopwire(["restore", "--from"]).arg(backup.path()).arg("--dir").arg(dir.path()))
+        .expect_code(0);
+    let drill = cluster.start_another(dir).await;
+    open_anyway(&drill).await;
+    let _stray = file.start(&drill, &token);
+    await_cursor(&drill, "all", &note(&drill, "rehearsed").await).await;
+    let has_kept_it = receiver.state().notes("all").contains(&"real");
+    assert!(has_kept_it, "the drill has undone a real event");
+}

@@ -1,10 +1,11 @@
-//! Sends endpoints' answers to the cluster until it has them.
+//! Waits for endpoints' answers, and sends them to the cluster until it has them.
 //!
-//! An answer is kept through an outage or a rollback, and after this worker has lost the lease.
-//! Dropping it could end a call as `unknown` that the endpoint had answered in time.
+//! Both go on through an outage or a rollback, and after this worker has lost the lease. Dropping
+//! an open request or its answer could end a call as `unknown` that the endpoint had answered in time.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use hopwire_client::{Client, Outcome};
@@ -13,6 +14,7 @@ use serde_json::{Value, json};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use super::Tried;
 use crate::retry::{Pauses, committed};
 
 /// No request is begun while this many answers are at their first try.
@@ -22,7 +24,7 @@ const KEPT_MAX: usize = 10_000;
 
 #[derive(Default)]
 pub struct Commits {
-    tasks: JoinSet<(String, Result<()>)>,
+    tasks: JoinSet<(String, Tried<()>)>,
     calls: HashSet<String>,
     /// Why each call's answer has not been taken, from its first failure on.
     problems: Arc<Mutex<HashMap<String, String>>>,
@@ -33,27 +35,42 @@ impl Commits {
         self.calls.iter()
     }
 
-    pub fn has_room(&self) -> bool {
-        self.calls.len() < KEPT_MAX.min(FRESH_MAX + self.problems.lock().len())
+    /// `open` calls have no answer yet.
+    pub fn has_room(&self, open: usize) -> bool {
+        self.calls.len() < open + KEPT_MAX.min(FRESH_MAX + self.problems.lock().len())
     }
 
     pub fn problem(&self) -> Option<String> {
         self.problems.lock().values().min().cloned()
     }
 
-    /// A null `answer` gives the call up.
-    pub fn begin(&mut self, client: &Client, call: String, answer: Value) {
+    /// A null answer gives the call up.
+    pub fn begin(
+        &mut self,
+        client: &Client,
+        call: String,
+        ask: impl Future<Output = Tried<Value>> + Send + 'static,
+    ) {
         self.calls.insert(call.clone());
         let (client, problems) = (client.clone(), self.problems.clone());
         self.tasks.spawn(async move {
-            let note = |problem| drop(problems.lock().insert(call.clone(), problem));
-            let ended = commit(&client, &call, answer, note).await;
+            let note = |problem: String| {
+                if problems.lock().insert(call.clone(), problem.clone()).is_none() {
+                    tracing::warn!(call, "{problem}");
+                }
+            };
+            let ended = match ask.await {
+                Ok(answer) => commit(&client, &call, answer, note)
+                    .await
+                    .map_err(|error| (error, Duration::ZERO)),
+                Err(failure) => Err(failure),
+            };
             (call, ended)
         });
     }
 
-    /// The next call that has ended, or whose answer the cluster will never take.
-    pub async fn next(&mut self) -> Option<(String, Result<()>)> {
+    /// The next call that has ended, whose request has failed, or whose answer the cluster will never take.
+    pub async fn next(&mut self) -> Option<(String, Tried<()>)> {
         let (call, ended) = self.tasks.join_next().await?.expect("no commit panics or is aborted");
         self.calls.remove(&call);
         self.problems.lock().remove(&call);

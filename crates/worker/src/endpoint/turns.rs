@@ -67,6 +67,10 @@ impl<T> Turns<T> {
         None
     }
 
+    pub fn open(&self) -> usize {
+        self.open
+    }
+
     pub fn end(&mut self, caller: &str) {
         self.open -= 1;
         self.callers.get_mut(caller).expect("it has a request open").open -= 1;

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use super::events::{self, Event, Page};
 use super::resuming::{Holding, Reach, Standing};
-use super::{Delivery, horizon_at, now_of};
+use super::{Delivery, horizon_at, now_of, restores_of};
 use crate::retry::Pauses;
 use crate::webhook::{Answer, Failure, Webhook};
 
@@ -94,6 +94,7 @@ impl Batches {
         &self,
         delivery: &Delivery<'_>,
         standing: &Standing<'_>,
+        has_from: bool,
     ) -> Result<()> {
         let Some(notice) = standing.notice(delivery.name) else { return Ok(()) };
         let id = format!("{}_restored_{}", delivery.name, notice.era);
@@ -104,12 +105,21 @@ impl Batches {
                 Err(failure) => pause_after(delivery, &failure, "", &mut pauses).await,
             }
         };
+        let client = &delivery.worker.client;
         let reach = match self.member {
-            Some(_) => Reach::Since(horizon_at(now_of(&delivery.worker.client).await?)),
+            Some(_) => Reach::Since(horizon_at(now_of(client).await?)),
             None => Reach::Anywhere,
         };
         let holding = answer.as_deref().and_then(Holding::answered);
-        delivery.enter_era(delivery.place_to_resume(standing, reach, holding).await?);
+        let origin = delivery.origin().await?;
+        if let Some(holding) = holding.as_ref().filter(|_| self.member.is_some() && !has_from) {
+            let restores = restores_of(client, &delivery.eras).await?;
+            if let Some(cut) = standing.cut_passed_over(origin, &restores, holding) {
+                delivery.enter_era(cut);
+                return Ok(());
+            }
+        }
+        delivery.enter_era(standing.resume(origin, reach, holding.as_ref()));
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Delivers a feed to S3, as one export for each period.
 //!
-//! Every byte of an export follows from its two ends, and those are fixed by the clock. So a worker
+//! Every byte of an export follows from its two ends, and [`Periods`] fixes those. So a worker
 //! that repeats one writes the same objects again. The manifest goes last, and marks it as whole.
 
 use std::fs;
@@ -21,15 +21,18 @@ use hopwire_model::{GivenCut, HistoryId};
 use object_store::aws::AmazonS3;
 use object_store::path::Path as Key;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, PutPayload};
-use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-use super::resuming::{Marker, Reach, Standing, era_of, next_end_after, parse_cursor};
+use super::periods::Periods;
+use super::resuming::{Holding, Marker, Reach, Standing, era_of, parse_cursor};
 use super::{Delivery, first_after};
 
 const MANIFEST: &str = "manifest.json";
 const MARKER: &str = "restored.json";
+const PERIODS: &str = "periods.json";
 const UPLOADS_AT_ONCE: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(30);
 /// An upload is also given the time that its bytes take at this rate.
@@ -66,28 +69,43 @@ impl Parquet {
         Ok(Self { store: s3::open(&bucket)?, prefix, every })
     }
 
-    pub(super) async fn deliver(&self, delivery: &Delivery<'_>) -> Result<()> {
+    pub(super) async fn read_periods(&self) -> Result<Option<Periods>> {
+        self.get_json(PERIODS).await
+    }
+
+    pub(super) async fn deliver(
+        &self,
+        delivery: &Delivery<'_>,
+        mut periods: Periods,
+    ) -> Result<()> {
         let (client, mut previous) = (&delivery.worker.client, None::<Arc<TempDir>>);
         let first = first_after(client, &delivery.eras, HistoryId::default()).await?;
         loop {
             let cursor = delivery.eras.resolve(parse_cursor(&delivery.lease.progress().cursor)?)?;
-            let end = next_end_after(cursor.max(first.previous()), self.every);
+            let place = cursor.max(first.previous());
+            let (after, end) = periods.ends_around(place, self.every);
             while let wait @ 1.. =
                 (end.time.next().millisecond() + 1).saturating_sub(client.milliseconds().await?)
             {
                 delivery.lease.note_recovery();
                 sleep(Duration::from_millis(wait)).await;
             }
-            let span = self.fit(delivery, first, cursor, end).await?;
+            let span = self.fit(delivery, first, cursor, (after, end)).await?;
             let (dir, exported) = export(delivery, span.after, span.end, previous).await?;
             delivery.check_era(&exported.at)?;
+            periods.note_cursor(cursor);
+            // A folder that is there but not recorded may have had another period.
+            if !matches!(span.found, Found::Object(_)) {
+                periods.note_export(place, span.end, self.every);
+            }
+            self.put_json(PERIODS, &periods).await?;
             self.upload(dir.path(), &self.folder_of(delivery, span.end), span.found).await?;
             delivery.advance(&exported.at, exported.transactions);
             previous = Some(dir);
         }
     }
 
-    /// Chooses the export that follows `cursor`, so that it agrees with the folders that are there.
+    /// Adjusts the ends of the export that follows `cursor` to any folders that `periods.json` lacks.
     /// A `seek` can put the cursor before the place where one of them begins, or inside it.
     /// `first` is the cluster's first transaction.
     async fn fit(
@@ -95,7 +113,7 @@ impl Parquet {
         delivery: &Delivery<'_>,
         first: HistoryId,
         cursor: HistoryId,
-        mut end: HistoryId,
+        (after, mut end): (HistoryId, HistoryId),
     ) -> Result<Span> {
         #[derive(Deserialize)]
         struct Manifest {
@@ -106,7 +124,7 @@ impl Parquet {
             let Manifest { after } = serde_json::from_slice(manifest).ok()?;
             Some(parse_cursor(&after).ok()?.unchecked())
         };
-        let own = if cursor < first { HistoryId::default() } else { cursor };
+        let own = if after < first { HistoryId::default() } else { after };
         loop {
             let found = self.get(&self.folder_of(delivery, end).join(MANIFEST)).await?;
             let theirs = match &found {
@@ -126,29 +144,26 @@ impl Parquet {
         &self,
         delivery: &Delivery<'_>,
         standing: &Standing<'_>,
+        periods: Option<&Periods>,
     ) -> Result<()> {
         if delivery.eras.is_empty() {
             return Ok(());
         }
-        let key = self.prefix.clone().join(MARKER);
-        let marker: Option<Marker> = match self.get(&key).await? {
-            Found::Object(marker) => Some(
-                serde_json::from_slice(&marker)
-                    .with_context(|| format!("{key} in S3 is not a worker's; use a new prefix"))?,
-            ),
-            Found::Missing | Found::Denied => None,
-        };
+        let marker: Option<Marker> = self.get_json(MARKER).await?;
         if marker.is_some() && standing.unreported().is_empty() {
             return Ok(());
         }
-        let holding = marker.and_then(|marker| marker.holding(standing));
-        let place = delivery.place_to_resume(standing, Reach::Periods(self.every), holding).await?;
-        for notice in Vec::from_iter(standing.notice_for_each(delivery.name)) {
-            let key = self.prefix.clone().join(format!("restored-{}.json", notice.era));
-            self.put(&key, serde_json::to_vec(&notice)?.into(), PutMode::Overwrite).await?;
+        let mut holding = marker.and_then(|marker| marker.holding(standing));
+        let mut origin = delivery.origin().await?;
+        if let Some(periods) = periods {
+            holding = Some(Holding::at_most(holding, periods.cursor()));
+            origin = origin.min(periods.cursor());
         }
-        let marker = serde_json::to_vec(&Marker::new(&delivery.eras, place))?;
-        self.put(&key, marker.into(), PutMode::Overwrite).await?;
+        let place = standing.resume(origin, Reach::Periods(self.every), holding.as_ref());
+        for notice in Vec::from_iter(standing.notice_for_each(delivery.name)) {
+            self.put_json(&format!("restored-{}.json", notice.era), &notice).await?;
+        }
+        self.put_json(MARKER, &Marker::new(&delivery.eras, place)).await?;
         delivery.enter_era(place);
         Ok(())
     }
@@ -192,6 +207,18 @@ impl Parquet {
             }
         }
         Ok(self.put(key, contents, PutMode::Overwrite).await?)
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
+        let key = self.prefix.clone().join(name);
+        let Found::Object(contents) = self.get(&key).await? else { return Ok(None) };
+        serde_json::from_slice(&contents)
+            .with_context(|| format!("{key} in S3 is not a worker's; use a new prefix"))
+    }
+
+    async fn put_json(&self, name: &str, contents: &impl Serialize) -> Result<()> {
+        let (key, contents) = (self.prefix.clone().join(name), serde_json::to_vec(contents)?);
+        Ok(self.put(&key, contents.into(), PutMode::Overwrite).await?)
     }
 
     async fn get(&self, key: &Key) -> Result<Found> {

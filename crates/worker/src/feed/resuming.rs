@@ -138,7 +138,31 @@ impl Standing<'_> {
             (whole, Reach::Periods(every)) => last_end_up_to(whole, every),
             (whole, _) => whole,
         };
-        cursor.min(whole.max(origin))
+        // A receiver with events from before `origin` was being filled again, by a `seek` that may be lost.
+        let has_events = holding.is_some_and(|holding| holding.last != HistoryId::default());
+        let earliest = match reach {
+            Reach::Anywhere | Reach::Since(_) if has_events => origin.min(last),
+            _ => origin,
+        };
+        cursor.min(whole.max(earliest))
+    }
+
+    /// A restore's cut, if [`beginning_of_member`] took an old feed for a new one and began too late.
+    ///
+    /// Its receiver shows that by having been in an earlier era. The feed must then go back to that cut,
+    /// and stop if its stream no longer reaches so far. `restores` is as for [`beginning_of_member`].
+    pub fn cut_passed_over(
+        &self,
+        origin: HistoryId,
+        restores: &[(HistoryId, HistoryId)],
+        holding: &Holding,
+    ) -> Option<HistoryId> {
+        let is_untouched = self.era.is_empty() && self.cursor.unchecked() == origin;
+        let fed_in =
+            holding.era.as_ref().filter(|&era| is_untouched && *era != era_of(self.eras))?;
+        let ended_it = restores.iter().find(|&&(cut, _)| era_of(&self.eras.up_to(cut)) == *fed_in);
+        let &(cut, first_served) = ended_it.or(restores.last())?;
+        (first_served <= origin).then_some(cut)
     }
 }
 
@@ -167,6 +191,12 @@ impl Holding {
         let body = hopwire_model::text::trimmed(str::from_utf8(body).ok()?);
         let Answer { era, last } = serde_json::from_str(body).ok()?;
         Some(Self { era, last: parse_cursor(&last).ok()?.unchecked() })
+    }
+
+    /// For a bucket whose last export began at `cursor`. A restore may have lost the `seek` that led there.
+    pub fn at_most(holding: Option<Self>, cursor: HistoryId) -> Self {
+        let Self { era, last } = holding.unwrap_or(Self { era: None, last: cursor });
+        Self { era, last: last.min(cursor) }
     }
 
     fn is_from_another_past(&self, eras: &Eras) -> bool {
@@ -233,7 +263,7 @@ pub fn next_end_after(place: HistoryId, every: Duration) -> HistoryId {
 }
 
 /// The latest cut at which a period ends, and that has nothing from above `place`.
-fn last_end_up_to(place: HistoryId, every: Duration) -> HistoryId {
+pub fn last_end_up_to(place: HistoryId, every: Duration) -> HistoryId {
     just_before(start_of_period_after(place, every))
 }
 

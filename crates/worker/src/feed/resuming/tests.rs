@@ -42,6 +42,8 @@ enum Step {
     Kill,
     /// The operator moves the feed to its beginning, and a webhook that can say so starts empty.
     Seek,
+    /// The operator deletes a bucket's folders and seeks, and a worker begins to fill it again.
+    Refill,
     Restore {
         backup: usize,
         /// How far below the backup's end the cut is. The transactions between are kept.
@@ -74,6 +76,8 @@ struct Sink {
     /// Each folder's end, and where it begins.
     folders: BTreeMap<String, HistoryId>,
     marker: Option<Marker>,
+    /// Where the last export began.
+    cursor: Option<HistoryId>,
 }
 
 #[derive(Clone)]
@@ -111,6 +115,9 @@ impl World {
         );
         steps.extend(self.worker.is_some().then_some(Step::Kill));
         steps.extend(self.cluster.lease.is_some().then_some(Step::Seek));
+        steps.extend(
+            (self.cluster.lease.is_some() && !self.sink.folders.is_empty()).then_some(Step::Refill),
+        );
         // A receiver that says nothing cannot be told of a past that the cluster has never heard of.
         let backups = match self.reader {
             Reader::SilentWebhook => self.cluster.past.clone(),
@@ -146,6 +153,13 @@ impl World {
                     self.sink = Sink::default();
                 }
                 self.commit();
+            }
+            Step::Refill => {
+                self.sink.folders.clear();
+                self.take(Step::Seek);
+                // A real worker exports a period even if it has no trade.
+                self.take(Step::Trade);
+                while self.sink.folders.is_empty() && self.deliver() {}
             }
             Step::Restore { backup, kept } => {
                 self.cluster = self.backups[backup].clone();
@@ -200,6 +214,7 @@ impl World {
         let reached = if self.reader == Reader::Bucket {
             let end = next_end_after(cursor, EVERY);
             self.now = self.now.max(end.time.0);
+            self.sink.cursor = Some(cursor);
             let found = *self.sink.folders.entry(eras.publish(end).to_string()).or_insert(cursor);
             assert_eq!(found, cursor, "S3 has another export");
             end
@@ -227,7 +242,9 @@ impl World {
             Vec::from_iter(later.map(|&trade| eras.publish(trade).to_string()))
         };
         match self.beginning {
-            Beginning::History => assert_eq!(taken, all_after(0)),
+            Beginning::History => {
+                assert_eq!(taken, all_after(0), "the sink differs from the cluster");
+            }
             Beginning::From => assert_eq!(taken, all_after(FROM)),
             // After a restore, it may begin earlier than it first did.
             Beginning::Member => {
@@ -249,7 +266,10 @@ impl Sink {
         origin: HistoryId,
     ) -> HistoryId {
         if reader == Reader::Bucket {
-            let holding = self.marker.as_ref().and_then(|marker| marker.holding(standing));
+            let mut holding = self.marker.as_ref().and_then(|marker| marker.holding(standing));
+            if let Some(cursor) = self.cursor {
+                holding = Some(Holding::at_most(holding, cursor));
+            }
             let place = standing.resume(origin, Reach::Periods(EVERY), holding.as_ref());
             let Marker { era, kept, .. } = self.marker.insert(Marker::new(standing.eras, place));
             self.folders.retain(|end, _| is_kept(end, era, kept));
@@ -358,6 +378,77 @@ fn a_members_feed_goes_back_only_as_far_as_its_stream_unless_its_receiver_may_la
         standing.resume(at(5), Reach::Since(horizon), Some(&holding))
     };
     assert_eq!((resume(""), resume("0000000000000009")), (horizon, at(20)));
+}
+
+#[test]
+fn a_members_feed_whose_receiver_is_older_than_its_lease_goes_back_to_the_cut_that_lost_it() {
+    let eras = Eras::default().restored_at(at(10), 1).restored_at(at(30), 2);
+    let restores = [(at(10), at(11)), (at(30), at(40))];
+    let passed_over = |origin, cursor, era: Option<u64>| {
+        let standing = Standing { eras: &eras, era: "", cursor: eras.publish(at(cursor)) };
+        let era = era.map(|tag| if tag == 0 { String::new() } else { format!("{tag:016x}") });
+        standing.cut_passed_over(at(origin), &restores, &Holding { era, last: at(0) })
+    };
+    assert_eq!(passed_over(99, 99, Some(0)), Some(at(10)));
+    assert_eq!(passed_over(99, 99, Some(1)), Some(at(30)));
+    assert_eq!(passed_over(99, 99, Some(9)), Some(at(30)), "it comes from another past");
+    assert_eq!(passed_over(35, 35, Some(0)), Some(at(10)));
+    assert_eq!(passed_over(35, 35, Some(1)), None, "nothing was served between 30 and 35");
+    assert_eq!(passed_over(99, 99, None), None, "the receiver is new");
+    assert_eq!(passed_over(99, 99, Some(2)), None, "it has been told");
+    assert_eq!(passed_over(99, 98, Some(0)), None, "an operator has moved the feed");
+}
+
+/// Open: see journal/bugs/feeds-guess-after-a-restore.md.
+#[test]
+#[should_panic(expected = "it begins at the present")]
+fn so_does_one_whose_first_answer_to_the_notice_was_lost() {
+    let (eras, origin) = (Eras::default().restored_at(at(10), 1), at(99));
+    let standing = Standing { eras: &eras, era: "", cursor: eras.publish(origin) };
+    let second_answer = Holding { era: Some(era_of(&eras)), last: at(0) };
+    let cut = standing.cut_passed_over(origin, &[(at(10), at(11))], &second_answer);
+    assert!(cut.is_some(), "it begins at the present");
+}
+
+/// Open: see journal/bugs/feeds-guess-after-a-restore.md.
+#[test]
+#[should_panic(expected = "the sink differs from the cluster")]
+fn a_webhook_that_goes_by_the_cut_alone_has_no_gap_after_restores_that_know_nothing_of_each_other()
+{
+    let mut world = World::new(Reader::SilentWebhook, Beginning::History);
+    [Step::CatchUp, Step::Trade, Step::CatchUp].into_iter().for_each(|step| world.take(step));
+    for backup in [0, world.backups.len() - 1] {
+        world.take(Step::Restore { backup, kept: 0 });
+        world.take(Step::CatchUp);
+    }
+    world.check();
+}
+
+/// Open: see journal/bugs/feeds-guess-after-a-restore.md.
+#[test]
+#[should_panic(expected = "the sink differs from the cluster")]
+fn a_bucket_is_filled_again_although_a_restore_loses_the_seek_before_any_worker_acts_on_it() {
+    let mut world = World::new(Reader::Bucket, Beginning::History);
+    let trades = [Step::Trade; 4];
+    trades.into_iter().chain([Step::CatchUp]).for_each(|step| world.take(step));
+    let backup = world.backups.len() - 1;
+    world.sink.folders.clear();
+    world.take(Step::Seek);
+    world.take(Step::Restore { backup, kept: 0 });
+    world.check();
+}
+
+#[test]
+fn a_receiver_that_was_being_filled_from_before_the_feeds_beginning_goes_on_from_its_last_event() {
+    let eras = Eras::default().restored_at(at(90), 1);
+    let standing = Standing { eras: &eras, era: "", cursor: eras.publish(at(80)) };
+    let resume = |reach, last| {
+        standing.resume(at(50), reach, Some(&Holding { era: Some(String::new()), last }))
+    };
+    assert_eq!(resume(Reach::Anywhere, at(20)), at(20));
+    assert_eq!(resume(Reach::Since(at(10)), at(20)), at(20));
+    assert_eq!(resume(Reach::Since(at(30)), at(20)), at(30));
+    assert_eq!(resume(Reach::Anywhere, HistoryId::default()), at(50), "it has had nothing");
 }
 
 #[test]
