@@ -19,7 +19,15 @@ A deployed program keeps the old bugs, and no audit can find what they did. So `
 ## Keeping the kind closed
 
 test262 met none of the worst bugs, and the SDK's random tests had only expressions. `sdk/typescript/test/statements.js` now makes whole programs: closures that outlive their loop, every way out of a block,
-names that hide others, defaults, generators, `for await` and long strings. They go through the bundler, hop, and must do what they do in Node.js. CI runs 1,000 from fixed seeds.
+names that hide others, defaults, generators, `for await` and long strings. They go through the bundler, hop, and must do what they do in Node.js. A quarter of them run as a sloppy package. CI runs 1,000 from fixed seeds, in about 13 s.
+
+| `STATEMENT_SEEDS=1-400`, half against Node.js 20 and half against 26 | Programs | That differed |
+|---|--:|--:|
+| The engine as it was first committed | 100,000 | 1, in the order of two concurrent functions: an asynchronous `yield*` awaited once too often |
+| With that mended, at `7445e900` | 100,000 | 0 |
+
+The second run had the same seeds as the first, and took 10 minutes on four busy cores. The programs avoid [two corners](bugs/engine-differs-from-node.md) where Node.js departs from the standard:
+a block's function that hides an outer block's in sloppy mode, and an ordinary iterator that an asynchronous generator reads. They use little of the library, for which the random expressions remain.
 
 ## What it costs
 
@@ -39,5 +47,7 @@ so they show only that there is no large change.
 | Bytes of a `buy`'s last hop | 4,336 | 4,356 |
 | Seconds to build the program | 0.35 to 0.39 | 0.40 to 0.46 |
 | Lines that the frozen program's endless loop logs | 31,011 | 30,925 |
+
+Those figures are of the engine as it was first committed, but for the last row. At `7445e900` the four figures of fuel are 171,954, 216,721, 160,966 and 205,013, with the SDK's other changes.
 
 That is under 0.1% more fuel in one place, and 0.3% with hops. The times of the builds also compare a release binary with a dev one. A cluster that has programs on several engines compiles and keeps each of them.
