@@ -25,7 +25,7 @@ def peak_mebibytes(pid: int) -> int:
 
 flags = "--empty", "--nodes", "3", "--controllers", "1", "--threads", "1", "--memory", "64MiB"
 with dev(*flags, apart=False) as cluster:
-    probe = (pathlib.Path(__file__).parents[3] / "programs/probe/probe.wasm").read_bytes()
+    probe = pathlib.Path(os.environ["PROJECT"], "programs/probe/probe.wasm").read_bytes()
     file = cluster.dir.parent / "next.wasm"
     for _ in range(VERSIONS):
         file.write_bytes(padded(probe))
