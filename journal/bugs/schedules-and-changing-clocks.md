@@ -18,3 +18,8 @@ Inferring the move from the last two runs was rejected, since it would drop a ru
 **Test.** Those of `crates/worker/src/job/schedule.rs`. One holds nine patterns in nine zones, over all of 2027, against a model that watches the clocks.
 
 **Cost.** `jiff` takes the place of `chrono-tz`. The rules are still those of the build.
+
+## A fault that a tester of the fix found
+
+The tester saw by reading that a schedule which began to count exactly on a whole second, and 30, 60 or 120 minutes from one of its times, would be taken for a moved run. That could drop or add a run.
+The SDK now moves such a start on by a millisecond, which `sdk/typescript/test/jobs` tests. A module that `80eaa815` built does not, so one in a thousand of its schedules begins on a whole second, and the few of those that lie at such a distance are still mistaken.

@@ -307,6 +307,38 @@ async fn a_step_that_meets_other_code_pauses_its_run_and_visits_nothing() {
     assert_eq!(step("b", "d", "account:1").await, (false, 101));
 }
 
+/// The test stands in for a worker that takes a run up only after the deployment.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deployment_pauses_a_resumed_or_retried_run_but_not_one_that_has_done_nothing() {
+    let version = |fee| linked("class: t.string", &format!("self.visits.add({fee}n);"));
+    let cluster = with_linked(version(1), packed(1), 1).await;
+    let send = async |message: &str, mut args: Value| {
+        args["run"] = "count.1".into();
+        cluster.commit("account_job:count", message, args).await;
+    };
+    let deploy_and_begin = async |fee| {
+        cluster.client.deploy(version(fee)).await.unwrap();
+        send("begin", json!({"version": "in force"})).await;
+        status(&cluster, RUN)["state"].clone()
+    };
+    cluster.commit("account_job:count", "open", json!({})).await;
+    cluster.commit("account_job:count", "count-start", json!({"args": {}, "mark": "a"})).await;
+    assert_eq!(deploy_and_begin(2).await, "running");
+
+    let failure = json!({"object": "account:0", "code": "full", "message": ""});
+    send("fail", json!({"cursor": 0, "mark": "a", "next": "b", "failure": failure})).await;
+    send("pause", json!({})).await;
+    send("resume", json!({})).await;
+    assert_eq!(deploy_and_begin(3).await, "paused");
+
+    send("resume", json!({})).await;
+    send("begin", json!({"version": "in force"})).await;
+    let marks = Vec::from_iter(["b"].into_iter().chain(["a"; 15]));
+    send("finish", json!({"marks": marks})).await;
+    send("retry", json!({"mark": "c"})).await;
+    assert_eq!(deploy_and_begin(4).await, "paused");
+}
+
 /// Following one chain takes about 0.4 s, so no step of 25 accounts ends within its timeout.
 #[tokio::test(flavor = "multi_thread")]
 async fn steps_that_run_out_of_time_are_shortened_until_they_end() {

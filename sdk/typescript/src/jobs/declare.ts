@@ -89,7 +89,10 @@ function declareJob(
   const schedule = cron && `${cron} ${zone}`;
   runs.jobs.message(`${name}-schedule`, { args: shown }, (job) => {
     checkIsOwn(job);
-    if (job.schedule !== schedule) [job.schedule, job.scheduledThrough] = [schedule, now()];
+    if (job.schedule === schedule) return;
+    // The worker takes a whole second for the instant of a run.
+    const time = now().getTime();
+    [job.schedule, job.scheduledThrough] = [schedule, new Date(time % 1000 ? time : time + 1)];
   });
 
   const start = {

@@ -49,7 +49,10 @@ function kindsOfRuns() {
       retrying: t.bool.default(false),
       startedAt: t.time,
       endedAt: t.optional(t.time),
-      /** The `CODE_HASH` that it began or was resumed under. */
+      /**
+       * The `CODE_HASH` that it began or was resumed under, and then `version`. So it ceases to match
+       * when a module that does not know this field takes the run up.
+       */
       code: t.string.default(""),
     }),
     cursor: kind({
@@ -154,7 +157,7 @@ export class Runs {
    * but its steps can arrive before it has heard of the deployment.
    */
   pauseIfCodeChanged(run: Run): boolean {
-    if (run.code === CODE_HASH) return false;
+    if (run.code === CODE_HASH + run.version) return false;
     [run.state, run.reason] = ["paused", "its program was deployed or rolled back"];
     return true;
   }
@@ -208,7 +211,10 @@ export class Runs {
     this.jobs.message("begin", { args: { run: t.string, version: t.string } }, (job, given) => {
       const run = this.#current(job, given.run);
       if (run.version !== "") stale("it has begun");
-      [run.version, run.code] = [given.version, CODE_HASH];
+      const cursors = this.#db.getAll(this.#cursorIds(given.run));
+      const isPartDone = run.retrying || cursors.some((cursor) => cursor.after !== "");
+      if (isPartDone && this.pauseIfCodeChanged(run)) return;
+      [run.version, run.code] = [given.version, CODE_HASH + given.version];
     });
     const failure = { ...placeArguments(), failure: failureType() };
     this.jobs.message("fail", { args: failure }, (job, given) => {
