@@ -51,3 +51,7 @@ so they show only that there is no large change.
 Those figures are of the engine as it was first committed, but for the last row. At `7445e900` the four figures of fuel are 171,954, 216,721, 160,966 and 205,013, with the SDK's other changes.
 
 That is under 0.1% more fuel in one place, and 0.3% with hops. The times of the builds also compare a release binary with a dev one. A cluster that has programs on several engines compiles and keeps each of them.
+
+## Modules that are already built
+
+A module names its engine, and has its SDK's code inside it. History must replay as it ran, so no upgrade changes either. A module that an earlier release built therefore keeps that release's bugs of the engine and the SDK, in any language, until it is built again and deployed.

@@ -123,7 +123,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Schedules dropped or repeated a run when clocks changed, and had old zones' rules](schedules-and-changing-clocks.md) | Fixed, but for one kind of change of rules |
 | [Two recipes failed for members, and for late runs](recipes-that-misled.md) | Fixed |
 | [The audit's sums counted dollars as euros](audit-mixes-two-currencies.md) | Fixed |
-| [A statement showed an overdraft that never was](statement-opens-below-zero.md) | Fixed |
+| [A statement showed an overdraft that never was](statement-opens-below-zero.md) | Open where plain adds lie on both sides of a posting |
 | [A replay took arguments that were not kept for nulls](replay-invents-null-arguments.md) | Fixed |
 | [After a restore, a webhook or a bucket lacked trades or kept dropped ones](feeds-guess-after-a-restore.md) | Partly fixed |
 | [Restoring a controller's backup delivered its letters a second time](restore-delivers-letters-again.md) | Closed by [the restore](../backups.md) |

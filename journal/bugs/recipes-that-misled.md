@@ -13,3 +13,7 @@
 **Test.** `sdk/typescript/test/recipes.test.js` demands that members send in every recipe that admits them, and compares late runs with prompt ones.
 
 **Cost.** `release` now conflicts with other payments to that account. The job has one more tally.
+
+## Faults that a tester of the fix found
+
+The queue's rewritten test no longer checked that `deposit` releases a queue, and it now does again. The demand that members send was also met by `as operator`. It now needs a member's `as` with a `send` after it.

@@ -12,12 +12,20 @@ assert.ok(recipes.length > 0);
 /** @type {(recipe: string, language: string) => string} */
 const block = (recipe, language) => recipe.split(`\`\`\`${language}\n`)[1].split("```")[0];
 
+/** @type {(steps: string) => boolean} */
+const hasMembersSend = (steps) => /^ *as (?!operator$|auditor )\S+\n *send /m.test(steps);
+
+test("neither an operator's send nor a member's read passes for a member's send", () => {
+  assert.ok(hasMembersSend("as acme\nsend jar:a open"));
+  assert.ok(!hasMembersSend("as acme\nget jar:a\nas operator\nsend jar:a open"));
+});
+
 for (const recipe of recipes) {
   test(`the recipe "${recipe.split("\n")[0]}" passes its test`, () => {
     const [program, steps] = [block(recipe, "ts"), block(recipe, "text")];
     passes({ "index.ts": program, "tests/jar.test": steps });
     // An operator may do what no member can, and so would hide a mistake.
-    assert.ok(!program.includes(" from: ") || /^ *as \w/m.test(steps), "no member sends anything");
+    assert.ok(!program.includes(" from: ") || hasMembersSend(steps), "no member sends anything");
   });
 }
 
