@@ -19,22 +19,23 @@ use super::{LOOK_EVERY, ask};
 use crate::handle::NodeHandle;
 use crate::host::Host;
 
-/// A busy node may miss a survey.
+/// A busy node may miss a survey, and each complaint is an entry in the log of changes.
 const COMPLAIN_AFTER: Duration = Duration::from_secs(5);
 /// A group asks each node that it has not heard several times in this.
 const ROLL_CALL_TAKES: Duration = Duration::from_secs(1);
 
 /// It also returns if the closure `name` has ended.
 pub async fn await_all(host: &Arc<Host>, name: ClosureName) {
-    let (node, began) = (NodeHandle::new(host.clone()), Instant::now());
-    let mut has_complained = false;
+    let (node, mut named) = (NodeHandle::new(host.clone()), None);
+    let mut complain_at = Instant::now() + COMPLAIN_AFTER;
     while node.catalog().unconfirmed().is_some_and(|it| it.name == name) {
         if let Answer::Survey(statuses) = ask(&node, Request::Survey).await {
             let catalog = node.catalog();
             let Some(controller) = first_unheard(&statuses, &catalog) else {
                 return sleep(ROLL_CALL_TAKES).await;
             };
-            if began.elapsed() >= COMPLAIN_AFTER && !std::mem::replace(&mut has_complained, true) {
+            if Instant::now() >= complain_at && named != Some(controller) {
+                (named, complain_at) = (Some(controller), Instant::now() + COMPLAIN_AFTER);
                 warn!("--last-served must wait: {}", Mismatch::Unheard(controller));
                 if catalog.may_use(since::AWAITED_WITNESSES) {
                     host.node.handle_evidence(name, Evidence::Unheard(controller), clock::now());
