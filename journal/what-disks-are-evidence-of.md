@@ -31,7 +31,8 @@ The protocol's change only makes a closure end earlier, so the model of reboots,
 ## Cost
 
 After a power cut, a restore from sound disks that were started and never confirmed is not whole, suspends the old tokens, and gives new identifiers to what is above the earliest controller's end. Confirming first avoids that.
-A node that is killed within a tenth of a second of first having a time leaves a folder that counts as a copy.
+A node's first `/readyz` in a folder waits for one more small write. At first the thread for chores wrote `origin` in its own time, and a test that killed its nodes the moment that they were ready once had its tokens suspended on a busy disk.
+That race is the likely cause, though the run did not show it directly.
 
 ## Tests
 

@@ -88,6 +88,8 @@ pub struct DataDir {
     /// What `--gone` said at this start.
     gone: OnceLock<Vec<String>>,
     is_vouched_for: AtomicBool,
+    /// Two threads write that file, and neither may undo the other's write.
+    origin_writes: Mutex<()>,
 }
 
 /// Writes the disk of one founding member. Nothing else founds a cluster: a node that finds its
@@ -131,6 +133,7 @@ impl DataDir {
             cached: Mutex::default(),
             gone: OnceLock::new(),
             is_vouched_for: AtomicBool::new(false),
+            origin_writes: Mutex::default(),
         })
     }
 
@@ -208,14 +211,18 @@ impl DataDir {
     /// For a node that its cluster has vouched for. Until then this directory may be an old copy, however
     /// often a node starts in it. Only the first call of a run does anything.
     pub fn mark_as_original(&self) {
-        if !self.is_vouched_for.swap(true, Relaxed)
-            && let Err(error) = origin::note(&self.path)
-        {
+        // A restart in the same directory finds it marked, and need not wait for the disk.
+        if self.is_vouched_for.swap(true, Relaxed) || origin::is_original(&self.path) {
+            return;
+        }
+        let _writing = self.origin_writes.lock();
+        if let Err(error) = origin::note(&self.path) {
             warn!(%error, "cannot mark the data directory; a restore will take it for a copy");
         }
     }
 
     fn keep_origin(&self) {
+        let _writing = self.origin_writes.lock();
         if let Err(error) = origin::keep(&self.path, self.is_vouched_for.load(Relaxed)) {
             warn!(%error, "cannot bring the file `origin` up to date");
         }

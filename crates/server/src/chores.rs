@@ -50,12 +50,7 @@ pub fn keep_disk(
             None => host.node.handle_disk_nearly_full(clock::now()),
         }
         host.pool.announce(clock::now());
-        // Before the catalog, which then has any closure that made the node proven or let time go on.
-        let (is_proven, has_a_time) = (host.node.is_proven(), Touch::current(host).is_some());
         let catalog = host.node.catalog();
-        if has_a_time && catalog.vouches_for_a_node(is_proven) {
-            directory.mark_as_original();
-        }
         host.node.note_disk_use(DiskUse {
             free_bytes: room.map_or(0, |it| it.free_bytes),
             ..sizes.get(directory, catalog.placement())
@@ -171,14 +166,20 @@ pub async fn keep_touch(host: &Host) {
     }
 }
 
-pub fn report_progress(host: &Host) {
+pub fn report_progress(host: &Host, directory: &DataDir) {
     let (mut progress, mut closure) = (Progress::default(), ClosureReport::default());
     while !host.pool.is_stopping() {
-        let (status, catalog) = (host.node.status(clock::now), host.node.catalog());
-        // After the status and before `/readyz`, so a node that has said it is ready has a boot note.
-        if host.node.is_proven() {
+        let status = host.node.status(clock::now);
+        let has_a_time = status.ready || Touch::current(host).is_some();
+        // The catalog comes last, and so has any closure that made the node proven or let time go on.
+        let (is_proven, catalog) = (host.node.is_proven(), host.node.catalog());
+        // After the status and before `/readyz`, so a node that has said it is ready has written these.
+        if is_proven {
             host.boot_note.lock().note_proven();
             closure.update(&catalog);
+        }
+        if has_a_time && catalog.vouches_for_a_node(is_proven) {
+            directory.mark_as_original();
         }
         progress.report(&status, catalog.placement(), &host.metrics, clock::now());
         let pause = EVERY * (1 + status.replicas.len() / REPLICAS_PER_STATUS) as u32;

@@ -405,11 +405,12 @@ impl Running {
         let space = DiskSpace::new(options.data_dir.clone(), options.disk_reserve, room);
         let build = options.describe_build();
         let notes = NotesWriter::start(notes)?;
+        let marked = directory.clone();
         self.spawn("chores", move |host| {
             chores::keep_disk(host, &directory, notes, &storage, space, build)
         })?;
-        self.spawn("progress", |host| {
-            chores::report_progress(host);
+        self.spawn("progress", move |host| {
+            chores::report_progress(host, &marked);
             Ok(())
         })
     }
