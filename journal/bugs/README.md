@@ -5,6 +5,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Lost data | Status |
 |---|---|
+| [What a tester found in the mended restore and confirmation](faults-of-the-new-confirmation.md) | Five of six fixed |
 | [History that only the archive has can rot unnoticed](dropped-history-rots-unnoticed.md) | Open |
 | [A following backup fell behind with the number of controllers](follower-of-many-controllers-falls-behind.md) | Partly fixed |
 | [The store of personal data was trusted untested](personal-store-is-trusted.md) | Fixed |

@@ -81,8 +81,22 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
         }
         if confirmation.accepted_loss.is_none() && !has_heard_witnesses {
             // Disks that end too early are refused without that wait.
-            if closure.check(Evidence::LastServed(confirmation.last_served)).is_ok() {
-                witnesses::await_all(&host, name).await;
+            let is_waiting = closure.check(Evidence::LastServed(confirmation.last_served)).is_ok();
+            let is_overruled = || is_refused_since(&closure, node.catalog().unconfirmed());
+            let until_overruled = async {
+                while !is_overruled() {
+                    tokio::time::sleep(LOOK_EVERY).await;
+                }
+            };
+            tokio::select! {
+                () = witnesses::await_all(&host, name), if is_waiting => {}
+                () = until_overruled, if is_waiting => {}
+                else => {}
+            }
+            if is_waiting && is_overruled() {
+                return warn!(
+                    "ignoring --closure {name}, since later evidence has refused these disks"
+                );
             }
             has_heard_witnesses = true;
             continue;
@@ -98,6 +112,12 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
             }
         }
     }
+}
+
+/// A word that is waiting must not open disks which the operator has since been told are refused.
+fn is_refused_since(earlier: &Unconfirmed, now: Option<&Unconfirmed>) -> bool {
+    let refusal = now.and_then(|it| it.refused).filter(|it| !matches!(it, Evidence::Unheard(_)));
+    refusal.is_some() && refusal != earlier.refused
 }
 
 /// It gives nothing if the backup cannot be read. A runtime that stops would wait for a thread of its own.
@@ -146,7 +166,10 @@ impl Confirmation {
             }
         }
         // Any later one lies within the loss that is accepted.
-        for id in self.transactions(catalog.eras()).filter(|it| closure.reaches(it.time)) {
+        for id in self
+            .transactions(closure.is_restored, catalog.eras())
+            .filter(|it| closure.reaches(it.time))
+        {
             if !has_transaction(id, node).await? {
                 return Ok(Evidence::LostTransaction(id));
             }
@@ -171,6 +194,12 @@ impl Confirmation {
             AbandonedHistory::Dropped { cut, .. } if is_restored => {
                 last.unchecked().time.since(cut.unchecked().time)
             }
+            // These sources went on beside the identifier's cluster, so no duration measures what they lack.
+            AbandonedHistory::Foreign(_)
+                if is_restored && eras.iter().any(|era| last.unchecked() <= era.after) =>
+            {
+                return Some(last);
+            }
             _ => Duration::ZERO,
         };
         self.accepted_loss.is_none_or(|accepted| accepted < lost).then_some(last)
@@ -178,11 +207,21 @@ impl Confirmation {
 
     /// Those of the identifiers that are no cuts. The cut of a restore may lie just before a vote, where
     /// it looks like a transaction's.
-    fn transactions(&self, eras: &Eras) -> impl Iterator<Item = HistoryId> {
+    ///
+    /// Nor does it give those of the pasts before a restore that has been confirmed already. Whatever is
+    /// missing there was accepted then, and is no loss of these disks.
+    fn transactions(&self, is_restored: bool, eras: &Eras) -> impl Iterator<Item = HistoryId> {
+        let settled_through = eras.iter().rev().nth(usize::from(is_restored)).map(|era| era.after);
+        let is_settled = move |id: &&PublicId| match eras.resolve(**id) {
+            Ok(id) => Some(id) <= settled_through,
+            Err(AbandonedHistory::Dropped { cut, .. }) => Some(cut.unchecked()) <= settled_through,
+            Err(AbandonedHistory::Foreign(_)) => false,
+        };
         let is_cut = |id: HistoryId| {
             id == HistoryId::cut_at(id.time) || eras.iter().any(|era| era.after == id)
         };
-        self.identifiers.iter().map(|it| it.unchecked()).filter(move |&id| !is_cut(id))
+        let open = self.identifiers.iter().filter(move |id| !is_settled(id));
+        open.map(|it| it.unchecked()).filter(move |&id| !is_cut(id))
     }
 }
 
@@ -253,7 +292,24 @@ mod tests {
     #[test]
     fn the_cut_of_a_restore_is_not_looked_up_as_a_transaction() {
         let given = [at(9), at(10), HistoryId::cut_at(Time(5))].map(|it| restored().publish(it));
-        assert_eq!(Vec::from_iter(word(&given, None).transactions(&restored())), [at(9)]);
+        assert_eq!(Vec::from_iter(word(&given, None).transactions(true, &restored())), [at(9)]);
+    }
+
+    #[test]
+    fn what_an_earlier_restore_lacked_is_not_held_against_later_disks() {
+        let [old, lost] = [at(9), at(13)].map(|it| Eras::default().publish(it));
+        let given = word(&[old, lost, restored().publish(at(20))], None);
+        let looked_up = |is_restored, eras| Vec::from_iter(given.transactions(is_restored, &eras));
+        assert_eq!(looked_up(true, restored()), [at(9), at(13), at(20)]);
+        assert_eq!(looked_up(false, restored()), [at(20)]);
+        assert_eq!(looked_up(true, restored().restored_at(at(40), 2)), [at(20)]);
+    }
+
+    #[test]
+    fn no_accepted_loss_passes_sources_that_went_on_beside_the_identifiers_cluster() {
+        let (moved, eras) = (restored().publish(at(30)), Eras::default().restored_at(at(40), 2));
+        let found = word(&[moved], Some(3600 * SECOND)).last_if_abandoned(true, &eras);
+        assert_eq!(found, Some(moved));
     }
 
     #[test]

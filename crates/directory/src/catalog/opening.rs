@@ -121,7 +121,8 @@ pub enum Mismatch {
     #[error(
         "the last identifier is from a past that a restore has left behind, so these disks lack it; if this \
          cluster has served since, give --last-served an identifier of its own; otherwise add --accept-loss, \
-         with a duration that reaches back to that restore's cut if this is a restored cluster's first start"
+         with a duration that reaches back to that restore's cut if this is a restored cluster's first start; \
+         if that is refused too, you have restored from another cluster's sources, so find the right ones"
     )]
     AbandonedPast,
     #[error(

@@ -45,8 +45,9 @@ fn identity(dir: &Path) -> io::Result<String> {
     let end = fs::metadata(dir.join(DATA).join(LOG).with_extension("end"))?;
     let stamp = fs::metadata(dir.join(STAMP))?;
     let born = end.created().ok().and_then(|it| it.duration_since(std::time::UNIX_EPOCH).ok());
+    // The first word sets it apart from the note of `80eaa815`, which wrote one at every start.
     Ok(format!(
-        "{} {} {} {}.{} {}",
+        "vouched {} {} {} {}.{} {}",
         end.dev(),
         end.ino(),
         born.unwrap_or_default().as_nanos(),

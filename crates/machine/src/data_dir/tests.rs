@@ -434,6 +434,11 @@ fn a_start_alone_does_not_make_a_directory_original() {
     assert!(!origin::is_original(folder.path()));
     directory.mark_as_original();
     assert!(origin::is_original(folder.path()));
+
+    // As `80eaa815` wrote it at every start.
+    let path = folder.path().join(origin::ORIGIN);
+    fs::write(&path, fs::read_to_string(&path).unwrap().trim_start_matches("vouched ")).unwrap();
+    assert!(!origin::is_original(folder.path()));
 }
 
 #[test]
