@@ -1,6 +1,6 @@
 # A bucket had two folders for one stretch of history after a change of `every`
 
-**Status.** Fixed.
+**Status.** Fixed for folders that this release writes.
 
 **Found by.** A tester, which was a language model, on the release `80eaa815`.
 
@@ -18,8 +18,8 @@ So it has the same files as the first, even if that was never finished. `crates/
 | Look for the folders that are there | The worker has no right to list, and there are 86,400 names to try |
 | An object for each export, named for its beginning | A `seek` into the middle of a period would not find it |
 
-**What is left.** Folders that `80eaa815` wrote are not in the record, so a `seek` back into them needs the `every` that they had, as it always did.
-The record is replaced without a condition, since not every store has `If-Match`. A dead worker's write that arrives after its successor's could hide one export until the next is begun. Neither was tried.
+**What is left.** Folders that `80eaa815` wrote are not in the record, so a `seek` back into them needs the `every` that they had, as it always did. `so_does_one_whose_folders_are_from_a_release_that_recorded_no_periods` shows that, and is expected to fail.
+The record is replaced without a condition, since not every store has `If-Match`. A dead worker's write that arrives after its successor's could hide one export until the next is begun. That was not tried.
 
 **Test.** `a_feed_to_s3_that_repeats_exports_keeps_their_ends_whatever_its_period_has_become`, and the tests in `periods.rs`.
 

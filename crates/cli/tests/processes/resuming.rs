@@ -199,14 +199,15 @@ async fn a_feed_to_s3_can_be_moved_before_its_first_export_and_into_the_middle_o
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_feed_to_s3_that_repeats_exports_keeps_their_ends_whatever_its_period_has_become() {
+/// Runs a feed to S3 with each period in turn, and each time from the beginning.
+async fn export_by_periods(seconds: &[u32], between_workers: impl Fn(&S3)) {
     let (s3, cluster) = (S3::new().await, cluster_of_notes().await);
     let token = token_that_may(&cluster, SCOPES);
     // A seek takes the cursor back, as a crash before its save does.
-    for (every, must_seek) in [(2, false), (5, true), (1, true)] {
-        if must_seek {
+    for (turn, every) in seconds.iter().enumerate() {
+        if turn > 0 {
             seek(&cluster, "lake", "2020-01-01");
+            between_workers(&s3);
         }
         let file = crate::receiver::WorkerFile::new(&format!(
             "[feed.lake]\nto = 's3://bucket/days'\nevery = '{every}s'"
@@ -216,6 +217,19 @@ async fn a_feed_to_s3_that_repeats_exports_keeps_their_ends_whatever_its_period_
         eventually("more exports", async || (exports(&s3).len() >= before + 2).then_some(())).await;
         assert_exported(&cluster, &s3, |_| true).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_feed_to_s3_that_repeats_exports_keeps_their_ends_whatever_its_period_has_become() {
+    export_by_periods(&[2, 5, 1], |_| {}).await;
+}
+
+/// Open: see journal/bugs/lake-overlaps-after-a-change-of-period.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "but the export before it ends at")]
+async fn so_does_one_whose_folders_are_from_a_release_that_recorded_no_periods() {
+    let forget = |s3: &S3| fs::remove_file(s3.bucket().join("days/periods.json")).unwrap();
+    export_by_periods(&[3, 1], forget).await;
 }
 
 /// Open: see journal/bugs/feeds-guess-after-a-restore.md.
