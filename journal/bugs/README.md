@@ -465,6 +465,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Disks, restarts and the rest | Status |
 |---|---|
+| [A test of the archive's outages left a window between two of them](archive-test-left-a-window.md) | Fixed in the test |
 | [A letter's retry can come before its time](retry-comes-before-its-time.md) | Open |
 | [Every module that was ever deployed is in a node's memory several times over](old-modules-stay-in-memory.md) | Open |
 | [An audit's memory grew with destroyed objects and with versions](audit-outgrows-its-memory.md) | Fixed |

@@ -286,9 +286,10 @@ async fn commits_go_on_and_old_reads_say_why_not_while_the_archive_fails() {
         fs::write(path, Vec::from_iter(bytes.iter().map(|byte| byte ^ 0x5a))).unwrap();
     }
     check_outage().await;
-    sound.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
 
+    // It stops first, or a node's own retry could read a mended file and keep it for the next check.
     s3.signal("STOP");
+    sound.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
     check_outage().await;
 
     s3.server = None;
