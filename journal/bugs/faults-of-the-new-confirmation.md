@@ -17,6 +17,7 @@ Folders in which `80eaa815` ran last now count as copies, so a restore from them
 - **The probe is blind between a restore's confirmation and its opening,** since its token is suspended. Its last line is the old cluster's, and confirms snapshots from that span which lack a revocation or a deployment. The fix to try is to let a suspended token read `/v1/now`. It has not been tried.
   The case is `replicas/probe_is_blind_before_the_first_opening`.
 - Another cluster's identifier that is later than the cut is still measured against that cut, though the two pasts may have parted earlier. So is a wall clock's time.
+- Two words that are given to two nodes at the same moment can still race, since the directory does not know which refusals each has seen. A second reader found that.
 - The tester also read that a witness on an emptied disk counts as heard.
 
 ## What held

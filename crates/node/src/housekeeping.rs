@@ -312,7 +312,7 @@ impl Housekeeping {
             ToNode::AskRetention => {
                 out.send(from, Message::Node(ToNode::Retention(view.timing.receipt_retention)))
             }
-            ToNode::Retention(retention) => view.peers.retentions.note(from, retention),
+            ToNode::Retention(retention) => view.peers.retentions.note(from, retention, view.now),
             ToNode::DiskHasRoom(overdrafts) => {
                 view.peers.overdrafts.note(from, overdrafts, view.now + view.timing.full_disk_lasts)
             }

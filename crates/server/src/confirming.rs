@@ -53,7 +53,7 @@ pub struct ClosureReport(Option<Unconfirmed>);
 pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
     let (node, name) = (NodeHandle::new(host.clone()), confirmation.closure);
     let mut reading = confirmation.backup.clone().map(|read| begin_reading(read, name));
-    let (mut backup, mut has_heard_witnesses) = (None, false);
+    let (mut backup, mut has_heard_witnesses, mut first_seen) = (None, false, None);
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         if !host.node.is_proven()
@@ -74,6 +74,13 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
         if closure.is_refuted() {
             return error!("--last-served cannot confirm these disks: {}", Mismatch::LostLandmark);
         }
+        let first = *first_seen.get_or_insert(closure);
+        let is_overruled = || is_refused_since(&first, node.catalog().unconfirmed());
+        if is_overruled() {
+            return warn!(
+                "ignoring --closure {name}, since later evidence has refused these disks"
+            );
+        }
         if let Some(reading) = reading.take() {
             let Ok(end) = reading.await else { return };
             backup = Some(end);
@@ -82,7 +89,6 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
         if confirmation.accepted_loss.is_none() && !has_heard_witnesses {
             // Disks that end too early are refused without that wait.
             let is_waiting = closure.check(Evidence::LastServed(confirmation.last_served)).is_ok();
-            let is_overruled = || is_refused_since(&closure, node.catalog().unconfirmed());
             let until_overruled = async {
                 while !is_overruled() {
                     tokio::time::sleep(LOOK_EVERY).await;
@@ -93,15 +99,11 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
                 () = until_overruled, if is_waiting => {}
                 else => {}
             }
-            if is_waiting && is_overruled() {
-                return warn!(
-                    "ignoring --closure {name}, since later evidence has refused these disks"
-                );
-            }
             has_heard_witnesses = true;
             continue;
         }
         match confirmation.examine(&closure, backup, &node).await {
+            Ok(_) if is_overruled() => {}
             Ok(evidence) => {
                 host.node.handle_evidence(name, evidence, clock::now());
                 return host.pool.announce(clock::now());

@@ -148,7 +148,7 @@ impl Stopwatch {
     }
 }
 
-/// The longest retention of the nodes that hold `controller`, or `None` until another has told its own.
+/// The longest retention of the nodes that hold `controller`, or `None` unless another has just told its own.
 /// It asks them again, so that the next call knows of any edit.
 fn consult_replicas(controller: ControllerId, view: &View, out: &mut Outputs) -> Option<Duration> {
     let own = view.timing.receipt_retention;
@@ -158,7 +158,7 @@ fn consult_replicas(controller: ControllerId, view: &View, out: &mut Outputs) ->
         return Some(own);
     }
     others().for_each(|node| out.send(node, Message::Node(ToNode::AskRetention)));
-    Some(view.peers.retentions.longest_of(others())?.max(own))
+    Some(view.peers.retentions.longest_of(others(), view.now)?.max(own))
 }
 
 /// A resend needs an open cluster, and a date from most witnesses. This node's clock runs on for

@@ -4,8 +4,11 @@ use super::{ArchiveUrl, ClusterConfig};
 
 impl ClusterConfig {
     /// These settings, which a running node has given, with all that `copy` says of where things are.
-    /// The running node may be the one that has missed an edit, so the longer retention is kept.
+    /// The running node may be the one that has missed an edit, so the longer retention is kept, and so is
+    /// an archive or a store that only the copy names.
     pub fn located_by(mut self, copy: Self) -> Self {
+        self.archive = self.archive.take().or_else(|| copy.archive.clone());
+        self.personal = self.personal.take().or_else(|| copy.personal.clone());
         let archives =
             self.archive.as_mut().zip(copy.archive).map(|(it, own)| (&mut it.url, own.url));
         let stores =
@@ -44,6 +47,12 @@ mod tests {
         let (nodes, personal) = (copy.nodes.clone(), copy.personal.clone());
         let expected = ClusterConfig { nodes, personal, ..running.clone() };
         assert_eq!(running.clone().located_by(copy.clone()), expected);
-        assert_eq!(copy.located_by(running).receipt_retention, expected.receipt_retention);
+        let from_a_stale_node =
+            ClusterConfig { personal: None, ..copy }.located_by(running.clone());
+        assert_eq!(from_a_stale_node.receipt_retention, running.receipt_retention);
+        assert_eq!(
+            (from_a_stale_node.archive, from_a_stale_node.personal),
+            (running.archive, running.personal)
+        );
     }
 }
