@@ -26,7 +26,7 @@
 A cache of one shard was passed over, since it only moves the limit to the cache's size. So was fetching a peer's whole checkpoint for one bad block.
 
 **Test.** `a_table_of_contents_that_is_larger_than_a_message_is_repaired_in_parts`, in `lab/sim/tests/sim/damage.rs`, and
-`a_table_of_contents_that_is_larger_than_the_cache_is_read_once_and_dropped_when_idle`, in `crates/storage/tests/store/memory.rs`. One seed in three has parts of 200 bytes. No test pins the three slow steps.
+`a_table_of_contents_that_is_larger_than_the_cache_is_read_once_and_dropped_when_idle`, in `crates/storage/tests/store/memory.rs`. A batch of fresh seeds has parts of 200 bytes. No test pins the three slow steps.
 
 **Cost.** Two new messages. Tables that are kept count as `filters`, so heads give way to them, until they have been idle for 30 s. A repair holds each peer's copy in memory, outside the budget.
 

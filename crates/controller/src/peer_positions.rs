@@ -2,7 +2,6 @@
 //!
 //! Invariant: **no seal or outcome is logged before the other participants' positions that it rests on.**
 //! A position is of a committed entry, so it is true even in an entry that never commits here.
-//! In a wide attempt, one participant on each node does that for the node's others.
 
 use hopwire_model::{AttemptId, ControllerId, EntryKind, LogEntry, LogPosition, SavedLog, Store};
 use hopwire_protocol::Positions;
@@ -57,10 +56,6 @@ impl<S: Store> Replica<S> {
     pub(crate) fn positions(&self, attempt: AttemptId, view: &View) -> Positions {
         let pending = self.state.pending().get(&attempt);
         let participants = pending.map_or(&[][..], |it| &it.vote.participants);
-        let mut keepers = participants.iter().zip(view.position_keepers(participants));
-        if keepers.find(|(it, _)| **it == self.controller).is_none_or(|(_, keeps)| !keeps) {
-            return Positions::new();
-        }
         let known = |(of, at): (_, LogPosition)| {
             (of, self.witnessed(of).fold(at.max(self.witness.due.of(of)), LogPosition::max))
         };

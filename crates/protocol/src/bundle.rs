@@ -12,7 +12,7 @@ use crate::{Address, AttemptStatus, LeaderRequest, Positions, Report};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequestBundle {
     pub sender: Address,
-    /// The latest that any of the requests came with. The requests themselves have none.
+    /// The latest that any of the requests came with, in order of controller. The requests themselves have none.
     pub positions: Positions,
     pub requests: Vec<LeaderRequest>,
 }
@@ -36,9 +36,9 @@ impl RequestBundle {
 
     pub fn push(&mut self, mut request: LeaderRequest) {
         for (of, position) in request.positions_mut().map(std::mem::take).unwrap_or_default() {
-            match self.positions.iter_mut().find(|(other, _)| *other == of) {
-                Some((_, known)) => *known = position.max(*known),
-                None => self.positions.push((of, position)),
+            match self.positions.binary_search_by_key(&of, |&(other, _)| other) {
+                Ok(place) => self.positions[place].1 = position.max(self.positions[place].1),
+                Err(place) => self.positions.insert(place, (of, position)),
             }
         }
         self.requests.push(request);

@@ -45,9 +45,6 @@ pub struct Limits {
     /// About how many questions all of an attempt's participants ask each other in one round. If that is
     /// too few for each to ask each, they ask in turn, and a few of them ask the directory for the rest.
     pub inquiries_per_round: usize,
-    /// Up to so many participants of one attempt all log each other's positions. See
-    /// [`View::position_keepers`](crate::View::position_keepers).
-    pub position_keepers: usize,
     /// How many attempts a leader lets pass after it has lost the directory, and so the time. Until
     /// that is back, nobody learns that it has settled them, so nobody can forget them. It is
     /// high, since beyond it the controller takes no work.
@@ -120,7 +117,6 @@ impl Default for Limits {
             long_line: 2,
             inquiries_per_tick: 64,
             inquiries_per_round: 256,
-            position_keepers: 64,
             votes_without_time: 1_000_000,
             entry_bytes: 1 << 20,
             copy_bytes: 2 << 20,

@@ -1,11 +1,8 @@
 //! How far each controller's log has come, by the reports that this process has received.
 
 use crossbeam_utils::atomic::AtomicCell;
-use foldhash::HashSet;
 use hopwire_model::{CONTROLLERS_MAX, ControllerId, LogPosition};
 use hopwire_protocol::Positions;
-
-use crate::View;
 
 /// Reading a position writes nothing, so the cores that read it do not take its cache line from each other.
 pub struct Reported(Vec<AtomicCell<LogPosition>>);
@@ -28,24 +25,5 @@ impl Reported {
     /// Those of the `participants` other than `recipient`.
     pub fn positions(&self, participants: &[ControllerId], recipient: ControllerId) -> Positions {
         participants.iter().filter(|&&it| it != recipient).map(|&it| (it, self.of(it))).collect()
-    }
-}
-
-impl View<'_> {
-    /// Says of each of an attempt's `participants`, in order, whether it is told the others' positions.
-    ///
-    /// Usually all are. But that costs the square of their number, and it is nodes that a roll call asks.
-    /// So in a wide attempt a participant is left out if each of its nodes holds an earlier one that is told.
-    pub fn position_keepers(&self, participants: &[ControllerId]) -> impl Iterator<Item = bool> {
-        let is_wide = participants.len() > self.limits.position_keepers;
-        let mut told = HashSet::default();
-        participants.iter().map(move |&participant| {
-            if !is_wide || !self.placement().has_controller(participant) {
-                return true;
-            }
-            let before = told.len();
-            told.extend(self.placement().replicas(participant).nodes());
-            told.len() > before
-        })
     }
 }

@@ -120,7 +120,6 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         long_line: usual.long_line,
         inquiries_per_tick: random.pick(&[1, usual.inquiries_per_tick]),
         inquiries_per_round: usual.inquiries_per_round,
-        position_keepers: usual.position_keepers,
         copy_bytes: usual.copy_bytes,
         votes_without_time: random.pick(&[1, 4, usual.votes_without_time]),
         entry_bytes: random.pick(&[1, 1_000, usual.entry_bytes]),
@@ -143,8 +142,6 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
     Limits {
         waiting_bytes: if limits.waiters == 8 { 200_000 } else { usual.waiting_bytes },
         long_line: if limits.inquiries_per_tick == 1 { 0 } else { usual.long_line },
-        inquiries_per_round: if limits.reads == 2 { 1 } else { usual.inquiries_per_round },
-        copy_bytes: if limits.entry_bytes == 1_000 { 200 } else { usual.copy_bytes },
         unbroken_fuel: (limits.early_reports == 1).then_some(10_000),
         lane: hopwire_lane::Limits { crowd, ..limits.lane },
         ..limits

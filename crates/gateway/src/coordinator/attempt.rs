@@ -150,7 +150,7 @@ impl Attempt {
     ) -> Coordinator {
         let Self { id: attempt, origin, now_ms, not_after, sample, shares, .. } = self;
         let participants: Participants = shares.iter().map(|(controller, _)| *controller).collect();
-        let share = |((controller, parts), keeps_positions)| {
+        let share = |(controller, parts)| {
             let (coordinator, participants) =
                 (ReplyTo { address, reporter: reporter(controller) }, participants.clone());
             let prepare = Prepare {
@@ -164,12 +164,10 @@ impl Attempt {
                 parts,
             };
             let resend_at = view.now + view.timing.resend_after;
-            let (prepare, standing) = (prepare.into(), Standing::Asked);
-            Share { controller, prepare, standing, resend_at, keeps_positions }
+            Share { controller, prepare: prepare.into(), standing: Standing::Asked, resend_at }
         };
         let stage = Stage::Voting { withdraw_at: view.now + view.vote_patience() };
-        let shares =
-            shares.into_iter().zip(view.position_keepers(&participants)).map(share).collect();
+        let shares = shares.into_iter().map(share).collect();
         Coordinator {
             attempt,
             address,

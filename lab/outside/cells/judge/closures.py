@@ -11,9 +11,12 @@ def may_be_closed(record: Record, call: dict) -> bool:
     return any(span["since"] < call["t1"] and call["t0"] < span["t0"] for span in record.facts["opened"])
 
 
+def is_told_closed(call: dict) -> bool:
+    return isinstance(call.get("answer"), dict) and call["answer"].get("code") == "closed"
+
+
 def judge(record: Record, check: Verdicts) -> None:
     barred = [c for c in record.calls() if c["kind"] == "send" or c["who"] not in ("operator", "auditor")]
-    barred = [c for c in barred if c["kind"] != "now"]
     for span in record.facts["opened"]:
         check("R6", span["code"] == 0, "it could not be opened:", span)
         if not span["halted"]:
@@ -21,4 +24,7 @@ def judge(record: Record, check: Verdicts) -> None:
             continue
         for call in barred:
             if span["halted"] < call["t0"] and call["t1"] < span["began"]:
-                check("R4", call["status"] not in (200, 404, 422), "served while halted:", call, span)
+                if call["kind"] == "now":
+                    check("R4", not is_told_closed(call), "a halt shut a probe out:", call, span)
+                else:
+                    check("R4", call["status"] not in (200, 404, 422), "served while halted:", call, span)

@@ -60,6 +60,17 @@ fn storms_that_fill_the_room_for_letters_keep_every_promise() {
     assert!(batch.coverage.times(Counter::LettersTurnedAway) > 0);
 }
 
+#[test]
+fn storms_in_which_participants_take_turns_and_repairs_come_in_parts_keep_every_promise() {
+    let draw = |seed| {
+        let mut plan = Plan::draw(seed);
+        (plan.limits.inquiries_per_round, plan.limits.copy_bytes) = (1, 200);
+        plan
+    };
+    let batch = Batch::run_plans(&Vec::from_iter(fresh_seeds(24)), draw, None);
+    assert!(batch.failed.is_empty(), "{batch}");
+}
+
 #[track_caller]
 fn assert_passes(trial: Trial, seeds: u64) {
     let draw = |seed| Plan::draw(seed).with(trial);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use hopwire_check::probe;
-use hopwire_model::{ControllerId, Layout};
+use hopwire_model::Layout;
 use hopwire_node::Request;
 use hopwire_protocol::LeaderRequest;
 use hopwire_sim::world::{Death, Notice, Sign, World, request_in};
@@ -61,26 +61,17 @@ fn a_coordinator_that_dies_amid_its_seals_leaves_all_or_nothing() {
     assert_eq!(lengths.len(), 1);
 }
 
+/// Any of them may be the only one left to show that another's disks have lost their half.
 #[test]
-fn every_node_is_told_the_positions_but_not_once_for_each_of_its_participants() {
+fn every_participant_is_told_the_positions_of_all_the_others() {
     let (mut world, request, _) = stage_wide(100);
-    let gateway = world.replicas(ControllerId(0))[0];
-    world.request(gateway, request);
+    world.request(world.replicas(hopwire_model::ControllerId(0))[0], request);
     run_until_shown(&mut world, Sign::Seal, 100);
-    let (mut sealed, mut told) = (Vec::new(), Vec::new());
+    let mut counts = Vec::new();
     for (.., message) in world.messages_in_flight() {
-        if let Some((controller, LeaderRequest::Seal(.., positions))) = request_in(&message) {
-            sealed.push(controller);
-            told.extend((!positions.is_empty()).then_some(controller));
-            assert!([0, 99].contains(&positions.len()));
+        if let Some((_, LeaderRequest::Seal(.., positions))) = request_in(&message) {
+            counts.push(positions.len());
         }
     }
-    assert!(sealed.len() > 50 && told.len() <= 9, "{} of {}", told.len(), sealed.len());
-    // What the gateway's node sends to itself is never in flight.
-    let unseen = (0..100).map(ControllerId).filter(|it| !sealed.contains(it)).take(1);
-    let nodes = |all: Vec<ControllerId>| -> BTreeSet<_> {
-        all.into_iter().flat_map(|it| world.replicas(it)).collect()
-    };
-    told.extend(unseen);
-    assert_eq!(nodes(told), nodes(sealed));
+    assert!(counts.len() > 50 && counts.iter().all(|&it| it == 99), "{counts:?}");
 }
