@@ -17,7 +17,14 @@ Three new testers, which were language models, each had about 45 minutes with th
 - **Restores.** Over 40 in chains, about 410 from some of the disks after faults, and about 340 from damaged disks kept what they claimed. For the damaged ones only counts were compared.
 - **Migrations** of the fixtures of formats 12, 16 and 17, sixty runs of `prepare` into a stand-in for S3, and joins, drains and replacements under TLS.
 
-## What was not tried
+## After the fixes
+
+Four more testers and one reader then had 15 to 20 minutes each with the fixes, and made 17 finds, of which three were only read. The worst were faults that a fix had brought: [a follower reported cuts that were not durable](bugs/follower-of-many-controllers-falls-behind.md#a-fault-of-the-fix), and [a wide transaction's half could be lost unnoticed](bugs/wide-transactions-stop-the-cluster.md).
+Both are mended. Each bug's entry has its own finds. Nobody has yet tried the last round of mends, nor the changes to the Python and TypeScript clients, AssemblyScript, the audit's memory and joins.
+
+One run of the check from outside went through an upgrade from `80eaa815`, with mixed builds, a step back and five faults. All that it judges held, over 113,396 transactions.
+
+## What the first three did not try
 
 The record had no TLS, power cuts, reboots, false clocks, bad disks, moves, drains or restores, and judged no promised time. No upgrade with mixed builds was run. The Rust and Java clients and the Rust SDK were only read.
 
