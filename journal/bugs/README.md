@@ -577,6 +577,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Filling a replica spent most of a slow link on resends](resends-fill-a-slow-link.md) | Fixed |
 | [A second backup does not take over on a slow S3 server](second-backup-does-not-take-over.md) | Fixed |
 | [The benchmark calls a cluster wrong after a leap of time](bench-across-a-leap.md) | Fixed |
+| [The benchmark's check went on asking a replica's old node](check-asks-a-replicas-old-node.md) | Fixed |
 | [Restores from S3 gave up on a sound store](restores-from-s3-give-up.md) | Fixed |
 | [A time in the year 0 stopped a generated Python client](year-0-in-python.md) | Fixed |
 | [Several members' long runs take every thread](long-runs-take-every-thread.md) | Fixed |
