@@ -12,3 +12,4 @@ The changes since then were tried on one machine of 32 cores. That machine carri
 | Is a new cluster with 200 million objects in time at 150,000 a second from 30 s on, and for ten minutes, through a deployment, a stalled leader, and a region's loss and return? | 36 nodes of 8 cores in three regions, and six generators. That is the target's own size, and the shape of the earlier run, so the two compare |
 | Where does the time go now, and which node and cause does each late second belong to? | The same run |
 | Do a backup and a feed follow at that rate, and how soon does the cluster serve after every node is killed? | The same run, and one more machine |
+| Do the scripts work on separate machines, and can such a machine's disk take a backup's 200 MB a second? | Three nodes, three generators and the backup's machine, for a few minutes |
