@@ -13,3 +13,4 @@ The changes since then were tried on one machine of 32 cores. That machine carri
 | Where does the time go now, and which node and cause does each late second belong to? | The same run |
 | Do a backup and a feed follow at that rate, and how soon does the cluster serve after every node is killed? | The same run, and one more machine |
 | Do the scripts work on separate machines, and can such a machine's disk take a backup's 200 MB a second? | Three nodes, three generators and the backup's machine, for a few minutes |
+| Before that run: what makes the spells of 7 to 10 s after a change of leader, and do the first changes end them? | A third of the target: 12 nodes of 8 cores at about 55,000 a second, for under four minutes. Each node and controller then has its share of the full load, on a host that withholds time |
