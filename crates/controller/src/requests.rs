@@ -4,7 +4,7 @@
 use hopwire_model::{Moment, NodeId, Store, StoreResult};
 use hopwire_protocol::{
     Address, AttemptStatus, Counter, LeaderRequest, Message, Portion, ReplyTo, Report,
-    RequestBundle, ToNode, ToReplica,
+    RequestBundle, ToNode,
 };
 use hopwire_task::{Outputs, View};
 
@@ -76,12 +76,15 @@ impl<S: Store> Replica<S> {
         view: &View,
         out: &mut Outputs,
     ) -> StoreResult<()> {
-        if !self.answer_from_state(sender, &request, out) {
+        if !self.answer_from_state(sender, &request, view, out) {
             match self.leader(view.now) {
                 _ if self.leading.is_some() => return self.judge(sender, request, view, out),
                 Some(leader) if leader != view.me && from == sender.node => {
-                    out.send(sender.node, Message::Node(ToNode::LeaderIs(self.controller, leader)));
-                    out.send(leader, self.for_leader(sender, request));
+                    if self.redirected.insert(sender.node) {
+                        let news = ToNode::LeaderIs(self.controller, leader);
+                        out.send(sender.node, Message::Node(news));
+                    }
+                    out.pass_on(leader, self.controller, sender, request, view);
                 }
                 _ if self.stranded.len() < self.room_to_wait(&request, view) => {
                     self.strand(from, sender, request, view)
@@ -112,22 +115,10 @@ impl<S: Store> Replica<S> {
         &self,
         sender: Address,
         request: &LeaderRequest,
+        view: &View,
         out: &mut Outputs,
     ) -> bool {
-        let attempt = match request {
-            LeaderRequest::Prepare(prepare) => prepare.attempt,
-            LeaderRequest::Outcome(attempt, ..)
-            | LeaderRequest::CommitSnapshot(attempt, ..)
-            | LeaderRequest::Seal(attempt, ..)
-            | LeaderRequest::Withdraw(attempt)
-            | LeaderRequest::Inquire(attempt) => *attempt,
-            LeaderRequest::Reserve(_)
-            | LeaderRequest::Recall(_)
-            | LeaderRequest::CloseTimestamp(_)
-            | LeaderRequest::RequireDeployment(_) => {
-                return false;
-            }
-        };
+        let Some(attempt) = request.attempt() else { return false };
         match (request, self.state.status(attempt)) {
             (_, None)
             | (
@@ -143,14 +134,11 @@ impl<S: Store> Replica<S> {
                 if let (LeaderRequest::Prepare(_), AttemptStatus::Aborted(_)) = (request, &status) {
                     out.count(Counter::LatePrepareFenced);
                 }
-                out.send(
-                    sender.node,
-                    sender.task.report(Report {
-                        from: self.controller,
-                        attempt,
-                        status,
-                        applied: self.group.applied(),
-                    }),
+                let applied = self.group.applied();
+                out.report(
+                    sender,
+                    Report { from: self.controller, attempt, status, applied },
+                    view,
                 );
             }
         }
@@ -198,10 +186,6 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    fn for_leader(&self, sender: Address, request: LeaderRequest) -> Message {
-        Message::Replica(self.controller.into(), ToReplica::ForLeader { sender, request })
-    }
-
     pub(crate) fn send_requests(&mut self, leader: NodeId, view: &View, out: &mut Outputs) {
         if leader == view.me && self.leading.is_none() {
             return;
@@ -211,7 +195,7 @@ impl<S: Store> Replica<S> {
             if leader == stranded.via && leader != view.me && stranded.sender.node == view.me {
                 self.stranded.push_back(stranded);
             } else {
-                out.send(leader, self.for_leader(stranded.sender, stranded.request));
+                out.pass_on(leader, self.controller, stranded.sender, stranded.request, view);
             }
         }
         let is_reminder = view.now >= self.ask_leader_at;
@@ -219,7 +203,7 @@ impl<S: Store> Replica<S> {
             if is_reminder {
                 self.ask_leader_at = view.now + view.timing.resend_after;
             }
-            out.send(leader, self.for_leader(self.address(view), request));
+            out.pass_on(leader, self.controller, self.address(view), request, view);
         }
     }
 

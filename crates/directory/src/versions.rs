@@ -18,6 +18,8 @@ pub mod since {
     pub const AWAITED_WITNESSES: u32 = 28;
     /// Many small messages of one turn travel as one.
     pub const BUNDLES: u32 = 27;
+    /// So do the answers to a replica's inquiries.
+    pub const BUNDLES_FOR_REPLICAS: u32 = 28;
     /// A node asks whether the directory's log has a landmark.
     pub const COMPARISONS: u32 = 27;
     /// The directory keeps conserved rules in force, and has commands that may drop them.

@@ -11,7 +11,7 @@ use hopwire_protocol::{Message, ReplicaStatus, ToNode, ToReplica};
 use hopwire_task::{Local, Outputs, View};
 
 use crate::liveness::PeerNews;
-use crate::ration::Surplus;
+use crate::ration::{Ration, Surplus};
 use crate::repair::Repairer;
 use crate::roll_call::RollCall;
 use crate::tasks::Input;
@@ -101,7 +101,7 @@ impl<S: Store> Hosted<S> {
         }
         let aim: Aim = view.placement().replicas(self.id).into();
         self.group_mut().aim_at(aim);
-        self.surplus.ration(inputs, view.limits.requests_per_turn, view.now);
+        self.surplus.ration(inputs, Ration::of(view));
         let mut inputs = inputs.drain(..);
         while let count @ 1.. = self.anticipate(inputs.as_slice()) {
             let mut batch = inputs.by_ref().take(count);
@@ -228,6 +228,9 @@ impl<S: Store> Hosted<S> {
             }
             (ToReplica::Report(report), Duty::Controller(replica)) => {
                 replica.handle_report(report, view, out)
+            }
+            (ToReplica::Reports(bundle), Duty::Controller(replica)) => {
+                bundle.into_reports().try_for_each(|it| replica.handle_report(it, view, out))
             }
             (ToReplica::Read(read), Duty::Controller(replica)) => {
                 replica.handle_read(read, view, out)

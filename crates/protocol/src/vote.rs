@@ -36,6 +36,24 @@ pub enum LeaderRequest {
     Recall(Recall),
 }
 
+impl LeaderRequest {
+    /// The attempt that it is about, if any.
+    pub fn attempt(&self) -> Option<AttemptId> {
+        match self {
+            Self::Prepare(prepare) => Some(prepare.attempt),
+            Self::Outcome(attempt, ..)
+            | Self::CommitSnapshot(attempt, ..)
+            | Self::Seal(attempt, ..)
+            | Self::Withdraw(attempt)
+            | Self::Inquire(attempt) => Some(*attempt),
+            Self::Reserve(_)
+            | Self::Recall(_)
+            | Self::CloseTimestamp(_)
+            | Self::RequireDeployment(_) => None,
+        }
+    }
+}
+
 pub type Participants = SmallVec<[ControllerId; 8]>;
 
 /// How far other participants' logs were committed when they reported. Whoever acts on their reports

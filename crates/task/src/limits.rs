@@ -21,6 +21,8 @@ pub struct Limits {
     pub stranded_requests: usize,
     /// What one turn of a replica takes of the requests for its leader. They take it about 15 ms.
     pub requests_per_turn: usize,
+    /// The prepares that wait for a later turn, and as many other requests. Beyond that the oldest are dropped.
+    pub surplus_requests: usize,
     /// For all that waits on one node, and as much again for results, and for messages in transit. No
     /// payer has more of any than it leaves free.
     pub waiting_bytes: usize,
@@ -39,9 +41,11 @@ pub struct Limits {
     /// From this many, the letters of a line go together, and not each after the last has arrived. With
     /// zero, even a single one goes to its lane.
     pub long_line: usize,
-    /// A new leader of a busy controller inherits thousands of votes. Asking about all of them at
-    /// once would bury it in the answers.
+    /// Each is one question to one participant. A new leader of a busy controller inherits tens of thousands
+    /// of votes, and the answers about all of them at once would make one turn of it half a second long.
     pub inquiries_per_tick: usize,
+    /// Fewer, since they go through the directory's log, and the participants' answers make most needless.
+    pub referrals_per_tick: usize,
     /// About how many questions all of an attempt's participants ask each other in one round. If that is
     /// too few for each to ask each, they ask in turn, and a few of them ask the directory for the rest.
     pub inquiries_per_round: usize,
@@ -109,13 +113,15 @@ impl Default for Limits {
             waiters: 32_768,
             stranded_requests: 32_768,
             requests_per_turn: 1_024,
+            surplus_requests: 65_536,
             waiting_bytes: 256 << 20,
             backlog_bytes: 64 << 20,
             deliveries: 64,
             spare_deliveries: 448,
             earned_deliveries: 12_288,
             long_line: 2,
-            inquiries_per_tick: 64,
+            inquiries_per_tick: 2_048,
+            referrals_per_tick: 64,
             inquiries_per_round: 256,
             votes_without_time: 1_000_000,
             entry_bytes: 1 << 20,

@@ -112,6 +112,7 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         waiters: random.pick(&[2, 8, usual.waiters]),
         stranded_requests: random.pick(&[1, 4, usual.stranded_requests]),
         requests_per_turn: usual.requests_per_turn,
+        surplus_requests: usual.surplus_requests,
         waiting_bytes: usual.waiting_bytes,
         backlog_bytes: random.pick(&[1, 4_000, usual.backlog_bytes]),
         deliveries,
@@ -119,6 +120,7 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         earned_deliveries,
         long_line: usual.long_line,
         inquiries_per_tick: random.pick(&[1, usual.inquiries_per_tick]),
+        referrals_per_tick: usual.referrals_per_tick,
         inquiries_per_round: usual.inquiries_per_round,
         copy_bytes: usual.copy_bytes,
         votes_without_time: random.pick(&[1, 4, usual.votes_without_time]),
@@ -138,9 +140,14 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
     // In one seed of six, two transactions crowd a lane, and six have it look for side lanes.
     let is_crowded = limits.inquiries_per_tick == 1 && limits.reads_between_turns == 0;
     let crowd = if is_crowded { 2 } else { usual.lane.crowd };
+    // Where few requests may wait for a leader, its turns take one each, so that the rest overtake each other.
+    let is_rationed = limits.stranded_requests == 4;
     // Where eight may wait at each replica, a payer has room for twelve on the whole node.
     Limits {
+        requests_per_turn: if is_rationed { 1 } else { usual.requests_per_turn },
+        surplus_requests: if is_rationed { 32 } else { usual.surplus_requests },
         waiting_bytes: if limits.waiters == 8 { 200_000 } else { usual.waiting_bytes },
+        referrals_per_tick: limits.inquiries_per_tick.min(usual.referrals_per_tick),
         long_line: if limits.inquiries_per_tick == 1 { 0 } else { usual.long_line },
         unbroken_fuel: (limits.early_reports == 1).then_some(10_000),
         lane: hopwire_lane::Limits { crowd, ..limits.lane },

@@ -3,7 +3,7 @@
 use hopwire_check::probe;
 use hopwire_protocol::Counter;
 use hopwire_sim::Plan;
-use hopwire_sim::world::{Notice, Sign};
+use hopwire_sim::world::{Cut, Notice, Sign};
 
 use crate::stage::*;
 
@@ -62,4 +62,33 @@ fn lags_with_ration(requests_per_turn: usize) -> u64 {
 fn requests_beyond_a_leaders_ration_count_as_lag_and_all_commit() {
     assert_eq!(lags_with_ration(SENDS), 0);
     assert!(lags_with_ration(1) > 0);
+}
+
+/// The gateway's requests are held up on their way to one leader, and come together with their withdrawals.
+#[test]
+fn a_leader_with_a_backlog_votes_on_no_attempt_that_has_been_given_up() {
+    let mut plan = Plan { threads: 1, turn_cost: ms(1), ..Plan::ordinary(1, 3) };
+    plan.limits.requests_per_turn = 8;
+    let mut world = stage_planned(plan);
+    let pairs = Vec::from_iter(cells(&world, 0).zip(cells(&world, 1)).take(BURST));
+    for cell in pairs.iter().flat_map(|(one, other)| [one, other]) {
+        world.request(GATEWAY, send(cell, probe::OPEN, &[], "open"));
+    }
+    world.run_for(ms(3_000));
+    let votes_before = world.coverage().times(Counter::VotedYes);
+    let (leader, near) = (leader(&world, 0), near(&world, 0));
+    assert_ne!(leader, near, "programs must have a replica that they can reach");
+    pairs.iter().for_each(|(one, other)| _ = world.request(GATEWAY, append(&[one, other], "both")));
+    world.sever(
+        &[GATEWAY, near],
+        &[leader],
+        Cut { until: world.now() + ms(900), holds_messages: true },
+    );
+    let commits = |n: &&Notice| matches!(n, Notice::Answered(_, answer) if is_committed(answer));
+    assert_eq!(world.run_for(ms(5_000)).iter().filter(commits).count(), BURST);
+    let withdrawn = world.coverage().times(Counter::Withdrawn);
+    let votes = world.coverage().times(Counter::VotedYes) - votes_before;
+    // The other participant has voted on each.
+    let wasted = votes - 2 * BURST as u64 - withdrawn;
+    assert!(withdrawn >= BURST as u64 && wasted < withdrawn / 4, "{wasted} of {withdrawn}");
 }
