@@ -101,6 +101,7 @@ impl<S: Store> Hosted<S> {
         }
         let aim: Aim = view.placement().replicas(self.id).into();
         self.group_mut().aim_at(aim);
+        self.group_mut().rank_peers(|peer| service::rank(peer, view), view.round_trip());
         self.surplus.ration(inputs, Ration::of(view));
         let mut inputs = inputs.drain(..);
         while let count @ 1.. = self.anticipate(inputs.as_slice()) {

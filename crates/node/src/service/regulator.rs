@@ -96,7 +96,7 @@ impl Regulator {
     pub fn step(&mut self, signs: Signs, now: Moment) {
         if !signs.is_loaded {
             let (is_out, cause) = (signs.outage.is_some(), signs.outage);
-            *self = Self { is_out, cause, ..Self::default() };
+            *self = Self { is_out, cause, is_excused: is_out, ..Self::default() };
             return;
         }
         self.is_out = signs.outage.is_some();
