@@ -596,7 +596,9 @@ impl Housekeeping {
             view.peers.note_overload(view.now + OVERLOAD_LASTS);
         }
         let (threshold, is_busy) = node.admission.steer(&self.lag, view);
-        node.pace.steer(self.lag.worst() >= notable, view.now);
+        // In a large cluster some node always lags, and a copy can delay only those that it passes between.
+        let is_concerned = |it| it == view.me || self.liveness.shares_a_group(it);
+        node.pace.steer(self.lag.laggards(notable, view.me).any(is_concerned), view.now);
         let laggards = self.lag.laggards(node.settings.tolerance.lag, view.me);
         self.balancing.note_admission(threshold.is_some(), laggards, view.now);
         if std::mem::replace(&mut self.threshold, threshold) != threshold {

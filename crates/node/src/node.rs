@@ -169,9 +169,6 @@ impl<S: Store> Node<S> {
                     Hosted::start((group, id), placement, settings, saved, store, now)?;
                 hosted.group_mut().share_log_budget(&self.log_budget);
                 hosted.group_mut().keep_pace(&self.pace);
-                if slot.birth.lock().take_lead() {
-                    hosted.group_mut().lead_from_birth(now);
-                }
                 hosted.directory_mut().into_iter().for_each(|it| self.boot.before_start_of(it));
                 Tenant::Running(hosted)
             }

@@ -15,7 +15,7 @@ use crate::ration::{Ration, Surplus};
 use crate::repair::Repairer;
 use crate::roll_call::RollCall;
 use crate::tasks::Input;
-use crate::{Saved, Settings, service};
+use crate::{Saved, Settings, balancing, service};
 
 pub struct Hosted<S> {
     id: GroupId,
@@ -98,6 +98,7 @@ impl<S: Store> Hosted<S> {
             group.set_hindered(view.fresh_time().is_none() || is_full(view.me), view.now);
             group.set_willingness(service::willingness(self.id, view), view.now);
             group.note_full_disks(is_full);
+            group.set_relief(balancing::is_relief(self.id, view));
         }
         let aim: Aim = view.placement().replicas(self.id).into();
         self.group_mut().aim_at(aim);

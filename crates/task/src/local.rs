@@ -59,8 +59,9 @@ pub enum Local {
     /// From a split's parent: its child has a store here, and may be started.
     Born {
         child: ControllerId,
-        /// The parent leads here, and the child has never run.
-        is_to_lead: bool,
+        /// The child has never run.
+        is_new: bool,
+        leads_parent: bool,
     },
 
     /// From a replica, for the directory.
