@@ -129,6 +129,7 @@ impl<S: Store> Replica<S> {
             None => self.state.anticipate_receipt(Hash::of(&key)),
         }
         self.store.anticipate_receipts(&[key]);
+        self.store.anticipate_expired_receipt(key);
         let Some((history_id, record)) = self.ask_store(out, |it| it.store.receipt(key))? else {
             let pending = Obstacle::Pending(Subject::Receipt(key), Time::MAX);
             return if self.is_in_the_way(&pending) { Err(Halt::Wait(pending)) } else { Ok(None) };
@@ -143,14 +144,23 @@ impl<S: Store> Replica<S> {
         Ok(Some(Receipt { history_id, record }))
     }
 
-    /// A time before which no send of this key was applied. `None` if one has been, however long ago.
-    pub fn unused_before(
+    /// Whether a key that has no receipt has had one. If the send `is_undated` that goes back for ever, and
+    /// otherwise as far as this node remembers.
+    pub fn has_expired(
         &mut self,
         key: ReceiptKey,
+        is_undated: bool,
         out: &mut Outputs,
-    ) -> Result<Option<Time>, Halt> {
-        let is_used = self.ask_store(out, |it| it.store.has_ever_had_receipt(key))?;
-        Ok((!is_used).then(|| self.state.retention().noted_before()))
+    ) -> Result<bool, Halt> {
+        self.ask_store(out, |it| match is_undated {
+            true => it.store.has_ever_had_receipt(key),
+            false => it.store.recalls_expired_receipt(key),
+        })
+    }
+
+    /// Every receipt from before this time is here, or has expired.
+    pub fn has_receipts_before(&self) -> Time {
+        self.state.retention().noted_before()
     }
 
     /// Whether a send of that `age`, which finds no receipt, may yet have been applied.

@@ -30,6 +30,8 @@ pub mod since {
     pub const COMPRESSION: u32 = 27;
     /// The catalog says whether a restore's cut has been confirmed, and evidence can be of another era.
     pub const CONFIRMED_RESTORES: u32 = 28;
+    /// A dated send cannot use a key whose receipt has expired.
+    pub const EXPIRED_KEYS: u32 = 28;
     /// A batch follows one that is still in flight.
     pub const FOLLOWERS: u32 = 27;
     /// A gateway hands its guess of a transaction's objects to the lane.

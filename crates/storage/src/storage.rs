@@ -64,6 +64,7 @@ impl Storage {
             cache: cache::new(budget.cache_bytes()),
             large_tables: Default::default(),
             residents: Default::default(),
+            key_filters: Default::default(),
             budget,
             jobs: Arc::default(),
             next_serial: AtomicU64::new(0),

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use hopwire_client::Outcome;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, committed, run};
@@ -83,6 +84,9 @@ async fn a_file_or_a_chosen_key_that_is_sent_again_after_the_retention_pays_noth
 
     send_all();
     send_file(&payment("dated", 1)).expect_code(4).expect_text("this key was used before");
+    // A library's new call bears a date.
+    let again = cluster.client.send_with_key("account:a", "pay", &arguments, "dated").await;
+    assert!(matches!(&again, Outcome::Rejected(it) if it.code == "key_expired"), "{again}");
     assert_eq!(cluster.field("account:b", "balance").await, 58);
 }
 

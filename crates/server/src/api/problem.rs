@@ -44,6 +44,7 @@ pub enum Code {
     Erased,
     NoPersonalStore,
     KeyReused,
+    KeyExpired,
     Overtaken,
     SeenRequired,
     Unsafe,
@@ -159,7 +160,7 @@ impl Code {
             NotFound | UnknownRoute | UnknownKind | UnknownMessage | UnknownQuery | UnknownNode => {
                 StatusCode::NOT_FOUND
             }
-            KeyReused | NoPersonalStore | Overtaken | Unsafe => StatusCode::CONFLICT,
+            KeyReused | KeyExpired | NoPersonalStore | Overtaken | Unsafe => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             SeenRequired => StatusCode::PRECONDITION_REQUIRED,
             Contended | Overloaded | TooOld => StatusCode::TOO_MANY_REQUESTS,

@@ -15,6 +15,7 @@ mod replay;
 mod sharing;
 mod transfer;
 mod upkeep;
+mod used_keys;
 mod warming;
 
 use std::collections::BTreeMap;
@@ -66,6 +67,7 @@ pub struct FileStore {
     /// The repairs that were under way at the last poll. `catalog` may still have their files.
     polled_repairs: Vec<Repair>,
     expired_before: Time,
+    expired: used_keys::Expired,
     schedule: Schedule,
     answers: Arc<Mutex<Answers>>,
     stretches: BTreeMap<u64, Arc<Mutex<Option<StoreResult<Stretch>>>>>,
@@ -99,6 +101,7 @@ impl FileStore {
             replays_from: None,
             polled_repairs: shared.health().repairs,
             expired_before: Time::default(),
+            expired: Vec::new(),
             schedule: Schedule::default(),
             answers,
             stretches: BTreeMap::new(),
@@ -133,6 +136,7 @@ impl FileStore {
         }
         if let Some((catalog, durable)) = self.shared.take_news()? {
             (*self.catalog.change(), self.durable) = (catalog, durable);
+            self.note_expired_keys();
             if self.unreadable.is_none() {
                 self.forget_what_the_files_have();
             }
@@ -147,6 +151,7 @@ impl FileStore {
         });
         if let Some((catalog, durable)) = self.shared.take_news()? {
             (*self.catalog.change(), self.durable) = (catalog, durable);
+            self.note_expired_keys();
         }
         self.begin_replay();
         self.replay_a_step()?;
@@ -291,6 +296,7 @@ impl Repairs for FileStore {
         self.polled_repairs = health.repairs;
         self.take_news()?;
         self.warm_some();
+        self.build_key_filters();
         if is_repaired { self.replay() } else { Ok(()) }
     }
 

@@ -15,3 +15,4 @@ mod replica;
 mod room;
 mod sectors;
 mod splits;
+mod used_keys;
