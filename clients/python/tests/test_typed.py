@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 from itertools import islice
-from typing import assert_type
+from typing import Any, assert_type
 
 import pytest
 from dev_cluster import DevCluster, dev_cluster
@@ -151,7 +151,8 @@ def test_a_result_that_lacks_a_member_does_not_show_its_default() -> None:
     class Answer:
         result: object
 
-    [paid] = typed._with_result(Answer([{"left": 90}]), list[Paid]).result
+    answer: Any = Answer([{"left": 90}])
+    [paid] = typed._with_result(answer, list[Paid]).result
     assert (isinstance(paid, Paid), paid.left, repr(paid)) == (True, 90, "Paid(left=90, ...)")
     with pytest.raises(typed.OutOfDate, match="fee is missing"):
         _ = paid.fee

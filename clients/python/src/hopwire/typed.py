@@ -13,6 +13,7 @@ from ._values import Lacking, decode
 State = TypeVar("State")
 Other = TypeVar("Other")
 Methods = TypeVar("Methods")
+Answered = TypeVar("Answered", Committed[Any], Queried[Any])
 Arguments = dict[str, object]
 
 
@@ -196,7 +197,7 @@ def _given(arguments: Arguments) -> Arguments:
     return {name: value for name, value in arguments.items() if value is not OMITTED}
 
 
-def _with_result(answer: Any, annotation: object) -> Any:
+def _with_result(answer: Answered, annotation: object) -> Answered:
     """Nothing shows whether a member that a result lacks is yet to come, or has been dropped."""
     result = _decoded(annotation, answer.result, answer, lambda why: OutOfDate(why, answer))
     return replace(answer, result=result)
