@@ -84,6 +84,21 @@ fn a_retention_is_shortened_only_once_every_replica_has_the_shorter_one() {
     assert_expired(&mut world, &cells);
 }
 
+/// The one node with the longer setting dies, and the other two start again with the shorter.
+#[test]
+fn nor_is_it_shortened_by_a_leader_that_has_never_heard_the_third_replica() {
+    let timing = Timing { receipt_retention: 10 * RETENTION, ..Timing::default() };
+    let mut world = stage_planned(Plan { timing, ..Plan::ordinary(1, 3) });
+    let (cells, edited) = (open_cells(&mut world), leader(&world, 0));
+    pass(&mut world, RETENTION);
+    world.crash(edited, Death::Killed, FOR_GOOD);
+    let others = Vec::from_iter(world.placement().replicas(ControllerId(0)).other_than(edited));
+    others.into_iter().for_each(|node| edit_retention(&mut world, node, RETENTION));
+    assert_eq!(pay(&mut world, &cells), 1);
+    pass(&mut world, 2 * RETENTION + SLACK);
+    assert_eq!(pay(&mut world, &cells), 1);
+}
+
 #[test]
 fn a_key_is_kept_for_its_retention_and_then_is_turned_away_on_every_replica() {
     let (mut world, cells) = stage_with_short_retention();
