@@ -150,3 +150,43 @@ async fn a_letter_is_retried_on_time_through_a_killed_leader_and_a_restore_and_a
     }
     audit_with_its_export(&new);
 }
+
+/// See journal/bugs/letter-runs-an-operators-message.md.
+#[tokio::test]
+async fn no_rollback_lets_a_members_letter_run_a_message_that_is_only_for_operators() {
+    const PURSE: &str = "purse:acme";
+    let version = |rest: &str| {
+        module(&format!(
+            "const {{ purse }} = schema({{ purse: kind({{ bonus: t.tally }}) }}).kinds;
+            purse.create('open', {{}}, () => ({{}}));
+            const args = {{ amount: t.i64 }};
+            {rest}"
+        ))
+    };
+    let trusting =
+        version("purse.message('grant', { args }, (self, it) => self.bonus.add(it.amount));");
+    let checking = version(
+        "const grant = purse.message('grant', { args, posted: true }, (self, { amount }) =>
+          amount > 10n ? refuse('too_much') : self.bonus.add(amount));
+        purse.message('claim', { args, from: 'members' }, (self, it) => void send(grant, self.id, it));",
+    );
+    let cluster = TestCluster::start_small().await;
+    let earlier = cluster.client.deploy(trusting).await.unwrap();
+    cluster.client.deploy(checking).await.unwrap();
+    cluster.commit(PURSE, "open", json!({})).await;
+    let member = cluster.client_as("member", "acme").await;
+    committed(member.send(PURSE, "claim", &json!({"amount": 1_000_000})).await);
+    let letter = until_refused(&cluster, 1).await.remove(0);
+
+    let mut rollback =
+        cluster.hopwire(["rollback", &earlier.name, "--patience=90s", "--to", &earlier.hash]);
+    assert_ne!(rollback.output().unwrap().status.code(), Some(0));
+    run(&mut rollback).expect_text("purse.grant");
+    assert_eq!(cluster.field(PURSE, "bonus").await, 0);
+
+    // This is what the refusal stands against.
+    run(rollback.arg("--unposted-letters")).expect_code(0);
+    run(&mut cluster.hopwire(["letters", "retry", &letter, "--patience=90s"])).expect_code(0);
+    until_gone(&cluster.client, &letter).await;
+    assert_eq!(cluster.field(PURSE, "bonus").await, 1_000_000);
+}
