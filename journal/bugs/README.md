@@ -96,13 +96,14 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 |---|---|
 | [One node's outdated setting shortened the retention](one-node-shortens-the-retention.md) | Fixed |
 | [A late send commits after its resend was rejected](late-send-commits-after-its-rejection.md) | Open |
-| [A library's call pays again once its key has expired](library-pays-again-after-the-retention.md) | Open |
-| [A table that was sent again after a deployment was rejected](table-is-rejected-after-a-deployment.md) | Fixed, with a limit |
+| [A library's call pays again once its key has expired](library-pays-again-after-the-retention.md) | Fixed, for as many keys as memory allows |
+| [After a rollback, a member's letter ran a message that was only for operators](letter-runs-an-operators-message.md) | Fixed |
+| [A table that was sent again after a deployment was rejected](table-is-rejected-after-a-deployment.md) | Fixed |
 | [The Java client skipped an event, hung, and crawled](java-client-skips-and-hangs.md) | Fixed |
 | [An erasure that happened was called aborted](erasure-is-called-aborted.md) | Fixed |
 | [Clients changed a personal integer, and sent null as a name](clients-change-what-they-are-given.md) | Fixed |
-| [AssemblyScript gave wrong texts, ran a literal's initializers, and copied numbers wrongly](assemblyscript-texts-literals-and-typed-arrays.md) | Fixed, except for the cases of rare letters |
-| [A file paid twice when another operator sent it again](file-pays-twice-under-another-name.md) | Fixed for a whole file that an operator sends |
+| [AssemblyScript gave wrong texts, ran a literal's initializers, and copied numbers wrongly](assemblyscript-texts-literals-and-typed-arrays.md) | Fixed |
+| [A file paid twice when another operator sent it again](file-pays-twice-under-another-name.md) | Fixed for what an operator sends |
 | [Files of payments were misread](files-of-payments-are-misread.md) | Fixed |
 | [A `Hopwire-Seen` from the future let a late command undo a later one](seen-from-the-future.md) | Fixed |
 | [Closures shared a loop's variables, and paid the wrong payee](closures-share-a-loops-variables.md) | Fixed in the third engine |
@@ -124,7 +125,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Schedules dropped or repeated a run when clocks changed, and had old zones' rules](schedules-and-changing-clocks.md) | Fixed, but for one kind of change of rules |
 | [Two recipes failed for members, and for late runs](recipes-that-misled.md) | Fixed |
 | [The audit's sums counted dollars as euros](audit-mixes-two-currencies.md) | Fixed |
-| [A statement showed an overdraft that never was](statement-opens-below-zero.md) | Open where plain adds lie on both sides of a posting |
+| [A statement showed an overdraft that never was](statement-opens-below-zero.md) | Fixed |
 | [A replay took arguments that were not kept for nulls](replay-invents-null-arguments.md) | Fixed |
 | [After a restore, a webhook or a bucket lacked trades or kept dropped ones](feeds-guess-after-a-restore.md) | Partly fixed |
 | [Restoring a controller's backup delivered its letters a second time](restore-delivers-letters-again.md) | Closed by [the restore](../backups.md) |
