@@ -153,13 +153,18 @@ async fn a_backup_from_a_node_with_an_outdated_retention_does_not_shorten_it() {
     })
     .await;
 
-    // The one node that has the true setting stays down.
+    // The one node that has the true setting is down when the backup asks.
     let config = cluster.folder().config().unwrap().unwrap();
     let outdated =
         ClusterConfig { receipt_retention: config.receipt_retention / 8, ..config.clone() };
-    cluster.kill_all();
     outdated.save(&cluster.folder().config_path()).unwrap();
-    cluster.names()[1..].iter().for_each(|name| cluster.restart(name).unwrap());
+    let names = cluster.names();
+    for name in &names[1..] {
+        cluster.kill(name).unwrap();
+        cluster.restart(name).unwrap();
+        cluster.wait_ready().await.unwrap();
+    }
+    cluster.kill(&names[0]).unwrap();
     assert_eq!(back_up().catalog().settings.receipt_retention, outdated.receipt_retention);
 
     let restored = restore(&[], &["--from", backup.path().to_str().unwrap(), "--nodes=3"]);
