@@ -58,6 +58,8 @@ pub mod since {
     pub const SERVICE: u32 = 27;
     /// The forms of a store's files, and of their keys in the archive, that earlier builds cannot read.
     pub const STORE_FORMS: u32 = 27;
+    /// A No says that only tries of a replaced version were in the way.
+    pub const SUPERSEDED_HOLDS: u32 = 28;
     /// A module names the third JavaScript engine. [`hopwire_vm::protocol_needed`] answers this for one.
     pub const THIRD_ENGINE: u32 = 28;
     /// A replica that repairs a large table of contents asks for it in parts.

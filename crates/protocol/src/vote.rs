@@ -200,13 +200,18 @@ pub enum Reason {
     TooOld,
     /// This controller's disks are nearly full.
     DiskFull(ControllerId),
+    /// It would change an object before a try of a replaced version that holds it. Such tries only
+    /// become fewer, so this is no contention. Since protocol 28.
+    Superseded(ObjectId),
 }
 
 impl Objection {
     /// The object that was in the way, if any was.
     pub fn object(&self) -> Option<&ObjectId> {
         match &self.reason {
-            Reason::Conflict(object) | Reason::Leased(object, _) => Some(object),
+            Reason::Conflict(object) | Reason::Leased(object, _) | Reason::Superseded(object) => {
+                Some(object)
+            }
             Reason::Refused | Reason::TooOld | Reason::DiskFull(_) => None,
         }
     }
