@@ -229,6 +229,7 @@ impl<S: Store> Node<S> {
                 {
                     slot.window.store(replica.window());
                 }
+                slot.renew_witness(hosted);
                 return wakeup;
             }
             Err(error) => error,
