@@ -37,6 +37,7 @@ use self::heads::Heads;
 use self::import::Import;
 use self::recent::Recent;
 use self::upkeep::Schedule;
+use self::warming::Warming;
 use crate::files::catalog::Catalog;
 use crate::files::leftovers;
 use crate::files::manifest::{Manifest, Snapshot};
@@ -78,8 +79,8 @@ pub struct FileStore {
     unread_receipts: BTreeMap<Address, (ReceiptKey, Time)>,
     exports: BTreeMap<ReplicaId, Export>,
     import: Option<Import>,
-    /// While heads are being read into memory: the last key so far.
-    warmed_through: Option<Vec<u8>>,
+    /// While heads are being read into memory.
+    warming: Option<Warming>,
     /// The body of the row that is being added.
     scratch: Vec<u8>,
 }
@@ -110,7 +111,7 @@ impl FileStore {
             unread_receipts: BTreeMap::new(),
             exports: BTreeMap::new(),
             import: None,
-            warmed_through: None,
+            warming: None,
             scratch: Vec::new(),
             shared,
         };
@@ -301,7 +302,7 @@ impl Repairs for FileStore {
     }
 
     fn is_warming(&self) -> bool {
-        self.warmed_through.is_some()
+        self.warming.is_some()
     }
 
     fn is_congested(&self) -> bool {
