@@ -310,7 +310,7 @@ impl Running {
         running.spawn("log-end", move |host| log_thread::sync_end_note(&note, host))?;
         running.spawn("log", move |host| log_thread::run(wal, host, scrub_rate))?;
         running.start_background(options, directory, notes)?;
-        running.spawn("replicas", move |_| replicas.run(logs, &ordered))?;
+        running.spawn("replicas", move |_| replicas.run(logs, &ordered, cores))?;
         indexing::start(host.clone(), index_questions, options.index_memory, memory_bytes)?;
 
         let http = HttpThreads::start(http_threads, &host)?;
