@@ -5,6 +5,7 @@
 //! where the one before it ends, so no suggestion can cause a gap or a repeat.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -13,8 +14,11 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::client::escaped;
 use crate::{Client, Cursor, Error, FeedPage, Transaction};
 
-/// Each holds a page, of a few megabytes at most unless one transaction is larger.
-const SPANS_MAX: usize = 16;
+/// Each holds a page, of a few megabytes at most unless one transaction is larger. A page takes a busy
+/// cluster up to half a second, so 150,000 transactions a second need nearly the most.
+const SPANS: RangeInclusive<usize> = 16..=64;
+/// More would only wait for the node's permits to scan.
+const SPANS_PER_NODE: usize = 8;
 const PAGE_TRANSACTIONS: u32 = 10_000;
 
 /// Which part of the feed to read. The default is all of it, up to the present.
@@ -30,7 +34,8 @@ pub struct FeedOptions<'a> {
     pub follow: bool,
 }
 
-/// A reader of the feed. It fetches and decodes up to 16 pages ahead, in the background.
+/// A reader of the feed. It fetches and decodes pages ahead in the background: 16, or up to 64 if
+/// it has many nodes to ask.
 pub struct Feed<T = Transaction> {
     client: Client,
     /// As it stands in a query.
@@ -157,8 +162,12 @@ impl<T: DeserializeOwned + Send + 'static> Feed<T> {
             End::Present | End::Never => {}
         }
         let mut asked = self.spans.back().map_or(&self.place, |last| &last.through).clone();
+        let room =
+            (SPANS_PER_NODE * self.client.nodes_in_turn()).clamp(*SPANS.start(), *SPANS.end());
         for cut in cuts.into_iter().map(Some) {
-            if cut > asked && self.spans.len() < SPANS_MAX {
+            if cut > asked && self.spans.len() >= room {
+                self.client.endpoints.want_more();
+            } else if cut > asked {
                 let span = self.ask(std::mem::replace(&mut asked, cut.clone()), cut);
                 self.spans.push_back(span);
             }
