@@ -565,7 +565,7 @@ impl Housekeeping {
         let serves = |group| map.has_group(group) && map.replicas(group).serves(view.me);
         let serving =
             || node.slots.iter().filter(|it| serves(it.group) && !it.is_catching_up.load(Relaxed));
-        let tasks = node.tasks.gateways().chain(serving().map(|it| node.tasks.replica(it.group)));
+        let tasks = serving().map(|it| node.tasks.replica(it.group));
         let put_off = serving().map(|it| Duration::from_nanos(it.request_wait_nanos.load(Relaxed)));
         let waits = tasks.map(|task| node.scheduler.wait(task, view.now)).chain(put_off);
         // Less work would not help a leader that has lost both its followers.
@@ -580,8 +580,9 @@ impl Housekeeping {
         // Under a light load a wait is a hiccup, and is over before anybody has heard of it.
         let peers = self.liveness.peers();
         self.lag.note_program_wait(program_wait * u32::from(node.is_loaded()), peers, view, out);
-        let others = [arrears, view.now.since(self.next_measurement)];
-        let turn_wait = waits.chain(others).max().unwrap_or_default();
+        let gateway_waits = node.tasks.gateways().map(|task| node.scheduler.wait(task, view.now));
+        let gateway_wait = gateway_waits.fold(view.now.since(self.next_measurement), Duration::max);
+        let turn_wait = waits.fold(gateway_wait.max(arrears), Duration::max);
         self.lag.note_own(turn_wait, program_wait, view.now);
         let notable = node.settings.tolerance.lag / 4;
         if let Some(lag) = self.lag.news(self.service.hearing(), notable) {
@@ -591,7 +592,11 @@ impl Housekeeping {
                 out.count(Counter::Lagged);
             }
         }
-        self.lag.note_laggards(node.settings.tolerance.lag / 2, view);
+        self.lag.note_laggards(
+            node.settings.tolerance.lag / 2,
+            gateway_wait.max(program_wait),
+            view,
+        );
         if node.is_loaded() && self.lag.worst() >= node.settings.tolerance.lag {
             view.peers.note_overload(view.now + OVERLOAD_LASTS);
         }

@@ -164,15 +164,16 @@ impl ServiceKeeper {
         let is_starting = view.now < self.starting_until;
         // Without the new messages, peers would go on sending it all their programs.
         let is_loaded = is_loaded && view.catalog().may_use(since::SERVICE);
-        let in_full_service =
-            |&&it: &&NodeId| !view.peers.is_suspect(it) && view.peers.service(it).is_full();
+        let serves = |&&it: &&NodeId| {
+            !view.peers.is_suspect(it) && view.peers.service(it).state == ServiceState::Serving
+        };
         Signs {
             outage: (is_cut_off.then_some(Impairment::CutOff))
                 .or((is_far_behind || is_starting).then_some(Impairment::CatchingUp)),
             weakness: self.weakness(node.settings.tuning.slow_sync, view),
             was_paused,
             is_loaded,
-            has_cover: 2 * peers.iter().filter(in_full_service).count() >= peers.len().max(1),
+            has_cover: 2 * peers.iter().filter(serves).count() >= peers.len().max(1),
             have_peers_room: 4 * peers.iter().filter(|&&it| view.peers.lags(it, view.now)).count()
                 <= peers.len(),
             strain: lag.own_or_latest().div_duration_f32(tolerance.lag),

@@ -42,7 +42,7 @@ pub struct Signs {
     pub weakness: Option<Weakness>,
     pub was_paused: bool,
     pub is_loaded: bool,
-    /// At least half of its peers are in full service, and so can take what it passes on.
+    /// At least half of its peers are serving, and so can take what it passes on.
     pub has_cover: bool,
     /// At most a quarter of its peers lag.
     pub have_peers_room: bool,
