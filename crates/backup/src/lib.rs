@@ -51,7 +51,7 @@ pub use page::{Page, Row};
 pub use place::{Bucket, Condition, ETag, Place, Put};
 pub use reader::{Backup, Rows};
 pub use scrub::{Scrub, ScrubPosition};
-pub use transfer::{Delivery, Holder, Offer, Report};
+pub use transfer::{CatalogUpdate, Delivery, Holder, Offer, Report};
 pub use writer::Writer;
 
 /// Of the folder's layout. A reader refuses a later one. Version 2 added scoped tokens, the log of changes,

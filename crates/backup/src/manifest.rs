@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::Revision;
 use crate::error::At;
 use crate::inline::Inline;
 use crate::place::if_found;
@@ -25,6 +26,9 @@ pub(crate) struct Manifest {
     pub identity: Identity,
     /// The catalog's version is at least this. `None` until there is a catalog.
     pub catalog_version: Option<u64>,
+    /// How the catalog has changed since that version.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub catalog_revision: Option<Revision>,
     pub ranges: Vec<Range>,
     #[serde(default)]
     pub retentions: Retentions,
@@ -143,6 +147,7 @@ impl Manifest {
         Self {
             identity,
             catalog_version,
+            catalog_revision: None,
             ranges,
             retentions,
             witnessed: None,

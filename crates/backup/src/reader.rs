@@ -107,12 +107,15 @@ impl Backup {
 /// The file says whose catalog it is, so that another backup's cannot pass for it.
 pub(crate) fn read_catalog(place: &Place, manifest: &Manifest) -> Result<Catalog> {
     let path = place.path().join(files::CATALOG);
-    let (identity, catalog): (Identity, Catalog) = document::read(place, &path)?;
+    let (identity, mut catalog): (Identity, Catalog) = document::read(place, &path)?;
     if identity != manifest.identity {
         return Err(Error::damaged(&path, format!("it is of cluster {}", identity.cluster)));
     }
     if Some(catalog.version) < manifest.catalog_version {
         return Err(Error::damaged(&path, "it is older than the manifest"));
+    }
+    if let Some(revision) = manifest.catalog_revision.filter(|it| it.version > catalog.version) {
+        catalog.revise(revision);
     }
     Ok(catalog)
 }

@@ -80,8 +80,10 @@ pub(crate) struct Uploader {
     sequence: u64,
     /// Of a stored catalog that is no later than the last that this writer has committed.
     catalog: Option<ETag>,
-    /// These three have the objects that may not be in their places.
-    uncommitted: BTreeMap<String, Vec<u8>>,
+    /// Objects of history that can take more, and that no commit takes until they are closed.
+    open: BTreeMap<String, Vec<u8>>,
+    /// These three have the other objects that may not be in their places.
+    uncommitted: Objects,
     committed: Objects,
     /// Oldest first, which is how they are settled.
     overlapping: VecDeque<Overlapping>,
@@ -122,6 +124,7 @@ impl Uploader {
             slots: Default::default(),
             sequence: 0,
             catalog: None,
+            open: BTreeMap::new(),
             uncommitted: BTreeMap::new(),
             committed: BTreeMap::new(),
             overlapping: VecDeque::new(),
@@ -176,7 +179,7 @@ impl Uploader {
         let manifest = Manifest { claim: Some(self.claim), ..slots.counting() };
         // A commit that will never count may have a higher sequence, and must not pass for one of these.
         (self.slots[0], self.sequence) = (replaces, slots.last_sequence());
-        (self.uncommitted, self.catalog, self.settled_slot) = Default::default();
+        (self.open, self.uncommitted, self.catalog, self.settled_slot) = Default::default();
         self.committed = manifest.inline.objects().collect();
         let claim = manifest.encode();
         let fence = |found: Manifest| Manifest { fenced_by: manifest.claim, ..found }.encode();
@@ -198,20 +201,30 @@ impl Uploader {
 
     /// Whether the object is still being gathered, and so can take more.
     pub fn is_open(&self, path: &Path) -> bool {
+        self.open.contains_key(&self.place.name_of(path))
+    }
+
+    /// Whether the next commit has the object.
+    pub fn is_uncommitted(&self, path: &Path) -> bool {
         self.uncommitted.contains_key(&self.place.name_of(path))
     }
 
+    pub fn close_history(&mut self) {
+        let closed = mem::take(&mut self.open).into_iter();
+        self.uncommitted.extend(closed.map(|(name, object)| (name, object.into())));
+    }
+
     pub fn append(&mut self, path: &Path, parts: [&[u8]; 2]) {
-        let object = self.uncommitted.entry(self.place.name_of(path)).or_default();
+        let object = self.open.entry(self.place.name_of(path)).or_default();
         parts.into_iter().for_each(|part| object.extend_from_slice(part));
     }
 
     pub fn replace(&mut self, path: &Path, contents: &[u8]) {
-        self.uncommitted.insert(self.place.name_of(path), contents.into());
+        self.uncommitted.insert(self.place.name_of(path), Bytes::copy_from_slice(contents));
     }
 
     pub fn forget_uncommitted(&mut self) {
-        self.uncommitted.clear();
+        (self.open, self.uncommitted) = Default::default();
     }
 
     /// No commit may be on its way.
@@ -255,7 +268,8 @@ impl Uploader {
     pub fn spacing(&self) -> Option<Duration> {
         // Otherwise a very slow server would get its commits in bursts, with long waits for a slot between.
         let took = Some(self.last_commit_took).filter(|&took| took > OVERLAPPING_WITHIN);
-        let gathered = self.uncommitted.values().map(Vec::len).sum();
+        let gathered =
+            bytes_of(&self.uncommitted) + self.open.values().map(Vec::len).sum::<usize>();
         let may_overlap = !self.link.is_too_narrow_for(gathered, self.sealed_at.elapsed());
         may_overlap.then(|| took.unwrap_or_default() / OVERLAPPING_MAX as u32)
     }
@@ -324,8 +338,7 @@ impl Uploader {
 
     fn seal(&mut self) -> Objects {
         self.sealed_at = Instant::now();
-        let new = mem::take(&mut self.uncommitted).into_iter();
-        let new = Objects::from_iter(new.map(|(name, object)| (name, object.into())));
+        let new = mem::take(&mut self.uncommitted);
         self.committed.retain(|name, _| !new.contains_key(name));
         new
     }
