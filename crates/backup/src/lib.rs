@@ -11,6 +11,7 @@
 //! History is only ever appended to. The manifest is replaced atomically, after all that it names
 //! is on the disk. So whatever interrupts a writer, the folder is a whole backup as of its
 //! manifest, and a reader needs no lock. Every byte that a reader uses is under a checksum.
+//! After a power cut the latest commits may still be drafts, and `drafts.rs` says which of them counts.
 //!
 //! A bucket has the same names, but no `lock`. Its manifest has a `claim` instead, and ends with
 //! inline copies of the latest objects, which count in place of those in the bucket. Once it has been
@@ -23,6 +24,7 @@
 mod catalog;
 mod conditions;
 mod document;
+mod drafts;
 mod error;
 mod files;
 mod folder;

@@ -234,9 +234,19 @@ impl Manifest {
     /// Whether the object with this name holds some of the history that this manifest has committed.
     pub fn names_history(&self, name: &str) -> bool {
         files::split_history(name).is_some_and(|(keys, number)| {
-            let range = self.ranges.iter().find(|it| it.keys == keys);
-            range.and_then(|it| it.end).is_some_and(|end| number <= end.file)
+            self.range(keys).and_then(|it| it.end).is_some_and(|end| number <= end.file)
         })
+    }
+
+    pub fn range(&self, keys: KeyRange) -> Option<&Range> {
+        self.ranges.iter().find(|it| it.keys == keys)
+    }
+
+    /// The ranges that have more rows than in `earlier`, each with where its files ended there.
+    pub fn grown_since(&self, earlier: &Self) -> impl Iterator<Item = (&Range, Option<End>)> {
+        let ends =
+            self.ranges.iter().map(|it| (it, earlier.range(it.keys).and_then(|old| old.end)));
+        ends.filter(|(range, old_end)| range.end != *old_end)
     }
 
     /// The latest cut that is complete for every key.

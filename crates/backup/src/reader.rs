@@ -6,6 +6,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 
+use crate::drafts::Drafts;
 use crate::error::At;
 use crate::manifest::Manifest;
 use crate::{
@@ -28,11 +29,19 @@ impl Backup {
 
     /// As [`Self::open`], in a folder or a bucket.
     pub fn open_at(place: &Place) -> Result<Self> {
-        let manifest = Manifest::read(place)?.filter(|it| it.catalog_version.is_some());
-        let manifest = manifest.ok_or_else(|| Error::NoBackup(place.path().into()))?;
+        let missing = || Error::NoBackup(place.path().into());
+        let base = Manifest::read(place)?.ok_or_else(missing)?;
+        let drafts =
+            if place.is_folder() { Drafts::beside(place, &base)? } else { Drafts::default() };
+        let manifest = drafts.manifest.map_or(base, |(_, draft)| draft);
+        manifest.catalog_version.ok_or_else(missing)?;
         let place = place.with(&manifest.inline);
         // In this order, a writer can only make the catalog newer than the manifest demands.
-        let catalog = read_catalog(&place, &manifest)?;
+        let catalog =
+            match drafts.catalog.filter(|(_, it)| Some(it.version) >= manifest.catalog_version) {
+                Some((_, draft)) => revised(draft, &manifest),
+                None => read_catalog(&place, &manifest)?,
+            };
         Ok(Self { place, manifest, catalog })
     }
 
@@ -107,17 +116,21 @@ impl Backup {
 /// The file says whose catalog it is, so that another backup's cannot pass for it.
 pub(crate) fn read_catalog(place: &Place, manifest: &Manifest) -> Result<Catalog> {
     let path = place.path().join(files::CATALOG);
-    let (identity, mut catalog): (Identity, Catalog) = document::read(place, &path)?;
+    let (identity, catalog): (Identity, Catalog) = document::read(place, &path)?;
     if identity != manifest.identity {
         return Err(Error::damaged(&path, format!("it is of cluster {}", identity.cluster)));
     }
     if Some(catalog.version) < manifest.catalog_version {
         return Err(Error::damaged(&path, "it is older than the manifest"));
     }
+    Ok(revised(catalog, manifest))
+}
+
+fn revised(mut catalog: Catalog, manifest: &Manifest) -> Catalog {
     if let Some(revision) = manifest.catalog_revision.filter(|it| it.version > catalog.version) {
         catalog.revise(revision);
     }
-    Ok(catalog)
+    catalog
 }
 
 pub(crate) fn read_module(place: &Place, hash: Hash) -> Result<Bytes> {

@@ -80,7 +80,7 @@ impl Writer {
                 let manifest =
                     Manifest::read(place)?.ok_or(Error::NoBackup(place.path().into()))?;
                 check_identity(place.path(), manifest.identity, offered)?;
-                manifest
+                folder.adopt_drafts(manifest)?
             }
             Output::Bucket(uploader) => uploader.claim(offered)?,
         };
@@ -167,14 +167,13 @@ impl Writer {
     }
 
     pub fn add_module(&mut self, module: &[u8]) -> Result<()> {
-        let path = files::module(self.place.path(), Hash::of(module));
-        self.replace(&path, module)
-    }
-
-    fn replace(&mut self, path: &Path, contents: &[u8]) -> Result<()> {
+        let hash = Hash::of(module);
+        let (path, is_listed) = (files::module(self.place.path(), hash), self.lists_module(hash));
         match &mut self.output {
-            Output::Folder(folder) => folder.replace(path, contents)?,
-            Output::Bucket(uploader) => uploader.replace(path, contents),
+            Output::Folder(folder) if is_listed => folder.replace(&path, module)?,
+            // Nothing relies on it yet, so its sync can wait for the next commit.
+            Output::Folder(folder) => folder.append(path, 0, [&[], module])?,
+            Output::Bucket(uploader) => uploader.replace(&path, module),
         }
         Ok(())
     }
@@ -205,7 +204,10 @@ impl Writer {
             }
         }
         let contents = document::encode(catalog.least_version(), &(self.draft.identity, &catalog));
-        self.replace(&self.place.path().join(files::CATALOG), &contents)?;
+        match &mut self.output {
+            Output::Folder(folder) => folder.set_catalog(contents),
+            Output::Bucket(it) => it.replace(&self.place.path().join(files::CATALOG), &contents),
+        }
         (self.draft.catalog_version, self.draft.catalog_revision) = (Some(catalog.version), None);
         self.catalog = Some(catalog.into());
         Ok(())
@@ -378,7 +380,9 @@ impl Writer {
     pub fn commit(&mut self) -> Result<()> {
         self.collect(Until::AllHaveEnded)?;
         let next = self.take_next_manifest();
-        if next != self.committed {
+        if next != self.committed
+            || matches!(&self.output, Output::Folder(it) if it.has_new_catalog())
+        {
             match &mut self.output {
                 Output::Bucket(uploader) => uploader.commit(&next)?,
                 Output::Folder(folder) => folder.commit(&next, self.catalog.as_deref())?,
