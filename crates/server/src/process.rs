@@ -508,6 +508,7 @@ fn open_storage(
         storage.bucket =
             Some(Arc::new(bucket.map_err(NodeError::Archive)?.escaping_while(may_have_old_nodes)));
         storage.drops_archived = archive.drop_local_copies;
+        storage.archive_scrub_bytes_per_second = storage.scrub_bytes_per_second;
         storage.seal_every = archive.seal_every;
         storage.close_index_every = archive.close_index_every;
     }

@@ -486,7 +486,7 @@ impl Archiving for CheckedStore {
         self.real().probe_past(cut, round)
     }
 
-    fn drop_failure(&self) -> Option<String> {
-        self.real().drop_failure()
+    fn copy_failure(&self) -> Option<String> {
+        self.real().copy_failure()
     }
 }
