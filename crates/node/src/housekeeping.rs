@@ -196,7 +196,7 @@ impl Housekeeping {
     }
 
     fn follow_reboots<S: Store>(&mut self, node: &Node<S>, view: &View, out: &mut Outputs) {
-        let Steps { claims, command } = self.reboots.advance(node, view, out);
+        let Steps { claims, command, seen } = self.reboots.advance(node, view, out);
         claims.into_iter().for_each(|(of, claim)| self.subscriber.submit_for_group(of, claim));
         let Some(command) = command else { return };
         let petitioner = match command {
@@ -204,7 +204,8 @@ impl Housekeeping {
             _ => Petitioner::Closer,
         };
         if !self.is_petitioning(petitioner) {
-            let (own, seen) = (self.enrol(petitioner, view), view.catalog().version());
+            let (own, seen) =
+                (self.enrol(petitioner, view), seen.unwrap_or(view.catalog().version()));
             self.subscriber.submit(own, (command, Digest::default()), Some(seen), view.now);
         }
     }
@@ -263,7 +264,9 @@ impl Housekeeping {
                 self.liveness.handle_link_down(peer, &node.traffic, view)
             }
             Input::Remembered(landmark) => self.subscriber.handle_saved(landmark),
-            Input::Evidence(name, evidence) => self.reboots.hear_evidence(name, evidence),
+            Input::Evidence(name, evidence, seen) => {
+                self.reboots.hear_evidence(name, evidence, seen)
+            }
             Input::ReplicaStarted => self.liveness.repeat_doubts(view.now),
             Input::DiskNearlyFull => {
                 // Any node may be asked to change the directory.
@@ -497,7 +500,12 @@ impl Housekeeping {
                             node.is_directory_silent.store(result.is_err(), SeqCst);
                             node.slots.iter().for_each(|it| node.review_slot(it.group, view.now));
                         }
-                        Petitioner::Confirmer(name, it) if result.is_ok() => {
+                        Petitioner::Confirmer(name, it)
+                            if matches!(
+                                result,
+                                Ok(()) | Err(hopwire_directory::DirectoryError::Rejected(_))
+                            ) =>
+                        {
                             self.reboots.note_judged(name, it)
                         }
                         Petitioner::Leader(_)

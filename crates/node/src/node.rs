@@ -297,8 +297,15 @@ impl<S: Store> Node<S> {
     }
 
     /// The operator has shown when the cluster last served. That is judged once, and only for that closure.
-    pub fn handle_evidence(&self, closure: ClosureName, evidence: Evidence, now: Moment) {
-        self.scheduler.post(HOUSEKEEPING, Some(Input::Evidence(closure, evidence)), now);
+    /// It confirms nothing if other evidence has been refused after the version `seen`.
+    pub fn handle_evidence(
+        &self,
+        closure: ClosureName,
+        evidence: Evidence,
+        seen: hopwire_directory::CatalogVersion,
+        now: Moment,
+    ) {
+        self.scheduler.post(HOUSEKEEPING, Some(Input::Evidence(closure, evidence, seen)), now);
     }
 
     /// The store of `group` has finished something in the background.

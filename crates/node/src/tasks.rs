@@ -29,7 +29,11 @@ pub enum Input {
 
     LinkDown(NodeId),
     Remembered(hopwire_directory::Landmark),
-    Evidence(hopwire_directory::ClosureName, hopwire_directory::Evidence),
+    Evidence(
+        hopwire_directory::ClosureName,
+        hopwire_directory::Evidence,
+        hopwire_directory::CatalogVersion,
+    ),
     DiskNearlyFull,
     DiskHasRoom(Vec<hopwire_protocol::Overdraft>),
     ReplicaStarted,

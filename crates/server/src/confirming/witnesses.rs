@@ -38,7 +38,12 @@ pub async fn await_all(host: &Arc<Host>, name: ClosureName) {
                 (named, complain_at) = (Some(controller), Instant::now() + COMPLAIN_AFTER);
                 warn!("--last-served must wait: {}", Mismatch::Unheard(controller));
                 if catalog.may_use(since::AWAITED_WITNESSES) {
-                    host.node.handle_evidence(name, Evidence::Unheard(controller), clock::now());
+                    host.node.handle_evidence(
+                        name,
+                        Evidence::Unheard(controller),
+                        catalog.version(),
+                        clock::now(),
+                    );
                     host.pool.announce(clock::now());
                 }
             }
