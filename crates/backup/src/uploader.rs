@@ -38,8 +38,6 @@ const UNCHAINED_BYTES_MAX: usize = 8 << 20;
 const OVERLAPPING_WITHIN: Duration = Duration::from_secs(5);
 /// The first slot is left to claims, and the last commit that has ended must stay in its slot.
 const OVERLAPPING_MAX: usize = SLOTS - 2;
-/// Bounds the memory of the uploads that are on their way. History counts twice, with its inline copy.
-const OVERLAPPING_BYTES_MAX: usize = 512 << 20;
 /// A writer that has lost the first slot goes on in the others until it meets a fence.
 const CLAIMS_MAX: usize = 8;
 
@@ -102,6 +100,12 @@ struct Round {
     committed: Objects,
     puts: Vec<Put>,
     is_small: bool,
+}
+
+impl Round {
+    fn bytes(&self) -> usize {
+        self.puts.iter().map(|it| it.contents.len()).sum()
+    }
 }
 
 struct Overlapping {
@@ -313,10 +317,12 @@ impl Uploader {
                 return Ok(has_moved);
             };
             let answers = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-            let slot = round.slots[0];
+            let (slot, bytes) = (round.slots[0], round.bytes());
             let (left, took) = self.take_answers(round, answers)?;
             if took > OVERLAPPING_WITHIN {
                 self.link.note_slow_commit(took);
+            } else {
+                self.link.note_timely_commit(bytes);
             }
             self.note_commit(slot, left, took);
             (*committed, has_moved) = (manifest, true);
@@ -324,9 +330,9 @@ impl Uploader {
     }
 
     fn has_room(&self) -> bool {
-        let puts = self.overlapping.iter().flat_map(|it| &it.round.puts);
+        let bytes: usize = self.overlapping.iter().map(|it| it.round.bytes()).sum();
         self.overlapping.len() < OVERLAPPING_MAX
-            && puts.map(|it| it.contents.len()).sum::<usize>() < OVERLAPPING_BYTES_MAX
+            && bytes < self.link.room_for(OVERLAPPING_MAX)
             && (self.may_chain || self.history_on_its_way() <= UNCHAINED_BYTES_MAX)
     }
 

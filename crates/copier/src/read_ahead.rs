@@ -131,7 +131,7 @@ impl ReadAhead {
         ids.dedup();
         let width = match self.pace {
             // After a lull each span would miss the last transaction, and be asked for again in turn.
-            Some(pace) if ids.len() < 2 && between(page.after, *cut) >= pace.width => Duration::MAX,
+            _ if ids.len() < 2 => Duration::MAX,
             Some(pace) if !is_full => width_after(page, pace.width),
             _ if ids.len() < TRANSACTIONS_MIN => Duration::MAX,
             _ => between(ids[0], page.through) / 2,
