@@ -6,7 +6,7 @@ use hopwire_protocol::{
     Address, AttemptStatus, Counter, LeaderRequest, Message, Portion, ReplyTo, Report,
     RequestBundle, ToNode,
 };
-use hopwire_task::{Outputs, View};
+use hopwire_task::{Outputs, Timing, View};
 
 use crate::Replica;
 use crate::backlog::{Chore, LARGE_PREPARE_BYTES};
@@ -14,11 +14,21 @@ use crate::state::Committed;
 
 /// A request that came while there was no leader to take it.
 pub struct Stranded {
-    pub since: Moment,
-    pub request: LeaderRequest,
+    since: Moment,
+    request: LeaderRequest,
     via: NodeId,
     sender: Address,
     _portion: Option<Portion>,
+}
+
+impl Stranded {
+    /// Its sender has sent it again by now, or no longer cares.
+    pub fn is_stale(&self, view: &View) -> bool {
+        let Timing { inquire_after, resend_after, .. } = *view.timing;
+        view.now
+            >= self.since
+                + if is_sent_once(&self.request) { inquire_after } else { 2 * resend_after }
+    }
 }
 
 impl<S: Store> Replica<S> {
@@ -207,15 +217,17 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// An outcome is sent only once, and frees holds. So the requests that are sent again must leave
-    /// it room.
+    /// What is sent only once frees holds. So the requests that are sent again must leave it room.
     fn room_to_wait(&self, request: &LeaderRequest, view: &View) -> usize {
         let usual = view.limits.stranded_requests;
-        match request {
-            LeaderRequest::Outcome(..) => {
-                usual.saturating_mul(2).saturating_add(self.state.pending().len())
-            }
-            _ => usual,
+        match is_sent_once(request) {
+            true => usual.saturating_mul(2).saturating_add(self.state.pending().len()),
+            false => usual,
         }
     }
+}
+
+/// A withdrawal is sent again only until any one participant has answered it.
+fn is_sent_once(request: &LeaderRequest) -> bool {
+    matches!(request, LeaderRequest::Outcome(..) | LeaderRequest::Withdraw(_))
 }

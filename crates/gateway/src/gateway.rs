@@ -123,7 +123,7 @@ impl Gateway {
         self.transactions.anticipate_messages(&inbox);
         inbox.retain(|message| {
             let ToGateway::Report(report) = message else { return true };
-            self.memory.reminders.note_report(report.from, report.attempt);
+            self.memory.reminders.note_report(report.from, report.attempt, view.now);
             self.memory.blame.note_report(report.from, report.attempt, view);
             !self.transactions.keep_report(report)
         });
