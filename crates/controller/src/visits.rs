@@ -16,7 +16,7 @@ use hopwire_slots::Hash;
 use hopwire_task::{Obstacle, Outputs, View};
 
 use crate::state::Committed;
-use crate::waiting::Waiter;
+use crate::waiting::{Cause, Waiter};
 use crate::{Replica, read};
 
 /// Why a replica has nothing to give.
@@ -211,7 +211,16 @@ impl<S: Store> Replica<S> {
         if let (Obstacle::Writer(object), Some(leading)) = (&obstacle, &mut self.leading) {
             leading.locks.await_writer(object);
         }
-        self.wait(obstacle, Waiter::Job(job), view);
+        // No job is served without a leader, and thousands that tried at every tick would slow the election.
+        if obstacle == Obstacle::NotReady && self.awaits_election(view) {
+            self.waiting.wait(Cause::Election, Waiter::Job(job), view);
+        } else {
+            self.wait(obstacle, Waiter::Job(job), view);
+        }
+    }
+
+    pub(crate) fn awaits_election(&self, view: &View) -> bool {
+        matches!(self.stop(view), Err(Halt::Wait(_)))
     }
 
     pub(crate) fn wait(&mut self, obstacle: Obstacle, waiter: Waiter, view: &View) {

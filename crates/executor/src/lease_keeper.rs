@@ -1,6 +1,7 @@
 //! The task that keeps a node's leased versions, and the programs that wait for the next.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Time};
 use hopwire_protocol::{Counter, Job, Lease, LeaseNews, Message, Run, Standing, ToReplica};
@@ -15,8 +16,9 @@ pub struct LeaseKeeper {
     /// Whether they have changed in more than their ends since they were published.
     has_changed: bool,
     has_news: bool,
-    /// By gateway's node and transaction, so that one which is launched again waits only once.
-    waiting: BTreeMap<(NodeId, Time, u64), Waiter>,
+    waiting: BTreeMap<ObjectId, Readers>,
+    /// How many programs those are.
+    count: usize,
     look_at: Moment,
 }
 
@@ -28,10 +30,13 @@ struct Table {
     forget_at: Moment,
 }
 
-struct Waiter {
-    run: Box<Run>,
+/// The programs that wait for the next lease on one object. They all go on together, so to look at them
+/// costs no more when a controller has stopped and they are thousands.
+struct Readers {
+    /// By gateway's node and transaction, so that one which is launched again waits only once. Never empty.
+    runs: BTreeMap<(NodeId, Time, u64), Box<Run>>,
     until: Moment,
-    /// Of the lease, when it began to wait.
+    /// Of the lease, when the first began to wait.
     end: Option<Time>,
 }
 
@@ -64,21 +69,28 @@ impl LeaseKeeper {
 
     /// For a suspended program. One that has no room to wait goes to the object's owner instead.
     pub fn keep(&mut self, mut run: Box<Run>, view: &View, out: &mut Outputs) {
-        if self.waiting.len() >= view.limits.waiters || !run.take_portion(view.pool()) {
+        if self.count >= view.limits.waiters || !run.take_portion(view.pool()) {
             return resume(run, view, out);
         }
         out.count(Counter::ReaderAwaitedLease);
         let (transaction, timing) = (run.journey.transaction, view.timing.lease);
         let key = (run.home.node, transaction.began, transaction.serial);
-        let end = view.leases.load().get(run.next_object()).map(HeldLease::end);
-        let until = view.now + timing.margin + timing.reader_patience;
-        let waiter = Waiter { run, until, end };
-        if let Some(earlier) = self.waiting.insert(key, waiter) {
-            // The gateway takes either, unless it has given up on the older launch.
-            let later = self.waiting.get_mut(&key).expect("it was just put there");
-            if earlier.run.journey.launch > later.run.journey.launch {
-                later.run = earlier.run;
+        let readers =
+            self.waiting.entry(run.next_object().clone()).or_insert_with_key(|object| Readers {
+                runs: BTreeMap::new(),
+                until: view.now + timing.margin + timing.reader_patience,
+                end: view.leases.load().get(object).map(HeldLease::end),
+            });
+        match readers.runs.entry(key) {
+            Entry::Vacant(place) => {
+                place.insert(run);
+                self.count += 1;
             }
+            // The gateway takes either, unless it has given up on the older launch.
+            Entry::Occupied(mut other) if other.get().journey.launch <= run.journey.launch => {
+                other.insert(run);
+            }
+            Entry::Occupied(_) => {}
         }
     }
 
@@ -103,7 +115,8 @@ impl LeaseKeeper {
 
     fn resume_whoever_can(&mut self, view: &View, out: &mut Outputs) {
         let leased = view.leases.load();
-        let can_go_on = |_: &_, Waiter { run, until, end, .. }: &mut Waiter| {
+        let can_go_on = |_: &_, Readers { runs, until, end }: &mut Readers| {
+            let run = runs.values().next().expect("one has begun to wait");
             let (need, _) = run.suspended.as_ref().expect("only a suspended program waits");
             let source = source(need, (&run.invocation, &run.journey), &leased, view);
             // If that renewal came too late to be of use, so will the next.
@@ -114,8 +127,9 @@ impl LeaseKeeper {
                 || leased.get(&need.object).is_some_and(is_renewed)
                 || !matches!(source, Source::NextLease)
         };
-        for (_, Waiter { run, .. }) in self.waiting.extract_if(.., can_go_on) {
-            resume(run, view, out);
+        for (_, Readers { runs, .. }) in self.waiting.extract_if(.., can_go_on) {
+            self.count -= runs.len();
+            runs.into_values().for_each(|run| resume(run, view, out));
         }
     }
 
@@ -139,7 +153,7 @@ impl LeaseKeeper {
 
     pub fn footprint(&self) -> Footprint {
         let versions = self.tables.values().map(|table| table.leases.len()).sum();
-        Footprint::from([("leased versions", versions), ("leases' readers", self.waiting.len())])
+        Footprint::from([("leased versions", versions), ("leases' readers", self.count)])
     }
 }
 

@@ -109,7 +109,7 @@ pub enum Obstacle {
     Pending(Subject, Time),
     /// A pending vote would overwrite this.
     Writer(ObjectId),
-    /// The replica has no leader, or the node lacks something. Looked at again on every tick.
+    /// The replica has no leader, or the node lacks something. The latter is looked at again on every tick.
     NotReady,
     /// The object has gone to the child of a split, which this node has yet to hear of.
     Child,
