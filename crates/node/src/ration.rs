@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use hopwire_model::{AttemptId, GroupId, Moment, NodeId, Time};
-use hopwire_protocol::{Address, LeaderRequest, Message, Origin, Prepare, ToReplica};
+use hopwire_protocol::{Address, LeaderRequest, Message, Prepare, ToReplica};
 use hopwire_task::View;
 
 use crate::tasks::Input;
@@ -44,7 +44,7 @@ pub struct Surplus {
     /// All but the `prepares`, in their order, each with when it was put off.
     first: VecDeque<(Moment, Input)>,
     requests_in_first: usize,
-    /// Those that [`can_wait`], oldest attempt first. One that is sent again keeps its place.
+    /// Those that [can wait](Prepare::can_wait), oldest attempt first. One that is sent again keeps its place.
     prepares: BTreeMap<AttemptId, PutOff>,
 }
 
@@ -108,7 +108,7 @@ impl Surplus {
         };
         let (from, group, prepares) = (*from, *group, &mut self.prepares);
         let mut goes_first = |sender: Address, request: &LeaderRequest| match request {
-            LeaderRequest::Prepare(prepare) if can_wait(prepare) => {
+            LeaderRequest::Prepare(prepare) if prepare.can_wait() => {
                 let put_off =
                     || PutOff { since: now, from, group, sender, prepare: prepare.clone() };
                 prepares.entry(prepare.attempt).or_insert_with(put_off);
@@ -164,10 +164,4 @@ impl Surplus {
         self.requests_in_first -= input.requests().len();
         Some(input)
     }
-}
-
-/// A sole participant's Yes finishes its attempt, however late it comes. A lane's prepares keep their
-/// order, since a batch falls if it overtakes the one ahead.
-fn can_wait(prepare: &Prepare) -> bool {
-    prepare.origin == Origin::Gateway && prepare.participants.len() > 1
 }

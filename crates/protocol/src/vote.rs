@@ -157,6 +157,13 @@ impl Prepare {
         self.origin.lane(self.coordinator.address)
     }
 
+    /// Whether a leader with a backlog puts it behind other requests, and may drop it. A sole participant's
+    /// Yes finishes its attempt, however late it comes. A lane's prepares keep their order, since a batch
+    /// falls if it overtakes the one ahead.
+    pub fn can_wait(&self) -> bool {
+        self.origin == Origin::Gateway && self.participants.len() > 1
+    }
+
     pub fn claims(&self) -> impl Iterator<Item = &Claim> {
         self.parts.iter().flat_map(|part| &part.claims)
     }

@@ -41,11 +41,9 @@ pub struct Limits {
     /// From this many, the letters of a line go together, and not each after the last has arrived. With
     /// zero, even a single one goes to its lane.
     pub long_line: usize,
-    /// Each is one question to one participant. A new leader of a busy controller inherits tens of thousands
-    /// of votes, and the answers about all of them at once would make one turn of it half a second long.
+    /// The attempts in doubt that a leader usually asks about in one tick, and the most that it refers. To ask
+    /// about all that a new leader inherits at once would bury it in the answers.
     pub inquiries_per_tick: usize,
-    /// Fewer, since they go through the directory's log, and the participants' answers make most needless.
-    pub referrals_per_tick: usize,
     /// About how many questions all of an attempt's participants ask each other in one round. If that is
     /// too few for each to ask each, they ask in turn, and a few of them ask the directory for the rest.
     pub inquiries_per_round: usize,
@@ -120,8 +118,7 @@ impl Default for Limits {
             spare_deliveries: 448,
             earned_deliveries: 12_288,
             long_line: 2,
-            inquiries_per_tick: 2_048,
-            referrals_per_tick: 64,
+            inquiries_per_tick: 64,
             inquiries_per_round: 256,
             votes_without_time: 1_000_000,
             entry_bytes: 1 << 20,

@@ -1,4 +1,4 @@
-//! Whether an unanswered prepare or seal is worth sending again.
+//! Whether an unanswered request is worth sending again.
 //!
 //! A controller that is merely behind would otherwise get every request three times, just when it
 //! can least afford to. So a gateway reasons as TCP does. If a later attempt has been reported on,
@@ -27,16 +27,17 @@ impl Reminders {
         (recipient.reported, recipient.heard_at) = (recipient.reported.max(attempt.time), now);
     }
 
-    /// A leader that `lags` takes its prepares out of order, so there a later vote shows no loss.
+    /// An inquiry in the place of a prepare goes by this too. Where prepares are taken out of order, a
+    /// later vote shows no loss.
     pub fn allow_prepare(
         &mut self,
-        (to, lags): (ControllerId, bool),
+        (to, is_out_of_order): (ControllerId, bool),
         attempt: AttemptId,
         now: Moment,
         probe_every: Duration,
     ) -> bool {
         let recipient = self.0.entry(to).or_default();
-        if attempt.time <= recipient.reported && !lags {
+        if attempt.time <= recipient.reported && !is_out_of_order {
             return true;
         }
         let is_probe = now >= recipient.probe_at;

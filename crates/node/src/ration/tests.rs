@@ -1,5 +1,5 @@
 use hopwire_model::ControllerId;
-use hopwire_protocol::{Outcome, ReplyTo, RequestBundle, Task};
+use hopwire_protocol::{Origin, Outcome, ReplyTo, RequestBundle, Task};
 
 use super::*;
 
