@@ -422,13 +422,13 @@ fn halves_whose_nodes_have_no_core_to_spare_are_moved_apart_before_either_is_spl
     assert!(!cluster.is_overloaded());
 }
 
-/// It is one hot object, so no split helps either.
+/// It is one hot object, so no split helps either. Whichever node leads it looks slow, and lags.
 #[test]
 fn the_lead_of_a_controller_whose_thread_is_full_stays_where_it_is() {
-    let (mut cluster, group) = (Cluster::new(6, 2, Layout::Spread), ControllerId(0));
-    (cluster.work[0], cluster.thread_share, cluster.holds_back_above) =
-        (8.0 * USUAL_WORK, 2.0, 0.6);
+    let (mut cluster, group) = (Cluster::new(3, 1, Layout::Spread), ControllerId(0));
     let leader = cluster.map.replicas(group).preferred_leader;
+    (cluster.work[0], cluster.thread_share) = (3.0 * USUAL_WORK, 5.0);
+    (cluster.speeds, cluster.holds_back_above) = ([(leader, 0.3)].into(), 0.6);
     for round in 0..200 {
         cluster.round();
         assert_eq!(cluster.map.replicas(group).preferred_leader, leader, "round {round}");
@@ -470,7 +470,7 @@ fn nothing_is_split_in_the_rounds_before_a_region_counts_as_lost() {
 fn a_controller_is_not_split_while_one_of_its_nodes_catches_up() {
     let (mut cluster, large) = (Cluster::new(24, 60, Layout::Spread), ControllerId(5));
     cluster.unready = Some(cluster.map.replicas(large).node(0));
-    cluster.work[5] *= 9.0;
+    (cluster.work[5], cluster.thread_share) = (3.0 * USUAL_WORK, 3.0);
     assert_eq!(parents(cluster.run(60)), []);
     cluster.unready = None;
     assert_eq!(parents(cluster.run(10)), [large]);
