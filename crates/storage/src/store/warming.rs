@@ -10,15 +10,18 @@ use std::sync::{Arc, Mutex};
 use hopwire_model::{Entry, KeyRange, ObjectId, StoreResult};
 
 use super::FileStore;
-use crate::files::stored::Stored;
+use crate::files::stored::{Reach, Stored};
 use crate::files::table::Cursor;
 use crate::format::index::{Head, HeadRow};
-use crate::format::row;
+use crate::format::{page, row};
 use crate::node::jobs::Pool;
 use crate::node::lock;
 
 /// So many rows take a job a few milliseconds, and a turn less than one.
 const ROWS_AT_ONCE: usize = 2048;
+/// Reading one head when it is wanted costs about as much as passing over so many rows.
+const ROWS_PER_READ: usize = 32;
+const PAGES_SAMPLED: usize = 32;
 
 /// The job that is under way.
 pub struct Warming {
@@ -83,7 +86,29 @@ impl FileStore {
 }
 
 impl Source {
+    /// A part of a controller has its whole's files. If it is a slice of one busy firm, nearly all of their
+    /// rows are others', and passing over those would take a core just when its node has none to spare.
+    fn has_few_rows_of_its_own(&self) -> StoreResult<bool> {
+        let largest = self.runs.iter().max_by_key(|run| run.description.keys);
+        let Some(run) = largest.filter(|_| self.keys != KeyRange::ALL) else { return Ok(false) };
+        let contents = run.contents(Reach::Archive)?;
+        let (pages, mut rows, mut own) = (contents.guide.fences.pages(), 0, 0);
+        for number in (0..pages).step_by(pages.div_ceil(PAGES_SAMPLED).max(1)) {
+            let blocks = run.read_blocks(&contents, number..number + 1)?;
+            let mut rest = &blocks[0][..];
+            while !rest.is_empty() {
+                let (key, _) = page::pop(&mut rest)?;
+                rows += 1;
+                own += usize::from(self.keys.contains(row::object_id(key)?.key()));
+            }
+        }
+        Ok(own * ROWS_PER_READ < rows)
+    }
+
     fn read(self, rows: usize) -> StoreResult<Batch> {
+        if self.after.is_empty() && self.has_few_rows_of_its_own()? {
+            return Ok(Batch { heads: Vec::new(), through: None });
+        }
         let Self { runs, keys, after: mut key } = self;
         let cursors = runs.into_iter().map(|run| Cursor::new(run, &key));
         let mut cursors = cursors.collect::<StoreResult<Vec<_>>>()?;
