@@ -169,16 +169,17 @@ impl Round<'_> {
     /// its node, unless that lags and cannot wait for them.
     fn lead_move(&self, group: GroupId, from: NodeId, to: NodeId, board: &Board) -> Option<Move> {
         let (replicas, is_filled) = (board.map.replicas(group), self.filling.contains(&to));
+        let work = board.work(group, from) - board.work(group, to);
         let is_better_than_a_copy = is_filled || board.loads.keeps_lagging(from);
         let may_move = [replicas.preferred_leader, board.leader(group)] == [from; 2]
             && replicas.serves(to)
             && board.may_take(from)
             && (is_better_than_a_copy || board.leaving(from) == 0)
+            && (self.has_room(to, work, board) || self.strains.is_urgent(from))
             // Its thread would be as full on any other node.
             && !board.loads.is_full(group)
             // A node that is being filled takes a replica sooner than wait for a lead.
             && (board.may_move_lead(group) || !is_filled);
-        let work = board.work(group, from) - board.work(group, to);
         let gain = self.gain(from, to, work, board).filter(|_| may_move)?;
         let merit = gain * if is_better_than_a_copy { 2.0 } else { 1.0 };
         Some(Move { group, to, is_only_the_lead: true, merit })
@@ -202,13 +203,16 @@ impl Round<'_> {
         })
     }
 
+    fn has_room(&self, node: NodeId, work: f64, board: &Board) -> bool {
+        board.share(node, work) <= FAIR_ENOUGH * self.fair || self.filling.contains(&node)
+    }
+
     /// How far the larger of the two shares would fall, if that is worth a move.
     fn gain(&self, from: NodeId, to: NodeId, work: f64, board: &Board) -> Option<f64> {
         let (before, relieved) = (board.share(from, 0.0), board.share(from, -work));
         let gain = before - relieved.max(board.share(to, work));
         let least = (GAIN_MIN * self.fair).min((before - relieved) / 2.0).max(1e-6 * self.fair);
-        let has_room =
-            board.share(to, work) <= FAIR_ENOUGH * self.fair || self.filling.contains(&to);
+        let has_room = self.has_room(to, work, board);
         // A move that leaves the other node strained makes another due, so it is a last resort.
         let is_worthwhile = gain > least && (has_room || before > GROSS * self.fair);
         is_worthwhile.then_some(if has_room { gain } else { LAST_RESORT * gain })

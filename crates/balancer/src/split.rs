@@ -231,11 +231,11 @@ fn evidence(
     let is_hard_to_pack = || {
         // While a node still has both halves of a split, what it needs is a move and not a third part.
         let has_a_sibling = |node| siblings.iter().any(|&it| board.map.replicas(it).serves(node));
-        let mut strained = nodes()
-            .filter(|&it| strains.is_strained(it) && board.loads.is_busy(it) && !has_a_sibling(it));
+        let strained = || nodes().filter(|&it| strains.is_strained(it) && board.loads.is_busy(it));
         let large = if board.is_moving(controller.into()) { LARGE_IN_FLIGHT } else { LARGE };
         load.work / roomiest > large * fair
-            && strained.any(|from| board.takers().any(|to| would_take_half(from, to)))
+            && !strained().any(has_a_sibling)
+            && strained().any(|from| board.takers().any(|to| would_take_half(from, to)))
     };
     let has_a_core =
         roomiest >= 2.0 && nodes().any(|node| board.loads.spare_cores(node) >= SPARE_CORES);

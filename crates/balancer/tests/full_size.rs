@@ -301,8 +301,11 @@ impl Cluster {
     }
 }
 
-/// What the balancer did during the loading, the first two minutes of trades, and the next ten.
-fn life(seed: u64, pace: f64) -> ([Tally; 3], usize) {
+/// What the balancer did during the loading, the first two minutes of trades, and the next ten. Then the
+/// most replicas that a node had.
+type Life = ([Tally; 3], usize);
+
+fn life(seed: u64, pace: f64) -> Life {
     let mut cluster = Cluster::new(seed, pace);
     let loading = cluster.load_objects();
     cluster.begin_trading();
@@ -310,7 +313,7 @@ fn life(seed: u64, pace: f64) -> ([Tally; 3], usize) {
     ([loading, first, cluster.run(600)], most.max(cluster.most_replicas()))
 }
 
-fn lives(pace: f64) -> Vec<([Tally; 3], usize)> {
+fn lives(pace: f64) -> Vec<Life> {
     std::thread::scope(|scope| {
         let some = |first| (first..SEEDS).step_by(4).map(move |seed| life(seed, pace));
         let threads = [0, 1, 2, 3].map(|first| scope.spawn(move || Vec::from_iter(some(first))));
@@ -358,7 +361,7 @@ fn the_largest_firm_is_in_four_parts_with_three_leaders_within_twelve_rounds() {
 fn figures() {
     for pace in [24e6, PACE] {
         let lives = lives(pace);
-        let spread = |figure: &dyn Fn(&([Tally; 3], usize)) -> u32| {
+        let spread = |figure: &dyn Fn(&Life) -> u32| {
             let mut all = Vec::from_iter(lives.iter().map(figure));
             all.sort_unstable();
             format!("{} ({})", all[all.len() / 2], all[all.len() - 1])

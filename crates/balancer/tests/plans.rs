@@ -416,7 +416,7 @@ fn halves_whose_nodes_have_no_core_to_spare_are_moved_apart_before_either_is_spl
     for round in 0..30 {
         let [first, last] = [0, cluster.work.len() as u16 - 1].map(ControllerId);
         let [lower, upper] = [first, last].map(|it| *cluster.map.replicas(it));
-        let are_together = last.0 == 1 && lower.nodes().all(|node| upper.serves(node));
+        let are_together = last.0 == 1 && lower.nodes().any(|node| upper.serves(node));
         assert!(parents(cluster.round()).is_empty() || !are_together, "round {round}");
     }
     assert!(!cluster.is_overloaded());
