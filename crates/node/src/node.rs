@@ -170,7 +170,7 @@ impl<S: Store> Node<S> {
                 hosted.group_mut().share_log_budget(&self.log_budget);
                 hosted.group_mut().keep_pace(&self.pace);
                 hosted.directory_mut().into_iter().for_each(|it| self.boot.before_start_of(it));
-                Tenant::Running(hosted)
+                Tenant::Running(hosted.into())
             }
             None => {
                 drop(store);

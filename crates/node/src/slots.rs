@@ -70,7 +70,7 @@ pub struct Slot<S> {
 }
 
 pub enum Tenant<S> {
-    Running(Hosted<S>),
+    Running(Box<Hosted<S>>),
     /// The machine is to call [`crate::Node::start_replica`].
     Awaited,
     /// Whatever the disk has of it is not in use.
