@@ -205,7 +205,10 @@ impl Running {
         let balancing =
             Rules { replace_after: config.replace_after, near_limit, ..usual.balancing };
         let lease = LeaseLimits::from_rate(config.lease_reads_per_second);
-        let limits = Limits { lease, ..usual.limits };
+        let room_at_a_gateway =
+            memory::transactions_within(memory::own_limit()) / usize::from(usual.gateways);
+        let transactions = usual.limits.transactions.min(room_at_a_gateway);
+        let limits = Limits { lease, transactions, ..usual.limits };
         let other = |name: &String| {
             let node = catalog.placement().node_named(name).filter(|&node| node != me);
             node.ok_or_else(|| NodeError::NotAnotherNode(name.clone()))
