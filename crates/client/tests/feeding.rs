@@ -120,6 +120,26 @@ async fn the_suggested_spans_are_all_asked_for_before_any_is_answered() {
     assert_eq!(feed.next().await.unwrap().unwrap().transactions, Vec::from_iter(21..=30));
 }
 
+/// The first three spans each hold a page and a half, and the first is held up.
+#[tokio::test]
+async fn a_span_that_ends_early_asks_for_its_rest_before_its_turn() {
+    let last_rest_asked = Arc::new(Barrier::new(2));
+    let feed = async move |wanted: Wanted| {
+        let span = span_in(&wanted);
+        if [(20, 50), (100, 110)].contains(&span) {
+            last_rest_asked.wait().await;
+        }
+        page(span, 30)
+    };
+    let client = client_of(Router::new().route("/v1/feed", get(feed))).await;
+    let options = FeedOptions { at: Some("00000120"), ..Default::default() };
+    let (mut feed, mut read) = (client.read_feed_as::<u64>(options), Vec::new());
+    while let Some(page) = feed.next().await.unwrap() {
+        read.extend(page.transactions);
+    }
+    assert_eq!(read, Vec::from_iter(1..=120));
+}
+
 #[tokio::test]
 async fn a_history_is_whole_though_its_pages_differ_in_length_and_pass_over_entries() {
     let seqs = || (1..=2_000_u64).filter(|seq| !(700..950).contains(seq));
