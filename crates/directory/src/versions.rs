@@ -20,6 +20,8 @@ pub mod since {
     pub const BUNDLES: u32 = 27;
     /// So do the answers to a replica's inquiries.
     pub const BUNDLES_FOR_REPLICAS: u32 = 28;
+    /// A node steps aside for having more work than its peers.
+    pub const BUSY_NODES: u32 = 28;
     /// A node asks whether the directory's log has a landmark.
     pub const COMPARISONS: u32 = 27;
     /// The directory keeps conserved rules in force, and has commands that may drop them.

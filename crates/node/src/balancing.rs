@@ -113,7 +113,7 @@ impl Balancing {
         let leads = node.slots.get(GroupId::Directory).is_some_and(|it| it.leads.load(Relaxed));
         let revoked = map.nodes().filter(|&node| view.catalog().is_revoked(node));
         revoked.for_each(|node| self.balancer.write_off(node));
-        let aside = map.nodes().filter(|&node| !view.peers.service(node).is_full());
+        let aside = map.nodes().filter(|&node| view.peers.service(node).is_impaired());
         aside.for_each(|node| self.balancer.note_aside(node));
         match directory.hosts(view.me) {
             true => self.balancer.observe(map, leads),

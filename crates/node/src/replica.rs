@@ -96,13 +96,15 @@ impl<S: Store> Hosted<S> {
             let is_full = |node| view.peers.has_full_disk(node, view.now);
             let group = replica.store_and_group().1;
             group.set_hindered(view.fresh_time().is_none() || is_full(view.me), view.now);
-            group.set_willingness(service::willingness(self.id, view), view.now);
             group.note_full_disks(is_full);
             group.set_relief(balancing::is_relief(self.id, view));
         }
         let aim: Aim = view.placement().replicas(self.id).into();
-        self.group_mut().aim_at(aim);
-        self.group_mut().rank_peers(|peer| service::rank(peer, view), view.round_trip());
+        let (id, group) = (self.id, self.group_mut());
+        group.aim_at(aim);
+        group.set_willingness(service::willingness(id, view), view.now);
+        group.rank_peers(|peer| service::rank(id, peer, view), view.round_trip());
+        group.name_heir(service::heir(id, view));
         self.surplus.ration(inputs, Ration::of(view));
         let mut inputs = inputs.drain(..);
         while let count @ 1.. = self.anticipate(inputs.as_slice()) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use hopwire_model::{Moment, NodeId, ReplicaId};
 
-use super::Group;
+use super::{Group, Peers};
 use crate::Tuning;
 
 /// How a peer's node compares with this replica's own, as a place for the lead.
@@ -22,7 +22,7 @@ pub enum Rank {
     Aside,
     #[default]
     Equal,
-    /// It is clearly quicker.
+    /// It is clearly quicker, or has far less to do.
     Stronger,
 }
 
@@ -38,6 +38,7 @@ pub(super) struct Scrutiny {
     /// The last leader that was weaker than this replica, and until when that is held against it.
     probation: Option<(ReplicaId, Moment)>,
     round_trip: Duration,
+    heir: Option<NodeId>,
 }
 
 impl Group {
@@ -49,6 +50,18 @@ impl Group {
         let ranks = ranks.filter(|&(_, rank)| rank != Rank::Equal).collect();
         self.needs_advance |= self.ranks != ranks;
         self.ranks = ranks;
+    }
+
+    /// Says which node should be the first to take the lead from a slow leader.
+    pub fn name_heir(&mut self, heir: Option<NodeId>) {
+        self.scrutiny.heir = heir;
+    }
+
+    /// The voters in the order in which they would take the lead from a slow leader.
+    pub(super) fn heirs(&self) -> Peers {
+        let mut heirs = self.succession();
+        heirs.sort_by_key(|it| Some(it.node) != self.scrutiny.heir);
+        heirs
     }
 
     pub(super) fn rank(&self, peer: ReplicaId) -> Rank {
@@ -90,7 +103,7 @@ impl Group {
         let (Some((_, since)), Some(leader)) = (self.scrutiny.awaited, self.weaker_leader()) else {
             return Moment::MAX;
         };
-        let others = self.succession().into_iter().take_while(|&it| it != self.settings.me);
+        let others = self.heirs().into_iter().take_while(|&it| it != self.settings.me);
         let ahead = others.filter(|&it| it != leader && !self.is_doubted(it));
         let place = ahead.filter(|&it| self.rank(it) >= Rank::Equal).count() as u32;
         let Tuning { depose_after, election_stagger, .. } = self.settings.tuning;

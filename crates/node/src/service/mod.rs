@@ -22,8 +22,8 @@ use hopwire_task::{Outputs, View};
 
 pub use self::gauges::Gauges;
 use self::gauges::Readings;
-use self::leads::{has_a_stand_in, preferred_leads};
-pub use self::leads::{rank, willingness};
+use self::leads::{claims, has_a_stand_in, is_led_by, preferred_leads};
+pub use self::leads::{heir, rank, willingness};
 use self::regulator::{Regulator, Signs, Weakness};
 use crate::Node;
 use crate::admission::{Hearing, Lag};
@@ -70,6 +70,11 @@ impl ServiceKeeper {
             starting_until: now + START_LASTS,
             hearing: Hearing::All,
         }
+    }
+
+    /// Whether it is out only because no round has yet seen that its start is over.
+    pub fn has_just_started<S: Store>(&self, node: &Node<S>, view: &View) -> bool {
+        view.now < self.starting_until && node.serves_all(view)
     }
 
     pub fn hearing(&self) -> Hearing {
@@ -122,7 +127,7 @@ impl ServiceKeeper {
         view.peers.set_speed(view.me, self.readings.worst_speed());
         view.peers.set_out(view.me, service.state == ServiceState::Out);
         view.peers.set_leads_allowed(self.regulator.leads());
-        if self.regulator.leads() != leads_before {
+        if (self.regulator.leads(), service.cause) != (leads_before, before.cause) {
             node.slots.iter().for_each(|slot| node.review_slot(slot.group, view.now));
         }
 
@@ -158,7 +163,7 @@ impl ServiceKeeper {
         let span = since_last.max(Duration::from_millis(1));
         self.readings.take(&node.gauges, (span, tolerance.trickle_per_second()), is_away, view.now);
         let is_loaded = node.gauges.is_loaded();
-        if view.now < self.starting_until && node.serves_all(view) {
+        if self.has_just_started(node, view) {
             self.starting_until = view.now;
         }
         let is_starting = view.now < self.starting_until;
@@ -167,7 +172,14 @@ impl ServiceKeeper {
         let serves = |&&it: &&NodeId| {
             !view.peers.is_suspect(it) && view.peers.service(it).state == ServiceState::Serving
         };
+        let claims = claims(view.me, view).take_while(|_| is_loaded).zip(1..);
+        let held = claims.filter(|&(it, _)| is_led_by(it, view.me, view));
+        let (leading, claims_in_use) =
+            held.fold((0, 0), |(count, _), (_, place)| (count + 1, place));
         Signs {
+            leading,
+            claims_in_use,
+            may_be_busy: view.catalog().may_use(since::BUSY_NODES),
             outage: (is_cut_off.then_some(Impairment::CutOff))
                 .or((is_far_behind || is_starting).then_some(Impairment::CatchingUp)),
             weakness: self.weakness(node.settings.tuning.slow_sync, view),
