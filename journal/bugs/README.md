@@ -349,6 +349,9 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Stalls | Status |
 |---|---|
+| [The parts of the largest firm stayed on three machines](parts-stay-on-three-machines.md) | Partly fixed |
+| [The balancer followed the noise of busy hosts](balancer-follows-noise.md) | Fixed |
+| [A controller was split while a region was away](split-while-a-region-is-away.md) | Fixed |
 | [A following backup never read the new authority](client-keeps-the-old-authority.md) | Fixed |
 | [Many deployed modules kept every new machine out](modules-keep-machines-out.md) | Fixed |
 | [A deployment under load turns ordinary trades away](deployment-turns-cold-trades-away.md) | Open |
@@ -425,7 +428,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A lane's last answers come over 500 ms after a flood](lane-drains-late.md) | Fixed |
 | [A lane's first batches were sealed one after another](widening-batches-seal-in-series.md) | Fixed |
 | [Clients that ignore `Retry-After` can fill the HTTP threads](impolite-flood-fills-the-http-threads.md) | Open |
-| [Two gaps in the balancer's handling of an overload](two-gaps-in-the-balancer.md) | Open |
+| [Two gaps in the balancer's handling of an overload](two-gaps-in-the-balancer.md) | Fixed |
 | [`send --file` crawls after one overload](large-file-crawls.md) | Fixed |
 | [Many objects could not be read at an older cut](many-cold-objects.md) | Fixed |
 | [A moved lead drops commits that wait for their time](moved-lead-drops-waiting-commits.md) | Fixed |

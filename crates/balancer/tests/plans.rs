@@ -457,6 +457,32 @@ fn a_machine_that_has_lagged_alone_is_given_no_lead_in_an_overload() {
 }
 
 #[test]
+fn a_replica_that_leads_in_place_of_the_preferred_one_is_not_moved_for_the_sake_of_load() {
+    let (mut cluster, stand_in) = (Cluster::new(24, 60, Layout::Spread), NodeId(4));
+    let led = Vec::from_iter(cluster.map.groups_on(stand_in).filter_map(GroupId::controller));
+    led.iter().for_each(|&it| cluster.balancer.note_leader(it, stand_in));
+    cluster.work[usize::from(led[0].0)] *= 4.0;
+    assert!(moves(cluster.run(60)) > 0);
+    assert!(led.iter().all(|&it| cluster.map.replicas(it).serves(stand_in)));
+}
+
+/// One copyset has all the work, and the only other one with room on its disks has none.
+#[test]
+fn a_node_whose_controllers_are_idle_is_given_no_more_than_half_as_many_again() {
+    let (mut cluster, [busy, idle]) = (Cluster::new(12, 48, Layout::Spread), [0, 3].map(NodeId));
+    for controller in cluster.map.controllers() {
+        let replicas = cluster.map.replicas(controller);
+        cluster.work[usize::from(controller.0)] =
+            if replicas.serves(busy) { USUAL_WORK } else { 0.0 };
+    }
+    cluster.speeds = (0..3).map(|it| (NodeId(it), 0.3)).collect();
+    cluster.small_disks = (6..12).map(|it| (NodeId(it), 0)).collect();
+    cluster.small_disks.extend((0..3).map(|it| (NodeId(it), 0)));
+    cluster.run(200);
+    assert!((13..=18).contains(&cluster.controllers_on(idle)), "{}", cluster.controllers_on(idle));
+}
+
+#[test]
 fn nothing_is_split_in_the_rounds_before_a_region_counts_as_lost() {
     let mut cluster = Cluster::new(24, 60, Layout::Spread);
     cluster.holds_back_above = 0.0;
