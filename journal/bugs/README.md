@@ -16,7 +16,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A second start of a restore gave identifiers out again](second-start-reuses-identifiers.md) | Fixed if the evidence is true |
 | [A controller served without its half after a confirmation](confirmation-waits-for-no-witness.md) | Fixed |
 | [A prepared restore succeeded over a rotten segment](prepared-base-rots.md) | Fixed, but for damage since a file was last read |
-| [An earlier release's backup leaves out scoped tokens](old-backup-leaves-out-scoped-tokens.md) | Open. The restore now says so |
+| [An earlier release's backup leaves out scoped tokens](old-backup-leaves-out-scoped-tokens.md) | Fixed for a follower that runs when this release finishes the upgrade |
 | [One bad sector made a salvage fail](salvage-refuses-a-damaged-segment.md) | Fixed |
 | [A leftover `--last-backup` kept nodes down, and a drill refused its own cut](evidence-that-stood-in-the-way.md) | Fixed |
 | [`updateFirst` wiped the members of an optional record](update-first-wipes-a-record.md) | Fixed |

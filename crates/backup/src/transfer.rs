@@ -49,6 +49,9 @@ pub struct Report {
     pub cluster: ClusterId,
     /// The latest that is saved for every key.
     pub cut: Id,
+    /// The latest [`crate::VERSION`] that it writes. Zero from `80eaa815` and earlier releases.
+    #[serde(default)]
+    pub format: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -245,7 +245,11 @@ impl Copier {
         }
         self.progress.advanced(&self.writer, self.follows)?;
         if let Some(cut) = self.writer.cut().filter(|_| self.follows) {
-            let report = Report { cluster: self.offer.identity.cluster, cut };
+            let report = Report {
+                cluster: self.offer.identity.cluster,
+                cut,
+                format: hopwire_backup::VERSION,
+            };
             self.reporter.report(report, &self.offer.nodes)?;
         }
         Ok(())

@@ -2,6 +2,8 @@
 //!
 //! Identifiers here are the bare ones that are stored. Each answer names the cluster instead.
 
+use std::time::Duration;
+
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
@@ -15,6 +17,7 @@ use hopwire_protocol::{Found, Query, Scan};
 use http::header;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{backup_landmark, catalog};
@@ -27,6 +30,8 @@ use hopwire_machine::clock;
 
 /// Entries and records have been encoded in the same way since this `FORMAT`.
 const ITEM_ENCODING: u32 = 17;
+/// A follower reports twice a second.
+const FOLLOWER_GONE_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -68,9 +73,20 @@ pub struct PageWanted {
     at: Option<Id>,
 }
 
-/// The time of the latest cut that a follower has reported to this process, and when it first did.
+/// What followers have told this process.
 #[derive(Default)]
-pub struct Reported(Mutex<Option<(Time, Moment)>>);
+pub struct Reported {
+    /// The time of the latest cut, and when it was first reported.
+    cut: Mutex<Option<(Time, Moment)>>,
+    /// When a follower of an earlier release last reported.
+    old_release_at: Mutex<Option<Instant>>,
+}
+
+impl Reported {
+    pub fn has_follower_of_old_release(&self) -> bool {
+        self.old_release_at.lock().is_some_and(|at| at.elapsed() < FOLLOWER_GONE_AFTER)
+    }
+}
 
 /// How far the most advanced `hopwire backup --follow` has come.
 #[derive(Serialize, ToSchema)]
@@ -84,7 +100,7 @@ pub struct BackupView {
 
 impl BackupView {
     pub fn of(api: &Api) -> Option<Self> {
-        let (time, reported_at) = (*api.backup.0.lock())?;
+        let (time, reported_at) = (*api.backup.cut.lock())?;
         // The cluster's time stands still on a node that is cut off, and the lag must not.
         let lag = api.node.said_time().since(time).max(clock::now().since(reported_at));
         Some(Self { time: Rfc3339(time), lag_ms: lag.as_millis() as u64 })
@@ -139,7 +155,10 @@ pub async fn note_cut(State(api): Shared, body: Body) -> Reply {
     }
     // A cut in the future would hide a dead backup until then.
     let time = Time(report.cut.time()).min(api.node.said_time());
-    let mut latest = api.backup.0.lock();
+    if report.format == 0 {
+        *api.backup.old_release_at.lock() = Some(Instant::now());
+    }
+    let mut latest = api.backup.cut.lock();
     if time > latest.map_or(Time(0), |(time, _)| time) {
         *latest = Some((time, clock::now()));
     }
