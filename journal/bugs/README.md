@@ -357,6 +357,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A deployment under load turns ordinary trades away](deployment-turns-cold-trades-away.md) | Open |
 | [A large cluster takes 13 s to restart, where 6 to 8 are promised](restart-of-many-objects-is-slow.md) | Open |
 | [A pause in an overload took a node past its limit on memory](overload-outgrows-the-memory-limit.md) | Fixed |
+| [A leader's backlog fed itself, and objects stayed held for 11 s](backlog-feeds-itself.md) | Fixed |
 | [The Python client starved beside a lost controller, and raised errors of no outcome](python-client-starves-and-raises.md) | Fixed, except for many different lost objects |
 | [A few transactions over many controllers stopped the whole cluster](wide-transactions-stop-the-cluster.md) | Fixed |
 | [Pages of history that were read at once never finished](concurrent-pages-never-finish.md) | Fixed |
