@@ -32,9 +32,9 @@ pub struct Ration {
     requests: usize,
     /// For each of the two queues.
     room: usize,
-    /// An attempt from before this would probably be withdrawn while its vote was on its way.
+    /// See [`View::doubtful_before`].
     doubtful_before: Time,
-    /// One from before this has been withdrawn by now.
+    /// An attempt from before this has been withdrawn by now.
     given_up_before: Time,
 }
 
@@ -59,13 +59,12 @@ struct PutOff {
 impl Ration {
     /// Without the time, no attempt counts as old.
     pub fn of(view: &View) -> Self {
-        let (passed, patience) = (view.passed_time().unwrap_or_default(), view.vote_patience());
         Self {
             now: view.now,
             requests: view.limits.requests_per_turn,
             room: view.limits.surplus_requests,
-            doubtful_before: passed - patience / 2,
-            given_up_before: passed - patience,
+            doubtful_before: view.doubtful_before(),
+            given_up_before: view.passed_time().unwrap_or_default() - view.vote_patience(),
         }
     }
 }
