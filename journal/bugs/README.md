@@ -354,7 +354,8 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A controller was split while a region was away](split-while-a-region-is-away.md) | Fixed |
 | [A following backup never read the new authority](client-keeps-the-old-authority.md) | Fixed |
 | [Many deployed modules kept every new machine out](modules-keep-machines-out.md) | Fixed |
-| [A deployment under load turns ordinary trades away](deployment-turns-cold-trades-away.md) | Open |
+| [A deployment under load turned ordinary trades away](deployment-turns-cold-trades-away.md) | Fixed |
+| [The interpreter overflowed a worker's stack](interpreter-overflows-the-stack.md) | Fixed |
 | [A large cluster takes 13 s to restart, where 6 to 8 are promised](restart-of-many-objects-is-slow.md) | Open |
 | [A pause in an overload took a node past its limit on memory](overload-outgrows-the-memory-limit.md) | Fixed |
 | [A leader's backlog fed itself, and objects stayed held for 11 s](backlog-feeds-itself.md) | Fixed |
@@ -373,7 +374,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A run's steps never became short enough to end](job-never-ends-on-long-links.md) | Fixed |
 | [With homed placement, the reboot of one region closes the whole cluster](homed-region-closes-the-cluster.md) | Open. That an operator is needed is a stated limit |
 | [Three bounds that the last release met](bounds-that-the-release-met.md) | Open. Each was given up for another gain |
-| [A rolling restart takes an index away](rolling-restart-takes-an-index-away.md) | Open |
+| [A rolling restart took an index away](rolling-restart-takes-an-index-away.md) | Fixed |
 | [A lost controller locked objects on healthy ones](lost-controller-locks-objects.md) | Fixed |
 | [Behind one doubt, memory and disks filled and accounts stopped](adds-behind-a-doubt.md) | Fixed |
 | [A broken link was not gone round](broken-link.md) | Fixed |
@@ -530,7 +531,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [`revoke` took a controller's only current replica](revoke-takes-the-only-replica.md) | Fixed |
 | [A late `revoke` shut out the machine's replacement](late-revoke.md) | Fixed |
 | [`replace` believed a node that was cut off](replace-believes-a-cut-off-node.md) | Fixed |
-| [A demoted node is ready as it wakes](demoted-node-wakes-ready.md) | Open |
+| [A demoted node is ready as it wakes](demoted-node-wakes-ready.md) | Fixed if its clock has seen the pause |
 | [The next `replace` is refused, though the last replacement is ready](next-replace-is-refused.md) | Fixed |
 | [A merge of indexes takes memory in proportion to history](merge-memory.md) | Fixed |
 | [A replica kept every version that it had run ready to run](old-versions-stay-loaded.md) | Fixed |

@@ -285,6 +285,7 @@ impl Running {
             unsaved_landmark: Default::default(),
             boot_note: boot_note.into(),
             readiness: Default::default(),
+            first_build: Default::default(),
             observer: Observer::start(me, config.clone(), &options.traces, metrics.clone()),
             renewal,
             gatherings: Default::default(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use hopwire_indexer::{ChangeLog, Plan, Shard};
+use hopwire_machine::clock;
 use hopwire_model::{HistoryId, Time};
 use hopwire_protocol::Failure;
 use tokio::sync::{Notify, Semaphore};
@@ -175,7 +176,10 @@ impl Follower {
             let listed = source.list((keys, &index.kind), after, self.through()).await;
             drop(turn);
             match listed {
-                Ok((living, end)) => self.shard.borrow_mut().take_listed(index.id, &living, end),
+                Ok((living, end)) => {
+                    self.shard.borrow_mut().take_listed(index.id, &living, end);
+                    source.host.first_build.note_listed(clock::now());
+                }
                 Err(_) => sleep(RETRY_AFTER).await,
             }
         }
