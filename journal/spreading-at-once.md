@@ -92,6 +92,8 @@ The second row shows no gain. The machine's speed varied more than the builds di
 
 **On 12 machines of 8 cores,** at 55,000 a second on 40 million objects, `fffcc480` moved nothing during the loading. It made one split at 12 s, three copies and one change of lead, and then rested. The split made 1,223 trades late, and the first 79 s had 1,300 in all.
 
+**No run here had a controller whose own thread was the limit in an overload.** So the second level of splits in haste is shown only in the model. The simulator passed 220 fresh seeds on the first commit, and 400 on the last.
+
 ## What failed, and wrong guesses
 
 - **That more parts are always better in an overload.** Where the three machines have no core to spare, each split only adds work, and calls off the copy that would have helped. The first version made ten controllers of one.
@@ -108,4 +110,5 @@ The second row shows no gain. The machine's speed varied more than the builds di
 - **A part's copy is of all its whole's files.** A slice of one firm has about a four-hundredth of those rows. A part that wrote its own rows into new files first could be sent in well under a second, but its past would have to be read from the whole's.
 - **The first 25 s are late at full size,** since no cluster can know beforehand where its load will fall.
 - **A weak node's work still falls on the two that share its groups.** The moves break up only the copysets that they touch.
+- **A starved machine can still set off a split.** A tester once saw one at 700 trades a second, on five nodes at a load average of 100, about a second after a node was killed. That half was barred for 13 s. It was not repeated or traced.
 - **A region's return is not timed at full size with these rules.** On the 12 machines its nodes were ready after 17 to 24 s, following an outage of 24 s.
