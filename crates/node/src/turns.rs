@@ -263,11 +263,10 @@ impl<S: Store> Node<S> {
             _ => unreachable!("the compiler is sent nothing else"),
         };
         let deployed = view.catalog().program(hash).filter(|_| !view.programs.has(hash));
-        let publish = |program| view.programs.add(hash, program);
-        let compiled =
-            deployed.map(|it| self.settings.compiler.compile_in_stages(hash, &it.module, publish));
+        let compiled = deployed.map(|it| self.settings.compiler.compile(hash, &it.module));
         let failed_at = matches!(compiled, Some(Err(_))).then(|| io.now());
-        if let Some(Ok(())) = compiled {
+        if let Some(Ok(program)) = compiled {
+            view.programs.add(hash, program);
             let is_in_force = |hash| view.catalog().programs().any(|it| it.hash == hash);
             for dropped in view.programs.drop_replaced(is_in_force) {
                 self.settings.compiler.forget(dropped);

@@ -56,22 +56,6 @@ mod tests {
     const MODULE: &[u8] = include_bytes!("../../vm/tests/fixture/fixture.wasm");
 
     #[test]
-    fn a_program_can_run_before_its_native_code_is_ready_and_then_gets_that() {
-        let (programs, mut machine) = (Programs::default(), Machine::new());
-        let (hash, mut stages) = (Digest::of(MODULE), Vec::new());
-        let publish = |program: Arc<Program>| {
-            stages.push(Arc::downgrade(&program));
-            programs.add(hash, program);
-            assert!(programs.install(hash, &mut machine));
-        };
-        Compiler::default().compile_in_stages(hash, MODULE, publish).unwrap();
-        let kept = || Vec::from_iter(stages.iter().map(|it| it.strong_count()));
-        assert_eq!(kept(), [1, 1]);
-        assert!(programs.install(hash, &mut machine));
-        assert_eq!(kept(), [0, 2]);
-    }
-
-    #[test]
     fn a_replaced_version_is_dropped_and_can_be_brought_back() {
         let (programs, compiler, mut machine) =
             (Programs::default(), Compiler::default(), Machine::new());

@@ -1,7 +1,6 @@
 //! Compiles each program once, however many machines run it.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 use hopwire_model::Digest;
@@ -32,26 +31,6 @@ impl Compiler {
             self.programs().remove(&program);
         }
         compiled.clone()
-    }
-
-    /// The same, for a caller that has work waiting. It is first given the program as the interpreter
-    /// runs it, unless that would be no sooner, and then with native code.
-    pub fn compile_in_stages(
-        &self,
-        program: Digest,
-        module: &[u8],
-        mut publish: impl FnMut(Arc<Program>),
-    ) -> Result<(), InvalidModule> {
-        let is_slow = !self.programs().contains_key(&program)
-            && obstacle_to_native_code().is_none()
-            && !crate::is_script(module)
-            && crate::is_compiled(module);
-        let stand_in = is_slow.then(|| Program::compile(&Interpreter, program, module).ok());
-        let stand_in = stand_in.flatten().map(Arc::new);
-        stand_in.clone().into_iter().for_each(&mut publish);
-        publish(self.compile(program, module)?);
-        stand_in.inspect(|it| it.is_relieved.store(true, Relaxed));
-        Ok(())
     }
 
     /// Its code goes once no machine has it either.

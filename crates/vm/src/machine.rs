@@ -1,7 +1,6 @@
 //! Takes a transaction as far as it can go here: to its end, or to a read that the world lacks.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 
 use hopwire_model::{Digest, HistoryId, Revision, Version};
@@ -93,18 +92,15 @@ impl Machine {
 
     /// Makes a compiled program ready to run. It is cheap, and does nothing the second time.
     pub fn install(&mut self, program: &Arc<Program>) {
-        if !self.has(program.digest) {
-            self.programs.insert(program.digest, (program.clone(), Guest::default()));
-        }
+        self.programs.entry(program.digest).or_insert_with(|| (program.clone(), Guest::default()));
     }
 
     pub fn retain(&mut self, keeps: impl Fn(Digest) -> bool) {
         self.programs.retain(|&program, _| keeps(program));
     }
 
-    /// False also if faster code is ready to be installed. What it has runs until then.
     pub fn has(&self, program: Digest) -> bool {
-        self.programs.get(&program).is_some_and(|(it, _)| !it.is_relieved.load(Relaxed))
+        self.programs.contains_key(&program)
     }
 
     /// The work that this machine has done since the last call. Unlike a program's own fuel it

@@ -1,6 +1,5 @@
 //! A program: compiled code, and the image that its transactions begin from.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use hopwire_model::schema::{Kind, Message};
@@ -81,8 +80,6 @@ pub struct Program {
     pub(crate) asyncify_state: Cell,
     pub(crate) places: Option<Places>,
     pub(crate) is_script: bool,
-    /// It stood in while native code was being made, and that is ready.
-    pub(crate) is_relieved: AtomicBool,
 }
 
 /// One of a program's messages or queries.
@@ -127,7 +124,6 @@ impl Program {
             asyncify_state,
             places: Places::of(&module),
             is_script: false,
-            is_relieved: false.into(),
         })
     }
 

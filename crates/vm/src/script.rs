@@ -154,7 +154,6 @@ fn unloaded(engine: &impl Engine, quickjs: &'static [u8]) -> Result<Program, Inv
         asyncify_state: module.variable(ASYNCIFY_STATE).expect("every engine exports it"),
         places: None,
         is_script: true,
-        is_relieved: false.into(),
     })
 }
 
