@@ -1,6 +1,6 @@
 # Deployments under load
 
-**Decision.** A pending vote of a replaced version bars only changes of its objects, and only until it is sealed. What it bars is run again without a lane. A new version is interpreted until its native code is ready.
+**Decision.** A pending vote of a replaced version bars only changes of its objects, and only until it is sealed. What it bars is run again without a lane.
 
 The load below is 9,000 of Tallyhall's trades a second with no hot object, on three nodes 100 ms apart, with one deployment. Trial builds took turns on twelve cores, and every run was checked. Each cell has the worst and the best of its runs.
 
@@ -46,10 +46,16 @@ It is still needed, or the adds to a busy account would go to a lane. A lane's o
 
 ## The wait for the compiler
 
-A version is in force as soon as the directory has it, and each node then compiles it. Until that ended, the program's transactions stood still on every node at once.
-A node now first translates the module for the interpreter, which takes milliseconds, and its threads change to native code when that is ready. Both give the same verdicts, and a run may hop between them.
-TypeScript programs are left out, since their engine is compiled once for all of them.
+**This is still open.** A version is in force as soon as the directory has it, and each node then compiles it. Until that ends, the program's transactions stand still on every node at once.
+That is what [held up busy objects on starved machines](the-books-from-outside.md#a-deployment-holds-up-busy-objects), as far as the times show. With three nodes and the generator on two cores, `hopwire deploy`, which waits for its node's compiler, took about 2 s, and the trades of those seconds were late. None went to a lane or was told `contended`, before the change above or after it.
 
-Having every node compile before the directory takes the version would cost no slow runs at all. It needs a new message, and a deployment that waits for its slowest node, and was not built.
+`155165cd` had a node run the new version in the interpreter until its native code was ready. One build was run with that on and off in turn, with Tallyhall's usual mix and 30 ms between regions.
 
-**What failed.** As first written, this [stopped nodes](bugs/interpreter-overflows-the-stack.md) whenever a long transaction met the interpreter in a trial build. Our own runs had only Tallyhall's short trades.
+| The new version meanwhile | Over 2 s, of 2,500 a second on two cores | p99 in that second, at 14,000 a second on twelve cores |
+|---|---|---|
+| **Waits** | 332, 1,195, 3,016 | 823, 848, 537 ms |
+| Is interpreted | 349, 1,032, 3,364 | 1,188, 709, 696 ms |
+
+So it gained nothing, and was undone. Presumably the slower runs take the processor time that the compiler needs. We had pushed it on reasoning alone, and it [stopped nodes](bugs/interpreter-overflows-the-stack.md) whenever a long transaction met the interpreter in a trial build.
+
+**Left to try.** Have every node compile the module at a low priority before the directory takes it. That needs a new message, and a deployment that waits for most of the nodes.

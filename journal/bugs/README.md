@@ -356,7 +356,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Many deployed modules kept every new machine out](modules-keep-machines-out.md) | Fixed |
 | [A deployment under load turned ordinary trades away](deployment-turns-cold-trades-away.md) | Fixed |
 | [The interpreter overflowed a worker's stack](interpreter-overflows-the-stack.md) | Fixed |
-| [A large cluster takes 13 s to restart, where 6 to 8 are promised](restart-of-many-objects-is-slow.md) | Open |
+| [A large cluster took 13 s to restart, where 6 to 8 are promised](restart-of-many-objects-is-slow.md) | Fixed |
 | [A pause in an overload took a node past its limit on memory](overload-outgrows-the-memory-limit.md) | Fixed |
 | [A leader's backlog fed itself, and objects stayed held for 11 s](backlog-feeds-itself.md) | Fixed |
 | [The Python client starved beside a lost controller, and raised errors of no outcome](python-client-starves-and-raises.md) | Fixed, except for many different lost objects |
