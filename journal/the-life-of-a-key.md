@@ -57,6 +57,18 @@ The others add nothing to the send. [The model `expiry`](../lab/spec/src/expiry.
 
 A first version called a send `key_expired` though it had been made in time, and only held up at its gateway. Two of the simulator's scenarios showed that, and such a send is `too_old` as before.
 
+**What it costs.** `lab/measure/long-past expired --rate 15000 --seconds 8` ran the main job on one controller of three nodes with 30 ms links, whose past keys had all expired.
+`trial` builds of `fffcc480` and `f033e54e` took turns on one machine of 32 cores. 58 million keys are a controller's day at Tallyhall's peak.
+
+| Expired keys | CPU for each trade before, µs | After | Cold p99 before, ms | After | More memory on a node |
+|---|---|---|---|---|---|
+| 5.8 million | 430\*, 463, 454 | 502\*, 459, 466 | 179\*, 195, 199 | none\*, 194, 234 | 14 MB |
+| 58 million | 540\*, 495, 530 | 477\*, 460 | 303\*, 205, 199 | 214\*, 215 | 118 MB |
+
+The cost in CPU is within the spread of these runs, and does not grow with the keys. The lower figures at 58 million are no gain, since the change only adds work.
+In the runs marked \* the host withheld 92 s and 164 s of processor time, and under 1 s in the others. One of them settled only 51% of its trades within 2 s, with 5.8 million keys and the new build. That did not recur, and its cause was not traced.
+The last run at 58 million is missing because the measurement's own limit of 100 s ended it. Sends that arrive while a large filter is being built, as just after a restart, were not timed.
+
 ## What is left
 
 The hashes grow without bound. A held send bears a token, so they could go once every token that was good in their time has ended. That was not built.
