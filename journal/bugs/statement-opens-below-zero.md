@@ -32,3 +32,5 @@ In a program with statements, the SDK replaces the tallies' `add` and `tryAdd` w
 For one that it does, the opening amount and the plain adds between two postings become one line in their true place. That line now has the handler's name. The node's choice of order remains for earlier modules.
 
 **Test.** `statements::every_line_shows_a_balance_that_the_tally_had_whatever_plain_adds_lie_between`, and the case `audit/statement_shows_an_overdraft_between_plain_adds`.
+
+**Cost.** By `hopwire test --cost`, in a program with statements, a `get` with a plain add takes 11,000 fuel where it took 3,200, and a transaction's first takes 31,000 more. A transaction may take 500 million.
