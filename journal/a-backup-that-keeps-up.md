@@ -58,6 +58,37 @@ A running commit locks its draft, so that a restore beside it takes nothing that
 | Before | 3.58 | 13.64 | 0.17 |
 | After | 0.96 | 1.86 | 0.12 |
 
+The next runs are of `ecd05e02` and `7667ffe9` in turn, on 32 cores with nothing else. Three controllers at first were offered 60,000 trades a second for 20 s, which overloaded them in every run. The backup went to a folder. No answer was wrong.
+
+| Run | Settled a second | The cut's median age, s | Its greatest, s | Core-seconds that the host withheld |
+|---|--:|--:|--:|--:|
+| Before, 1 | 47,000 | 9.77 | 22.05 | 1 |
+| After, 1 | 45,000 | 2.15 | 3.99 | 5 |
+| Before, 2 | 44,000 | 13.08 | 20.26 | 4 |
+| After, 2 | 29,000 | 2.14 | **7.48** | 397 |
+| Before, 3 | 31,000 | 15.04 | 16.15 | 174 |
+| After, 3 | 38,000 | 2.98 | **6.05** | 209 |
+
+The backup took 0.21 to 0.26 cores in each. The last column of a run after the change also covers the run to S3 that followed it.
+
+These are all after the change, and each began behind, beside the load. S3 is `s3s-fs` on the same cores.
+
+| To | Cores | Offered, and settled, a second | Caught up after, s | It then had, MB | The cut's greatest age afterwards, s |
+|---|--:|---|--:|--:|--:|
+| S3 | 12 | 16,000, all | 4.7 | 130 | 1.45 |
+| S3 | 12 | 30,000, all | 5.5 | 508 | 1.83 |
+| A folder, with 12 controllers and no tokens added | 12 | 20,000, all | 9.4 | 1,043 | 1.90 |
+| S3, in three runs | 32 | 60,000, and 41,000 to 49,000 | 24.5, 25.5, 35.9 | 2,488 to 2,778 | 3.20, 1.62, 0.99 |
+
+In the last row it caught up only about when the load ended, or later. So that row shows 80 to 100 MB a second beside an overload, and says nothing of the age under that load. We did not trace whether the nodes or `s3s-fs` set that rate.
+
+With every sync of a folder taking 3 s, the cut became 3.4 s old, and with 4 s it became 4.4 s old, at a light load.
+
+## What is left
+
+**Beside an overloaded cluster that also lacked its cores, the cut became 6 and 7.5 s old,** in two runs of three. The median trade took 1 and 6 s there, and 41% and 61% of them were late.
+We did not trace it. No cut can pass a vote that is still pending, and a range asks for its next cut only when it has the last, so by reckoning the age reaches twice the longest hold. Asking at every beat would halve that. The case has no test.
+
 ## Wrong guesses
 
 - After a burst, every span that was already on its way missed the last transaction, and was asked for again in turn. A test of 40 pages took 15 round trips where 8 were expected. A page with no new transaction now ends the spans.

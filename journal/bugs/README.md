@@ -8,7 +8,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [What a tester found in the mended restore and confirmation](faults-of-the-new-confirmation.md) | Fixed |
 | [History that only the archive has can rot unnoticed](dropped-history-rots-unnoticed.md) | It is noticed, and cannot be repaired |
 | [No backup has the store of personal data](no-backup-has-personal-data.md) | Open. No backup can have it |
-| [A following backup fell behind with the number of controllers](follower-of-many-controllers-falls-behind.md) | Fixed |
+| [A following backup fell behind with the number of controllers](follower-of-many-controllers-falls-behind.md) | Fixed, but for a heavy overload |
 | [The store of personal data was trusted untested](personal-store-is-trusted.md) | Fixed |
 | [A restore trusted old disks once they had been started](started-disks-pass-for-new.md) | Fixed |
 | [A restore took a damaged catalog for an absent one](restore-skips-a-damaged-catalog.md) | Fixed |
