@@ -61,15 +61,39 @@ A profile of a takeover with up to 13,000 pending votes on a controller showed n
 
 ## Figures
 
-Nine nodes had one core each, with three controllers and links of 30 ms, and were offered 13,000 of Tallyhall's trades a second for 12 s. They were `trial` builds, run in turn, and every run was checked. Nothing was wrong.
-Builds on the machine's other cores slowed these by a varying amount, so that 13,000 was often near their limit. **Runs of the same build differ by half.**
+Nine nodes had one core each, with three controllers and links of 30 ms. They were `trial` builds, run in turn, and nothing was wrong in 5.6 million checked requests.
+Builds on the machine's other cores slowed these by a varying amount. On a quiet machine the median wait is under 300 ms, and the last column shows how far each run was from that.
+**Only the fall in messages is beyond the noise. These runs show no change's gain in late trades,** and no quiet machine has measured that yet.
 
-| The leader is stopped for 80 ms in every 100, for 6 s | Thousands late | Thousands of wasted Yes votes | Thousands of messages |
-|---|---|---|---|
-| `e62025fe` | 74, 112, 72 | 58, 185, 39 | 1,300, 1,231, 1,185 |
-| With the order, and the recovery in bundles | 58, 77, 80 | 45, 58, 79 | 821, 785, 815 |
+| At 13,000 a second, the leader is stopped for 80% of 6 s | Thousands late | Thousands of wasted Yes votes | Thousands of messages | Median wait before the fault, ms |
+|---|---|---|---|---|
+| `e62025fe` | 74, 112, 72 | 58, 185, 39 | 1,300, 1,231, 1,185 | 328, 346, 375 |
+| With the order, and the recovery in bundles | 58, 77, 80 | 45, 58, 79 | 821, 785, 815 | 381, 340, 399 |
 
-Neither build deposes a slow leader. Only the fall in messages is beyond the noise.
+| At 13,000, all three of its nodes are stopped for half of 6 s | Thousands late | Thousands of wasted Yes votes | Thousands of messages | Median wait before the fault, ms |
+|---|---|---|---|---|
+| `e62025fe` | 110, 110, 97 | 73, 125, 59 | 1,272, 1,196, 1,301 | 877, 297, 332 |
+| With the order, and the recovery in bundles | 106, 106, 98 | 73, 81, 119 | 737, 790, 842 | 618, 424, 453 |
+
+Neither of those builds deposes a slow leader. The next rows are of `25e1692f`, which does, with parts of this change switched off by hand. All have the recovery in bundles.
+
+| At 12,000, the leader is paused for 1.5 s | Thousands late | Thousands of wasted Yes votes | Thousands of messages | Median wait before the fault, ms |
+|---|---|---|---|---|
+| Neither the order, nor the fewer resends and tries | 22, 77, 8 | 3, 49, 4 | 696, 675, 737 | 418, 938, 367 |
+| The order | 6, 46, 38 | 4, 25, 16 | 704, 734, 707 | 369, 659, 532 |
+| Both | 42, 14, 20 | 14, 5, 4 | 717, 722, 721 | 1,999, 346, 332 |
+
+| At 11,000, all three of its nodes are stopped for half of 6 s | Thousands late | Thousands of wasted Yes votes | Thousands of messages | Median wait before the fault, ms |
+|---|---|---|---|---|
+| Neither | 62, 68, 44 | 70, 55, 20 | 772, 751, 776 | 309, 457, 301 |
+| The order | 46, 62, 42 | 77, 63, 33 | 878, 786, 817 | 328, 680, 315 |
+| Both | 40, 68, 65 | 28, 75, 106 | 809, 862, 881 | 317, 281, 283 |
+
+**The aim of under 5,000 late, with three stalled nodes, is missed by far.** Half of these nodes' time was probably less than the load needs.
+In the calm seconds of those last runs a trade took 634 to 694 µs of processor time with neither, and 663 to 687 with both. We did not measure the highest sustained rate.
+
+The simulator has no such noise. When 149 prepares reached a leader together with their withdrawals, it voted Yes on all of them before, and on none after. A leader that was 250 ms behind was sent 73 seals twice before, and none after.
+On twelve machines, with the order and the recovery in bundles, no backlog fed itself through a stalled leader, a lost region and a restart, and `Recovery::tick` was in no profile.
 
 ### A collapse in the simulator
 
