@@ -98,7 +98,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [One node's outdated setting shortened the retention](one-node-shortens-the-retention.md) | Fixed |
 | [A late send commits after its resend was rejected](late-send-commits-after-its-rejection.md) | Open |
 | [A library's call pays again once its key has expired](library-pays-again-after-the-retention.md) | Fixed, for as many keys as memory allows |
-| [After a rollback, a member's letter ran a message that was only for operators](letter-runs-an-operators-message.md) | Fixed |
+| [After a rollback, a member's letter ran a message that was only for operators](letter-runs-an-operators-message.md) | Fixed, but for two ways round |
 | [A table that was sent again after a deployment was rejected](table-is-rejected-after-a-deployment.md) | Fixed |
 | [The Java client skipped an event, hung, and crawled](java-client-skips-and-hangs.md) | Fixed |
 | [An erasure that happened was called aborted](erasure-is-called-aborted.md) | Fixed |

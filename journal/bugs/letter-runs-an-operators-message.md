@@ -1,6 +1,6 @@
 # After a rollback, a member's letter ran a message that was only for operators
 
-**Status.** Fixed for `hopwire rollback`, which is now refused.
+**Status.** Fixed for a rollback, and for a deployment of an earlier module, which are now refused. Two ways round that are open.
 
 **Found by.** A tester, which was a language model, by reading `enclosed_call`. The test below was the first to show it.
 
@@ -24,4 +24,9 @@ Only the chosen one was built.
 
 **Cost.** Some harmless rollbacks need the flag.
 
-**What is left.** `hopwire deploy` of the earlier module is judged as any deployment is, in which a message that keeps its name and arguments takes the letters that wait.
+The first fix checked only `hopwire rollback`. A tester then got the million through `hopwire deploy` of the earlier module, which is now checked in the same way.
+
+## What is left
+
+- An earlier version that is built again is a new module. It is judged as any deployment is, in which a message that keeps its name and arguments takes the letters that wait.
+- An earlier version that marks the message `posted` is trusted to check its letters, even if no member could cause one under that version. A tester showed the grant after such a rollback.

@@ -171,7 +171,7 @@ async fn no_rollback_lets_a_members_letter_run_a_message_that_is_only_for_operat
         purse.message('claim', { args, from: 'members' }, (self, it) => void send(grant, self.id, it));",
     );
     let cluster = TestCluster::start_small().await;
-    let earlier = cluster.client.deploy(trusting).await.unwrap();
+    let earlier = cluster.client.deploy(trusting.clone()).await.unwrap();
     cluster.client.deploy(checking).await.unwrap();
     cluster.commit(PURSE, "open", json!({})).await;
     let member = cluster.client_as("member", "acme").await;
@@ -182,6 +182,8 @@ async fn no_rollback_lets_a_members_letter_run_a_message_that_is_only_for_operat
         cluster.hopwire(["rollback", &earlier.name, "--patience=90s", "--to", &earlier.hash]);
     assert_ne!(rollback.output().unwrap().status.code(), Some(0));
     run(&mut rollback).expect_text("purse.grant");
+    let refusal = cluster.client.deploy(trusting).await.unwrap_err();
+    assert!(refusal.to_string().contains("purse.grant"), "{refusal}");
     assert_eq!(cluster.field(PURSE, "bonus").await, 0);
 
     // This is what the refusal stands against.

@@ -163,7 +163,14 @@ pub async fn deploy(
     if let Some((protocol, what)) = program.protocol_needed() {
         require_protocol(&api, protocol, what).await?;
     }
-    let says_dropping = hand_over_rules(&*at_least(&api, seen).await?, Some(&program), drop_rules)?;
+    let catalog = at_least(&api, seen).await?;
+    // To deploy an earlier module again is to roll back.
+    if catalog.program(program.hash).is_some()
+        && catalog.programs().all(|it| it.hash != program.hash)
+    {
+        check_takes_letters(&catalog, &program).inspect_err(log_refusal)?;
+    }
+    let says_dropping = hand_over_rules(&catalog, Some(&program), drop_rules)?;
     let deploy = |program| match (says_dropping, one_way) {
         (true, _) => Command::DeployDroppingRules { program, one_way },
         (false, true) => Command::DeployOneWay(program),
