@@ -541,17 +541,14 @@ impl Housekeeping {
         out: &mut Outputs,
         io: &mut impl Io,
     ) {
-        let is_round_due = view.now >= self.next_round;
-        if is_round_due {
+        if view.now >= self.next_round {
             self.next_round = view.now + view.timing.ping_every;
             let is_stalled = node.slots.iter().any(|slot| slot.is_disk_stalled.load(Relaxed));
             self.liveness.round(&node.traffic, is_stalled, view, out);
-            *node.drifts.lock() = self.liveness.drifts(view.now);
-            node.tell_of_stopped_replicas(view, out);
-        }
-        if is_round_due || self.service.has_just_started(node, view) {
             let peers = Vec::from_iter(self.liveness.peers());
             self.service.round(node, &peers, &self.lag, view, out);
+            *node.drifts.lock() = self.liveness.drifts(view.now);
+            node.tell_of_stopped_replicas(view, out);
         }
         for (to, message) in self.liveness.packets.drain(..) {
             io.obey(Output::Send { to, message });

@@ -55,6 +55,7 @@ pub struct ServiceKeeper {
     last_round: Moment,
     /// Until then, unless it is ready first, it has yet to catch up from its start.
     starting_until: Moment,
+    has_had_work: bool,
     hearing: Hearing,
 }
 
@@ -68,13 +69,9 @@ impl ServiceKeeper {
             announce_at: now,
             last_round: now,
             starting_until: now + START_LASTS,
+            has_had_work: false,
             hearing: Hearing::All,
         }
-    }
-
-    /// Whether it is out only because no round has yet seen that its start is over.
-    pub fn has_just_started<S: Store>(&self, node: &Node<S>, view: &View) -> bool {
-        view.now < self.starting_until && node.serves_all(view)
     }
 
     pub fn hearing(&self) -> Hearing {
@@ -163,10 +160,12 @@ impl ServiceKeeper {
         let span = since_last.max(Duration::from_millis(1));
         self.readings.take(&node.gauges, (span, tolerance.trickle_per_second()), is_away, view.now);
         let is_loaded = node.gauges.is_loaded();
-        if self.has_just_started(node, view) {
+        if view.now < self.starting_until && node.serves_all(view) {
             self.starting_until = view.now;
         }
-        let is_starting = view.now < self.starting_until;
+        // It sees a load only once it logs, but work may wait here before that.
+        self.has_had_work |= is_loaded || lag.last_sample() >= tolerance.lag / 4;
+        let is_starting = self.has_had_work && view.now < self.starting_until;
         // Without the new messages, peers would go on sending it all their programs.
         let is_loaded = is_loaded && view.catalog().may_use(since::SERVICE);
         let serves = |&&it: &&NodeId| {
