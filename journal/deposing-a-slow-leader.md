@@ -40,6 +40,24 @@ One traced run, in seconds from the start of the stall:
 **Our wrong guess was that this would be enough.** In that very run 95,667 trades were late, on cores that builds had slowed. A sound leader of another controller fell further behind for 4.5 s, while admission let in a sixth of what it could carry.
 [Its backlog fed itself](a-backlog-that-drains.md), and had to be mended too.
 
+## Figures
+
+Nine nodes had one core each, with three controllers, 30 ms links and the balancer off. Tallyhall was offered 15,000 a second for 12 s, and for 15 s in the return. Each figure is the trades that were not settled within 2 s.
+The builds were `trial` builds, run in turn, two at a time, on a quiet virtual machine of 32 cores (AMD EPYC). All 36 runs were checked, and nothing was wrong.
+The script was a scratch one, without TLS. The days `slow --stopped 0.8`, `slow-group` and `slow-return --stopped 0.8` of `lab/measure/bad-days` have the same faults.
+
+| Build | The leader is stopped for 80 ms in every 100, for 6 s | All three of its nodes are, for 50 ms in every 100 | It is killed, and stalled for 4 s as it starts again |
+|---|---|---|---|
+| Before, `e62025fe` | 105,156; 68,924; 54,237 | 107,335; 91,758; 101,770 | 39,759; 12,098; 13,987 |
+| Only [the leader's order of work](a-backlog-that-drains.md), `9889f40e` | 32,944; 47,413; 38,909 | 93,412; 82,341; 91,635 | 15,723; 19,483; 9,906 |
+| Only the deposing, the rules for heirs and being out at a start, from `aa6f4362` | 56,315; 3,784; 723 | 78,887; 42,546; 84,083 | 15; 3,726; 14,227 |
+| Those and all the rest of this page, `018041eb` | 443; 2,972; 1,809 | 62,476; 55,521; 62,275 | 0; 30; 110 |
+| The aim | Under 1,000 | Under 5,000 | None |
+
+**The first aim is met in one run of three, the second in none, and the third in one.** Three stalled nodes now have one election or none, where they had three.
+On another machine, where the typical wait was 205 ms and not 250 to 300, the first two changes together had 343 late for the stalled leader and none for the three nodes, in one run each.
+So the second fault is probably an overload of that controller on the slower machine, which no move can cure. That was not traced, and 49,000 to 61,000 Yes votes were still wasted in each run.
+
 ## What twelve machines then showed
 
 [A probe at a third of the full size](the-target-after-the-slow-leader.md) had the deposing and the first changes to the backlog. No backlog fed itself there, and the heir served after 0.66 s. Yet the stall made 74,000 trades late.
@@ -65,11 +83,14 @@ A busy node also keeps its queue for requests, since a flood at one node would o
 A lagging node used to hold back every controller with a replica on it, which at full size is four of 53 where it leads one or two. It also held back all the requests that entered there.
 Now it holds back the controllers that it leads, and its own clients only while its gateways or programs wait. A node that leads nothing still holds back what it follows. This has unit tests, and was not measured by itself.
 
-A node is now out from its start until it is ready. Before, that needed a load, which it could see only once it had written to its log.
+A node that is starting is now out as soon as any work waits there, until it is ready. Before, that needed a load, which it could see only once it had written to its log.
+The figures above, and those at full size, are of a first version, in which every node was out from its start. That made an idle cluster ready later, and so shifted every scenario of the simulator.
+Four of 814 then failed. [One was a bug that is now fixed](bugs/gateway-believes-a-stand-in-lane.md). [The other three are not traced](bugs/scenarios-that-a-later-start-fails.md), and pass only because their timing is as it was.
 
 ## What is left
 
-- **Some hundreds of trades are still late when a leader is stalled,** all of which arrive in the stall's first second. Clients go on sending to that node for about 0.8 s, so those are the likely ones. We did not trace them.
+- **Hundreds to thousands of trades are still late when a leader is stalled.** In the traced runs nearly all arrived in the stall's first second. Clients go on sending to that node for about 0.8 s, so those are the likely ones.
+- **A lead can go back to a node that is still catching up elsewhere.** [At full size](the-target-after-the-slow-leader.md) one such move cost 64,000 late trades, and four leads that went to one node together cost 22,700.
 - **A node that lags because of a controller that it follows holds back the one that it leads.** Its programs go elsewhere, which should cure most such lags. This was found by reading.
 - **Leads can gather on one node for a while.** A tester once saw all four leads of a starved cluster stay on one of three nodes for over 25 s after short stalls. No request failed. That is probably the probation, and was not traced.
 - **A leader that is slow with all its cores is not deposed.** It gives up a lead by itself, which takes a second or more.

@@ -11,4 +11,4 @@ But a gateway answers each piece of a lane's news with its use of the side lanes
 
 **Fix.** A gateway believes only the lane that it would now use as the main one, and forgets what any other has told it.
 
-**Test.** The same scenario, unchanged. It failed without the fix.
+**Test.** The same scenario, unchanged, failed before `6f75a241` and passed with it. The shift in its timing has since been undone, so it may no longer reach this bug, which then has no test.
