@@ -89,7 +89,7 @@ Four of 814 then failed. [One was a bug that is now fixed](bugs/gateway-believes
 
 ## What is left
 
-- **Hundreds to thousands of trades are still late when a leader is stalled.** In the traced runs nearly all arrived in the stall's first second. Clients go on sending to that node for about 0.8 s, so those are the likely ones.
+- **Hundreds to thousands of trades are still late when a leader is stalled.** In two traced runs on quiet cores, nearly all arrived in the stall's first second. Clients go on sending to that node for about 0.8 s, so those are the likely ones.
 - **A lead can go back to a node that is still catching up elsewhere.** [At full size](the-target-after-the-slow-leader.md) one such move cost 64,000 late trades, and four leads that went to one node together cost 22,700.
 - **A node that lags because of a controller that it follows holds back the one that it leads.** Its programs go elsewhere, which should cure most such lags. This was found by reading.
 - **Leads can gather on one node for a while.** A tester once saw all four leads of a starved cluster stay on one of three nodes for over 25 s after short stalls. No request failed. That is probably the probation, and was not traced.

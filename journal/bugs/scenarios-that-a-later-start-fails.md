@@ -2,7 +2,7 @@
 
 **Status.** Open. None has been traced.
 
-**Found by.** The simulator's scripted scenarios, on `b5b90f9e`, in which every node was out from its start until it was ready. That changed when each scenario's cluster began, and nothing after it.
+**Found by.** The simulator's scripted scenarios, on `b5b90f9e`, in which every node was out from its start until it was ready. That changed when each scenario's cluster began, and when a restarted node served.
 
 | Scenario | What showed |
 |---|---|
@@ -15,3 +15,6 @@
 **Fix.** None. A starting node is now out only once it has work, which restored the old timing. **That hides these failures, and does not mend them.**
 
 **Test.** Those three, on `b5b90f9e`, where they fail every time. No test fails on today's code. The next step is to trace each there, and to run these scenarios with several offsets of their start.
+
+The same shift gave `a_forged_command_stops_a_replica_only_at_a_named_contradiction` another log to forge. One forgery sealed a Yes and then gave it another stance, and the replica stopped at the assertion for just that.
+The test's list of named contradictions lacked that assertion, and now has it.

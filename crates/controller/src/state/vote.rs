@@ -65,7 +65,8 @@ impl Pending {
     /// A stance is logged again for each asker that comes before it has been applied.
     pub fn take_stance(&mut self, stance: Stance, now: Moment) {
         if self.stance != stance {
-            assert_eq!(self.stance, Stance::Open, "a Yes is sealed or doubted, and never both");
+            let old = self.stance;
+            assert!(old == Stance::Open, "a Yes is sealed or doubted, and never both: {old:?}");
             (self.stance, self.stance_since) = (stance, now);
         }
     }
