@@ -7,7 +7,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 |---|---|
 | [What a tester found in the mended restore and confirmation](faults-of-the-new-confirmation.md) | Fixed |
 | [History that only the archive has can rot unnoticed](dropped-history-rots-unnoticed.md) | It is noticed, and cannot be repaired |
-| [No backup has the store of personal data](no-backup-has-personal-data.md) | Open. No backup can have it |
+| [No backup has the store of personal data](no-backup-has-personal-data.md) | Open |
 | [A following backup fell behind with the number of controllers](follower-of-many-controllers-falls-behind.md) | Fixed, but for a heavy overload |
 | [The store of personal data was trusted untested](personal-store-is-trusted.md) | Fixed |
 | [A restore trusted old disks once they had been started](started-disks-pass-for-new.md) | Fixed |
@@ -357,7 +357,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A deployment under load turned ordinary trades away](deployment-turns-cold-trades-away.md) | Fixed |
 | [The interpreter overflowed a worker's stack](interpreter-overflows-the-stack.md) | Fixed |
 | [A large cluster took 13 s to restart, where 6 to 8 are promised](restart-of-many-objects-is-slow.md) | Fixed |
-| [A pause in an overload took a node past its limit on memory](overload-outgrows-the-memory-limit.md) | Fixed |
+| [A pause in an overload takes a node past its limit on memory](overload-outgrows-the-memory-limit.md) | Open |
 | [A leader's backlog fed itself, and objects stayed held for 11 s](backlog-feeds-itself.md) | Fixed |
 | [The Python client starved beside a lost controller, and raised errors of no outcome](python-client-starves-and-raises.md) | Fixed, except for many different lost objects |
 | [A few transactions over many controllers stopped the whole cluster](wide-transactions-stop-the-cluster.md) | Fixed |

@@ -1,6 +1,6 @@
-# A pause in an overload took a node past its limit on memory
+# A pause in an overload takes a node past its limit on memory
 
-**Fixed.** A tester, which was a language model, found it.
+**Open, and smaller than it was.** We called it fixed after one run. In the next, on a loaded machine, a node took 633 MiB before the pause, 742 during it and 803 after it. A tester, which was a language model, found it.
 
 **How it showed.** Three nodes were shown a machine of 768 MiB, and fitted their budgets to it. They were offered 40,000 trades a second, and one was paused for 15 s. The others then took about 900 MiB, and under a real limit they would have been killed.
 
@@ -32,4 +32,4 @@ Each is from one run. The second and third were sampled only every 3 s, through 
 
 **What is left.** Outcomes and checkpoints grow with a node's rate, at about 2.5 MiB for each 1,000 trades a second here, and no budget counts them.
 
-**The test** is the case `replicas/pause_in_an_overload_outgrows_the_memory_limit`.
+**The test** is the case `replicas/pause_in_an_overload_outgrows_the_memory_limit`, which is expected to fail. Mailboxes have no bound, and are the next thing to look at.

@@ -64,6 +64,28 @@ fn a_turn_within_its_ration_takes_everything_as_it_came() {
 }
 
 #[test]
+fn requests_without_an_attempt_keep_their_places_among_other_inputs_unless_they_are_too_many() {
+    // Zero stands for an input that is no request.
+    let turn = |surplus: &mut Surplus, came: &[u64]| {
+        let input_for = |&number: &u64| match LeaderRequest::CloseTimestamp(Time(number)) {
+            _ if number == 0 => Input::StoreNews,
+            request => input(ToReplica::ForLeader { sender: GATEWAY, request }),
+        };
+        let mut inputs = Vec::from_iter(came.iter().map(input_for));
+        surplus.ration(&mut inputs, RATION);
+        Vec::from_iter(inputs.iter().map(|input| match input.requests() {
+            [LeaderRequest::CloseTimestamp(time)] => time.0,
+            _ => 0,
+        }))
+    };
+    let mut surplus = Surplus::default();
+    assert_eq!(turn(&mut surplus, &[0, 1, 0, 2, 0]), [0, 1, 0, 2, 0]);
+    assert_eq!(turn(&mut surplus, &[1, 2, 3, 4, 5, 0]), [1, 2, 0]);
+    assert_eq!(turn(&mut surplus, &[6, 0]), [3, 4, 0]);
+    assert_eq!(turn(&mut surplus, &[]), [5, 6]);
+}
+
+#[test]
 fn requests_beyond_the_ration_keep_their_order_and_the_oldest_counts_as_lag() {
     let (mut surplus, at) = (Surplus::default(), |now| Ration { now: Moment(now), ..RATION });
     assert_eq!(turn(&mut surplus, [5, 4, 3, 2, 1].map(outcome), at(10)), [5, 4]);
