@@ -56,7 +56,30 @@ The script was a scratch one, without TLS. The days `slow --stopped 0.8`, `slow-
 
 **The first aim is met in one run of three, the second in none, and the third in one.** Three stalled nodes now have one election or none, where they had three.
 On another machine, where the typical wait was 205 ms and not 250 to 300, the first two changes together had 343 late for the stalled leader and none for the three nodes, in one run each.
-So the second fault is probably an overload of that controller on the slower machine, which no move can cure. That was not traced, and 49,000 to 61,000 Yes votes were still wasted in each run.
+
+A second comparison, made in the same way on another machine, has the final code. Nothing was wrong in its 24 runs.
+
+| Build | One leader is stalled | Three nodes are | Three nodes, at 10,000 a second | A slow return |
+|---|---|---|---|---|
+| The first two changes together, `aa6f4362` | 36,020; 2,591; 495 | 59,114; 58,962; 54,766 | 91; 0; 143 | 1,453; 40; 0 |
+| The final code, `ff657b46` | 1,210; 659; 1,132 | 50,583; 51,044; 50,933 | 0; 0; 0 | 11; 100; 0 |
+
+**So what stands in the way of the second aim is an overload, which no move can cure.** Three nodes with half of their cores carry 10,000 a second, and not 15,000. They should still do better in it, since 47,000 to 68,000 Yes votes were wasted in each such run.
+
+### The rate on one machine
+
+Release builds of `e62025fe` and `e06df37c` ran in turn, on a virtual machine of 32 cores, and nothing was wrong. The search was `DEV_FLAGS='--memory 3GiB' lab/measure/steps BINARY 66000 --threads 8`, cut off after three steps.
+
+| | Before | After |
+|---|---|---|
+| Sustained rate | Under 59,864; 66,000; 69,300 | 59,864; 69,300; 69,300 |
+| CPU for a trade at 66,000, µs | 398; 363; 340 | 363; 337; 336 |
+| Cold p99 at 66,000, ms | Never; 831; 391 | 3,178; 395; 391 |
+| Settled a second, of 54,000 offered to six nodes of one core | 17,614; 21,099; 21,419 | 20,809; 25,663; 22,359 |
+| Seconds late after that overload | 2; 1; 1 | 2; 2; 2 |
+
+**No fall is seen, and no gain is shown.** The host withheld 190 core-seconds in the first run, and the machine then grew quicker, which favours the later build. The third pair is the fairest.
+The six nodes sustained 21,000 a second for 10 s in both builds, and their limit was not found. So that overload was at most 2.6 times the sustained rate, and the aim for three times was not measured.
 
 ## What twelve machines then showed
 
