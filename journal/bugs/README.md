@@ -556,6 +556,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A query was kept out by its own reservation](query-barred-by-its-own-key.md) | Fixed |
 | [One slow rival got a query turned away](query-gives-up-after-one-bookmark.md) | Fixed |
 | [Three scenarios fail when their nodes become ready a moment later](scenarios-that-a-later-start-fails.md) | Open |
+| [After a power cut, the second of a node's two moves was not expected](second-uncached-move-is-not-expected.md) | Fixed in part |
 | [A gateway went on believing a lane that had only stood in](gateway-believes-a-stand-in-lane.md) | Fixed |
 | [Frequent sweeps of a busy object cost its adds a second attempt](sweeps-cost-adds-an-attempt.md) | Open |
 | [Landmarks piled up in the directory's log, and every commit waited for them](landmarks-pile-up.md) | Fixed |
