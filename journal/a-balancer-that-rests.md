@@ -2,7 +2,6 @@
 
 **Decision.** The balancer moves work only off a node that is near its limit, or onto one that is new. It pauses one controller at a time, unless the cluster is overloaded already.
 It splits only where that brings more cores to the work. Lag no longer makes a machine count as slow, and fatigue is gone. This replaces the parts of [the first design](the-balancer.md) that say otherwise.
-[A later entry](spreading-at-once.md) changes which nodes are relieved, and when a machine counts as slow.
 
 | When to move for load | Why not, or why |
 |---|---|

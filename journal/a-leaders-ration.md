@@ -4,8 +4,6 @@
 Nothing that is sent or stored changes. This keeps an overloaded controller's leases and heartbeats going. **A gain in its rate is not shown:** the one pair on a quieter machine gained a third, and three sets of three pairs on a busy one gained nothing clear.
 It does not raise that controller's limit, so the aim of 60,000 a second is still missed.
 
-[A later change](a-backlog-that-drains.md) gave the requests that wait another order, and a bound.
-
 | Option | Verdict |
 |---|---|
 | A turn takes all that has arrived (before) | Turns grew to 250 to 550 ms. Leases lapsed, most requests were inquiries, and followers elected another leader |

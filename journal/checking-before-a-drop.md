@@ -42,5 +42,5 @@ The nodes logged 103 replacements and dropped their old files. After a cold star
 
 ## What is left
 
-- Nothing checked a copy after the last drop, until [the archive got a scrub](bugs/dropped-history-rots-unnoticed.md).
+- Nothing checks a copy after the last drop. `hopwire audit` reads them all, and a backup has the same history.
 - If no replica has the uploader's layout of a file, as after a change of zstd's version, none can replace a lost copy. They keep that file and all later ones, and say so.

@@ -30,8 +30,9 @@ The record had no TLS, power cuts, reboots, false clocks, bad disks, moves, drai
 
 ## Leads
 
-One lead, [a letter that runs an operator's message](bugs/letter-runs-an-operators-message.md), has since been shown and mended. Nobody has shown or refuted these.
+Nobody has shown or refuted these.
 
+- After a rollback, a letter runs the earlier version's message of the same name, even if that is not `posted` and is only for operators. `enclosed_call` does not ask.
 - In one run, letters took 51 s to drain after the load.
 - `/history?limit=0` gives an empty page, which elsewhere means the end.
 - `home=acme` does not list `user:bob@x.com@acme`, since a home begins at the first `@`. The manual says that it lists ids which end so.

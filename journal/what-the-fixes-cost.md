@@ -72,22 +72,6 @@ The sustained rate was searched for with `DEV_FLAGS='--memory 3GiB' lab/measure/
 The medians are equal, and the steps of 5% could hide a cost that small. CPU at the limit was 3 to 6% higher in each round. An earlier search from 54,000 gave 51,429, 54,000 and at least 62,512 (cut short by a timeout)
 for `4dbcec8f`, against 56,700, 54,000 and 51,429 for `f79c80c2`. All these medians are below the 62,500 of `0da2b0b0`, which was measured on another day. Whether the machine or the code is the cause is not known.
 
-## From `80eaa815` to `e62025fe`
-
-Release builds ran in turn, three times each, on a quiet virtual machine of 32 cores. Every trade was in time, and nothing was wrong.
-
-```sh
-hopwire bench --scale 0.2 --link-delay 30ms --members --tls --bulk --random-keys --node-memory 3GiB --rate 50000 --seconds 30 --json
-```
-
-| | `80eaa815` | `e62025fe` |
-|---|---|---|
-| CPU for a trade, µs | 386.5, 370.7, 380.2 | 396.2, 371.2, 389.6 |
-| Cold p99, ms | 358, 395, 344 | 432, 430, 426 |
-| Hot p99, ms | 524, 516, 492 | 504, 709, 598 |
-
-The median CPU rose by 2.5%, which is within the range. **The cold p99 rose by about 70 ms in every run, and was not traced.**
-
 ## Availability
 
 - Without the directory's majority, service [stops at once](bugs/short-loss-of-the-directory.md), and not after 5 s.

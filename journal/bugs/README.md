@@ -5,10 +5,9 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Lost data | Status |
 |---|---|
-| [What a tester found in the mended restore and confirmation](faults-of-the-new-confirmation.md) | Fixed |
-| [History that only the archive has can rot unnoticed](dropped-history-rots-unnoticed.md) | It is noticed, and cannot be repaired |
-| [No backup has the store of personal data](no-backup-has-personal-data.md) | Open |
-| [A following backup fell behind with the number of controllers](follower-of-many-controllers-falls-behind.md) | Fixed, but for a heavy overload |
+| [What a tester found in the mended restore and confirmation](faults-of-the-new-confirmation.md) | Five of six fixed |
+| [History that only the archive has can rot unnoticed](dropped-history-rots-unnoticed.md) | Open |
+| [A following backup fell behind with the number of controllers](follower-of-many-controllers-falls-behind.md) | Partly fixed |
 | [The store of personal data was trusted untested](personal-store-is-trusted.md) | Fixed |
 | [A restore trusted old disks once they had been started](started-disks-pass-for-new.md) | Fixed |
 | [A restore took a damaged catalog for an absent one](restore-skips-a-damaged-catalog.md) | Fixed |
@@ -16,7 +15,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A second start of a restore gave identifiers out again](second-start-reuses-identifiers.md) | Fixed if the evidence is true |
 | [A controller served without its half after a confirmation](confirmation-waits-for-no-witness.md) | Fixed |
 | [A prepared restore succeeded over a rotten segment](prepared-base-rots.md) | Fixed, but for damage since a file was last read |
-| [An earlier release's backup leaves out scoped tokens](old-backup-leaves-out-scoped-tokens.md) | Fixed for a follower that runs when this release finishes the upgrade |
+| [An earlier release's backup leaves out scoped tokens](old-backup-leaves-out-scoped-tokens.md) | Open. The restore now says so |
 | [One bad sector made a salvage fail](salvage-refuses-a-damaged-segment.md) | Fixed |
 | [A leftover `--last-backup` kept nodes down, and a drill refused its own cut](evidence-that-stood-in-the-way.md) | Fixed |
 | [`updateFirst` wiped the members of an optional record](update-first-wipes-a-record.md) | Fixed |
@@ -97,14 +96,13 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 |---|---|
 | [One node's outdated setting shortened the retention](one-node-shortens-the-retention.md) | Fixed |
 | [A late send commits after its resend was rejected](late-send-commits-after-its-rejection.md) | Open |
-| [A library's call pays again once its key has expired](library-pays-again-after-the-retention.md) | Fixed, for as many keys as memory allows |
-| [After a rollback, a member's letter ran a message that was only for operators](letter-runs-an-operators-message.md) | Fixed, but for two ways round |
-| [A table that was sent again after a deployment was rejected](table-is-rejected-after-a-deployment.md) | Fixed |
+| [A library's call pays again once its key has expired](library-pays-again-after-the-retention.md) | Open |
+| [A table that was sent again after a deployment was rejected](table-is-rejected-after-a-deployment.md) | Fixed, with a limit |
 | [The Java client skipped an event, hung, and crawled](java-client-skips-and-hangs.md) | Fixed |
 | [An erasure that happened was called aborted](erasure-is-called-aborted.md) | Fixed |
 | [Clients changed a personal integer, and sent null as a name](clients-change-what-they-are-given.md) | Fixed |
-| [AssemblyScript gave wrong texts, ran a literal's initializers, and copied numbers wrongly](assemblyscript-texts-literals-and-typed-arrays.md) | Fixed |
-| [A file paid twice when another operator sent it again](file-pays-twice-under-another-name.md) | Fixed for what an operator sends |
+| [AssemblyScript gave wrong texts, ran a literal's initializers, and copied numbers wrongly](assemblyscript-texts-literals-and-typed-arrays.md) | Fixed, except for the cases of rare letters |
+| [A file paid twice when another operator sent it again](file-pays-twice-under-another-name.md) | Fixed for a whole file that an operator sends |
 | [Files of payments were misread](files-of-payments-are-misread.md) | Fixed |
 | [A `Hopwire-Seen` from the future let a late command undo a later one](seen-from-the-future.md) | Fixed |
 | [Closures shared a loop's variables, and paid the wrong payee](closures-share-a-loops-variables.md) | Fixed in the third engine |
@@ -126,7 +124,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Schedules dropped or repeated a run when clocks changed, and had old zones' rules](schedules-and-changing-clocks.md) | Fixed, but for one kind of change of rules |
 | [Two recipes failed for members, and for late runs](recipes-that-misled.md) | Fixed |
 | [The audit's sums counted dollars as euros](audit-mixes-two-currencies.md) | Fixed |
-| [A statement showed an overdraft that never was](statement-opens-below-zero.md) | Fixed |
+| [A statement showed an overdraft that never was](statement-opens-below-zero.md) | Open where plain adds lie on both sides of a posting |
 | [A replay took arguments that were not kept for nulls](replay-invents-null-arguments.md) | Fixed |
 | [After a restore, a webhook or a bucket lacked trades or kept dropped ones](feeds-guess-after-a-restore.md) | Partly fixed |
 | [Restoring a controller's backup delivered its letters a second time](restore-delivers-letters-again.md) | Closed by [the restore](../backups.md) |
@@ -349,16 +347,11 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 
 | Stalls | Status |
 |---|---|
-| [The parts of the largest firm stayed on three machines](parts-stay-on-three-machines.md) | Partly fixed |
-| [The balancer followed the noise of busy hosts](balancer-follows-noise.md) | Fixed |
-| [A controller was split while a region was away](split-while-a-region-is-away.md) | Fixed |
 | [A following backup never read the new authority](client-keeps-the-old-authority.md) | Fixed |
 | [Many deployed modules kept every new machine out](modules-keep-machines-out.md) | Fixed |
-| [A deployment under load turned ordinary trades away](deployment-turns-cold-trades-away.md) | Fixed |
-| [The interpreter overflowed a worker's stack](interpreter-overflows-the-stack.md) | Fixed |
-| [A large cluster took 13 s to restart, where 6 to 8 are promised](restart-of-many-objects-is-slow.md) | Fixed |
+| [A deployment under load turns ordinary trades away](deployment-turns-cold-trades-away.md) | Open |
+| [A large cluster takes 13 s to restart, where 6 to 8 are promised](restart-of-many-objects-is-slow.md) | Open |
 | [A pause in an overload takes a node past its limit on memory](overload-outgrows-the-memory-limit.md) | Open |
-| [A leader's backlog fed itself, and objects stayed held for 11 s](backlog-feeds-itself.md) | Fixed |
 | [The Python client starved beside a lost controller, and raised errors of no outcome](python-client-starves-and-raises.md) | Fixed, except for many different lost objects |
 | [A few transactions over many controllers stopped the whole cluster](wide-transactions-stop-the-cluster.md) | Fixed |
 | [Pages of history that were read at once never finished](concurrent-pages-never-finish.md) | Fixed |
@@ -374,7 +367,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A run's steps never became short enough to end](job-never-ends-on-long-links.md) | Fixed |
 | [With homed placement, the reboot of one region closes the whole cluster](homed-region-closes-the-cluster.md) | Open. That an operator is needed is a stated limit |
 | [Three bounds that the last release met](bounds-that-the-release-met.md) | Open. Each was given up for another gain |
-| [A rolling restart took an index away](rolling-restart-takes-an-index-away.md) | Fixed |
+| [A rolling restart takes an index away](rolling-restart-takes-an-index-away.md) | Open |
 | [A lost controller locked objects on healthy ones](lost-controller-locks-objects.md) | Fixed |
 | [Behind one doubt, memory and disks filled and accounts stopped](adds-behind-a-doubt.md) | Fixed |
 | [A broken link was not gone round](broken-link.md) | Fixed |
@@ -430,7 +423,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [A lane's last answers come over 500 ms after a flood](lane-drains-late.md) | Fixed |
 | [A lane's first batches were sealed one after another](widening-batches-seal-in-series.md) | Fixed |
 | [Clients that ignore `Retry-After` can fill the HTTP threads](impolite-flood-fills-the-http-threads.md) | Open |
-| [Two gaps in the balancer's handling of an overload](two-gaps-in-the-balancer.md) | Fixed |
+| [Two gaps in the balancer's handling of an overload](two-gaps-in-the-balancer.md) | Open |
 | [`send --file` crawls after one overload](large-file-crawls.md) | Fixed |
 | [Many objects could not be read at an older cut](many-cold-objects.md) | Fixed |
 | [A moved lead drops commits that wait for their time](moved-lead-drops-waiting-commits.md) | Fixed |
@@ -531,7 +524,7 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [`revoke` took a controller's only current replica](revoke-takes-the-only-replica.md) | Fixed |
 | [A late `revoke` shut out the machine's replacement](late-revoke.md) | Fixed |
 | [`replace` believed a node that was cut off](replace-believes-a-cut-off-node.md) | Fixed |
-| [A demoted node is ready as it wakes](demoted-node-wakes-ready.md) | Fixed if its clock has seen the pause |
+| [A demoted node is ready as it wakes](demoted-node-wakes-ready.md) | Open |
 | [The next `replace` is refused, though the last replacement is ready](next-replace-is-refused.md) | Fixed |
 | [A merge of indexes takes memory in proportion to history](merge-memory.md) | Fixed |
 | [A replica kept every version that it had run ready to run](old-versions-stay-loaded.md) | Fixed |
@@ -555,9 +548,6 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [After a flood, a gateway refused sends that came one at a time](lone-send-throttled.md) | Fixed |
 | [A query was kept out by its own reservation](query-barred-by-its-own-key.md) | Fixed |
 | [One slow rival got a query turned away](query-gives-up-after-one-bookmark.md) | Fixed |
-| [Three scenarios fail when their nodes become ready a moment later](scenarios-that-a-later-start-fails.md) | Open |
-| [After a power cut, the second of a node's two moves was not expected](second-uncached-move-is-not-expected.md) | Fixed in part |
-| [A gateway went on believing a lane that had only stood in](gateway-believes-a-stand-in-lane.md) | Fixed |
 | [Frequent sweeps of a busy object cost its adds a second attempt](sweeps-cost-adds-an-attempt.md) | Open |
 | [Landmarks piled up in the directory's log, and every commit waited for them](landmarks-pile-up.md) | Fixed |
 | [With tiny appends, a follower hardly caught up](tiny-appends-never-catch-up.md) | Fixed |
@@ -587,7 +577,6 @@ One entry for each bug: how it showed, its cause, its fix, its test and what the
 | [Filling a replica spent most of a slow link on resends](resends-fill-a-slow-link.md) | Fixed |
 | [A second backup does not take over on a slow S3 server](second-backup-does-not-take-over.md) | Fixed |
 | [The benchmark calls a cluster wrong after a leap of time](bench-across-a-leap.md) | Fixed |
-| [The benchmark's check went on asking a replica's old node](check-asks-a-replicas-old-node.md) | Fixed |
 | [Restores from S3 gave up on a sound store](restores-from-s3-give-up.md) | Fixed |
 | [A time in the year 0 stopped a generated Python client](year-0-in-python.md) | Fixed |
 | [Several members' long runs take every thread](long-runs-take-every-thread.md) | Fixed |

@@ -36,7 +36,7 @@ After the retention was lengthened, by an edit or a restore, a key that had been
 Those are in the state machine, and go with every page of a scan, so an audit and a backup get them with the transactions that they excuse. A restore gives all of them to each new controller.
 `--retention` still overrides them. An export does not keep them, since no digest would cover them, and its auditor gives the retention as in the releases. The released formats kept only their last.
 
-The cost is a few bytes in each checkpoint and page. The test is `a_keys_fair_reuse_passes_the_audit_after_a_restore_with_a_longer_retention`, which also edits the setting of the running cluster.
+The cost is a few bytes in each checkpoint and page. The tests are the case `audit/a_fair_reuse_fails_under_a_longer_retention`, which was expected to fail, and `a_keys_fair_reuse_passes_the_audit_after_a_restore_with_a_longer_retention`.
 
 A tester of that fix found that a restore ignored the retentions in a backup of `89f71486`, and that a `--work` folder kept verdicts which a later `--retention` overrides. Both are mended.
 

@@ -12,13 +12,12 @@ A tester, which was a language model, found these by comparing programs with Nod
 | A NaN whose sign is set was sorted first | Fractions were compared by their bits | Every NaN comes last |
 
 The tester suggested failing the build for any literal whose class has an initializer with an effect. Giving it TypeScript's meaning breaks no program. A literal that leaves out a field is no TypeScript, and needs the constructor for that field.
-It fails to build only if a field that it does give has an initializer with a call or an assignment. `lib/effects.js` follows `new`, getters and a template's `toString` for that, by their names. A constructor that only sets its own fields has no effect.
+It fails to build only if a field that it does give has an initializer with a call or an assignment. An effect behind a `new` or a getter is not seen there.
 
 The TypeScript SDK runs its own engine, and the Rust SDK's strings cannot hold half of a pair.
 
-**Rare letters.** 190 had other cases than in Node.js, since the library's tables were of an older Unicode. They are replaced by tables of Unicode 17, which `tools/case-tables.js` writes.
-Taking them from the Node.js that builds a program was rejected, since one source would then give different modules.
+**What is left.** 190 rare or recent letters have other cases than in Node.js, since the library's tables are of an older Unicode.
 
 **Cost.** A module that is already deployed runs as it did, with these bugs, until it is built again. Every committed module that writes a string was built again.
 
-**Tests.** `agreement.test.js`, `cases.test.js` and `constructs.test.js` in the SDK, and `test/meaning` for the emoji.
+**Tests.** `agreement.test.js` and `constructs.test.js` in the SDK, and `test/meaning` for the emoji.

@@ -1,6 +1,6 @@
 # A demoted node is ready as it wakes
 
-**Status.** Fixed for a pause that the node's clock has seen. Open for the rest.
+**Status.** Open. A fix was undone.
 
 **Found by.** A tester of the core.
 
@@ -18,10 +18,6 @@ With it, the finder's script failed in 0 of 3 runs, against 1 of 3. But its test
 - With syncs of 700 ms, some node was unready in 32 to 67% of samples, and all three in up to 30%, while every payment committed. Before it, none was. The 4 s ran from the asking, so two slow commits reached them.
 - A node whose monotonic clock stood still in the pause still woke ready, 4 times of 4. No local clock can tell that.
 
-**Fix.** A node whose own statuses have stopped for 4 s is not ready until 1 s after its witness's old lease has ended, or after it woke if that is later (`server/src/readiness.rs`).
-By then the witness has fallen silent or has a new grant, which follows any demotion in the log. Slow disks stop no status, so the first fault above does not return.
-After five pauses of 5.3 to 8 s, the old build was ready within 10 ms three times, and once took it back 0.1 s later. The new one was ready after 1.0 to 1.7 s, and stayed so.
+**Left to try.** Have `/readyz` hear from the directory after the request came. That costs each probe a round trip.
 
-**What is left.** A pause in which the clock stood still, and a cut of 5 to 6 s. Having `/readyz` hear from the directory after the request came would cover them. But clients time `/readyz` to find their nearest node, and a round trip to the directory would spoil that.
-
-**Test.** `a_node_that_stood_still_for_long_enough_to_be_demoted_is_not_ready_within_its_old_lease`. For what is left, `a_keeper_that_wakes_after_five_seconds_does_not_count_until_it_has_heard_the_log` is expected to fail. It shows the lease's part alone.
+**Test.** `a_keeper_that_wakes_after_five_seconds_does_not_count_until_it_has_heard_the_log` is expected to fail. It shows the lease's part alone.

@@ -1,6 +1,6 @@
 # What a tester found in the mended restore and confirmation
 
-**All six faults are fixed, and so are two more that readers found.** A tester, which was a language model, had 20 minutes with [the new rule](../what-disks-are-evidence-of.md). Each fault showed in 2 of 2 runs.
+**Five of six faults are fixed, and one is open.** A tester, which was a language model, had 20 minutes with [the new rule](../what-disks-are-evidence-of.md). Each fault showed in 2 of 2 runs.
 
 | How it showed | The cause | The fix, and its test |
 |---|---|---|
@@ -9,21 +9,16 @@
 | A member's last payment, whose loss a restore had accepted, had sound disks refused after a later power cut | Every identifier was looked up | Those from before a restore that is already confirmed are not. `what_an_earlier_restore_lacked_is_not_held_against_later_disks` |
 | A mistyped old identifier capped a restore's cut below an earlier restore, and the sound record then failed its audit | The same refusal, which the new rule takes for a cap | The same |
 | Snapshots that had booted with `80eaa815` passed for the nodes' own folders, and a revoked token worked again | That release wrote the same `origin` at every start | The note has a new first word. `a_start_alone_does_not_make_a_directory_original` |
-| The probe's token was suspended between a restore's confirmation and its opening. Its last line was the old cluster's, and confirmed snapshots from that span which lacked a revocation | A suspended token could ask nothing | It may read `/v1/now`, as a member's may during a halt. So a token whose revocation the restore has lost can learn the time until the opening, and nothing else. The case `replicas/probe_is_blind_before_the_first_opening` |
 
 Folders in which `80eaa815` ran last now count as copies, so a restore from them needs `--stopped` to be whole and to keep its tokens. The other fixes cost nothing.
 
-## Two that readers found
-
-| The fault | The fix, and its test |
-|---|---|
-| Two words that were given to two nodes at once could race. The true one had the disks refused, and the stale one was already on its way and opened them | A word is given against the version of the catalog at which its node last looked for refusals. From protocol 28 the directory rejects it if a refusal has been logged since. `a_word_confirms_nothing_if_a_refusal_has_overtaken_it` |
-| A witness on an emptied disk counted as heard, so the only machine that knew of a lost half could be down | A replica with no log counts as silent, if a peer has one. `nor_does_an_emptied_machine_count_as_one_of_the_two` |
-
 ## What is left
 
+- **The probe is blind between a restore's confirmation and its opening,** since its token is suspended. Its last line is the old cluster's, and confirms snapshots from that span which lack a revocation or a deployment. The fix to try is to let a suspended token read `/v1/now`. It has not been tried.
+  The case is `replicas/probe_is_blind_before_the_first_opening`.
 - Another cluster's identifier that is later than the cut is still measured against that cut, though the two pasts may have parted earlier. So is a wall clock's time.
-- If a stale word reaches the directory before a true one, the disks open, just as if it had been given alone.
+- Two words that are given to two nodes at the same moment can still race, since the directory does not know which refusals each has seen. A second reader found that.
+- The tester also read that a witness on an emptied disk counts as heard.
 
 ## What held
 

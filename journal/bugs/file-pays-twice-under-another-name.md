@@ -18,7 +18,7 @@ The summary also says how many lines had committed before, so that a harmless re
 ## What is left
 
 A file of over 256 lines passes if none of the sampled ones was sent before, as when a few paid lines are copied into a new file. A lookup that fails counts as no receipt, so that one unreachable controller does not hold back the whole file.
-A single `hopwire send --key` is now checked in the same way. A member or a scoped token cannot be: keys belong to their caller so that no firm can use up or discover another's, and a check would tell it that another has used the key.
+A member or a scoped token cannot read others' receipts, and a single `hopwire send --key` is not checked.
 
 ## Cost
 

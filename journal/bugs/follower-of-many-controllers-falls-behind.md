@@ -1,7 +1,7 @@
 # A following backup fell behind with the number of controllers
 
 **A folder's commits now run beside the fetching, overlap, and take two rounds of syncs however many ranges there are. A range waits for its fresh cut without a permit to scan.**
-[A second change](../a-backup-that-keeps-up.md) then mended [what this left](#what-was-left).
+Two parts of the promise are still open, and are under [What is left](#what-is-left).
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Testers, which were language models, ran both of these on `80eaa815`. The later 
 | 36 controllers, 200 trades a second, and syncs of 0.5 s | Up to 10.5 s | Up to 1.5 s | The folder's commits |
 | 144 idle controllers on three nodes 100 ms apart, with a scoped token | 12 s in the middle | 0.9 s in the middle, and 1.1 s at most | The permits |
 
-At full size, beside 150,000 trades a second, [it fell 90 s behind](../where-the-time-goes-at-full-size.md#2-a-following-backup-fell-90-s-behind).
+At full size, beside 150,000 trades a second, [it fell 90 s behind](../where-the-time-goes-at-full-size.md#2-a-following-backup-fell-90-s-behind). That has not been run again.
 
 ## The causes
 
@@ -33,7 +33,7 @@ The node first makes an empty read at the fresh cut, and takes the permit only f
 A tester of the fix made each sync of the folder fail after a second. The follower went on reporting new cuts, and with an emulated power cut 85 payments below the last one were lost.
 A failed commit had renamed its manifest, the writer took that for committed when it began again, and a report no longer waited for a commit. The writer now syncs the folder before it reads the manifest. The case is `copies/follower_reports_cuts_whose_sync_failed`.
 
-## What was left
+## What is left
 
 - **A folder bears syncs of about 2 s, by reckoning, where 4 s are promised.** One round would need a manifest that may reach the disk before its history, and so a reader that checks the end of each file and can fall back on an earlier manifest. That is a change of the backup's format, and has not been tried.
   A change of the catalog and a new range's folder also still take their syncs in turn.
@@ -42,4 +42,4 @@ A failed commit had renamed its manifest, the writer took that for committed whe
 ## Tests
 
 `a_follower_goes_on_beside_a_stuck_commit_and_no_later_one_counts_if_that_fails` and `a_backups_ranges_wait_for_their_fresh_cuts_together`.
-The case `copies/folder_with_syncs_of_three_seconds_leaves_a_follower_behind` failed until the second change.
+The case `copies/folder_with_syncs_of_three_seconds_leaves_a_follower_behind` is expected to fail.

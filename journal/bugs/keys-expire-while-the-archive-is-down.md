@@ -21,8 +21,6 @@ That read shows an outage, and not the loss of one older file. So each replica a
 A resend is told `archive_unavailable` once all three replicas have failed it, or its time is up. Up to 10 s of each outage still count, which the retention's grace covers.
 
 **What is left.** Time counts until a resend meets the lost file, and again from a restart of the leader until the next does.
-A key that expires early in that way no longer pays twice: a new call with it is [rejected as `key_expired`](library-pays-again-after-the-retention.md), by hashes that never leave the replicas' disks.
-Probing every such file in turn was considered, and not built. A day has 1,440 of them, so a round would take two hours, and one file that is lost for good would stop its controller's receipts from ever expiring.
 
 **Test.** `archive::a_key_does_not_age_while_its_receipt_is_in_an_archive_that_fails`, in the simulator, and `the_probe_of_receipts_fails_while_a_resend_lacks_one_old_file`, in `storage`.
 

@@ -1,6 +1,6 @@
 # An earlier release's backup leaves out scoped tokens
 
-**Status.** Fixed for a follower that is running when this release finishes the upgrade. It is open for one that is started afterwards, for a single backup, and for one that ran on when `80eaa815` finished it. No node can make those keep what they do not know.
+**Status.** Open. The loss is no longer silent, but that is no fix.
 
 **Found by.** It was [a known cost of scopes](../scoped-tokens.md). A tester, which was a language model, showed it in the case `old_backup_leaves_out_scoped_tokens`.
 
@@ -11,8 +11,8 @@
 | Option | Verdict |
 |---|---|
 | Refuse such a follower the catalog | No. It would stop copying payments. A node also cannot tell it from a follower of `80eaa815`, whose request for the catalog is the same |
-| **Have `upgrade finish` refuse while one runs** | Built. It was first passed over, since the two earlier builds' requests are the same. But this build's reports now name its format, and an upgrade from protocol 26 waits until no report has lacked that for 3 s. A follower of `80eaa815` must then be restarted too, though it would lose nothing |
+| Have `upgrade finish` refuse while one runs | Not built. Before the finish no follower has a landmark to show, so the two builds' requests for an offer are the same too |
 | Hide the lost fields in one that it keeps, such as a quota's name | No. That release's restore would make real quotas of them |
 | **The restore warns if its catalog rests on a backup with no log of changes** | Built. It also warns of a backup from before the upgrade, which lacks nothing |
 
-**Tests.** `scopes_do_not_come_into_force_while_a_backup_follows_that_may_leave_them_out` has the refusal. `frozen_17::the_backup_restores_all_up_to_the_last_cut_that_it_reported` demands the warning. The case needs a build of `c4310433`, so it was not run again, and is not in `lab/cases`.
+**Test.** `frozen_17::the_backup_restores_all_up_to_the_last_cut_that_it_reported` demands the warning. The case needs a build of `c4310433`, so it was not run again, and is not in `lab/cases`.

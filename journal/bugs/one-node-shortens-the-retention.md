@@ -29,9 +29,5 @@ None of those was built.
 **A second reading.** At first any answer since the process began would do, so a node that led again after a long time could go by its peers' old settings. A newcomer could also lose an `[archive]` or a `[personal]` that the answering node lacked.
 Both were only read, and are mended, with unit tests. A newcomer still takes the founding token's hash from the one node that answers.
 
-**A replica that was never heard.** Two outdated nodes still shortened it if their leader had never heard from the third, and a restore from a backup alone took the setting of the one node that the backup had asked.
-A controller now notes each retention that is logged, even before anything has expired under it, in the list that audits already use. The latest there stands in for a replica that has not answered, and a restore takes it if it is longer.
-The tests are `nor_is_it_shortened_by_a_leader_that_has_never_heard_the_third_replica` in the simulator, and `a_backup_from_a_node_with_an_outdated_retention_does_not_shorten_it` on processes.
-
-**What is left.** The status does not name a node that differs, and an audit takes the retention from the one node that it asks. A backup keeps one list for all controllers,
-so for one retention after the setting was lengthened, an idle controller's shorter one can seem the latest. A key that expires early is [rejected](library-pays-again-after-the-retention.md), and does not pay twice.
+**What is left.** Two outdated nodes of one controller still shorten it if the leader has never heard from the third. The status does not name a node that differs.
+A backup and an audit take the retention from the one node that they ask, so a restore from a backup alone can begin with an outdated node's setting.

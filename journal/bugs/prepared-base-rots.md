@@ -16,7 +16,7 @@
 
 A run that finds damage fails, and leaves a mark in the archive. Runs and restores refuse that series of bases from then on, until `prepare --afresh` begins another. A build from before this one does not look for the mark.
 
-**What is left.** As with [a backup](backup-goes-on-into-zeros.md), a file can rot after its last reading. The new cluster's nodes then [find that](dropped-history-rots-unnoticed.md), at the rate of their scrub. The restore also still does not read back the second and third replica of each new store, which the new nodes check and repair.
+**What is left.** As with [a backup](backup-goes-on-into-zeros.md), a file can rot after its last reading. The restore also still does not read back the second and third replica of each new store, which the new nodes check and repair.
 
 **Cost.** Up to 1 GiB of downloads in each run, or about as much as the run reads from the backup. The time was not measured.
 

@@ -10,9 +10,6 @@
 
 The first fix raised for any missing member. Its tester showed that a *result* has only the members of the version that ran, so a newer client could not read the answer to a resend.
 
-**A dropped member.** A result from which a later version had only dropped a member still showed that member's default, since it cannot be told from an earlier version's. It need not be: neither version computed that value.
-Such a result is now decoded without the member, and only reading that member raises `OutOfDate`. A kind's fields are never dropped, so they keep their defaults.
+**Cost.** A result from which a later version has only dropped a member still shows that member's default. It cannot be told from an earlier version's. A kind's fields are never dropped.
 
-**Cost.** Code that read a new member of an earlier version's result got its default, and now gets that error.
-
-**Test.** `test_the_default_of_a_field_that_was_renamed_is_not_passed_off_as_its_value`, which failed without the fix, and `test_a_result_that_lacks_a_member_does_not_show_its_default`.
+**Test.** `test_the_default_of_a_field_that_was_renamed_is_not_passed_off_as_its_value`, which failed without the fix, and `test_an_earlier_versions_result_may_lack_a_member_that_has_a_default`, which failed with the first.

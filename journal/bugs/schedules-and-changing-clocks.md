@@ -1,6 +1,6 @@
 # Schedules dropped or repeated a run when clocks changed, and had old zones' rules
 
-**Status.** Fixed, but for one kind of change of rules after a run that `80eaa815` made.
+**Status.** Fixed, but for one kind of change of rules.
 
 **Found by.** A tester, which was a language model, on the release build of `80eaa815`.
 
@@ -13,8 +13,7 @@ croner's own `NoWildcard` would still drop a run of `30 1-23/12 * * *`, and all 
 
 **New rules.** A job stores only the instant of its last run. If that is not due by the present rules, but is 30, 60 or 120 minutes from one that is, the schedule goes on from there. A run that this puts before the last one is made a second after it.
 This cannot see a move onto another of the pattern's own times, as of `0 22,23 * * *` by an hour, and takes a run that lies midway between two times for the later. One run is then repeated or dropped, once.
-Inferring the move from the last two runs was rejected, since it would drop a run after a plain edit of the pattern. 
-A job now also stores the zone's offset at its last scheduled run, which makes the move exact. The guess remains for a run that a worker or a module of `80eaa815` made, which left no trace of its rules.
+Inferring the move from the last two runs was rejected, since it would drop a run after a plain edit of the pattern. Storing the clock's time with each run would be exact, but only for runs that are made from now on.
 
 **Test.** Those of `crates/worker/src/job/schedule.rs`. One holds nine patterns in nine zones, over all of 2027, against a model that watches the clocks.
 

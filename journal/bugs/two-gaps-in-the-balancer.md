@@ -1,6 +1,6 @@
 # Two gaps in the balancer's handling of an overload
 
-**Both are fixed.** Both were found by reading `a0dd6e28`. Neither loses anything, or holds up a repair, a drain or a split.
+**The first is fixed. The second is open, has not been run, and has no test.** Both were found by reading `a0dd6e28`. Neither loses anything, or holds up a repair, a drain or a split.
 
 ## A pulsing load
 
@@ -15,8 +15,7 @@ A new machine then stays empty, and a node near its limit sheds only leads. An o
 `leads.rs` chooses the replica that leads least among those that do not keep lagging. It looks neither at cores nor at `has_lagged_alone`, so a slow machine that has just been relieved is its first choice.
 Its own changes end under a steady load, since each lowers the larger of two nodes' leads. But levelling goes by another measure, and may move the lead off that machine again. So the two can take turns for as long as the overload lasts.
 
-`leads.rs` is gone, since [a part now has its own leader from its birth](../spreading-at-once.md). Every move of a lead goes through levelling, which leaves out the nodes that have lagged alone.
-`a_machine_that_has_lagged_alone_is_given_no_lead_in_an_overload` is the test, and it fails on the earlier balancer.
+The mend is to leave out the nodes that have lagged alone. That may slow the relief of a large new cluster, so it should be measured there.
 
 ## What the same reading found sound
 

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from typing import Any
 
 REGIONS = ("east", "west", "north")
-STUTTER_SECONDS = 0.1
+STUTTER_SECONDS = 0.05
 
 Node = dict[str, Any]
 
@@ -74,14 +74,14 @@ def paused(nodes: Sequence[Node]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def stuttering(nodes: Sequence[Node], stopped: float) -> Iterator[None]:
-    """The nodes are `stopped` for that part of the time, as when their hosts withhold their cores."""
+def stuttering(node: Node) -> Iterator[None]:
+    """The node is stopped for half of the time, as when its host withholds its cores."""
     ended = threading.Event()
 
     def stutter() -> None:
-        while not ended.wait((1 - stopped) * STUTTER_SECONDS):
-            with paused(nodes):
-                ended.wait(stopped * STUTTER_SECONDS)
+        while not ended.wait(STUTTER_SECONDS):
+            with paused([node]):
+                ended.wait(STUTTER_SECONDS)
 
     thread = threading.Thread(target=stutter)
     thread.start()

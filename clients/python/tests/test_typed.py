@@ -7,7 +7,7 @@ from dataclasses import dataclass, replace
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
 from itertools import islice
-from typing import Any, assert_type
+from typing import assert_type
 
 import pytest
 from dev_cluster import DevCluster, dev_cluster
@@ -132,30 +132,13 @@ def test_the_default_of_a_field_that_was_renamed_is_not_passed_off_as_its_value(
         typed._decoded(Account, {"is_frozen": True}, None)
 
 
-def test_an_earlier_versions_object_may_lack_a_field_that_has_a_default() -> None:
+def test_an_earlier_versions_result_may_lack_a_member_that_has_a_default() -> None:
     @dataclass
     class Paid:
         left: int
         fee: int | None = None
 
     assert typed._decoded(Paid, {"left": 90}, None) == Paid(left=90)
-
-
-def test_a_result_that_lacks_a_member_does_not_show_its_default() -> None:
-    @dataclass(frozen=True)
-    class Paid:
-        left: int
-        fee: int = 0
-
-    @dataclass
-    class Answer:
-        result: object
-
-    answer: Any = Answer([{"left": 90}])
-    [paid] = typed._with_result(answer, list[Paid]).result
-    assert (isinstance(paid, Paid), paid.left, repr(paid)) == (True, 90, "Paid(left=90, ...)")
-    with pytest.raises(typed.OutOfDate, match="fee is missing"):
-        _ = paid.fee
 
 
 def test_no_time_is_stored_that_python_cannot_read(api: Api) -> None:

@@ -59,8 +59,8 @@ export class Client {
    *
    * Throws `Refused`, `Rejected`, `Aborted` or `Unknown` unless it is saved. To be able to ask
    * again after a crash of your own, choose the `key` yourself and keep it. The cluster forgets a
-   * key after its retention, 24 hours by default, unless the client has `keepKeys`. A later send with
-   * that key is rejected as `key_expired`, for as long as the nodes have the memory to tell.
+   * key after its retention, 24 hours by default, unless the client has `keepKeys`. A send with a
+   * forgotten key runs as a new one.
    */
   async send<Result = Value>(
     object: string,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use hopwire_model::{LoggedChange, TokenAttributes};
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogUpdate, Hash, Id};
+use crate::{Hash, Id};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -33,13 +33,6 @@ pub struct Catalog {
     /// A backup whose items are in that format's encoding leaves it out, since all of them did.
     #[serde(default)]
     pub format12_through: Id,
-}
-
-/// All that moves and splits change in a catalog. They are frequent and it is large, so the manifest has this.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Revision {
-    pub version: u64,
-    pub controllers: u16,
 }
 
 /// From the cluster's configuration, as defaults for the cluster that is restored.
@@ -134,48 +127,6 @@ impl From<StoredEra> for Era {
 impl Catalog {
     pub fn all_tokens(&self) -> impl Iterator<Item = &Token> {
         self.tokens.iter().chain(&self.tokens_with_attributes)
-    }
-
-    /// Of each token's hash, expiry and revocation, in the order of [`Self::all_tokens`].
-    pub fn digest_of_tokens(tokens: impl Iterator<Item = (Hash, u64, bool)>) -> Hash {
-        let mut bytes = Vec::new();
-        for (hash, expires, revoked) in tokens {
-            bytes.extend_from_slice(&hash.0);
-            bytes.extend_from_slice(&expires.to_le_bytes());
-            bytes.push(revoked.into());
-        }
-        Hash::of(&bytes)
-    }
-
-    /// The cluster's whole catalog. `None` if the update does not fit this one, as when the cluster has
-    /// gone back in time.
-    pub fn updated(&self, update: CatalogUpdate) -> Option<Self> {
-        let CatalogUpdate { abridged: mut new, first_change, tokens, .. } = update;
-        let lists = [
-            (&mut new.tokens, &self.tokens),
-            (&mut new.tokens_with_attributes, &self.tokens_with_attributes),
-        ];
-        for (changed, kept) in lists {
-            // The sort is stable, so of two with one hash the changed one stays.
-            changed.extend_from_slice(kept);
-            changed.sort_by_key(|token| token.hash);
-            changed.dedup_by_key(|token| token.hash);
-        }
-        if let Some((last, earlier)) = self.changes.split_last() {
-            new.changes.first().filter(|&first| first == last)?;
-            new.changes.splice(..0, earlier.iter().filter(|it| it.number >= first_change).cloned());
-        }
-        let found =
-            Self::digest_of_tokens(new.all_tokens().map(|it| (it.hash, it.expires, it.revoked)));
-        (found == tokens).then_some(new)
-    }
-
-    pub(crate) fn revision(&self) -> Revision {
-        Revision { version: self.version, controllers: self.settings.controllers }
-    }
-
-    pub(crate) fn revise(&mut self, Revision { version, controllers }: Revision) {
-        (self.version, self.settings.controllers) = (version, controllers);
     }
 
     /// The first [`crate::VERSION`] whose readers lose nothing of it. Until an upgrade is finished that

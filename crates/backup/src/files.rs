@@ -26,21 +26,6 @@ pub fn manifest_in(slot: usize) -> String {
     if slot == 0 { MANIFEST.into() } else { format!("{MANIFEST}.{slot}") }
 }
 
-/// Where the commit with this number writes the manifest or the catalog.
-pub fn draft(folder: &Path, of: &str, number: usize) -> PathBuf {
-    folder.join(if number == 0 {
-        format!("{of}.{DRAFT}")
-    } else {
-        format!("{of}.{number}.{DRAFT}")
-    })
-}
-
-/// The manifest or the catalog, if `path` is a draft of either.
-pub fn drafted_in(path: &Path) -> Option<&'static str> {
-    let (of, _) = path.file_name()?.to_str()?.split_once('.')?;
-    [MANIFEST, CATALOG].into_iter().find(|&it| it == of && path.extension() == Some(DRAFT.as_ref()))
-}
-
 pub fn module(folder: &Path, hash: Hash) -> PathBuf {
     folder.join(MODULES).join(format!("{hash}.wasm"))
 }
@@ -74,28 +59,20 @@ pub fn open_to_write(path: &Path) -> Result<File> {
     OpenOptions::new().write(true).create(true).truncate(false).mode(0o600).open(path).at(path)
 }
 
-/// With the folders above it that are missing, but never `root`. Returns those that it made.
-pub fn create_folder_within<'a>(root: &Path, path: &'a Path) -> Result<Vec<&'a Path>> {
-    if path == root || path.is_dir() {
-        return Ok(Vec::new());
+/// With the folders above it that are missing, but never `root`.
+pub fn create_folder_within(root: &Path, path: &Path) -> Result<()> {
+    if path != root && !path.is_dir() {
+        create_folder_within(root, parent(path))?;
+        let made = DirBuilder::new().mode(0o700).create(path);
+        made.or_else(|error| path.is_dir().then_some(()).ok_or(error)).at(path)?;
+        sync_name(path)?;
     }
-    let above = create_folder_within(root, parent(path))?;
-    let made = DirBuilder::new().mode(0o700).create(path);
-    made.or_else(|error| path.is_dir().then_some(()).ok_or(error)).at(path)?;
-    Ok([above, vec![path]].concat())
-}
-
-/// The same, and their names are then durable.
-pub fn create_lasting_folder_within(root: &Path, path: &Path) -> Result<()> {
-    create_folder_within(root, path)?.into_iter().try_for_each(sync_name)
+    Ok(())
 }
 
 /// Makes the name of `path` durable.
 pub fn sync_name(path: &Path) -> Result<()> {
-    sync_folder(parent(path))
-}
-
-pub fn sync_folder(folder: &Path) -> Result<()> {
+    let folder = parent(path);
     File::open(folder).and_then(|folder| folder.sync_all()).at(folder)
 }
 

@@ -11,10 +11,7 @@ use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use bytes::Bytes;
-
 use self::commits::{Commits, Unsynced};
-use crate::drafts::Drafts;
 use crate::error::At;
 use crate::manifest::Manifest;
 use crate::place::if_found;
@@ -33,8 +30,6 @@ pub(crate) struct Folder {
     unsynced: BTreeMap<PathBuf, File>,
     /// Those of them whose names may be new.
     created: BTreeSet<PathBuf>,
-    /// A catalog for the next commit.
-    catalog: Option<Bytes>,
     listings: BTreeMap<KeyRange, Listing>,
 }
 
@@ -50,7 +45,7 @@ impl Folder {
     /// Locks a folder, and gives it a manifest if it is new.
     pub fn lock(place: &Place, identity: Identity) -> Result<Self> {
         let path = place.path();
-        files::create_lasting_folder_within(Path::new(""), path)?;
+        files::create_folder_within(Path::new(""), path)?;
         let held = File::open(path).at(path)?;
         if Manifest::read(place)?.is_none() {
             check_is_empty(path)?;
@@ -69,7 +64,6 @@ impl Folder {
             commits: Commits::default(),
             unsynced: BTreeMap::new(),
             created: BTreeSet::new(),
-            catalog: None,
             listings: BTreeMap::new(),
         };
         if Manifest::read(place)?.is_none() {
@@ -90,52 +84,15 @@ impl Folder {
     }
 
     pub fn roll_back(&mut self) -> Result<()> {
-        (self.commits, self.unsynced, self.created, self.catalog) = Default::default();
+        (self.commits, self.unsynced, self.created) = Default::default();
         self.check_is_held()?;
         // A commit that failed or was killed may have renamed its manifest, which the writer then reports.
-        files::sync_folder(&self.path)
-    }
-
-    /// Finishes the last commit whose drafts count, deletes all other drafts, and returns the manifest.
-    pub fn adopt_drafts(&mut self, base: Manifest) -> Result<Manifest> {
-        // A write that failed may still be in the page cache.
-        let place = Place::folder(&self.path).uncached();
-        let Drafts { manifest, catalog, all } = Drafts::beside(&place, &base)?;
-        let (mut paths, mut renames) = (Vec::new(), Vec::new());
-        if let Some((draft, catalog)) = &catalog {
-            paths.extend(catalog.programs.iter().map(|it| files::module(&self.path, it.hash)));
-            renames.push((draft, self.path.join(files::CATALOG)));
-        }
-        if let Some((draft, manifest)) = &manifest {
-            for (range, old_end) in manifest.grown_since(&base) {
-                let numbers = old_end.map_or(0, |it| it.file)..=range.end.map_or(0, |it| it.file);
-                paths.extend(numbers.map(|number| files::history(&self.path, range.keys, number)));
-            }
-            renames.push((draft, self.path.join(files::MANIFEST)));
-        }
-        let created =
-            BTreeSet::from_iter(paths.into_iter().chain(renames.iter().map(|it| it.0.clone())));
-        let opened = created.iter().map(|path| Ok((path.clone(), File::open(path).at(path)?)));
-        Unsynced { files: opened.collect::<Result<_>>()?, created }.sync(&self.path)?;
-        for (draft, target) in &renames {
-            fs::rename(draft, target).at(target)?;
-            files::sync_folder(&self.path)?;
-        }
-        all.iter().try_for_each(|path| if_found(fs::remove_file(path)).map(drop).at(path))?;
-        Ok(manifest.map_or(base, |(_, adopted)| adopted))
-    }
-
-    pub fn set_catalog(&mut self, contents: Bytes) {
-        self.catalog = Some(contents);
-    }
-
-    pub fn has_new_catalog(&self) -> bool {
-        self.catalog.is_some()
+        files::sync_name(&self.path.join(files::MANIFEST))
     }
 
     pub fn replace(&mut self, path: &Path, contents: &[u8]) -> Result<()> {
         self.check_is_held()?;
-        files::create_lasting_folder_within(&self.path, files::parent(path))?;
+        files::create_folder_within(&self.path, files::parent(path))?;
         files::replace(path, contents)?;
         self.check_is_held()
     }
@@ -177,15 +134,14 @@ impl Folder {
         [manifest, ended]: [&Manifest; 2],
         catalog: Option<&Catalog>,
     ) -> Result<()> {
-        let is_new =
-            self.has_new_catalog() || manifest != self.commits.last_begun().unwrap_or(ended);
+        let is_new = manifest != self.commits.last_begun().unwrap_or(ended);
         if is_new && self.commits.has_room_for(self.unsynced.len()) {
             self.begin(manifest, catalog)?;
         }
         Ok(())
     }
 
-    /// The manifest of the last commit that has come to count since the last call.
+    /// The manifest of the last commit that has ended since the last call, as have all before it.
     pub fn collect(&mut self, waits: bool) -> Result<Option<Manifest>> {
         let mut last = None;
         while let Some(ended) = self.commits.collect(waits) {
@@ -206,14 +162,13 @@ impl Folder {
         }
         if let Some(catalog) = catalog {
             let modules = catalog.programs.iter().map(|it| files::module(&self.path, it.hash));
-            let is_stored = !self.has_new_catalog() && !self.commits.brings_catalog();
-            for path in modules.chain(is_stored.then(|| self.path.join(files::CATALOG))) {
+            for path in modules.chain([self.path.join(files::CATALOG)]) {
                 check_reaches(&path, 1)?;
             }
         }
         let files = Vec::from_iter(std::mem::take(&mut self.unsynced));
         let unsynced = Unsynced { files, created: std::mem::take(&mut self.created) };
-        self.commits.begin(&self.path, unsynced, manifest.clone(), self.catalog.take());
+        self.commits.begin(&self.path, unsynced, manifest.clone());
         Ok(())
     }
 

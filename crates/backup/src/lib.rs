@@ -11,7 +11,6 @@
 //! History is only ever appended to. The manifest is replaced atomically, after all that it names
 //! is on the disk. So whatever interrupts a writer, the folder is a whole backup as of its
 //! manifest, and a reader needs no lock. Every byte that a reader uses is under a checksum.
-//! After a power cut the latest commits may still be drafts, and `drafts.rs` says which of them counts.
 //!
 //! A bucket has the same names, but no `lock`. Its manifest has a `claim` instead, and ends with
 //! inline copies of the latest objects, which count in place of those in the bucket. Once it has been
@@ -24,7 +23,6 @@
 mod catalog;
 mod conditions;
 mod document;
-mod drafts;
 mod error;
 mod files;
 mod folder;
@@ -53,7 +51,7 @@ pub use page::{Page, Row};
 pub use place::{Bucket, Condition, ETag, Place, Put};
 pub use reader::{Backup, Rows};
 pub use scrub::{Scrub, ScrubPosition};
-pub use transfer::{CatalogUpdate, Delivery, Holder, Offer, Report};
+pub use transfer::{Delivery, Holder, Offer, Report};
 pub use writer::Writer;
 
 /// Of the folder's layout. A reader refuses a later one. Version 2 added scoped tokens, the log of changes,

@@ -9,17 +9,12 @@ use std::time::Duration;
 pub(crate) const SMALL_BYTES: usize = 128 << 10;
 /// Two copies, and some slack.
 const ROOM_NEEDED: f64 = 2.5;
-/// These bound the memory of the uploads that are on their way. History counts twice, with its inline copy.
-const UPLOADING_BYTES_MIN: usize = 512 << 20;
-const UPLOADING_BYTES_MAX: usize = 2 << 30;
 
 #[derive(Default)]
 pub(crate) struct Link {
     /// How long the last small round of uploads took.
     latency: Duration,
     limit: Limit,
-    /// Of the last commit, if it ended in time.
-    timely_bytes: usize,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -44,20 +39,9 @@ impl Link {
 
     /// A commit with inline copies took longer than its writer can afford.
     pub fn note_slow_commit(&mut self, took: Duration) {
-        self.timely_bytes = 0;
         if took > 2 * self.latency {
             self.limit = Limit::Link(0.0);
         }
-    }
-
-    pub fn note_timely_commit(&mut self, bytes: usize) {
-        self.timely_bytes = bytes;
-    }
-
-    /// How many bytes so many overlapping commits may have. A slow server needs room for all that the cluster
-    /// writes during one upload, but a full link would only fill that room.
-    pub fn room_for(&self, commits: usize) -> usize {
-        (commits * self.timely_bytes).clamp(UPLOADING_BYTES_MIN, UPLOADING_BYTES_MAX)
     }
 
     /// Whether a commit that waits for its end should upload its `bytes` first, and its manifest after them.
@@ -88,15 +72,6 @@ mod tests {
         assert!(link.is_too_narrow_for(MEGABYTE, SECOND));
         link.note_objects(10 * MEGABYTE, SECOND + SECOND / 10);
         assert_eq!([3, 6].map(|it| link.is_too_narrow_for(it * MEGABYTE, SECOND)), [false, true]);
-    }
-
-    #[test]
-    fn large_commits_get_room_to_overlap_only_while_they_end_in_time() {
-        let (mut link, commit) = (Link::default(), 120 * MEGABYTE);
-        link.note_timely_commit(commit);
-        assert!(link.room_for(14) >= 14 * commit);
-        link.note_slow_commit(6 * SECOND);
-        assert_eq!(link.room_for(14), UPLOADING_BYTES_MIN);
     }
 
     #[test]

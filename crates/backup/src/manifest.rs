@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::Revision;
 use crate::error::At;
 use crate::inline::Inline;
 use crate::place::if_found;
@@ -26,9 +25,6 @@ pub(crate) struct Manifest {
     pub identity: Identity,
     /// The catalog's version is at least this. `None` until there is a catalog.
     pub catalog_version: Option<u64>,
-    /// How the catalog has changed since that version.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub catalog_revision: Option<Revision>,
     pub ranges: Vec<Range>,
     #[serde(default)]
     pub retentions: Retentions,
@@ -147,7 +143,6 @@ impl Manifest {
         Self {
             identity,
             catalog_version,
-            catalog_revision: None,
             ranges,
             retentions,
             witnessed: None,
@@ -234,19 +229,9 @@ impl Manifest {
     /// Whether the object with this name holds some of the history that this manifest has committed.
     pub fn names_history(&self, name: &str) -> bool {
         files::split_history(name).is_some_and(|(keys, number)| {
-            self.range(keys).and_then(|it| it.end).is_some_and(|end| number <= end.file)
+            let range = self.ranges.iter().find(|it| it.keys == keys);
+            range.and_then(|it| it.end).is_some_and(|end| number <= end.file)
         })
-    }
-
-    pub fn range(&self, keys: KeyRange) -> Option<&Range> {
-        self.ranges.iter().find(|it| it.keys == keys)
-    }
-
-    /// The ranges that have more rows than in `earlier`, each with where its files ended there.
-    pub fn grown_since(&self, earlier: &Self) -> impl Iterator<Item = (&Range, Option<End>)> {
-        let ends =
-            self.ranges.iter().map(|it| (it, earlier.range(it.keys).and_then(|old| old.end)));
-        ends.filter(|(range, old_end)| range.end != *old_end)
     }
 
     /// The latest cut that is complete for every key.

@@ -65,12 +65,6 @@ impl Page {
         self.rows.len()
     }
 
-    /// The part above `after`, which lies within its span.
-    #[must_use]
-    pub fn since(&self, after: Id) -> Self {
-        self.split_at(after).1
-    }
-
     /// Whether its rows are whole, in order, and within its span.
     pub(crate) fn is_sound(&self) -> bool {
         let (mut rest, mut last) = (&self.rows[..], self.after);

@@ -6,7 +6,6 @@ use std::path::Path;
 
 use bytes::Bytes;
 
-use crate::drafts::Drafts;
 use crate::error::At;
 use crate::manifest::Manifest;
 use crate::{
@@ -29,19 +28,11 @@ impl Backup {
 
     /// As [`Self::open`], in a folder or a bucket.
     pub fn open_at(place: &Place) -> Result<Self> {
-        let missing = || Error::NoBackup(place.path().into());
-        let base = Manifest::read(place)?.ok_or_else(missing)?;
-        let drafts =
-            if place.is_folder() { Drafts::beside(place, &base)? } else { Drafts::default() };
-        let manifest = drafts.manifest.map_or(base, |(_, draft)| draft);
-        manifest.catalog_version.ok_or_else(missing)?;
+        let manifest = Manifest::read(place)?.filter(|it| it.catalog_version.is_some());
+        let manifest = manifest.ok_or_else(|| Error::NoBackup(place.path().into()))?;
         let place = place.with(&manifest.inline);
         // In this order, a writer can only make the catalog newer than the manifest demands.
-        let catalog =
-            match drafts.catalog.filter(|(_, it)| Some(it.version) >= manifest.catalog_version) {
-                Some((_, draft)) => revised(draft, &manifest),
-                None => read_catalog(&place, &manifest)?,
-            };
+        let catalog = read_catalog(&place, &manifest)?;
         Ok(Self { place, manifest, catalog })
     }
 
@@ -123,14 +114,7 @@ pub(crate) fn read_catalog(place: &Place, manifest: &Manifest) -> Result<Catalog
     if Some(catalog.version) < manifest.catalog_version {
         return Err(Error::damaged(&path, "it is older than the manifest"));
     }
-    Ok(revised(catalog, manifest))
-}
-
-fn revised(mut catalog: Catalog, manifest: &Manifest) -> Catalog {
-    if let Some(revision) = manifest.catalog_revision.filter(|it| it.version > catalog.version) {
-        catalog.revise(revision);
-    }
-    catalog
+    Ok(catalog)
 }
 
 pub(crate) fn read_module(place: &Place, hash: Hash) -> Result<Bytes> {

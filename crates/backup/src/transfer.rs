@@ -4,9 +4,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Catalog, ClusterId, Expiry, Hash, Id, Identity, KeyRange, Landmark, Page, Retentions, Settings,
-};
+use crate::{ClusterId, Expiry, Id, Identity, KeyRange, Landmark, Page, Retentions, Settings};
 
 /// What there is to copy.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,27 +29,12 @@ pub struct Offer {
     pub cannot_tell: bool,
 }
 
-/// How a cluster's catalog differs from one that a backup has. See [`Catalog::updated`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct CatalogUpdate {
-    pub identity: Identity,
-    /// It has only the tokens that have changed, and its log of changes begins with the backup's last entry.
-    pub abridged: Catalog,
-    /// The number of the oldest entry that the cluster's log of changes still has.
-    pub first_change: u64,
-    /// [`Catalog::digest_of_tokens`], of all the cluster's tokens.
-    pub tokens: Hash,
-}
-
 /// What a follower tells each node, so that the nodes can show its lag even once it has died.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub cluster: ClusterId,
     /// The latest that is saved for every key.
     pub cut: Id,
-    /// The latest [`crate::VERSION`] that it writes. Zero from `80eaa815` and earlier releases.
-    #[serde(default)]
-    pub format: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

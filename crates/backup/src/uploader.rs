@@ -38,6 +38,8 @@ const UNCHAINED_BYTES_MAX: usize = 8 << 20;
 const OVERLAPPING_WITHIN: Duration = Duration::from_secs(5);
 /// The first slot is left to claims, and the last commit that has ended must stay in its slot.
 const OVERLAPPING_MAX: usize = SLOTS - 2;
+/// Bounds the memory of the uploads that are on their way. History counts twice, with its inline copy.
+const OVERLAPPING_BYTES_MAX: usize = 512 << 20;
 /// A writer that has lost the first slot goes on in the others until it meets a fence.
 const CLAIMS_MAX: usize = 8;
 
@@ -78,10 +80,8 @@ pub(crate) struct Uploader {
     sequence: u64,
     /// Of a stored catalog that is no later than the last that this writer has committed.
     catalog: Option<ETag>,
-    /// Objects of history that can take more, and that no commit takes until they are closed.
-    open: BTreeMap<String, Vec<u8>>,
-    /// These three have the other objects that may not be in their places.
-    uncommitted: Objects,
+    /// These three have the objects that may not be in their places.
+    uncommitted: BTreeMap<String, Vec<u8>>,
     committed: Objects,
     /// Oldest first, which is how they are settled.
     overlapping: VecDeque<Overlapping>,
@@ -100,12 +100,6 @@ struct Round {
     committed: Objects,
     puts: Vec<Put>,
     is_small: bool,
-}
-
-impl Round {
-    fn bytes(&self) -> usize {
-        self.puts.iter().map(|it| it.contents.len()).sum()
-    }
 }
 
 struct Overlapping {
@@ -128,7 +122,6 @@ impl Uploader {
             slots: Default::default(),
             sequence: 0,
             catalog: None,
-            open: BTreeMap::new(),
             uncommitted: BTreeMap::new(),
             committed: BTreeMap::new(),
             overlapping: VecDeque::new(),
@@ -183,7 +176,7 @@ impl Uploader {
         let manifest = Manifest { claim: Some(self.claim), ..slots.counting() };
         // A commit that will never count may have a higher sequence, and must not pass for one of these.
         (self.slots[0], self.sequence) = (replaces, slots.last_sequence());
-        (self.open, self.uncommitted, self.catalog, self.settled_slot) = Default::default();
+        (self.uncommitted, self.catalog, self.settled_slot) = Default::default();
         self.committed = manifest.inline.objects().collect();
         let claim = manifest.encode();
         let fence = |found: Manifest| Manifest { fenced_by: manifest.claim, ..found }.encode();
@@ -205,30 +198,20 @@ impl Uploader {
 
     /// Whether the object is still being gathered, and so can take more.
     pub fn is_open(&self, path: &Path) -> bool {
-        self.open.contains_key(&self.place.name_of(path))
-    }
-
-    /// Whether the next commit has the object.
-    pub fn is_uncommitted(&self, path: &Path) -> bool {
         self.uncommitted.contains_key(&self.place.name_of(path))
     }
 
-    pub fn close_history(&mut self) {
-        let closed = mem::take(&mut self.open).into_iter();
-        self.uncommitted.extend(closed.map(|(name, object)| (name, object.into())));
-    }
-
     pub fn append(&mut self, path: &Path, parts: [&[u8]; 2]) {
-        let object = self.open.entry(self.place.name_of(path)).or_default();
+        let object = self.uncommitted.entry(self.place.name_of(path)).or_default();
         parts.into_iter().for_each(|part| object.extend_from_slice(part));
     }
 
     pub fn replace(&mut self, path: &Path, contents: &[u8]) {
-        self.uncommitted.insert(self.place.name_of(path), Bytes::copy_from_slice(contents));
+        self.uncommitted.insert(self.place.name_of(path), contents.into());
     }
 
     pub fn forget_uncommitted(&mut self) {
-        (self.open, self.uncommitted) = Default::default();
+        self.uncommitted.clear();
     }
 
     /// No commit may be on its way.
@@ -272,8 +255,7 @@ impl Uploader {
     pub fn spacing(&self) -> Option<Duration> {
         // Otherwise a very slow server would get its commits in bursts, with long waits for a slot between.
         let took = Some(self.last_commit_took).filter(|&took| took > OVERLAPPING_WITHIN);
-        let gathered =
-            bytes_of(&self.uncommitted) + self.open.values().map(Vec::len).sum::<usize>();
+        let gathered = self.uncommitted.values().map(Vec::len).sum();
         let may_overlap = !self.link.is_too_narrow_for(gathered, self.sealed_at.elapsed());
         may_overlap.then(|| took.unwrap_or_default() / OVERLAPPING_MAX as u32)
     }
@@ -317,12 +299,10 @@ impl Uploader {
                 return Ok(has_moved);
             };
             let answers = thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-            let (slot, bytes) = (round.slots[0], round.bytes());
+            let slot = round.slots[0];
             let (left, took) = self.take_answers(round, answers)?;
             if took > OVERLAPPING_WITHIN {
                 self.link.note_slow_commit(took);
-            } else {
-                self.link.note_timely_commit(bytes);
             }
             self.note_commit(slot, left, took);
             (*committed, has_moved) = (manifest, true);
@@ -330,9 +310,9 @@ impl Uploader {
     }
 
     fn has_room(&self) -> bool {
-        let bytes: usize = self.overlapping.iter().map(|it| it.round.bytes()).sum();
+        let puts = self.overlapping.iter().flat_map(|it| &it.round.puts);
         self.overlapping.len() < OVERLAPPING_MAX
-            && bytes < self.link.room_for(OVERLAPPING_MAX)
+            && puts.map(|it| it.contents.len()).sum::<usize>() < OVERLAPPING_BYTES_MAX
             && (self.may_chain || self.history_on_its_way() <= UNCHAINED_BYTES_MAX)
     }
 
@@ -344,7 +324,8 @@ impl Uploader {
 
     fn seal(&mut self) -> Objects {
         self.sealed_at = Instant::now();
-        let new = mem::take(&mut self.uncommitted);
+        let new = mem::take(&mut self.uncommitted).into_iter();
+        let new = Objects::from_iter(new.map(|(name, object)| (name, object.into())));
         self.committed.retain(|name, _| !new.contains_key(name));
         new
     }

@@ -1,7 +1,6 @@
 //! Writing a backup. Nothing counts until it is committed.
 
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use crate::error::At;
@@ -29,9 +28,7 @@ pub struct Writer {
     output: Output,
     committed: Manifest,
     draft: Manifest,
-    /// The history that the next commit has, if that is less than the draft's.
-    sealed: Option<(Vec<Range>, Retentions)>,
-    catalog: Option<Arc<Catalog>>,
+    catalog: Option<Catalog>,
     file_bytes: u64,
 }
 
@@ -57,7 +54,6 @@ impl Writer {
             output,
             committed: Manifest::empty(identity),
             draft: Manifest::empty(identity),
-            sealed: None,
             catalog: None,
             file_bytes: FILE_BYTES,
         };
@@ -80,7 +76,7 @@ impl Writer {
                 let manifest =
                     Manifest::read(place)?.ok_or(Error::NoBackup(place.path().into()))?;
                 check_identity(place.path(), manifest.identity, offered)?;
-                folder.adopt_drafts(manifest)?
+                manifest
             }
             Output::Bucket(uploader) => uploader.claim(offered)?,
         };
@@ -95,14 +91,14 @@ impl Writer {
             Scrub::new(place, &manifest, ScrubPosition::default()).finish(SCRUB_PATIENCE)?;
         }
         let catalog = manifest.catalog_version.map(|_| read_catalog(place, &manifest));
-        self.catalog = catalog.transpose()?.map(Arc::new);
-        (self.committed, self.draft, self.sealed) = (manifest.clone(), manifest, None);
+        self.catalog = catalog.transpose()?;
+        (self.committed, self.draft) = (manifest.clone(), manifest);
         Ok(())
     }
 
     /// For when a check has found damage. The next writer then reads all of history before it goes on.
     pub fn mark_as_suspect(&mut self) -> Result<()> {
-        self.collect(Until::AllHaveEnded)?;
+        self.settle(Until::AllHaveEnded)?;
         let manifest = Manifest { is_suspect: true, ..self.committed.clone() };
         match &mut self.output {
             Output::Bucket(uploader) => {
@@ -147,12 +143,7 @@ impl Writer {
     }
 
     pub fn catalog(&self) -> Option<&Catalog> {
-        self.catalog.as_deref()
-    }
-
-    /// The same, to hold while more is written.
-    pub fn shared_catalog(&self) -> Option<Arc<Catalog>> {
-        self.catalog.clone()
+        self.catalog.as_ref()
     }
 
     pub fn lists_module(&self, hash: Hash) -> bool {
@@ -167,30 +158,20 @@ impl Writer {
     }
 
     pub fn add_module(&mut self, module: &[u8]) -> Result<()> {
-        let hash = Hash::of(module);
-        let (path, is_listed) = (files::module(self.place.path(), hash), self.lists_module(hash));
+        let path = files::module(self.place.path(), Hash::of(module));
+        self.replace(&path, module)
+    }
+
+    fn replace(&mut self, path: &Path, contents: &[u8]) -> Result<()> {
         match &mut self.output {
-            Output::Folder(folder) if is_listed => folder.replace(&path, module)?,
-            // Nothing relies on it yet, so its sync can wait for the next commit.
-            Output::Folder(folder) => folder.append(path, 0, [&[], module])?,
-            Output::Bucket(uploader) => uploader.replace(&path, module),
+            Output::Folder(folder) => folder.replace(path, contents)?,
+            Output::Bucket(uploader) => uploader.replace(path, contents),
         }
         Ok(())
     }
 
     /// Its modules come first. It must be no older than any row that is then committed.
-    pub fn set_catalog(&mut self, mut catalog: Catalog) -> Result<()> {
-        let revision = catalog.revision();
-        if let Some(kept) = self.catalog.as_ref().filter(|kept| kept.version < revision.version) {
-            catalog.revise(kept.revision());
-            let is_only_revised = catalog == **kept;
-            catalog.revise(revision);
-            if is_only_revised {
-                (self.draft.catalog_revision, self.catalog) =
-                    (Some(revision), Some(catalog.into()));
-                return Ok(());
-            }
-        }
+    pub fn set_catalog(&mut self, catalog: Catalog) -> Result<()> {
         if let Some(what) = self.catalog.as_ref().and_then(|kept| catalog.first_lost_of(kept)) {
             return Err(self.went_back(what));
         }
@@ -198,18 +179,15 @@ impl Writer {
             let path = files::module(self.place.path(), program.hash);
             // To look in a bucket is to fetch the module.
             let is_known = matches!(&self.output, Output::Bucket(uploader)
-                if uploader.is_uncommitted(&path) || self.lists_module(program.hash));
+                if uploader.is_open(&path) || self.lists_module(program.hash));
             if !is_known && !self.place.has(&path).at(&path)? {
                 return Err(Error::ModuleMissing(program.hash));
             }
         }
         let contents = document::encode(catalog.least_version(), &(self.draft.identity, &catalog));
-        match &mut self.output {
-            Output::Folder(folder) => folder.set_catalog(contents),
-            Output::Bucket(it) => it.replace(&self.place.path().join(files::CATALOG), &contents),
-        }
-        (self.draft.catalog_version, self.draft.catalog_revision) = (Some(catalog.version), None);
-        self.catalog = Some(catalog.into());
+        self.replace(&self.place.path().join(files::CATALOG), &contents)?;
+        self.draft.catalog_version = Some(catalog.version);
+        self.catalog = Some(catalog);
         Ok(())
     }
 
@@ -356,46 +334,26 @@ impl Writer {
         Ok(())
     }
 
-    /// Leaves the pages that are appended from now on out of the next commit. So the fetching can go on
-    /// while an offer is awaited that [vouches](Self::accept) only for the pages until now.
-    pub fn seal(&mut self) {
-        if let Some(cut) = self.draft.cut() {
-            self.draft.ranges.iter_mut().for_each(|it| it.forget_expiries_superseded_at(cut));
-        }
-        if let Output::Bucket(uploader) = &mut self.output {
-            uploader.close_history();
-        }
-        self.sealed = Some((self.draft.ranges.clone(), self.draft.retentions.clone()));
-    }
-
-    fn take_next_manifest(&mut self) -> Manifest {
-        if self.sealed.is_none() {
-            self.seal();
-        }
-        let (ranges, retentions) = self.sealed.take().expect("it has been sealed");
-        Manifest { ranges, retentions, ..self.draft.clone() }
-    }
-
-    /// Makes all that was given so far durable, and visible to readers, but for any pages after a seal.
+    /// Makes all that was given so far durable, and visible to readers.
     pub fn commit(&mut self) -> Result<()> {
-        self.collect(Until::AllHaveEnded)?;
-        let next = self.take_next_manifest();
-        if next != self.committed
-            || matches!(&self.output, Output::Folder(it) if it.has_new_catalog())
-        {
+        self.settle(Until::AllHaveEnded)?;
+        if self.draft != self.committed {
             match &mut self.output {
-                Output::Bucket(uploader) => uploader.commit(&next)?,
-                Output::Folder(folder) => folder.commit(&next, self.catalog.as_deref())?,
+                Output::Bucket(uploader) => uploader.commit(&self.draft)?,
+                Output::Folder(folder) => folder.commit(&self.draft, self.catalog.as_ref())?,
             }
-            self.committed = next;
+            self.committed = self.draft.clone();
         }
         Ok(())
     }
 
     /// Makes what a bucket needs for [`Self::keep_up`], whose first call would otherwise wait for that.
     pub fn prepare_to_keep_up(&mut self) -> Result<()> {
-        if matches!(&self.output, Output::Bucket(uploader) if !uploader.has_slots()) {
-            self.overlap(Duration::ZERO)?;
+        if let Output::Bucket(uploader) = &mut self.output
+            && !uploader.has_slots()
+        {
+            uploader.make_slots(&self.draft)?;
+            self.committed = self.draft.clone();
         }
         Ok(())
     }
@@ -416,23 +374,20 @@ impl Writer {
     /// Begins a commit beside those on their way, unless the last began within `spacing`.
     #[doc(hidden)]
     pub fn overlap(&mut self, spacing: Duration) -> Result<()> {
-        self.collect(Until::RoomForAnother)?;
-        let next = self.take_next_manifest();
+        self.settle(Until::RoomForAnother)?;
+        self.prepare_to_keep_up()?;
         let uploader = match &mut self.output {
             Output::Bucket(uploader) => uploader,
             Output::Folder(folder) => {
-                return folder.overlap([&next, &self.committed], self.catalog.as_deref());
+                return folder.overlap([&self.draft, &self.committed], self.catalog.as_ref());
             }
         };
-        if !uploader.has_slots() {
-            return uploader.make_slots(&next).map(|()| self.committed = next);
-        }
         let is_due = match uploader.last_begun() {
-            Some((manifest, began)) => next != *manifest && began.elapsed() >= spacing,
-            None => next != self.committed,
+            Some((manifest, began)) => self.draft != *manifest && began.elapsed() >= spacing,
+            None => self.draft != self.committed,
         };
         if is_due {
-            uploader.begin(&next, &self.committed);
+            uploader.begin(&self.draft, &self.committed);
         }
         Ok(())
     }
@@ -450,6 +405,14 @@ impl Writer {
                 Ok(ended.map(|it| self.committed = it).is_some())
             }
         }
+    }
+
+    /// Before any commit. It takes in those that have ended.
+    fn settle(&mut self, until: Until) -> Result<()> {
+        if let Some(cut) = self.draft.cut() {
+            self.draft.ranges.iter_mut().for_each(|it| it.forget_expiries_superseded_at(cut));
+        }
+        self.collect(until).map(drop)
     }
 }
 

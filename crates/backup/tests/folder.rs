@@ -6,8 +6,6 @@ mod bucket;
 mod landmarks;
 #[path = "folder/read_back.rs"]
 mod read_back;
-#[path = "folder/sealing.rs"]
-mod sealing;
 #[path = "folder/slow_disk.rs"]
 mod slow_disk;
 #[path = "folder/spelling.rs"]
@@ -63,8 +61,7 @@ fn catalog(version: u64, revoked: bool) -> Catalog {
         changes: Vec::new(),
         quotas: Vec::new(),
         eras: Vec::new(),
-        // Each version differs in more than its number, and so is written anew.
-        format12_through: id(version),
+        format12_through: Id::default(),
     }
 }
 

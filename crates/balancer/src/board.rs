@@ -13,10 +13,8 @@ use crate::silence::Silence;
 /// Each move costs its nodes time. Unless it is for safety, it waits until there are this many for it.
 const NODES_PER_MOVE: usize = 2;
 const NODES_PER_MOVE_WHILE_HELD_BACK: usize = 6;
-/// Controllers that are idle today may be busy tomorrow, and take memory in any case. So a node is given no
-/// replica for the sake of load beyond so many times its region's usual number for its cores.
-const CROWDED: f64 = 1.5;
 
+#[derive(Clone)]
 pub struct Board<'a> {
     pub map: Placement,
     pub loads: &'a Loads,
@@ -33,15 +31,13 @@ pub struct Board<'a> {
     steps: Vec<Step>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Tally {
     work: f64,
     groups: BTreeSet<GroupId>,
     /// Replicas that are being copied to it, and that are on their way from it.
     arriving: usize,
     leaving: usize,
-    /// The copies that it sends, as their groups' leader.
-    sending: usize,
     /// How many groups it shares with each peer.
     peers: BTreeMap<NodeId, usize>,
 }
@@ -80,12 +76,8 @@ impl<'a> Board<'a> {
         let add = |count: &mut usize| *count = count.strict_add_signed(sign);
         // Nothing arrives from a group that is stopped, so its order must keep no other waiting.
         let has_a_source = replicas.nodes().any(|node| self.silence.is_ready(node));
-        let sender = self.leader(group);
         for id in replicas.hosted {
             let Some(tally) = self.nodes.get_mut(&id.node) else { continue };
-            if id.node == sender && replicas.wanted != replicas.serving {
-                add(&mut tally.sending);
-            }
             if !replicas.wanted.contains(&id) {
                 add(&mut tally.leaving);
                 continue;
@@ -106,7 +98,7 @@ impl<'a> Board<'a> {
 
     /// What every node would have if work could be divided at will.
     pub fn fair_share(&self) -> f64 {
-        let sum = |of: &dyn Fn(NodeId) -> f64| self.givers().map(of).sum::<f64>();
+        let sum = |of: &dyn Fn(NodeId) -> f64| self.takers().map(of).sum::<f64>();
         sum(&|node| self.nodes[&node].work) / sum(&|node| self.loads.capacity(node)).max(1e-9)
     }
 
@@ -126,6 +118,14 @@ impl<'a> Board<'a> {
 
     pub fn is_in_service(&self, node: NodeId) -> bool {
         self.map.standing(node) == Standing::Active && self.silence.is_well(node)
+    }
+
+    /// Whether `from` is near its limit, or within `margin` of that, and `to` is seen to have clearly
+    /// more room. In an overload only their lags show that.
+    pub fn could_relieve(&self, from: NodeId, to: NodeId, margin: f64) -> bool {
+        let is_near_its_limit = !self.is_overloaded && self.loads.pressure(from) >= 1.0 - margin;
+        is_near_its_limit && self.loads.is_clearly_roomier(to, from)
+            || self.loads.would_cure_a_lag(from, to)
     }
 
     pub fn may_move_lead(&self, group: GroupId) -> bool {
@@ -170,28 +170,6 @@ impl<'a> Board<'a> {
 
     pub fn leaving(&self, node: NodeId) -> usize {
         self.nodes[&node].leaving
-    }
-
-    pub fn sending(&self, node: NodeId) -> usize {
-        self.nodes[&node].sending
-    }
-
-    pub fn controllers_on(&self, node: NodeId) -> usize {
-        self.groups_on(node).filter_map(GroupId::controller).count()
-    }
-
-    pub fn is_crowded(&self, node: NodeId) -> bool {
-        let near = || self.givers().filter(|&it| self.map.share_a_region(it, node));
-        let replicas = near().map(|it| self.controllers_on(it)).sum::<usize>() as f64;
-        let part = self.loads.cores(node) / near().map(|it| self.loads.cores(it)).sum::<f64>();
-        (self.controllers_on(node) + 1) as f64 > (CROWDED * part * replicas).max(1.0)
-    }
-
-    /// The node that leads it now. Shares go by the map's choice, which does not follow a bad minute.
-    pub fn leader(&self, group: GroupId) -> NodeId {
-        let replicas = self.map.replicas(group);
-        let granted = self.loads.leader(group).filter(|&it| replicas.serves(it));
-        granted.unwrap_or(replicas.preferred_leader)
     }
 
     pub fn is_moving(&self, group: GroupId) -> bool {

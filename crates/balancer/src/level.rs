@@ -1,5 +1,4 @@
-//! Moves work off a node that is [strained](crate::strain), and onto one that holds little, such as a
-//! new one.
+//! Moves work off a node that is near its limit, and onto one that holds little, such as a new one.
 //!
 //! An uneven load is no reason by itself: every move costs a copy or a pause, and gains nothing while
 //! all nodes have room. A move is made only if it leaves both nodes clearly below where the busier was.
@@ -11,20 +10,23 @@ use hopwire_model::{GroupId, NodeId, Reason};
 
 use crate::board::Board;
 use crate::pauses::Leeway;
-use crate::strain::{FAIR_ENOUGH, GROSS, PATIENCE_ROUNDS, SETTLING_ROUNDS, Strains};
 
+/// How long a reason to move must last. A burst is over before any copy would be.
+const PATIENCE_ROUNDS: u32 = 5;
+/// How long the nodes' measurements take to show the last move, which may have made another due.
+const SETTLING_ROUNDS: u32 = 10;
 /// Nodes whose shares differ by less than this part of the fair share are even.
 pub const GAP_MIN: f64 = 0.12;
 /// A move must gain this part of the fair share, or else half of all that it moves.
 const GAIN_MIN: f64 = 0.04;
-/// What is counted of a gain that leaves the other node with more than its share.
-const LAST_RESORT: f64 = 0.25;
+/// It takes this much more to begin than to go on, so that noise does not begin anything.
+const INERTIA: f64 = 1.4;
+/// And a node is relieved until it is this far below where that began.
+const RELIEF_MARGIN: f64 = 0.1;
 /// Each link that it saves makes a move this much more attractive.
 const AFFINITY_BONUS: f64 = 0.5;
 /// So many of the least loaded nodes are considered for each move.
 const TARGETS_MAX: usize = 48;
-/// How many replicas leave one node at a time.
-const DEPARTURES_MAX: usize = 2;
 /// A node is filled if it has under this part of the usual number of replicas for its cores.
 const SPARSE: f64 = 0.5;
 
@@ -32,18 +34,10 @@ const SPARSE: f64 = 0.5;
 pub struct Levelling {
     /// The nodes that were found sparse. They are given work until no move to them would help.
     filling: BTreeSet<NodeId>,
-    /// Rounds in a row in which a move to one of them was due, up to [`PATIENCE_ROUNDS`].
+    /// Rounds in a row in which some move was due.
     rounds_due: u32,
     /// Since a move was due or under way.
     rounds_settled: u32,
-}
-
-/// What one round's moves are chosen by.
-struct Round<'a> {
-    strains: &'a Strains,
-    will_split: &'a BTreeSet<GroupId>,
-    filling: BTreeSet<NodeId>,
-    fair: f64,
 }
 
 struct Move {
@@ -54,60 +48,44 @@ struct Move {
 }
 
 impl Levelling {
-    /// It leaves alone those that `will_split`, and leaves the pauses to them. It fills a node only
-    /// while the cluster `is_calm`.
-    pub fn plan(
-        &mut self,
-        board: &mut Board,
-        strains: &Strains,
-        will_split: &BTreeSet<GroupId>,
-        is_calm: bool,
-    ) {
+    /// It leaves alone those that `will_split`, and leaves the pauses to them.
+    pub fn plan(&mut self, board: &mut Board, will_split: &BTreeSet<GroupId>) {
+        self.filling.extend(sparse_nodes(board));
+        let mut levelled = board.clone();
         if !will_split.is_empty() {
-            board.leeway = Leeway::None;
+            levelled.leeway = Leeway::None;
         }
         let is_settled =
-            board.leeway != Leeway::None && !board.map.groups().any(|it| board.is_moving(it));
-        self.filling.extend(sparse_nodes(board));
-        let filling = if is_calm { self.filling.clone() } else { BTreeSet::new() };
-        let mut round = Round { strains, will_split, filling, fair: board.fair_share() };
-        if self.rounds_due < PATIENCE_ROUNDS || !is_calm {
-            let fills = |from| {
-                round.best_move(from, board).is_some_and(|it| round.filling.contains(&it.to))
-            };
-            self.rounds_due = if board.givers().any(fills) { self.rounds_due + 1 } else { 0 };
-        }
-        if self.rounds_due < PATIENCE_ROUNDS {
-            round.filling.clear();
-        }
-        let is_due = round.plan(board);
-        self.rounds_settled = if is_settled && !is_due && self.rounds_due >= PATIENCE_ROUNDS {
-            self.rounds_settled + 1
-        } else {
-            0
-        };
-        if self.rounds_settled >= SETTLING_ROUNDS || self.rounds_due == 0 && is_calm {
+            levelled.leeway != Leeway::None && !board.map.groups().any(|it| board.is_moving(it));
+        let is_due = self.make_moves(&mut levelled, will_split);
+        self.rounds_settled = if is_settled && !is_due { self.rounds_settled + 1 } else { 0 };
+        if is_due {
+            self.rounds_due = self.rounds_due.saturating_add(1);
+        } else if self.is_at_rest() || self.rounds_settled >= SETTLING_ROUNDS {
             *self = Self::default();
         }
-    }
-}
-
-impl Round<'_> {
-    /// Returns whether any move is due, even if it must wait for its turn to pause.
-    fn plan(&self, board: &mut Board) -> bool {
-        let (urgent, others): (Vec<_>, Vec<_>) =
-            (by_share(board, board.givers()).into_iter().rev())
-                .partition(|&node| self.strains.is_urgent(node));
-        // Other copies would take up the moves that may be under way, and the nodes that have room.
-        let is_pressed =
-            self.make_moves(&urgent, board) || urgent.iter().any(|&node| board.leaving(node) > 0);
-        is_pressed || self.make_moves(&others, board)
+        // An overload has lasted for some rounds already.
+        if !self.is_at_rest() || board.is_overloaded {
+            *board = levelled;
+        }
     }
 
-    fn make_moves(&self, givers: &[NodeId], board: &mut Board) -> bool {
-        let mut is_due = false;
-        for &from in givers {
-            let Some(Move { group, to, is_only_the_lead, .. }) = self.best_move(from, board) else {
+    fn is_at_rest(&self) -> bool {
+        self.rounds_due < PATIENCE_ROUNDS
+    }
+
+    pub fn interrupt(&mut self) {
+        self.rounds_due = 0;
+    }
+
+    /// Returns whether any is due, even if it must wait for its turn to pause.
+    fn make_moves(&self, board: &mut Board, will_split: &BTreeSet<GroupId>) -> bool {
+        let inertia = if self.is_at_rest() { INERTIA } else { 1.0 };
+        let (fair, mut is_due) = (board.fair_share() * inertia, false);
+        for from in by_share(board, board.givers()).into_iter().rev() {
+            let Some(Move { group, to, is_only_the_lead, .. }) =
+                self.best_move(from, fair, will_split, board)
+            else {
                 continue;
             };
             is_due = true;
@@ -125,97 +103,67 @@ impl Round<'_> {
         is_due
     }
 
-    /// The nodes that may take work from `from`, least loaded first.
-    fn targets(&self, from: NodeId, board: &Board) -> Vec<NodeId> {
-        let needs_relief = self.strains.needs_relief(from, self.fair, board);
-        if !needs_relief && self.filling.is_empty() {
-            return Vec::new();
-        }
-        let may_take = |&to: &NodeId| {
+    /// A leader moves if that gains at least half as much as any replica, since nothing is copied.
+    fn best_move(
+        &self,
+        from: NodeId,
+        fair: f64,
+        will_split: &BTreeSet<GroupId>,
+        board: &Board,
+    ) -> Option<Move> {
+        let before = board.share(from, 0.0);
+        let margin = if self.is_at_rest() { 0.0 } else { RELIEF_MARGIN };
+        let mut targets = by_share(board, board.takers());
+        targets.retain(|&to| {
             let is_filled = self.filling.contains(&to) && !board.loads.is_busier(to, from);
-            (is_filled || needs_relief && board.loads.could_relieve(from, to))
+            (is_filled || board.could_relieve(from, to, margin))
                 && !board.loads.has_lagged_alone(to)
-                && (is_filled || !board.loads.keeps_lagging(to))
-                && board.silence.is_present(to)
-                && board.share(from, 0.0) - board.share(to, 0.0) > GAP_MIN * self.fair
-        };
-        by_share(board, board.takers().filter(may_take))
-    }
-
-    fn best_move(&self, from: NodeId, board: &Board) -> Option<Move> {
-        let targets = self.targets(from, board);
-        // Filling is in no hurry, so it waits for the node that needs the fewest new links.
-        let has_room = |&to: &NodeId| {
-            (board.arriving(to) == 0 || self.filling.contains(&to)) && !board.is_crowded(to)
-        };
-        let strangers = Vec::from_iter(targets.iter().copied().filter(has_room).take(TARGETS_MAX));
-        let is_free = |&group: &GroupId| {
-            group != GroupId::Directory
-                && !self.will_split.contains(&group)
-                && !board.is_moving(group)
-                && board.map.can_move(group, Reason::Load)
-                && (board.map.replicas(group).nodes())
-                    .all(|node| board.silence.is_well(node) && board.silence.is_present(node))
-        };
-        let moves = board.groups_on(from).filter(is_free).flat_map(|group| {
-            let leads =
-                targets.iter().filter_map(move |&to| self.lead_move(group, from, to, board));
-            leads.chain(strangers.iter().filter_map(move |&to| self.copy(group, from, to, board)))
+                && before - board.share(to, 0.0) > GAP_MIN * fair
         });
-        moves.max_by(|one, other| one.merit.total_cmp(&other.merit))
-    }
-
-    /// A change of leader costs a backlog, and a copy does not. So a lead stays while copies are relieving
-    /// its node, unless that lags and cannot wait for them.
-    fn lead_move(&self, group: GroupId, from: NodeId, to: NodeId, board: &Board) -> Option<Move> {
-        let (replicas, is_filled) = (board.map.replicas(group), self.filling.contains(&to));
-        let work = board.work(group, from) - board.work(group, to);
-        let is_better_than_a_copy = is_filled || board.loads.keeps_lagging(from);
-        let may_move = [replicas.preferred_leader, board.leader(group)] == [from; 2]
-            && replicas.serves(to)
-            && board.may_take(from)
-            && (is_better_than_a_copy || board.leaving(from) == 0)
-            && (self.has_room(to, work, board) || self.strains.is_urgent(from))
-            // Its thread would be as full on any other node.
-            && !board.loads.is_full(group)
+        let gain = |to: NodeId, work: f64| {
+            let relieved = board.share(from, -work);
+            let gain = before - relieved.max(board.share(to, work));
+            let least = (GAIN_MIN * fair).min((before - relieved) / 2.0).max(1e-6 * fair);
+            (gain > least).then_some(gain)
+        };
+        // Filling is in no hurry, so it waits for the node that needs the fewest new links.
+        let has_room = |&&to: &&NodeId| {
+            (board.arriving(to) == 0 || self.filling.contains(&to)) && board.leaving(from) < 2
+        };
+        let mut moves = Vec::new();
+        for group in board.groups_on(from).filter(|it| !will_split.contains(it)) {
+            let (replicas, work) = (board.map.replicas(group), board.work(group, from));
+            if group == GroupId::Directory
+                || board.is_moving(group)
+                || !board.map.can_move(group, Reason::Load)
+                || !replicas.nodes().all(|node| board.silence.is_well(node))
+            {
+                continue;
+            }
+            let leads = from == replicas.preferred_leader;
             // A node that is being filled takes a replica sooner than wait for a lead.
-            && (board.may_move_lead(group) || !is_filled);
-        let gain = self.gain(from, to, work, board).filter(|_| may_move)?;
-        let merit = gain * if is_better_than_a_copy { 2.0 } else { 1.0 };
-        Some(Move { group, to, is_only_the_lead: true, merit })
-    }
-
-    /// A busy leader's replica stays, since its pause would come whenever the copy ended.
-    fn copy(&self, group: GroupId, from: NodeId, to: NodeId, board: &Board) -> Option<Move> {
-        let (replicas, sender) = (board.map.replicas(group), board.leader(group));
-        let leads = [replicas.preferred_leader, sender].contains(&from);
-        let gain = self.gain(from, to, board.work(group, from), board)?;
-        let may_move = (!leads || board.loads.is_idle(group))
-            && !replicas.hosts(to)
-            && board.leaving(from) < DEPARTURES_MAX
-            // A node's copies share one pace, so a second would put off the relief that the first brings.
-            && (board.sending(sender) == 0 || !self.strains.is_urgent(from))
-            && board.gain_in_fitness(group, from, to) >= 0
-            && board.has_disk_for(group, to);
-        may_move.then(|| {
-            let bonus = AFFINITY_BONUS * board.affinity(group, from, to) as f64;
-            Move { group, to, is_only_the_lead: false, merit: gain * (1.0 + bonus) }
-        })
-    }
-
-    fn has_room(&self, node: NodeId, work: f64, board: &Board) -> bool {
-        board.share(node, work) <= FAIR_ENOUGH * self.fair || self.filling.contains(&node)
-    }
-
-    /// How far the larger of the two shares would fall, if that is worth a move.
-    fn gain(&self, from: NodeId, to: NodeId, work: f64, board: &Board) -> Option<f64> {
-        let (before, relieved) = (board.share(from, 0.0), board.share(from, -work));
-        let gain = before - relieved.max(board.share(to, work));
-        let least = (GAIN_MIN * self.fair).min((before - relieved) / 2.0).max(1e-6 * self.fair);
-        let has_room = self.has_room(to, work, board);
-        // A move that leaves the other node strained makes another due, so it is a last resort.
-        let is_worthwhile = gain > least && (has_room || before > GROSS * self.fair);
-        is_worthwhile.then_some(if has_room { gain } else { LAST_RESORT * gain })
+            let may_lead = |&&to: &&NodeId| {
+                replicas.serves(to) && (board.may_move_lead(group) || !self.filling.contains(&to))
+            };
+            for &to in targets.iter().filter(may_lead).filter(|_| leads && board.may_take(from)) {
+                let merit = gain(to, work - board.work(group, to)).map(|gain| 2.0 * gain);
+                moves.extend(merit.map(|merit| Move { group, to, is_only_the_lead: true, merit }));
+            }
+            // Its pause would come when the copy ends, which may be during another's.
+            if leads && !board.loads.is_idle(group) && board.leeway != Leeway::All {
+                continue;
+            }
+            let strangers = targets.iter().filter(has_room).take(TARGETS_MAX);
+            for &to in strangers.filter(|&&to| !replicas.hosts(to)) {
+                let Some(gain) = gain(to, work) else { continue };
+                if board.gain_in_fitness(group, from, to) >= 0 && board.has_disk_for(group, to) {
+                    let bonus = AFFINITY_BONUS * board.affinity(group, from, to) as f64;
+                    let merit = gain * (1.0 + bonus);
+                    moves.push(Move { group, to, is_only_the_lead: false, merit });
+                }
+            }
+        }
+        moves.into_iter().max_by(|one, other| one.merit.total_cmp(&other.merit))
     }
 }
 
@@ -227,7 +175,7 @@ fn by_share(board: &Board, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
 
 /// Replicas are counted, and not weighed, so that no shift of the load makes a node sparse.
 fn sparse_nodes(board: &Board) -> Vec<NodeId> {
-    let count = |node| board.controllers_on(node) as f64;
+    let count = |node| board.groups_on(node).filter_map(GroupId::controller).count() as f64;
     let cores = |node| board.loads.capacity(node);
     let usual = board.takers().map(count).sum::<f64>() / board.takers().map(cores).sum::<f64>();
     board.takers().filter(|&node| count(node) < SPARSE * usual * cores(node)).collect()

@@ -8,24 +8,22 @@
 //! | Module | Answers |
 //! |---|---|
 //! | `loads` | How much work is each group, and how much can each node do? |
-//! | `speed` | Is a machine slow, or only having a bad minute? |
 //! | `silence` | Which nodes are dead, and is it a whole region? |
 //! | `pauses` | May a controller be stopped for a moment, or was one just now? |
 //! | `board` | What would the nodes carry after these moves? |
 //! | `repair` | What must move, because a node is dead or leaving, or holds up a move? |
-//! | `strain` | Which nodes have more than their share, and suffer from it? |
-//! | `level` | What should move, because a node is strained, or new? |
-//! | `split` | What is too large for any move to help, and who leads its child? |
+//! | `level` | What should move, because a node is near its limit, or new? |
+//! | `leads` | Which leads should leave a node that holds the cluster back? |
+//! | `split` | What is too large for any move to help? |
 
 mod board;
+mod leads;
 mod level;
 mod loads;
 mod pauses;
 mod repair;
 mod silence;
-mod speed;
 mod split;
-mod strain;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -41,7 +39,6 @@ use crate::pauses::Pauses;
 pub use crate::repair::{Objection, objection_to_draining};
 use crate::silence::Silence;
 use crate::split::Splits;
-use crate::strain::Strains;
 
 /// A node that has just come to lead may have been cut off, and have old news of everybody.
 const WARM_UP_ROUNDS: u32 = 4;
@@ -60,11 +57,7 @@ pub struct Rules {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     Place(Step),
-    /// `leader` is to lead the child from its birth.
-    Split {
-        parent: ControllerId,
-        leader: NodeId,
-    },
+    Split(ControllerId),
     /// It has been drained.
     Retire(NodeId),
 }
@@ -84,7 +77,6 @@ pub struct Balancer {
     loads: Loads,
     silence: Silence,
     splits: Splits,
-    strains: Strains,
     levelling: Levelling,
     pauses: Pauses,
     unforced: BTreeSet<NodeId>,
@@ -110,7 +102,6 @@ impl Balancer {
             loads: Loads::new(&rules),
             silence: Silence::new(patience),
             splits: Splits::default(),
-            strains: Strains::default(),
             levelling: Levelling::default(),
             pauses: Pauses::default(),
             unforced: BTreeSet::new(),
@@ -143,11 +134,6 @@ impl Balancer {
         self.loads.note_lag(node);
     }
 
-    /// The directory has granted the controller's latest term to this node, which the map need not prefer.
-    pub fn note_leader(&mut self, controller: ControllerId, node: NodeId) {
-        self.loads.note_leader(controller, node);
-    }
-
     /// Names the draining nodes that keep a replica sooner than have its group lose a region.
     pub fn keep_layout_for(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         self.unforced = nodes.into_iter().collect();
@@ -169,17 +155,17 @@ impl Balancer {
         }
         let mut board = Board::new(map, &self.loads, &self.silence, &self.pauses, &self.unforced);
         let retirements = repair::plan(&mut board);
-        let mut splits = Vec::new();
-        // Without a region all nodes have more to do, and its replicas would miss whatever changed.
-        if may_level && self.silence.are_regions_settled() {
-            let is_calm = self.silence.is_calm(map);
-            self.strains.count_round(&board, is_calm);
-            // A controller cannot split while it moves, and its parts are easier to place.
-            let will_split;
-            (splits, will_split) = self.splits.plan(&mut board, &self.strains);
-            self.levelling.plan(&mut board, &self.strains, &will_split, is_calm);
-        } else {
-            self.strains = Strains::default();
+        // A controller cannot split while it moves, and its parts are easier to place.
+        let may_split = may_level && self.silence.are_regions_settled();
+        let (splits, will_split) =
+            if may_split { self.splits.plan(&mut board) } else { Default::default() };
+        if may_split {
+            leads::plan(&mut board, &will_split);
+        }
+        // While a node is away, the others' loads are not what they will be.
+        match may_level && self.silence.is_calm(map) {
+            true => self.levelling.plan(&mut board, &will_split),
+            false => self.levelling.interrupt(),
         }
         board.into_actions().chain(retirements).chain(splits).collect()
     }

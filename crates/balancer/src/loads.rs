@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Rules;
 use crate::silence::Silence;
-use crate::speed::{COST_TOLERATED, Speed};
 use crate::split::REPLICA_BUSY;
 
 /// What leading adds to a replica's work.
@@ -26,9 +25,13 @@ const RISING: f64 = 1.25;
 /// a replica from going to and fro.
 const BUSY: f64 = 0.25;
 const IDLE: f64 = 0.05;
+/// Machines of one kind differ by this much, and from minute to minute, so it is not held against them.
+const COST_TOLERATED: f64 = 1.25;
+/// From here on all of the cost is, and the operator is told. Between the two it counts by degrees.
+const COST_NOTED: f64 = 1.5;
+/// A host that withholds time for a few seconds is no reason to copy anything.
+const COST_SMOOTHING: f64 = 0.05;
 const COST_MAX: f64 = 20.0;
-/// A leader that is in its turn this much can do no more, on any node.
-const FULL_THREAD: f64 = 0.7;
 /// A node relieves another only if it is seen to be at most this part as busy.
 const ROOMY: f64 = 0.8;
 /// A node lags lastingly if it has in over this part of the last few rounds,
@@ -37,6 +40,8 @@ const LASTING: f64 = 0.55;
 const SELDOM: f64 = 0.25;
 /// A node lags alone while at most one in so many has lately lagged.
 const FEW_LAGGARDS: usize = 5;
+/// Such a node is taken to be up to this slow, since time that is lost between turns makes none look busy.
+const COST_OF_LAG: f64 = 4.0;
 /// Once relieved it looks well, and would be given its work back.
 const LONE_LAG_REMEMBERED_ROUNDS: u32 = 300;
 /// Admission counts as closed if the nodes that hold requests back take this part of them all.
@@ -87,14 +92,11 @@ pub struct Loads {
     laggards: BTreeSet<NodeId>,
     nodes: BTreeMap<NodeId, NodeLoad>,
     groups: BTreeMap<ControllerId, GroupLoad>,
-    leaders: BTreeMap<ControllerId, NodeId>,
-    /// The cores that most nodes, and the part of a thread that most replicas, need for a byte a second.
-    usual_cost: f64,
-    usual_thread: f64,
     /// Of each controller's largest replica.
     disk_bytes: BTreeMap<ControllerId, u64>,
 }
 
+#[derive(Clone, Copy)]
 struct NodeLoad {
     cores: f64,
     busy: f64,
@@ -104,9 +106,17 @@ struct NodeLoad {
     lagging: f64,
     /// Since it lagged lastingly while most others did not, and not because one replica's thread was full.
     rounds_since_lone_lag: u32,
-    speed: Speed,
+    /// What its work has lately cost it, over what that costs most nodes.
+    cost: f64,
     /// Since its replicas last changed. Copying keeps a node busy, and averages take time to follow.
     rounds_settled: u32,
+}
+
+impl NodeLoad {
+    fn slowness(&self) -> f64 {
+        let certainty = (self.cost - COST_TOLERATED) / (COST_NOTED - COST_TOLERATED);
+        1.0 + certainty.clamp(0.0, 1.0) * (self.cost - 1.0)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -116,10 +126,8 @@ pub struct GroupLoad {
     pub busy: f64,
     /// Of its busiest. The map's choice of leader may have stepped aside.
     pub leader_busy: f64,
-    /// That over its work, when all its replicas last told their times. A part begins with its whole's.
-    leader_cost: f64,
-    /// Of the last round alone.
-    pub latest_work: f64,
+    /// Its last round's work was well above `work`.
+    pub is_rising: bool,
     pub range: KeyRange,
     /// Since its range last changed.
     pub rounds: u32,
@@ -127,22 +135,9 @@ pub struct GroupLoad {
 
 impl Loads {
     pub fn new(rules: &Rules) -> Self {
-        let (latest, laggards, nodes, groups, leaders, disk_bytes) = Default::default();
-        // Until the cluster has once been calm, all the time that a node measures counts.
-        let (usual_cost, usual_thread) = (f64::MAX, 0.0);
+        let (latest, laggards, nodes, groups, disk_bytes) = Default::default();
         let (idle_work, near_limit) = (rules.idle_work.max(1) as f64, rules.near_limit);
-        Self {
-            idle_work,
-            near_limit,
-            latest,
-            laggards,
-            nodes,
-            groups,
-            leaders,
-            usual_cost,
-            usual_thread,
-            disk_bytes,
-        }
+        Self { idle_work, near_limit, latest, laggards, nodes, groups, disk_bytes }
     }
 
     pub fn hear(&mut self, from: NodeId, mut report: Report) {
@@ -152,14 +147,6 @@ impl Loads {
 
     pub fn note_lag(&mut self, node: NodeId) {
         self.laggards.insert(node);
-    }
-
-    pub fn note_leader(&mut self, controller: ControllerId, node: NodeId) {
-        self.leaders.insert(controller, node);
-    }
-
-    pub fn leader(&self, group: GroupId) -> Option<NodeId> {
-        self.leaders.get(&group.controller()?).copied()
     }
 
     pub fn disk(&self, node: NodeId) -> Option<&DiskUse> {
@@ -179,21 +166,19 @@ impl Loads {
             *most = bytes.max(*most);
         }
         map.controllers().for_each(|controller| self.smooth_group(controller, map));
-        let timed = self.groups.values().filter(|it| it.work > self.idle_work && it.busy > 0.0);
-        self.usual_thread = median(timed.map(|it| it.busy / it.work));
         for (&node, report) in &self.latest {
             let (busy, requests) = (sane(report.busy), f64::from(report.requests_per_second));
-            let first = || NodeLoad {
+            let first = NodeLoad {
                 cores: 1.0,
                 busy,
                 requests,
                 is_busy: false,
                 lagging: 0.0,
                 rounds_since_lone_lag: u32::MAX,
-                speed: Speed::default(),
+                cost: 1.0,
                 rounds_settled: 0,
             };
-            let load = self.nodes.entry(node).or_insert_with(first);
+            let load = self.nodes.entry(node).or_insert(first);
             load.cores = report.cores.max(1).into();
             load.busy += SMOOTHING * (busy - load.busy);
             load.is_busy = load.busy > if load.is_busy { IDLE } else { BUSY };
@@ -209,7 +194,7 @@ impl Loads {
         }
         // While some nodes are away or catching up, none has its usual costs.
         if silence.is_calm(map) {
-            self.judge_speeds(map, silence);
+            self.judge_speeds(map);
         }
     }
 
@@ -221,34 +206,21 @@ impl Loads {
             place.ok().map(|place| replicas[place])
         };
         let replicas = reports.map(of_replica);
-        let mut leader_busy =
-            replicas.clone().flatten().map(|it| sane(it.busy)).fold(0.0, f64::max);
+        let leader_busy = replicas.clone().flatten().map(|it| sane(it.busy)).fold(0.0, f64::max);
         let work =
             median(replicas.clone().map(|it| it.map_or(0, |it| it.log_bytes_per_second) as f64));
-        // A replica tells no time while its store warms, as a child's does for many seconds.
-        let is_timed = replicas.clone().flatten().all(|it| it.busy > 0.0);
-        let known =
-            self.groups.get(&controller).or_else(|| self.groups.get(&map.parent(controller)?));
-        let leader_cost = known.map_or(0.0, |it| it.leader_cost);
-        if !is_timed {
-            leader_busy = leader_busy.max((leader_cost * work).min(1.0));
-        }
         let busy = median(replicas.map(|it| it.map_or(0.0, |it| sane(it.busy))));
         let range = map.range(controller);
-        let first =
-            GroupLoad { work, busy, leader_busy, leader_cost, latest_work: work, range, rounds: 0 };
+        let first = GroupLoad { work, busy, leader_busy, is_rising: false, range, rounds: 0 };
         let load = self.groups.entry(controller).or_insert(first);
         if load.range != first.range {
             *load = first;
         }
         let share = SMOOTHING.max(1.0 / f64::from(load.rounds.max(1)));
         load.work += share * (work - load.work);
-        load.latest_work = work;
+        load.is_rising = work > RISING * load.work.max(self.idle_work);
         load.busy += share * (busy - load.busy);
         load.leader_busy += share * (leader_busy - load.leader_busy);
-        if is_timed && load.rounds > 0 {
-            load.leader_cost = load.leader_busy / load.work.max(self.idle_work);
-        }
         load.rounds = load.rounds.saturating_add(1);
     }
 
@@ -268,7 +240,7 @@ impl Loads {
         }
     }
 
-    fn judge_speeds(&mut self, map: &Placement, silence: &Silence) {
+    fn judge_speeds(&mut self, map: &Placement) {
         let mut work =
             BTreeMap::from_iter(self.latest.keys().map(|&it| (it, self.of_requests(it))));
         for group in map.groups() {
@@ -283,20 +255,16 @@ impl Loads {
         let enough = work.values().sum::<f64>() / (2 * work.len()) as f64;
         let working = work.iter().filter(|&(_, &work)| work >= enough);
         let usual_cost = median(working.map(|(node, &it)| cost(&self.nodes[node], it)));
-        self.usual_cost = usual_cost;
         for (node, work) in work {
             let load = self.nodes.get_mut(&node).expect("it has reported");
             // With little to do, a node's fixed costs hide its speed, and its speed does not matter.
-            let seen = match load.busy > BUSY && work >= enough / load.speed.cost().max(1.0) {
+            let seen = match load.busy > BUSY && work >= enough / load.cost.max(1.0) {
                 true => (cost(load, work) / usual_cost.max(f64::MIN_POSITIVE)).min(COST_MAX),
                 false => 1.0,
             };
+            let seen = if load.rounds_since_lone_lag == 0 { seen.max(COST_OF_LAG) } else { seen };
             if f64::from(load.rounds_settled) > 1.0 / SMOOTHING {
-                load.speed.note_round(
-                    seen,
-                    load.rounds_since_lone_lag == 0,
-                    silence.is_aside(node),
-                );
+                load.cost += COST_SMOOTHING * (seen - load.cost);
             }
         }
     }
@@ -312,24 +280,7 @@ impl Loads {
     }
 
     pub fn is_rising(&self, group: GroupId) -> bool {
-        let load = group.controller().and_then(|it| self.of_group(it));
-        load.is_some_and(|it| it.latest_work > RISING * it.work.max(self.idle_work))
-    }
-
-    /// The last round's work over the smoothed figure, for the whole cluster. It is at least 1.
-    pub fn rise(&self) -> f64 {
-        let sum = |of: fn(&GroupLoad) -> f64| self.groups.values().map(of).sum::<f64>();
-        (sum(|it| it.latest_work) / sum(|it| it.work).max(self.idle_work)).max(1.0)
-    }
-
-    pub fn is_full(&self, group: GroupId) -> bool {
-        let load = group.controller().and_then(|it| self.of_group(it));
-        load.is_some_and(|it| it.leader_busy > FULL_THREAD)
-    }
-
-    /// The part of its thread that so much work would take most controllers' replicas.
-    pub fn usual_thread_for(&self, work: f64) -> f64 {
-        work * self.usual_thread
+        group.controller().and_then(|it| self.of_group(it)).is_some_and(|it| it.is_rising)
     }
 
     pub fn is_idle(&self, group: GroupId) -> bool {
@@ -358,23 +309,20 @@ impl Loads {
         (requests * REQUEST_BYTES - self.idle_work).max(0.0)
     }
 
-    /// Near its limit, this is 1. Time counts only as far as the node's `share` of the work explains it.
-    pub fn pressure(&self, node: NodeId, share: f64) -> f64 {
-        let busy = self.busy(node).min(COST_TOLERATED * (share * self.usual_cost));
-        if self.near_limit > 0.0 { busy / self.near_limit } else { f64::INFINITY }
+    /// Near its limit, this is 1.
+    pub fn pressure(&self, node: NodeId) -> f64 {
+        if self.near_limit > 0.0 { self.busy(node) / self.near_limit } else { f64::INFINITY }
     }
 
-    /// The share that would bring a usual node near its limit.
-    pub fn share_at_limit(&self) -> f64 {
-        self.near_limit / self.usual_cost.max(f64::MIN_POSITIVE)
-    }
-
-    /// Whether `to` is seen to have room that `from` lacks. In an overload of the whole cluster the nodes
-    /// lag together or by turns, and no move would add a core.
-    pub fn could_relieve(&self, from: NodeId, to: NodeId) -> bool {
+    /// Whether `from` is what holds requests back, and `to` is not. In an overload of the whole cluster
+    /// the nodes lag together or by turns, and no move would add a core.
+    pub fn would_cure_a_lag(&self, from: NodeId, to: NodeId) -> bool {
         let lagging = |node| self.nodes.get(&node).map_or(0.0, |load| load.lagging);
         let lags_alone = self.nodes.get(&from).is_some_and(|load| load.rounds_since_lone_lag == 0);
-        lags_alone && lagging(to) <= SELDOM * lagging(from) || self.is_clearly_roomier(to, from)
+        self.is_busy(from)
+            && self.keeps_lagging(from)
+            && lagging(to) <= SELDOM * lagging(from)
+            && (lags_alone || self.is_clearly_roomier(to, from))
     }
 
     pub fn keeps_lagging(&self, node: NodeId) -> bool {
@@ -388,7 +336,7 @@ impl Loads {
     }
 
     /// Shares are only reckoned, so these two say what has been measured.
-    fn is_clearly_roomier(&self, node: NodeId, than: NodeId) -> bool {
+    pub fn is_clearly_roomier(&self, node: NodeId, than: NodeId) -> bool {
         self.busy(node) <= ROOMY * self.busy(than)
     }
 
@@ -404,18 +352,14 @@ impl Loads {
         self.idle_work
     }
 
-    pub fn cores(&self, node: NodeId) -> f64 {
-        self.nodes.get(&node).map_or(1.0, |load| load.cores)
-    }
-
     /// In the cores of a usual machine.
     pub fn capacity(&self, node: NodeId) -> f64 {
-        self.nodes.get(&node).map_or(1.0, |load| load.cores / load.speed.slowness())
+        self.nodes.get(&node).map_or(1.0, |load| load.cores / load.slowness())
     }
 
     /// As a part of a usual node's.
     pub fn speed_if_slow(&self, node: NodeId) -> Option<f64> {
-        self.nodes.get(&node)?.speed.if_slow()
+        self.nodes.get(&node).filter(|load| load.cost > COST_NOTED).map(|load| 1.0 / load.cost)
     }
 
     fn busy(&self, node: NodeId) -> f64 {

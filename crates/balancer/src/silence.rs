@@ -61,11 +61,6 @@ impl Silence {
         self.nodes.entry(node).or_default().probation = PROBATION_ROUNDS;
     }
 
-    /// In this round.
-    pub fn is_aside(&self, node: NodeId) -> bool {
-        self.of(node).probation + 1 >= PROBATION_ROUNDS
-    }
-
     pub fn is_on_probation(&self, node: NodeId) -> bool {
         self.of(node).probation > 0
     }
@@ -128,11 +123,6 @@ impl Silence {
 
     pub fn can_store(&self, node: NodeId) -> bool {
         self.of(node).can_store && !self.is_away(node)
-    }
-
-    /// It has reported in this very round. A region's loss overloads the others before its nodes count as away.
-    pub fn is_present(&self, node: NodeId) -> bool {
-        self.of(node).silent <= 1
     }
 
     pub fn is_away(&self, node: NodeId) -> bool {

@@ -164,24 +164,20 @@ impl Cluster {
             match action {
                 Action::Place(step) => self.map.take(step).unwrap(),
                 Action::Retire(node) => self.map.set_standing(node, Standing::Retired).unwrap(),
-                Action::Split { parent, leader } if self.carries_out_splits => {
-                    let group = self.split(parent).into();
-                    self.map.take(Step::Prefer { group, leader }).unwrap();
-                }
-                Action::Split { .. } => {}
+                Action::Split(parent) if self.carries_out_splits => self.split(parent),
+                Action::Split(_) => {}
             }
         }
         actions
     }
 
-    fn split(&mut self, parent: ControllerId) -> ControllerId {
+    fn split(&mut self, parent: ControllerId) {
         let (child, keys) = (ControllerId(self.work.len() as u16), self.map.range(parent));
         let at = Key(keys.first.0.midpoint(keys.last.0));
         self.map.take(self.map.split_step(parent, None)).unwrap();
         self.map.take(Step::ConfirmSplit(Split { parent, child, at })).unwrap();
         self.work[usize::from(parent.0)] /= 2.0;
         self.work.push(self.work[usize::from(parent.0)]);
-        child
     }
 
     /// Runs them, and gives the round of each split and of each change of a preferred leader.
@@ -191,8 +187,7 @@ impl Cluster {
         };
         let in_round = |round| {
             let before = leaders(&self.map);
-            let splits =
-                self.round().iter().filter(|it| matches!(it, Action::Split { .. })).count();
+            let splits = self.round().iter().filter(|it| matches!(it, Action::Split(_))).count();
             let changes = before.into_iter().zip(leaders(&self.map)).filter(|(a, b)| a != b);
             std::iter::repeat_n(round, splits + changes.count())
         };
@@ -218,12 +213,6 @@ impl Cluster {
         let regions = |it| self.map.replicas(it).nodes().map(|node| self.map.region(node));
         self.map.controllers().map(|it| BTreeSet::from_iter(regions(it)).len()).collect()
     }
-}
-
-/// The controllers that are ordered to split.
-fn parents(actions: Vec<Action>) -> Vec<ControllerId> {
-    let parent = |it| if let Action::Split { parent, .. } = it { Some(parent) } else { None };
-    actions.into_iter().filter_map(parent).collect()
 }
 
 fn moves(actions: Vec<Action>) -> usize {
@@ -303,7 +292,7 @@ fn machines_that_lag_under_a_full_controller_are_slow_neither_before_it_splits_n
     cluster.run(10);
     cluster.work[5] *= 9.0;
     cluster.lags_above.extend(cluster.map.replicas(parent).nodes().map(|node| (node, 0.0)));
-    assert!((0..30).any(|_| parents(cluster.round()).contains(&parent)));
+    assert!((0..30).any(|_| cluster.round().contains(&Action::Split(parent))));
     assert_eq!(cluster.balancer.findings(&cluster.map).slow, []);
     cluster.split(parent);
     cluster.lags_above.clear();
@@ -409,107 +398,13 @@ fn a_node_that_leads_all_parts_of_a_controller_shares_them_out_though_no_copy_en
 }
 
 #[test]
-fn halves_whose_nodes_have_no_core_to_spare_are_moved_apart_before_either_is_split_again() {
-    let mut cluster = Cluster::new(9, 1, Layout::Spread);
-    (cluster.work[0], cluster.holds_back_above) = (18.0 * USUAL_WORK, 0.9);
-    (cluster.carries_out_splits, cluster.thread_share) = (true, 0.25);
-    for round in 0..30 {
-        let [first, last] = [0, cluster.work.len() as u16 - 1].map(ControllerId);
-        let [lower, upper] = [first, last].map(|it| *cluster.map.replicas(it));
-        let are_together = last.0 == 1 && lower.nodes().any(|node| upper.serves(node));
-        assert!(parents(cluster.round()).is_empty() || !are_together, "round {round}");
-    }
-    assert!(!cluster.is_overloaded());
-}
-
-/// It is one hot object, so no split helps either. Whichever node leads it looks slow, and lags.
-#[test]
-fn the_lead_of_a_controller_whose_thread_is_full_stays_where_it_is() {
-    let (mut cluster, group) = (Cluster::new(3, 1, Layout::Spread), ControllerId(0));
-    let leader = cluster.map.replicas(group).preferred_leader;
-    (cluster.work[0], cluster.thread_share) = (3.0 * USUAL_WORK, 5.0);
-    (cluster.speeds, cluster.holds_back_above) = ([(leader, 0.3)].into(), 0.6);
-    for round in 0..200 {
-        cluster.round();
-        assert_eq!(cluster.map.replicas(group).preferred_leader, leader, "round {round}");
-    }
-}
-
-#[test]
-fn a_machine_that_has_lagged_alone_is_given_no_lead_in_an_overload() {
-    let (mut cluster, slow) = (Cluster::new(24, 48, Layout::Spread), NodeId(4));
-    cluster.copies_never_end = true;
-    cluster.run(10);
-    let leads = |cluster: &Cluster| {
-        let is_led = |&it: &ControllerId| cluster.map.replicas(it).preferred_leader == slow;
-        cluster.map.controllers().filter(is_led).count()
-    };
-    cluster.lags_above.insert(slow, 0.0);
-    cluster.run(40);
-    let (relieved, neighbour) = (leads(&cluster), NodeId(3));
-    cluster.lags_above = cluster.map.nodes().map(|it| (it, f64::INFINITY)).collect();
-    cluster.lags_above.insert(neighbour, 0.0);
-    cluster.holds_back_above = 0.0;
-    for round in 0..100 {
-        cluster.round();
-        assert!(leads(&cluster) <= relieved, "round {round}");
-    }
-}
-
-#[test]
-fn a_replica_that_leads_in_place_of_the_preferred_one_is_not_moved_for_the_sake_of_load() {
-    let (mut cluster, stand_in) = (Cluster::new(24, 60, Layout::Spread), NodeId(4));
-    let led = Vec::from_iter(cluster.map.groups_on(stand_in).filter_map(GroupId::controller));
-    led.iter().for_each(|&it| cluster.balancer.note_leader(it, stand_in));
-    cluster.work[usize::from(led[0].0)] *= 4.0;
-    assert!(moves(cluster.run(60)) > 0);
-    assert!(led.iter().all(|&it| cluster.map.replicas(it).serves(stand_in)));
-}
-
-/// One copyset has all the work, and the only other one with room on its disks has none.
-#[test]
-fn a_node_whose_controllers_are_idle_is_given_no_more_than_half_as_many_again() {
-    let (mut cluster, [busy, idle]) = (Cluster::new(12, 48, Layout::Spread), [0, 3].map(NodeId));
-    for controller in cluster.map.controllers() {
-        let replicas = cluster.map.replicas(controller);
-        cluster.work[usize::from(controller.0)] =
-            if replicas.serves(busy) { USUAL_WORK } else { 0.0 };
-    }
-    cluster.speeds = (0..3).map(|it| (NodeId(it), 0.3)).collect();
-    cluster.small_disks = (6..12).map(|it| (NodeId(it), 0)).collect();
-    cluster.small_disks.extend((0..3).map(|it| (NodeId(it), 0)));
-    cluster.run(200);
-    assert!((13..=18).contains(&cluster.controllers_on(idle)), "{}", cluster.controllers_on(idle));
-}
-
-#[test]
-fn nothing_is_split_in_the_rounds_before_a_region_counts_as_lost() {
-    let mut cluster = Cluster::new(24, 60, Layout::Spread);
-    cluster.holds_back_above = 0.0;
-    cluster.run(10);
-    cluster.dead = cluster.map.nodes_in(cluster.map.region(NodeId(0))).collect();
-    cluster.work[5] *= 40.0;
-    assert_eq!(cluster.run(10), []);
-}
-
-#[test]
-fn a_controller_is_not_split_while_one_of_its_nodes_catches_up() {
-    let (mut cluster, large) = (Cluster::new(24, 60, Layout::Spread), ControllerId(5));
-    cluster.unready = Some(cluster.map.replicas(large).node(0));
-    (cluster.work[5], cluster.thread_share) = (3.0 * USUAL_WORK, 3.0);
-    assert_eq!(parents(cluster.run(60)), []);
-    cluster.unready = None;
-    assert_eq!(parents(cluster.run(10)), [large]);
-}
-
-#[test]
 fn in_an_overload_a_split_does_not_wait_for_another_to_end() {
     let mut cluster = Cluster::new(24, 60, Layout::Spread);
     cluster.holds_back_above = 0.0;
     cluster.run(10);
     cluster.map.take(cluster.map.split_step(ControllerId(0), None)).unwrap();
     cluster.work[5] *= 12.0;
-    assert!(parents(cluster.run(8)).contains(&ControllerId(5)));
+    assert!(cluster.run(8).contains(&Action::Split(ControllerId(5))));
 }
 
 #[test]
@@ -520,7 +415,7 @@ fn a_large_controller_is_split_for_its_leaders_sake_though_the_map_prefers_anoth
         let replicas = *cluster.map.replicas(large);
         cluster.stand_in =
             replicas.other_than(replicas.preferred_leader).next().filter(|_| has_stand_in);
-        assert_eq!(parents(cluster.run(20)).contains(&large), has_stand_in);
+        assert_eq!(cluster.run(20).contains(&Action::Split(large)), has_stand_in);
     }
 }
 
@@ -561,7 +456,7 @@ fn a_full_controller_is_not_split_if_no_node_has_a_core_to_spare() {
         let mut cluster = Cluster::new(6, 4, Layout::Spread);
         cluster.speeds = cluster.map.nodes().map(|node| (node, speed)).collect();
         cluster.thread_share = 12.0;
-        cluster.run(30).iter().any(|it| matches!(it, Action::Split { .. }))
+        cluster.run(30).iter().any(|it| matches!(it, Action::Split(_)))
     };
     assert_eq!([1.0, 0.1].map(splits), [true, false]);
 }
@@ -807,9 +702,9 @@ fn only_a_large_controller_of_a_busy_cluster_is_split() {
         let mut cluster = Cluster::new(24, 60, Layout::Spread);
         cluster.work.fill(usual);
         cluster.work[5] *= 6.0;
-        parents(cluster.run(30))
+        Vec::from_iter(cluster.run(30).into_iter().filter(|it| matches!(it, Action::Split(_))))
     };
-    assert_eq!(splits(USUAL_WORK), [ControllerId(5)]);
+    assert_eq!(splits(USUAL_WORK), [Action::Split(ControllerId(5))]);
     assert_eq!(splits(USUAL_WORK / 5.0), []);
 }
 
@@ -818,8 +713,7 @@ fn only_a_large_controller_of_a_busy_cluster_is_split() {
 fn a_split_that_comes_to_nothing_is_ordered_ever_less_often() {
     let mut cluster = Cluster::new(24, 60, Layout::Spread);
     cluster.work[5] *= 6.0;
-    let orders =
-        cluster.run(1_000).into_iter().filter(|it| matches!(it, Action::Split { .. })).count();
+    let orders = cluster.run(1_000).into_iter().filter(|it| matches!(it, Action::Split(_))).count();
     assert!((4..=6).contains(&orders), "{orders}");
 }
 
@@ -835,7 +729,7 @@ fn a_large_controller_is_split_before_it_is_moved_and_few_move_at_once() {
         let actions = cluster.round();
         assert!(cluster.controllers_moving() <= 36 / 2);
         assert_eq!(cluster.map.replicas(large).wanted, before.wanted);
-        parents(actions).contains(&large)
+        actions.contains(&Action::Split(large))
     });
     assert!(is_split);
 }
@@ -849,7 +743,7 @@ fn a_controller_that_fills_up_while_it_moves_is_called_back_and_split() {
     let moving = cluster.map.controllers().find(|&it| cluster.map.replicas(it).is_moving());
     let large = moving.unwrap();
     cluster.work[usize::from(large.0)] *= 9.0;
-    assert!(parents(cluster.run(20)).contains(&large));
+    assert!(cluster.run(20).contains(&Action::Split(large)));
 }
 
 #[test]
@@ -861,7 +755,7 @@ fn a_full_controller_is_split_while_a_machine_is_away_unless_that_is_one_of_its_
         let away = cluster.map.nodes().find(|&it| cluster.map.replicas(large).hosts(it) == is_own);
         cluster.dead.extend(away);
         cluster.work[5] *= 9.0;
-        assert_eq!(parents(cluster.run(20)).contains(&large), !is_own);
+        assert_eq!(cluster.run(20).contains(&Action::Split(large)), !is_own);
     }
 }
 
@@ -875,7 +769,7 @@ fn nothing_is_split_until_a_region_that_returns_has_had_time_to_catch_up() {
     assert_eq!(cluster.run(40), []);
     cluster.dead.clear();
     assert_eq!(cluster.run(25), []);
-    assert!(parents(cluster.run(15)).contains(&ControllerId(5)));
+    assert!(cluster.run(15).contains(&Action::Split(ControllerId(5))));
 }
 
 #[test]

@@ -1,13 +1,6 @@
 //! The allocator and its options. journal/the-runtime.md has what each gains and costs.
 
 use std::ffi::CStr;
-use std::ptr::null_mut;
-use std::thread;
-use std::time::Duration;
-
-use hopwire_machine::memory;
-
-const WATCH_EVERY: Duration = Duration::from_millis(50);
 
 /// Tasks move between threads, so most blocks are freed by another than made them. jemalloc reuses
 /// such a block at once, while it is still in that core's cache.
@@ -27,26 +20,3 @@ const OPTIONS: &CStr = c"lg_extent_max_active_fit:20,\
 #[expect(unsafe_code, reason = "jemalloc reads its options from this symbol, as a C string")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static ALLOCATOR_OPTIONS: &u8 = &OPTIONS.to_bytes_with_nul()[0];
-
-/// The freed memory that is kept for a minute can be half as much again as is in use. So from now on it is
-/// given back at once, whenever this process has taken three quarters of its limit.
-pub fn mind_the_limit() -> std::io::Result<()> {
-    let most = memory::own_limit() / 4 * 3;
-    let watch = move || {
-        while let Some(taken) = memory::anonymous() {
-            if taken > most {
-                give_back_freed_memory();
-            }
-            thread::sleep(WATCH_EVERY);
-        }
-    };
-    thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
-}
-
-#[expect(unsafe_code, reason = "jemalloc is controlled through C")]
-fn give_back_freed_memory() {
-    // The number stands for all arenas.
-    let command = c"arena.4096.purge";
-    // SAFETY: the name ends in a zero, and this command reads and writes no value.
-    unsafe { tikv_jemalloc_sys::mallctl(command.as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
-}

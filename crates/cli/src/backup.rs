@@ -13,7 +13,7 @@ use crate::connection::Connection;
 use crate::interrupt::{ignore_reloads, unless_interrupted};
 
 /// They only fetch. The folder is written by the main thread, whose syncs thus delay no ping.
-const FETCHING_THREADS: usize = 4;
+const FETCHING_THREADS: usize = 2;
 
 #[derive(clap::Args)]
 pub struct Args {

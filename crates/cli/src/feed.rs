@@ -47,8 +47,7 @@ async fn print(args: &Args, place: &mut Option<String>) -> Result<()> {
     let kinds = Vec::from_iter(args.kinds.iter().map(String::as_str));
     let (after, at) = (args.after.as_deref(), args.at.as_deref());
     let options = FeedOptions { after, at, kinds: &kinds, follow: args.follow };
-    let mut feed =
-        args.connection.client()?.spreading_feeds().read_feed_as::<Box<RawValue>>(options);
+    let mut feed = args.connection.client()?.read_feed_as::<Box<RawValue>>(options);
     while output::loss().is_none()
         && let Some(page) = feed.next().await?
     {

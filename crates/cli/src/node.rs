@@ -152,7 +152,6 @@ pub fn serve(
     if let Some(cause) = hopwire_vm::obstacle_to_native_code() {
         tracing::warn!(cause, "programs are interpreted, which is slow; allow executable memory");
     }
-    crate::allocator::mind_the_limit()?;
     hopwire_server::run(NodeOptions {
         config,
         config_folder,

@@ -22,11 +22,6 @@ pub struct Args {
     /// Even if that version lacks a later tally. Only if it destroys no such object, or the tally is unused
     #[arg(long)]
     past_tallies: bool,
-    // Gains a rollback of a release that began to post an existing message. Off because the earlier handler
-    // may trust its caller. See journal/bugs/letter-runs-an-operators-message.md.
-    /// Even if that version would run letters for a message that it does not mark `posted`
-    #[arg(long)]
-    unposted_letters: bool,
     // Gains a way to retire a rule, or to go back to a version from before it. Off because that version can
     // make and destroy money. Turn it on only when that is meant. See journal/conserved-tallies.md.
     /// Even if that version does not conserve a tally that the one in force does
@@ -51,8 +46,8 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     else {
         bail!("give --to one of these versions:{}", listing(&client, &versions).await?);
     };
-    let Args { past_tallies, unposted_letters, drop_rules, .. } = args;
-    let accepted = Accepted { past_tallies, unposted_letters, drop_rules, ..Accepted::default() };
+    let Args { past_tallies, drop_rules, .. } = args;
+    let accepted = Accepted { past_tallies, drop_rules, ..Accepted::default() };
     let deployed = client.roll_back_accepting(hash, accepted).await?;
     for message in undeliverable(schema, &versions) {
         eprintln!(

@@ -56,17 +56,7 @@ pub async fn run(args: Args) -> Result<ExitCode> {
     }
     let (object, message) = args.object.zip(args.message).expect("they are required");
     let arguments = args.arguments.by_name()?;
-    let is_chosen = args.key.is_some();
     let (client, key) = with_key(args.connection.client()?, args.key);
-    if is_chosen
-        && let Some(sender) = other_callers::find_earlier_sender(&client, &object, &key).await
-    {
-        eprintln!(
-            "error: {sender} has already sent to {object} with the key {key:?}, and for you it would \
-             run again. For that send's answer, use a token with that name. To pay again, choose a new key"
-        );
-        return Ok(exit::REJECTED.into());
-    }
     let outcome = client.send_with_key(&object, &message, &arguments, &key).await;
     if args.json {
         let mut answer = serde_json::to_value(&outcome)?;

@@ -16,9 +16,6 @@ const NEAR: Duration = Duration::from_millis(5);
 /// The first pays for the connection, and any may meet a busy moment, so the quickest counts.
 const ROUND_TRIPS_PER_MEASUREMENT: usize = 3;
 
-/// The lower the better: whether a node is barred or silent and when it failed, and then how far it is.
-type Rank = ((bool, bool, Option<Instant>), Duration);
-
 impl Client {
     /// The first near node that has not failed lately, or else the one that failed longest ago.
     /// Silent ones come last. One that has stepped aside passes on what it does not want.
@@ -29,39 +26,25 @@ impl Client {
     /// The same for the first turn. Later turns go round the other nodes that are as good.
     pub(crate) fn endpoint_in_turn(&self, turn: usize) -> Arc<Endpoint> {
         let endpoints = self.endpoints.current();
-        let rank = |endpoint: &Arc<Endpoint>| self.rank(endpoint);
-        let worst = self.worst_rank_in_turn(&endpoints);
-        let found = endpoints.iter().filter(|endpoint| rank(endpoint) <= worst);
+        let rank = |endpoint: &Arc<Endpoint>| {
+            let health = endpoint.health();
+            let round_trip = health.round_trip().filter(|_| self.prefers_nearest());
+            (
+                (self.is_barred(&endpoint.url), health.is_silent(), health.standing_failure()),
+                round_trip.unwrap_or(Duration::MAX),
+            )
+        };
+        let best = endpoints.iter().map(rank).min().unwrap_or_default();
+        let good_enough = (best.0, best.1.saturating_add(NEAR));
+        let found = endpoints.iter().filter(|endpoint| rank(endpoint) <= good_enough);
         let found = found.cycle().nth(turn % (endpoints.len() * endpoints.len()));
         let found = found.unwrap_or(&endpoints[0]);
         if found.health().wants_another() {
             return found.clone();
         }
-        let others =
-            endpoints.iter().filter(|&it| !Arc::ptr_eq(it, found) && rank(it).0 <= worst.0);
+        let others = endpoints.iter().filter(|&it| !Arc::ptr_eq(it, found) && rank(it).0 <= best.0);
         let willing = others.filter(|it| it.health().wants_another());
         willing.min_by_key(|it| rank(it)).unwrap_or(found).clone()
-    }
-
-    /// How many nodes the turns go round.
-    pub(crate) fn nodes_in_turn(&self) -> usize {
-        let endpoints = self.endpoints.current();
-        let worst = self.worst_rank_in_turn(&endpoints);
-        endpoints.iter().filter(|endpoint| self.rank(endpoint) <= worst).count()
-    }
-
-    fn worst_rank_in_turn(&self, endpoints: &[Arc<Endpoint>]) -> Rank {
-        let best = endpoints.iter().map(|endpoint| self.rank(endpoint)).min().unwrap_or_default();
-        (best.0, best.1.saturating_add(NEAR))
-    }
-
-    fn rank(&self, endpoint: &Endpoint) -> Rank {
-        let health = endpoint.health();
-        let round_trip = health.round_trip().filter(|_| self.prefers_nearest());
-        (
-            (self.is_barred(&endpoint.url), health.is_silent(), health.standing_failure()),
-            round_trip.unwrap_or(Duration::MAX),
-        )
     }
 
     /// Starts those that are due. A client that is not used sends none.

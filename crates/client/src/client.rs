@@ -167,7 +167,7 @@ impl Client {
         let endpoints = Endpoints::new(urls)?;
         let following = match self.following {
             Following::Always => Following::Always,
-            Following::UnlessProxied | Following::ForAFeed | Following::Never => Following::Never,
+            Following::UnlessProxied | Following::Never => Following::Never,
         };
         let client = Self { silence: None, endpoints, following, ..self.clone() };
         Ok(client.with_trust(self.endpoints.trust()))

@@ -17,8 +17,6 @@ use crate::{Client, Error, Trust};
 const ASK_EVERY: Duration = Duration::from_secs(5);
 /// Each costs a connection, and a cluster may have a thousand.
 const NODES_PER_REGION: usize = 3;
-/// A node gives a caller one thread, which writes about 45,000 transactions of a feed a second.
-const NODES_PER_REGION_FOR_A_FEED: usize = 8;
 
 /// Whether a client uses the nodes that the cluster lists.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -26,8 +24,6 @@ pub(crate) enum Following {
     Never,
     /// If the cluster lists none of a client's URLs, they are a proxy's or a tunnel's.
     UnlessProxied,
-    /// The same, but only once a feed is behind.
-    ForAFeed,
     Always,
 }
 
@@ -41,8 +37,6 @@ pub(crate) struct Endpoints {
     /// At most one of these two is set by the first list that a client hears.
     is_following: AtomicBool,
     is_proxied: AtomicBool,
-    /// A feed has had more to read than it could ask for at once.
-    wants_more: AtomicBool,
     /// Each client ranks the nodes in an order of its own (rendezvous hashing). So clients spread
     /// evenly, and a node that joins takes its share of them and moves no others.
     order: RandomState,
@@ -91,17 +85,12 @@ impl Endpoints {
             next_asking: made_at.into(),
             is_following: false.into(),
             is_proxied: false.into(),
-            wants_more: false.into(),
             order: RandomState::new(),
         })
     }
 
     pub fn is_following(&self) -> bool {
         self.is_following.load(Ordering::Relaxed)
-    }
-
-    pub fn want_more(&self) {
-        self.wants_more.store(true, Ordering::Relaxed);
     }
 
     pub fn is_alone(&self) -> bool {
@@ -129,15 +118,11 @@ impl Endpoints {
     fn follow(&self, NodeList { mut nodes, .. }: NodeList) {
         nodes.sort_by_key(|node| self.order.hash_one(&node.url));
         let (before, mut after, mut taken) = (self.current(), Vec::new(), BTreeMap::new());
-        let wanted = match self.wants_more.load(Ordering::Relaxed) {
-            true => NODES_PER_REGION_FOR_A_FEED,
-            false => NODES_PER_REGION,
-        };
         for node in nodes.iter().filter(|node| !node.leaving) {
             let Ok(new) = Endpoint::new(&node.url) else { continue };
             let in_region = taken.entry(&node.region).or_insert(0);
             // Behind a proxy that ends TLS, the token must not start to travel in the clear.
-            if *in_region < wanted && new.scheme == self.given[0].scheme {
+            if *in_region < NODES_PER_REGION && new.scheme == self.given[0].scheme {
                 *in_region += 1;
                 let known = before.iter().find(|known| known.url == new.url).cloned();
                 after.push(known.unwrap_or_else(|| new.trusting(self.trust()).into()));
@@ -163,26 +148,14 @@ impl Client {
         self.with_silence(Self::FAILOVER_SILENCE).preferring_nearest()
     }
 
-    /// Lets a [pinned](Self::pinned_to) client follow the nodes once a feed has more to read than it can
-    /// ask for at once, unless it is behind a proxy.
-    #[must_use]
-    pub fn spreading_feeds(mut self) -> Self {
-        if self.following == Following::Never {
-            self.following = Following::ForAFeed;
-        }
-        self
-    }
-
     pub(crate) fn discover_if_due(&self) {
-        let is_direct = !self.endpoints.is_proxied.load(Ordering::Relaxed);
-        let wants_more = self.endpoints.wants_more.load(Ordering::Relaxed);
         let is_wanted = match self.following {
             Following::Never => false,
             // A short-lived client would gain nothing from connections to further nodes.
             Following::UnlessProxied => {
-                is_direct && (wants_more || self.endpoints.made_at.elapsed() >= ASK_EVERY)
+                !self.endpoints.is_proxied.load(Ordering::Relaxed)
+                    && self.endpoints.made_at.elapsed() >= ASK_EVERY
             }
-            Following::ForAFeed => is_direct && wants_more,
             Following::Always => true,
         };
         if !is_wanted {
@@ -212,7 +185,7 @@ impl Client {
 
     async fn hear_of_nodes(&self, asked: &Endpoint, list: NodeList) {
         let endpoints = &self.endpoints;
-        if self.following != Following::Always && !endpoints.is_following() {
+        if self.following == Following::UnlessProxied && !endpoints.is_following() {
             if !endpoints.has_any_given_in(&list) {
                 return endpoints.is_proxied.store(true, Ordering::Relaxed);
             }

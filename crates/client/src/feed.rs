@@ -5,9 +5,6 @@
 //! where the one before it ends, so no suggestion can cause a gap or a repeat.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -16,13 +13,8 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::client::escaped;
 use crate::{Client, Cursor, Error, FeedPage, Transaction};
 
-/// Each holds a page, of a few megabytes at most unless one transaction is larger. A page takes a busy
-/// cluster up to half a second, so 150,000 transactions a second need nearly the most.
-const SPANS: RangeInclusive<usize> = 16..=64;
-/// More would only wait for the node's permits to scan.
-const SPANS_PER_NODE: usize = 8;
-/// A span that turns out to be too long fetches so many further pages before its turn has come.
-const RESTS_AHEAD: u8 = 2;
+/// Each holds a page, of a few megabytes at most unless one transaction is larger.
+const SPANS_MAX: usize = 16;
 const PAGE_TRANSACTIONS: u32 = 10_000;
 
 /// Which part of the feed to read. The default is all of it, up to the present.
@@ -38,22 +30,17 @@ pub struct FeedOptions<'a> {
     pub follow: bool,
 }
 
-/// A reader of the feed. It fetches and decodes pages ahead in the background: 16, or up to 64 if
-/// it has many nodes to ask.
+/// A reader of the feed. It fetches and decodes up to 16 pages ahead, in the background.
 pub struct Feed<T = Transaction> {
-    source: Arc<Source>,
+    client: Client,
+    /// As it stands in a query.
+    kinds: String,
     /// Every transaction up to here has been returned.
     place: Option<String>,
     end: End,
     /// They follow `place` and each other.
     spans: VecDeque<Span<T>>,
-}
-
-struct Source {
-    client: Client,
-    /// As it stands in a query.
-    kinds: String,
-    requests: AtomicUsize,
+    requests: usize,
 }
 
 enum End {
@@ -67,13 +54,7 @@ enum End {
 struct Span<T> {
     /// `None` if it goes to the feed's end. Such a span is asked for only when there is no other.
     through: Option<String>,
-    page: AbortOnDropHandle<Result<Fetched<T>, Error>>,
-}
-
-struct Fetched<T> {
-    answer: Answer<T>,
-    /// What the page has left of its span, if that has been asked for.
-    rest: Option<Span<T>>,
+    page: AbortOnDropHandle<Result<Answer<T>, Error>>,
 }
 
 /// Nodes of earlier releases give neither `at` nor `ahead`.
@@ -106,8 +87,8 @@ impl Client {
             None if follow => End::Never,
             None => End::Present,
         };
-        let source = Arc::new(Source { client: self.clone(), kinds, requests: 0.into() });
-        Feed { source, place: after.map(String::from), end, spans: VecDeque::new() }
+        let (client, place) = (self.clone(), after.map(String::from));
+        Feed { client, kinds, place, end, spans: VecDeque::new(), requests: 0 }
     }
 }
 
@@ -119,24 +100,18 @@ impl<T: DeserializeOwned + Send + 'static> Feed<T> {
     pub async fn next(&mut self) -> Result<Option<FeedPage<T>>, Error> {
         match self.end {
             End::Reached => return Ok(None),
-            End::Present => self.end = End::At(self.source.client.now().await?),
+            End::Present => self.end = End::At(self.client.now().await?),
             End::At(_) | End::Never => {}
         }
-        let (through, Fetched { answer, rest }) = self.first_span().await?;
-        let is_outgrown = through.as_ref().is_some_and(|it| answer.leaves_much_before(it));
-        let Answer { transactions, next, caught_up, at, ahead } = answer;
+        let (through, Answer { transactions, next, caught_up, at, ahead }) =
+            self.first_span().await?;
         self.place = Some(next.clone());
         let reaches_end = caught_up && through.is_none();
         match (through, &mut self.end) {
             (None, End::At(_)) if caught_up => self.end = End::Reached,
             // A date becomes an identifier, which can be compared with the suggestions.
             (None, End::At(end)) => at.into_iter().for_each(|at| *end = at),
-            // The traffic has grown, and the later spans are too long as well.
-            (Some(_), _) if is_outgrown => self.spans.clear(),
-            (through @ Some(_), _) if !caught_up => {
-                let rest = rest.unwrap_or_else(|| self.ask(self.place.clone(), through));
-                self.spans.push_front(rest);
-            }
+            (Some(through), _) if !caught_up => self.ask_for_rest(through, &ahead),
             _ => {}
         }
         self.read_ahead(ahead);
@@ -144,7 +119,7 @@ impl<T: DeserializeOwned + Send + 'static> Feed<T> {
     }
 
     /// Where the first span ends, and its first page.
-    async fn first_span(&mut self) -> Result<(Option<String>, Fetched<T>), Error> {
+    async fn first_span(&mut self) -> Result<(Option<String>, Answer<T>), Error> {
         loop {
             if self.spans.is_empty() {
                 let span = self.ask(self.place.clone(), None);
@@ -165,6 +140,16 @@ impl<T: DeserializeOwned + Send + 'static> Feed<T> {
         }
     }
 
+    /// If much of a span is left, the traffic has grown, and the later spans are too long as well.
+    fn ask_for_rest(&mut self, through: String, ahead: &[String]) {
+        if ahead.get(2).is_some_and(|cut| *cut < through) {
+            self.spans.clear();
+        } else {
+            let rest = self.ask(self.place.clone(), Some(through));
+            self.spans.push_front(rest);
+        }
+    }
+
     fn read_ahead(&mut self, mut cuts: Vec<String>) {
         match &self.end {
             End::Reached => return,
@@ -172,12 +157,8 @@ impl<T: DeserializeOwned + Send + 'static> Feed<T> {
             End::Present | End::Never => {}
         }
         let mut asked = self.spans.back().map_or(&self.place, |last| &last.through).clone();
-        let room = (SPANS_PER_NODE * self.source.client.nodes_in_turn())
-            .clamp(*SPANS.start(), *SPANS.end());
         for cut in cuts.into_iter().map(Some) {
-            if cut > asked && self.spans.len() >= room {
-                self.source.client.endpoints.want_more();
-            } else if cut > asked {
+            if cut > asked && self.spans.len() < SPANS_MAX {
                 let span = self.ask(std::mem::replace(&mut asked, cut.clone()), cut);
                 self.spans.push_back(span);
             }
@@ -188,44 +169,21 @@ impl<T: DeserializeOwned + Send + 'static> Feed<T> {
         }
     }
 
-    fn ask(&self, after: Option<String>, through: Option<String>) -> Span<T> {
-        let end = if let End::At(cut) = &self.end { Some(cut.as_str()) } else { None };
-        self.source.ask(after.as_deref(), through, end, RESTS_AHEAD)
-    }
-}
-
-impl Source {
-    /// A span that ends early asks for its rest at once. If that waited for the span's turn, a run of
-    /// such spans would come one page to a round trip.
-    fn ask<T: DeserializeOwned + Send + 'static>(
-        self: &Arc<Self>,
-        after: Option<&str>,
-        through: Option<String>,
-        end: Option<&str>,
-        rests_ahead: u8,
-    ) -> Span<T> {
-        let at = through.as_deref().or(end);
-        let query = Cursor { after, limit: Some(PAGE_TRANSACTIONS), at }.query();
+    fn ask(&mut self, after: Option<String>, through: Option<String>) -> Span<T> {
+        let at = match (&through, &self.end) {
+            (Some(cut), _) | (None, End::At(cut)) => Some(cut.as_str()),
+            _ => None,
+        };
+        let query = Cursor { after: after.as_deref(), limit: Some(PAGE_TRANSACTIONS), at }.query();
         let wait = if at.is_none() { "&wait=true" } else { "" };
         let path = format!("/v1/feed?{query}{}{wait}", self.kinds);
-        let (source, turn) = (self.clone(), self.requests.fetch_add(1, Ordering::Relaxed));
-        let left = through.clone().filter(|_| rests_ahead > 0);
+        let (client, turn) = (self.client.clone(), self.requests);
+        self.requests += 1;
         let page = tokio::spawn(async move {
-            let response = source.client.fetch_in_turn(&path, turn).await?.success()?;
-            let decode = move || response.json::<Answer<T>>();
-            let answer = tokio::task::spawn_blocking(decode).await.map_err(lost)??;
-            let left = left.filter(|it| !answer.caught_up && !answer.leaves_much_before(it));
-            let rest =
-                left.map(|it| source.ask(Some(&answer.next), Some(it), None, rests_ahead - 1));
-            Ok(Fetched { answer, rest })
+            let response = client.fetch_in_turn(&path, turn).await?.success()?;
+            tokio::task::spawn_blocking(move || response.json()).await.map_err(lost)?
         });
         Span { through, page: AbortOnDropHandle::new(page) }
-    }
-}
-
-impl<T> Answer<T> {
-    fn leaves_much_before(&self, end: &String) -> bool {
-        !self.caught_up && self.ahead.get(2).is_some_and(|cut| cut < end)
     }
 }
 

@@ -49,8 +49,6 @@ pub struct Accepted {
     pub one_way: bool,
     /// A rollback may go to a version that lacks a later tally.
     pub past_tallies: bool,
-    /// A rollback may go to a version that would run letters for a message that it does not post.
-    pub unposted_letters: bool,
     /// Either may conserve less than the version in force does.
     pub drop_rules: bool,
 }
@@ -61,7 +59,6 @@ impl Accepted {
         let all = [
             (self.one_way, "one_way=true"),
             (self.past_tallies, "past_tallies=true"),
-            (self.unposted_letters, "unposted_letters=true"),
             (self.drop_rules, "drop_rules=true"),
         ];
         let set = Vec::from_iter(all.into_iter().filter(|it| it.0).map(|it| it.1));
@@ -153,11 +150,6 @@ impl Client {
     /// The deployed programs, with their kinds and messages.
     pub async fn programs(&self) -> Result<Value, Error> {
         self.fetch("/v1/programs").await?.success()?.json()
-    }
-
-    /// As [`Self::programs`], with every version that was ever deployed.
-    pub async fn all_versions(&self) -> Result<Value, Error> {
-        self.fetch("/v1/programs?all=true").await?.success()?.json()
     }
 
     /// Tells the cluster that the node called `name` is now at other addresses.

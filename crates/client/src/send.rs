@@ -31,8 +31,7 @@ impl Client {
 
     /// Sends until the request is settled or rejected, or patience runs out, moving to other nodes
     /// as needed. It applies at most once for as long as the cluster remembers the key: 24 hours by
-    /// default, or for good with [`keeping_keys`](Self::keeping_keys). After that it is rejected as
-    /// `key_expired`, for as long as the nodes have the memory to tell.
+    /// default, or for good with [`keeping_keys`](Self::keeping_keys). After that it is a new request.
     ///
     /// `Aborted` and `Rejected` here mean that *none* of these sends applied anything.
     pub async fn send_with_key(

@@ -37,7 +37,7 @@ fn page((after, at): (u64, u64), step: u64) -> Json<serde_json::Value> {
     let mut found = Vec::from_iter(times().filter(|&time| after < time && time <= at));
     let next = if found.len() > PAGE { found[PAGE - 1] } else { at };
     found.truncate(PAGE);
-    let ahead = (1..=64).map(|count| next + count * step).filter(|&cut| cut <= PRESENT);
+    let ahead = (1..=32).map(|count| next + count * step).filter(|&cut| cut <= PRESENT);
     let (next, caught_up, ahead) = (id(next), next == at, Vec::from_iter(ahead.map(id)));
     Json(
         json!({"transactions": found, "next": next, "caught_up": caught_up, "at": id(at), "ahead": ahead}),
@@ -120,26 +120,6 @@ async fn the_suggested_spans_are_all_asked_for_before_any_is_answered() {
     assert_eq!(feed.next().await.unwrap().unwrap().transactions, Vec::from_iter(21..=30));
 }
 
-/// The first three spans each hold a page and a half, and the first is held up.
-#[tokio::test]
-async fn a_span_that_ends_early_asks_for_its_rest_before_its_turn() {
-    let last_rest_asked = Arc::new(Barrier::new(2));
-    let feed = async move |wanted: Wanted| {
-        let span = span_in(&wanted);
-        if [(20, 50), (100, 110)].contains(&span) {
-            last_rest_asked.wait().await;
-        }
-        page(span, 30)
-    };
-    let client = client_of(Router::new().route("/v1/feed", get(feed))).await;
-    let options = FeedOptions { at: Some("00000120"), ..Default::default() };
-    let (mut feed, mut read) = (client.read_feed_as::<u64>(options), Vec::new());
-    while let Some(page) = feed.next().await.unwrap() {
-        read.extend(page.transactions);
-    }
-    assert_eq!(read, Vec::from_iter(1..=120));
-}
-
 #[tokio::test]
 async fn a_history_is_whole_though_its_pages_differ_in_length_and_pass_over_entries() {
     let seqs = || (1..=2_000_u64).filter(|seq| !(700..950).contains(seq));
@@ -157,46 +137,4 @@ async fn a_history_is_whole_though_its_pages_differ_in_length_and_pass_over_entr
         let expected = seqs().skip(after as usize).take(limit.unwrap_or(u32::MAX) as usize);
         assert!(read.iter().map(|entry| entry.seq).eq(expected));
     }
-}
-
-/// A node that lists `urls` as those of its region.
-fn serve_one_of(urls: &[String], listener: TcpListener) {
-    let listed = |url| {
-        json!({"name": "n", "region": "east", "url": url, "leaving": false,
-            "controllers": [], "leads": []})
-    };
-    let list = json!({"version": 1, "nodes": Vec::from_iter(urls.iter().map(listed))});
-    let routes = Router::new()
-        .route("/v1/feed", get(async |wanted: Wanted| page(span_in(&wanted), 15)))
-        .route("/v1/nodes", get(async move || Json(list)))
-        .route("/readyz", get(async || ()));
-    tokio::spawn(axum::serve(listener, routes).into_future());
-}
-
-#[tokio::test]
-async fn a_feed_that_is_behind_spreads_over_more_nodes_than_it_was_given() {
-    let listeners = (0..12).map(|_| TcpListener::bind("127.0.0.1:0"));
-    let listeners = futures_util::future::try_join_all(listeners).await.unwrap();
-    let urls = listeners.iter().map(|it| format!("http://{}", it.local_addr().unwrap()));
-    let urls = Vec::from_iter(urls);
-    for listener in listeners {
-        serve_one_of(&urls, listener);
-    }
-    let read_from = async |client: &Client, after| {
-        let options = FeedOptions { after, at: Some("00005000"), ..Default::default() };
-        let mut feed = client.read_feed_as::<u64>(options);
-        while feed.next().await.unwrap().is_some() {}
-    };
-    let pinned = || Client::pinned_to([&urls[0]], "token").unwrap();
-    let (strict, level, behind) =
-        (pinned(), pinned().spreading_feeds(), pinned().spreading_feeds());
-    let spreading = async {
-        while behind.urls().len() < 8 {
-            read_from(&strict, None).await;
-            read_from(&level, Some("00004960")).await;
-            read_from(&behind, None).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(120), spreading).await.unwrap();
-    assert_eq!([strict, level].map(|it| it.urls().len()), [1, 1]);
 }

@@ -1,7 +1,7 @@
 //! One pace for all the checkpoints that a node sends: to replicas that catch up, are repaired or move.
 //!
 //! It doubles in a third of a second while it is what limits them, and halves as soon as work waits
-//! on this node or on one that it shares a group with. That wait is well short of the one at which requests are held
+//! on this node or on one that it hears. That wait is well short of the one at which requests are held
 //! back, so copying gives way first. It never falls to nothing, so a repair ends even in an overload.
 //! See journal/one-pace-for-copies.md.
 

@@ -43,16 +43,13 @@ pub struct Tuning {
     pub election_timeout: Duration,
     /// How much later the next one stands. Above three one-way delays, votes do not split.
     pub election_stagger: Duration,
-    /// A follower on a clearly quicker node stands once its leader is a round trip and this much late with a
-    /// commit. An idle leader names its commits only at each heartbeat.
-    pub depose_after: Duration,
     /// A replica takes no part in the group while a write has been unsynced for this long.
     pub disk_stall: Duration,
     /// A leader whose syncs usually take this long hands over, if a quorum of others are far quicker.
     pub slow_sync: Duration,
-    /// How long its disk then counts as slow, whatever it does, and so does a machine that has lost the
-    /// lead for being slow. One that slows and recovers by turns would otherwise move the lead at every turn.
-    pub probation: Duration,
+    /// How long its disk then counts as slow, whatever it does. One that slows and recovers by
+    /// turns would otherwise move the lead at every turn.
+    pub disk_probation: Duration,
     /// How long the preferred leader must keep up before it is handed the lead.
     pub handover_after: Duration,
     /// A voter that has been silent for this long is demoted, if the directory can spare it.
@@ -89,10 +86,9 @@ impl Default for Tuning {
             heartbeat: Duration::from_millis(100),
             election_timeout: Duration::from_millis(500),
             election_stagger: Duration::from_millis(150),
-            depose_after: Duration::from_millis(120),
             disk_stall: Duration::from_millis(1500),
             slow_sync: Duration::from_millis(50),
-            probation: Duration::from_secs(15),
+            disk_probation: Duration::from_secs(15),
             handover_after: Duration::from_secs(3),
             demote_after: Duration::from_secs(5),
             late_after: Duration::from_millis(100),

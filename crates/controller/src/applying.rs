@@ -150,9 +150,6 @@ impl<S: Store> Replica<S> {
         let letters = self.state.take_letter_news();
         if let Some(leading) = &mut self.leading {
             leading.locks.handle_applied(command, resolved.as_ref());
-            if let Command::Seal { attempt, .. } | Command::Doubt { attempt, .. } = *command {
-                leading.recovery.note_stance(attempt, &self.state);
-            }
             match command {
                 Command::Age(_) => leading.stopwatch.restart(view.now),
                 _ => leading.stopwatch.note_activity(),
@@ -166,7 +163,7 @@ impl<S: Store> Replica<S> {
         }
         // Its coordinator may be alive, and waiting for a seal that will never come.
         let recovered = resolved.filter(|vote| {
-            self.leading.as_mut().is_some_and(|leading| leading.recovery.end(vote.attempt))
+            self.leading.as_ref().is_some_and(|leading| leading.recovery.has_settled(vote.attempt))
         });
         let recovered =
             recovered.map(|it| (ReplyTo::via_leader(it.coordinator.address), it.attempt));

@@ -259,7 +259,7 @@ impl Archiver {
         let failure = self.failure.as_ref().filter(|(at, _)| now < *at + FAILURE_SHOWN_FOR);
         ArchiveStatus {
             files_waiting: store.unarchived(usize::MAX).len() as u32,
-            failure: failure.map(|(_, why)| why.clone()).or_else(|| store.copy_failure()),
+            failure: failure.map(|(_, why)| why.clone()).or_else(|| store.drop_failure()),
         }
     }
 }

@@ -5,7 +5,6 @@
 
 use hopwire_model::{AttemptId, ControllerId, EntryKind, LogEntry, LogPosition, SavedLog, Store};
 use hopwire_protocol::Positions;
-use hopwire_slots::{Published, Viewer};
 use hopwire_task::View;
 
 use crate::Replica;
@@ -14,30 +13,9 @@ use crate::state::{Command, Witnessed, entries};
 #[derive(Default)]
 pub struct Witness {
     /// In every entry that the log has had since the start, applied or not.
-    logged: Published<Witnessed>,
+    logged: Witnessed,
     /// For a leader's next entry.
     due: Witnessed,
-}
-
-/// What a replica has witnessed, for other threads. They need not wait for its turn to end.
-pub struct SharedWitness {
-    logged: Viewer<Witnessed>,
-    applied: Viewer<Witnessed>,
-}
-
-impl SharedWitness {
-    /// The latest commits of `other`, in its last two terms. `None` during a change, and once the replica or its state has gone.
-    pub fn of(&self, other: ControllerId) -> Option<Vec<LogPosition>> {
-        let mut known = Vec::new();
-        for part in [&self.logged, &self.applied] {
-            part.read(|it| known.extend(it.all_of(other)))?;
-        }
-        Some(known)
-    }
-
-    pub fn is_of<S>(&self, replica: &Replica<S>) -> bool {
-        self.applied.is_of(replica.state.witnessed())
-    }
 }
 
 impl Witness {
@@ -49,8 +27,7 @@ impl Witness {
 
     pub fn note_entries(&mut self, entries: &[LogEntry]) {
         for entry in entries.iter().filter(|it| it.kind == EntryKind::Command) {
-            let positions = entries::positions_in(&entry.data).unwrap_or_default();
-            self.logged.change().raise(positions);
+            self.logged.raise(entries::positions_in(&entry.data).unwrap_or_default());
         }
     }
 
@@ -71,15 +48,8 @@ impl Witness {
 
 impl<S: Store> Replica<S> {
     /// The latest commits of `other` that this replica knows of, in its last two terms.
-    fn witnessed(&self, other: ControllerId) -> impl Iterator<Item = LogPosition> {
+    pub fn witnessed(&self, other: ControllerId) -> impl Iterator<Item = LogPosition> {
         self.witness.logged.all_of(other).chain(self.state.witnessed().all_of(other))
-    }
-
-    pub fn shared_witness(&self) -> SharedWitness {
-        SharedWitness {
-            logged: self.witness.logged.viewer(),
-            applied: self.state.witnessed().viewer(),
-        }
     }
 
     /// For an outcome that it has from no coordinator.

@@ -4,9 +4,9 @@
 use hopwire_model::{Moment, NodeId, Store, StoreResult};
 use hopwire_protocol::{
     Address, AttemptStatus, Counter, LeaderRequest, Message, Portion, ReplyTo, Report,
-    RequestBundle, ToNode,
+    RequestBundle, ToNode, ToReplica,
 };
-use hopwire_task::{Outputs, Timing, View};
+use hopwire_task::{Outputs, View};
 
 use crate::Replica;
 use crate::backlog::{Chore, LARGE_PREPARE_BYTES};
@@ -14,21 +14,11 @@ use crate::state::Committed;
 
 /// A request that came while there was no leader to take it.
 pub struct Stranded {
-    since: Moment,
-    request: LeaderRequest,
+    pub since: Moment,
+    pub request: LeaderRequest,
     via: NodeId,
     sender: Address,
     _portion: Option<Portion>,
-}
-
-impl Stranded {
-    /// Its sender has sent it again by now, or no longer cares.
-    pub fn is_stale(&self, view: &View) -> bool {
-        let Timing { inquire_after, resend_after, .. } = *view.timing;
-        view.now
-            >= self.since
-                + if is_sent_once(&self.request) { inquire_after } else { 2 * resend_after }
-    }
 }
 
 impl<S: Store> Replica<S> {
@@ -86,15 +76,12 @@ impl<S: Store> Replica<S> {
         view: &View,
         out: &mut Outputs,
     ) -> StoreResult<()> {
-        if !self.answer_from_state(sender, &request, view, out) {
+        if !self.answer_from_state(sender, &request, out) {
             match self.leader(view.now) {
                 _ if self.leading.is_some() => return self.judge(sender, request, view, out),
                 Some(leader) if leader != view.me && from == sender.node => {
-                    if self.redirected.insert(sender.node) {
-                        let news = ToNode::LeaderIs(self.controller, leader);
-                        out.send(sender.node, Message::Node(news));
-                    }
-                    out.pass_on(leader, self.controller, sender, request, view);
+                    out.send(sender.node, Message::Node(ToNode::LeaderIs(self.controller, leader)));
+                    out.send(leader, self.for_leader(sender, request));
                 }
                 _ if self.stranded.len() < self.room_to_wait(&request, view) => {
                     self.strand(from, sender, request, view)
@@ -125,10 +112,22 @@ impl<S: Store> Replica<S> {
         &self,
         sender: Address,
         request: &LeaderRequest,
-        view: &View,
         out: &mut Outputs,
     ) -> bool {
-        let Some(attempt) = request.attempt() else { return false };
+        let attempt = match request {
+            LeaderRequest::Prepare(prepare) => prepare.attempt,
+            LeaderRequest::Outcome(attempt, ..)
+            | LeaderRequest::CommitSnapshot(attempt, ..)
+            | LeaderRequest::Seal(attempt, ..)
+            | LeaderRequest::Withdraw(attempt)
+            | LeaderRequest::Inquire(attempt) => *attempt,
+            LeaderRequest::Reserve(_)
+            | LeaderRequest::Recall(_)
+            | LeaderRequest::CloseTimestamp(_)
+            | LeaderRequest::RequireDeployment(_) => {
+                return false;
+            }
+        };
         match (request, self.state.status(attempt)) {
             (_, None)
             | (
@@ -144,11 +143,14 @@ impl<S: Store> Replica<S> {
                 if let (LeaderRequest::Prepare(_), AttemptStatus::Aborted(_)) = (request, &status) {
                     out.count(Counter::LatePrepareFenced);
                 }
-                let applied = self.group.applied();
-                out.report(
-                    sender,
-                    Report { from: self.controller, attempt, status, applied },
-                    view,
+                out.send(
+                    sender.node,
+                    sender.task.report(Report {
+                        from: self.controller,
+                        attempt,
+                        status,
+                        applied: self.group.applied(),
+                    }),
                 );
             }
         }
@@ -196,6 +198,10 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
+    fn for_leader(&self, sender: Address, request: LeaderRequest) -> Message {
+        Message::Replica(self.controller.into(), ToReplica::ForLeader { sender, request })
+    }
+
     pub(crate) fn send_requests(&mut self, leader: NodeId, view: &View, out: &mut Outputs) {
         if leader == view.me && self.leading.is_none() {
             return;
@@ -205,7 +211,7 @@ impl<S: Store> Replica<S> {
             if leader == stranded.via && leader != view.me && stranded.sender.node == view.me {
                 self.stranded.push_back(stranded);
             } else {
-                out.pass_on(leader, self.controller, stranded.sender, stranded.request, view);
+                out.send(leader, self.for_leader(stranded.sender, stranded.request));
             }
         }
         let is_reminder = view.now >= self.ask_leader_at;
@@ -213,21 +219,19 @@ impl<S: Store> Replica<S> {
             if is_reminder {
                 self.ask_leader_at = view.now + view.timing.resend_after;
             }
-            out.pass_on(leader, self.controller, self.address(view), request, view);
+            out.send(leader, self.for_leader(self.address(view), request));
         }
     }
 
-    /// What is sent only once frees holds. So the requests that are sent again must leave it room.
+    /// An outcome is sent only once, and frees holds. So the requests that are sent again must leave
+    /// it room.
     fn room_to_wait(&self, request: &LeaderRequest, view: &View) -> usize {
         let usual = view.limits.stranded_requests;
-        match is_sent_once(request) {
-            true => usual.saturating_mul(2).saturating_add(self.state.pending().len()),
-            false => usual,
+        match request {
+            LeaderRequest::Outcome(..) => {
+                usual.saturating_mul(2).saturating_add(self.state.pending().len())
+            }
+            _ => usual,
         }
     }
-}
-
-/// A withdrawal is sent again only until any one participant has answered it.
-fn is_sent_once(request: &LeaderRequest) -> bool {
-    matches!(request, LeaderRequest::Outcome(..) | LeaderRequest::Withdraw(_))
 }

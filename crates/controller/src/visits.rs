@@ -16,7 +16,7 @@ use hopwire_slots::Hash;
 use hopwire_task::{Obstacle, Outputs, View};
 
 use crate::state::Committed;
-use crate::waiting::{Cause, Waiter};
+use crate::waiting::Waiter;
 use crate::{Replica, read};
 
 /// Why a replica has nothing to give.
@@ -129,7 +129,6 @@ impl<S: Store> Replica<S> {
             None => self.state.anticipate_receipt(Hash::of(&key)),
         }
         self.store.anticipate_receipts(&[key]);
-        self.store.anticipate_expired_receipt(key);
         let Some((history_id, record)) = self.ask_store(out, |it| it.store.receipt(key))? else {
             let pending = Obstacle::Pending(Subject::Receipt(key), Time::MAX);
             return if self.is_in_the_way(&pending) { Err(Halt::Wait(pending)) } else { Ok(None) };
@@ -144,23 +143,14 @@ impl<S: Store> Replica<S> {
         Ok(Some(Receipt { history_id, record }))
     }
 
-    /// Whether a key that has no receipt has had one. If the send `is_undated` that goes back for ever, and
-    /// otherwise as far as this node remembers.
-    pub fn has_expired(
+    /// A time before which no send of this key was applied. `None` if one has been, however long ago.
+    pub fn unused_before(
         &mut self,
         key: ReceiptKey,
-        is_undated: bool,
         out: &mut Outputs,
-    ) -> Result<bool, Halt> {
-        self.ask_store(out, |it| match is_undated {
-            true => it.store.has_ever_had_receipt(key),
-            false => it.store.recalls_expired_receipt(key),
-        })
-    }
-
-    /// Every receipt from before this time is here, or has expired.
-    pub fn has_receipts_before(&self) -> Time {
-        self.state.retention().noted_before()
+    ) -> Result<Option<Time>, Halt> {
+        let is_used = self.ask_store(out, |it| it.store.has_ever_had_receipt(key))?;
+        Ok((!is_used).then(|| self.state.retention().noted_before()))
     }
 
     /// Whether a send of that `age`, which finds no receipt, may yet have been applied.
@@ -211,16 +201,7 @@ impl<S: Store> Replica<S> {
         if let (Obstacle::Writer(object), Some(leading)) = (&obstacle, &mut self.leading) {
             leading.locks.await_writer(object);
         }
-        // No job is served without a leader, and thousands that tried at every tick would slow the election.
-        if obstacle == Obstacle::NotReady && self.awaits_election(view) {
-            self.waiting.wait(Cause::Election, Waiter::Job(job), view);
-        } else {
-            self.wait(obstacle, Waiter::Job(job), view);
-        }
-    }
-
-    pub(crate) fn awaits_election(&self, view: &View) -> bool {
-        matches!(self.stop(view), Err(Halt::Wait(_)))
+        self.wait(obstacle, Waiter::Job(job), view);
     }
 
     pub(crate) fn wait(&mut self, obstacle: Obstacle, waiter: Waiter, view: &View) {

@@ -25,8 +25,6 @@ pub enum Cause {
     Open(Time),
     Subject(Subject),
     NotReady,
-    /// The replica has a leader again, or has given up waiting for one.
-    Election,
     Child,
     Deployment(CatalogVersion),
 }
@@ -42,21 +40,6 @@ pub struct WaitQueue {
     /// Those that wait for [`Cause::NotReady`] should try again, but not before `rests_until`.
     may_be_ready: bool,
     rests_until: Moment,
-    /// Until then no waiter has used up its patience.
-    patient_until: Moment,
-}
-
-impl Waiter {
-    fn patient_until(&mut self, view: &View) -> Moment {
-        let began = match self {
-            Self::Job(job) => job.stay().began.unwrap_or_default(),
-            Self::Read(_, began, _) => *began,
-        };
-        match self {
-            Self::Job(Job::Run(run)) => began + view.run_patience(&run.journey),
-            _ => began + view.timing.run_patience,
-        }
-    }
 }
 
 impl From<Obstacle> for Cause {
@@ -74,7 +57,7 @@ impl From<Obstacle> for Cause {
 
 impl WaitQueue {
     /// Returns whether the leader must be reminded at once.
-    pub fn wait(&mut self, cause: Cause, mut waiter: Waiter, view: &View) -> bool {
+    pub fn wait(&mut self, cause: Cause, waiter: Waiter, view: &View) -> bool {
         let is_news = matches!(cause, Cause::Deployment(it) if Some(it) > self.latest_deployment());
         if self.count < view.limits.waiters {
             if let Cause::Open(time) = cause
@@ -84,7 +67,6 @@ impl WaitQueue {
                 self.unasked.insert(time);
             }
             self.count += 1;
-            self.patient_until = self.patient_until.min(waiter.patient_until(view));
             self.waiting.entry(cause).or_default().push(waiter);
         }
         is_news
@@ -116,19 +98,19 @@ impl WaitQueue {
     }
 
     pub fn rouse_impatient(&mut self, view: &View) {
-        if view.now < self.patient_until {
-            return;
-        }
-        self.patient_until = Moment::MAX;
-        let mut is_impatient = |waiter: &mut Waiter| match waiter.patient_until(view) {
-            until if until <= view.now => true,
-            until => {
-                self.patient_until = self.patient_until.min(until);
-                false
-            }
+        let is_impatient = |waiter: &mut Waiter| {
+            let began = match waiter {
+                Waiter::Job(job) => job.stay().began.unwrap_or_default(),
+                Waiter::Read(_, began, _) => *began,
+            };
+            let patience = match waiter {
+                Waiter::Job(Job::Run(run)) => view.run_patience(&run.journey),
+                _ => view.timing.run_patience,
+            };
+            view.now >= began + patience
         };
         self.waiting.retain(|_, waiters| {
-            self.roused.extend(waiters.extract_if(.., &mut is_impatient));
+            self.roused.extend(waiters.extract_if(.., is_impatient));
             !waiters.is_empty()
         });
     }

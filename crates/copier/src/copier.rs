@@ -1,9 +1,8 @@
 //! The copying. Each range of keys is fetched by itself, so one that is down holds up no other.
 //!
 //! A range is read up to a fresh cut, which its node chooses, and then again. After every beat the
-//! pages so far are sealed, the backup's landmark is checked and its catalog is brought up to date, and
-//! only then are those pages committed. So the backup has one past, and the program of every transaction
-//! in it. The fetching goes on meanwhile, for the next commit.
+//! backup's landmark is checked and its catalog is brought up to date, and only then are the pages
+//! committed. So the backup has one past, and the program of every transaction in it.
 //!
 //! Any node serves any keys, so a split or a move ends no request. The next ones go by the new ranges.
 
@@ -16,19 +15,17 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use hopwire_backup::Error::WentBack;
 use hopwire_backup::{
-    Backup, Catalog, ClusterId, Delivery, Holder, Id, KeyRange, Landmark, Offer, Page, Place,
+    Backup, Catalog, ClusterId, Delivery, Holder, Identity, KeyRange, Landmark, Offer, Page, Place,
     Report, Writer,
 };
 use hopwire_client::{Client, Error};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::beat::{BEAT, Beats};
-use crate::catalog;
 use crate::fetch::{Check, Fetch, Fetched};
 use crate::inspector::{self, News};
 use crate::progress::{Progress, Subject};
-use crate::read_ahead::ReadAhead;
 use crate::reporter::Reporter;
 use crate::source::{Source, may_pass};
 
@@ -36,8 +33,6 @@ use crate::source::{Source, may_pass};
 const COMMIT_WITHIN: Duration = Duration::from_millis(500);
 /// A follower's commits end on other threads, and each should be reported without delay.
 const COLLECT_EVERY: Duration = Duration::from_millis(20);
-/// No more pages are taken until the next seal, since a bucket's wait in memory.
-const UNSEALED_BYTES_MAX: usize = 256 << 20;
 
 pub struct Copier {
     given: Source,
@@ -67,14 +62,6 @@ struct Requests {
     /// The ranges that a single backup does without, and why it first did.
     given_up: usize,
     failure: Option<Error>,
-    /// Of the pages that were taken since the last seal.
-    unsealed_bytes: usize,
-}
-
-/// When the next commit is due: once no range awaits this beat's cut, or else at the deadline.
-struct Due {
-    beat: Option<Instant>,
-    deadline: Instant,
 }
 
 impl Requests {
@@ -96,10 +83,6 @@ impl Requests {
     /// The earliest beat whose cut some range has yet to reach.
     fn awaited_beat(&self) -> Option<Instant> {
         self.beats.values().min().copied()
-    }
-
-    fn next_due(&self) -> Due {
-        Due { beat: self.awaited_beat(), deadline: Instant::now() + COMMIT_WITHIN }
     }
 
     /// Today's ranges, cut to `keys`. They are wider if the node that offered them has yet to hear of
@@ -187,36 +170,31 @@ impl Copier {
         if self.follows {
             self.writer.prepare_to_keep_up()?;
         }
-        let mut requests = Requests::default();
-        self.renew_offer(nodes, &mut requests).await?;
+        self.renew_offer(nodes).await?;
         *nodes = self.holders()?;
-        self.copy_catalog(nodes, true, &mut requests).await?;
+        self.copy_catalog(nodes, true).await?;
         self.commit()?;
-        requests.ranges = self.offer.ranges.clone();
+        let mut requests = Requests { ranges: self.offer.ranges.clone(), ..Requests::default() };
         for keys in self.narrowest_ranges() {
             for part in requests.parts_of(keys) {
                 requests.spawn(self.first_fetch(part)?, self.beats);
             }
         }
-        let mut due = requests.next_due();
         loop {
             // A page that waits for a check would else miss this commit.
-            if self.gather(due, &mut requests).await? {
-                self.gather(requests.next_due(), &mut requests).await?;
+            if self.gather(&mut requests).await? {
+                self.gather(&mut requests).await?;
             }
-            self.writer.seal();
-            (due, requests.unsealed_bytes) = (requests.next_due(), 0);
-            let has_all = requests.running.is_empty();
-            self.renew_offer(nodes, &mut requests).await?;
+            self.renew_offer(nodes).await?;
             if self.offer.cannot_tell {
                 // The pages since the last commit may be of another past, so they are fetched again.
                 drop(requests);
                 return Box::pin(self.copy(nodes, true)).await;
             }
-            self.copy_catalog(nodes, false, &mut requests).await?;
+            self.copy_catalog(nodes, false).await?;
             self.commit()?;
             self.progress.recovered(Subject::All);
-            if has_all {
+            if requests.running.is_empty() {
                 self.heed(inspector::inspect(self.writer.place(), self.given.patience))?;
                 return self.finish(requests);
             }
@@ -245,59 +223,41 @@ impl Copier {
         }
         self.progress.advanced(&self.writer, self.follows)?;
         if let Some(cut) = self.writer.cut().filter(|_| self.follows) {
-            let report = Report {
-                cluster: self.offer.identity.cluster,
-                cut,
-                format: hopwire_backup::VERSION,
-            };
+            let report = Report { cluster: self.offer.identity.cluster, cut };
             self.reporter.report(report, &self.offer.nodes)?;
         }
         Ok(())
     }
 
-    /// Awaits `work`. Meanwhile it handles answers, and reports each commit that ends.
-    async fn meanwhile<T>(
-        &mut self,
-        work: impl Future<Output = T>,
-        requests: &mut Requests,
-    ) -> Result<T> {
+    /// Awaits `work`, and reports each commit that ends meanwhile.
+    async fn reporting<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
         let mut work = std::pin::pin!(work);
         loop {
-            self.report_ended_commits()?;
-            let has_room = requests.unsealed_bytes < UNSEALED_BYTES_MAX;
-            tokio::select! {
-                biased;
-                done = &mut work => return Ok(done),
-                Some(fetched) = requests.running.join_next(), if has_room => {
-                    self.handle(fetched?, requests)?;
-                }
-                () = sleep(COLLECT_EVERY) => {}
+            if self.writer.collect_commits()? {
+                self.report()?;
+            }
+            if let Ok(done) = timeout(COLLECT_EVERY, &mut work).await {
+                return Ok(done);
             }
         }
     }
 
-    fn report_ended_commits(&mut self) -> Result<()> {
-        if self.writer.collect_commits()? { self.report() } else { Ok(()) }
-    }
-
-    /// Handles answers until a commit is `due`. Says whether it then began any checks.
-    async fn gather(&mut self, due: Due, requests: &mut Requests) -> Result<bool> {
-        while requests.awaited_beat() == due.beat && Instant::now() < due.deadline {
-            self.report_ended_commits()?;
-            let until = due.deadline.min(Instant::now() + COLLECT_EVERY);
-            match timeout_at(until, requests.running.join_next()).await {
-                Ok(Some(fetched)) => self.handle(fetched?, requests)?,
-                Ok(None) => break,
-                Err(_) => {}
-            }
+    /// Handles answers until every range has reached the cut of its next beat, or a commit is overdue.
+    /// Says whether it then began any checks.
+    async fn gather(&mut self, requests: &mut Requests) -> Result<bool> {
+        let (awaited, deadline) = (requests.awaited_beat(), Instant::now() + COMMIT_WITHIN);
+        while requests.awaited_beat() == awaited && Instant::now() < deadline {
+            let next = timeout_at(deadline, requests.running.join_next());
+            let Ok(Some(fetched)) = self.reporting(next).await? else { break };
+            self.handle(fetched?, requests)?;
         }
         Ok(requests.begin_checks())
     }
 
     /// Fails if the cluster has gone back in time since the last offer that the backup accepted.
-    async fn renew_offer(&mut self, nodes: &mut Source, requests: &mut Requests) -> Result<()> {
+    async fn renew_offer(&mut self, nodes: &mut Source) -> Result<()> {
         let path = self.path_of_offer();
-        self.offer = self.meanwhile(offer_at(nodes, &path), requests).await??;
+        self.offer = self.reporting(offer_at(nodes, &path)).await??;
         Ok(self.writer.accept(&self.offer)?)
     }
 
@@ -320,15 +280,13 @@ impl Copier {
     fn first_fetch(&self, Holder { keys, urls }: Holder) -> Result<Fetch> {
         Ok(Fetch {
             keys,
-            source: self.given.preferring_replicas(&urls)?,
+            source: self.given.preferring(&urls)?,
             urls,
             reach: self.writer.reach(keys),
             after: self.writer.resume_after(keys),
             cut: None,
             beat: self.beats.last(),
             is_far_from_last: false,
-            ahead: ReadAhead::default(),
-            passed: self.follows.then(Id::default),
         })
     }
 
@@ -453,16 +411,14 @@ impl Copier {
         let Delivery { cut, expiry, retentions, page, .. } = delivery;
         let repeating_after = self.writer.append(&page, expiry)?;
         self.writer.note_retentions(retentions);
-        requests.unsealed_bytes += page.bytes();
-        let goal = fetch.cut.map_or(cut, |goal| goal.max(cut));
-        self.progress.fetched(fetch.keys, goal, fetch.beat.into_std());
+        self.progress.fetched(fetch.keys, cut, fetch.beat.into_std());
         // Rows of other keys fill a page too, so to begin there again might give this one for ever.
         let is_stuck = page.through < cut && repeating_after < page.through;
         let is_far_from_last =
             (fetch.is_far_from_last || is_stuck) && page.rows().all(|row| row.id <= fetch.reach);
         let reach = self.writer.reach(fetch.keys);
         let after = if is_far_from_last { reach } else { repeating_after };
-        let cut = Some(goal).filter(|&goal| reach < goal);
+        let cut = Some(cut).filter(|&cut| reach < cut);
         if self.follows || cut.is_some() {
             let next = Fetch { reach, after, cut, is_far_from_last, ..fetch };
             self.go_on(next, requests)?;
@@ -471,21 +427,15 @@ impl Copier {
     }
 
     /// `afresh` fetches it even if its version is the backup's. The first call mends a damaged module.
-    async fn copy_catalog(
-        &mut self,
-        nodes: &mut Source,
-        afresh: bool,
-        requests: &mut Requests,
-    ) -> Result<()> {
+    async fn copy_catalog(&mut self, nodes: &mut Source, afresh: bool) -> Result<()> {
         let offer = &self.offer;
         let is_offered =
             |it: &Catalog| (it.version, &it.settings) == (offer.catalog_version, &offer.settings);
         if !afresh && self.writer.catalog().is_some_and(is_offered) {
             return Ok(());
         }
-        let kept = self.writer.shared_catalog().filter(|_| !afresh);
-        let fetch = async { catalog::fetch(nodes, { kept }.as_deref()).await };
-        let (identity, catalog) = self.meanwhile(fetch, requests).await??;
+        let (identity, catalog): (Identity, Catalog) =
+            nodes.ask(|client| async move { client.backup_part("/catalog").await?.json() }).await?;
         self.writer.check_is_of(identity)?;
         let (listed, mut lacking): (Vec<_>, Vec<_>) =
             catalog.programs.iter().map(|it| it.hash).partition(|&it| self.writer.lists_module(it));
@@ -494,8 +444,7 @@ impl Copier {
         }
         for hash in lacking {
             let hash = &hash.to_string();
-            let fetch = nodes.ask(|client| async move { client.module(hash).await });
-            let module = self.meanwhile(fetch, requests).await??;
+            let module = nodes.ask(|client| async move { client.module(hash).await }).await?;
             self.writer.add_module(&module)?;
         }
         if self.writer.catalog() != Some(&catalog) {

@@ -2,13 +2,11 @@
 //! behind `hopwire backup`. The backup's own files are the business of `hopwire-backup`.
 
 mod beat;
-mod catalog;
 mod copier;
 mod fetch;
 mod inspector;
 mod location;
 mod progress;
-mod read_ahead;
 mod reporter;
 mod source;
 mod watchdog;

@@ -25,8 +25,6 @@ const BYTES_PER_SECOND_MIN: f64 = 64e3;
 const DOWNLOADS_AT_ONCE: usize = 32;
 /// A commit has one for each busy range, and must not wait for a second round.
 const UPLOADS_AT_ONCE: usize = 256;
-/// They encrypt and send. A follower uploads twice what the cluster writes.
-const THREADS: usize = 4;
 
 #[derive(Clone)]
 pub struct Location(ArchiveUrl);
@@ -49,7 +47,7 @@ impl Location {
             url @ ArchiveUrl::S3 { bucket, prefix } => (url.to_string(), bucket, prefix),
         };
         let store = s3::open(bucket).with_context(|| format!("cannot use {url}"))?;
-        let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
+        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let (prefix, downloads) = (Prefix::new(prefix), downloads.into());
         Ok(Place::bucket(
             &url,

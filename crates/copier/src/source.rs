@@ -10,8 +10,6 @@ const FAILURES_PER_WAY: u32 = 3;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(100);
 /// For how long the first way is left alone after it has fallen silent, since each try may take seconds.
 const PAUSE_AFTER_SILENCE: Duration = Duration::from_secs(20);
-/// Over a long link, a connection carries only what the kernel buffers for it in each round trip.
-const CONNECTIONS: usize = 4;
 
 /// Some nodes that the cluster named, and else those that the operator did. The first keep bulk off
 /// the links between nodes, and outlive any one node. They may be out of this machine's reach.
@@ -22,8 +20,6 @@ const CONNECTIONS: usize = 4;
 pub struct Source<Way = Client> {
     ways: [Way; 2],
     way: usize,
-    /// The first way again, each with connections of its own.
-    spares: Vec<Way>,
     /// From when a request begins by the first way again. `None` until a node has answered by it.
     returns_at: Option<Instant>,
     pub patience: Duration,
@@ -42,30 +38,11 @@ impl Source {
         let given = self.ways[1].clone();
         Ok(Self::of([given.with_nodes(urls)?, given], self.patience))
     }
-
-    /// The same for one range's replicas, the least busy first. The first two share its spans.
-    pub fn preferring_replicas(&self, urls: &[String]) -> Result<Self, Error> {
-        let spare = |turn: usize| {
-            self.ways[1].with_nodes(urls.iter().cycle().skip(turn % 2).take(urls.len()))
-        };
-        let spares = (0..CONNECTIONS).map(spare).collect::<Result<_, _>>()?;
-        Ok(Self { spares, ..self.preferring(urls)? })
-    }
-
-    /// For a request that runs beside others.
-    pub fn next_connection(&mut self) -> Self {
-        let mut next = Self { spares: Vec::new(), ways: self.ways.clone(), ..*self };
-        if let Some(spare) = self.spares.first() {
-            next.ways[0] = spare.clone();
-            self.spares.rotate_left(1);
-        }
-        next
-    }
 }
 
 impl<Way: Clone> Source<Way> {
     fn of(ways: [Way; 2], patience: Duration) -> Self {
-        Self { ways, way: 0, spares: Vec::new(), returns_at: None, patience }
+        Self { ways, way: 0, returns_at: None, patience }
     }
 
     /// Repeats the request until it has a lasting answer, or has tried both ways and run out of patience.

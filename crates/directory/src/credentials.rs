@@ -134,10 +134,6 @@ impl Credentials {
         self.table.values().map(|dated| &dated.credential)
     }
 
-    pub fn iter_changed_after(&self, version: CatalogVersion) -> impl Iterator<Item = &Credential> {
-        self.table.values().filter(move |it| it.changed_in > version).map(|it| &it.credential)
-    }
-
     pub fn children_of(&self, parent: Digest) -> impl Iterator<Item = &Credential> {
         let pairs = self.summary.children.range((parent, Digest::default())..);
         pairs.take_while(move |(of, _)| *of == parent).filter_map(|(_, child)| self.get(child))

@@ -18,10 +18,6 @@ pub mod since {
     pub const AWAITED_WITNESSES: u32 = 28;
     /// Many small messages of one turn travel as one.
     pub const BUNDLES: u32 = 27;
-    /// So do the answers to a replica's inquiries.
-    pub const BUNDLES_FOR_REPLICAS: u32 = 28;
-    /// A node steps aside for having more work than its peers.
-    pub const BUSY_NODES: u32 = 28;
     /// A node asks whether the directory's log has a landmark.
     pub const COMPARISONS: u32 = 27;
     /// The directory keeps conserved rules in force, and has commands that may drop them.
@@ -32,8 +28,6 @@ pub mod since {
     pub const COMPRESSION: u32 = 27;
     /// The catalog says whether a restore's cut has been confirmed, and evidence can be of another era.
     pub const CONFIRMED_RESTORES: u32 = 28;
-    /// A dated send cannot use a key whose receipt has expired.
-    pub const EXPIRED_KEYS: u32 = 28;
     /// A batch follows one that is still in flight.
     pub const FOLLOWERS: u32 = 27;
     /// A gateway hands its guess of a transaction's objects to the lane.
@@ -60,8 +54,6 @@ pub mod since {
     pub const SERVICE: u32 = 27;
     /// The forms of a store's files, and of their keys in the archive, that earlier builds cannot read.
     pub const STORE_FORMS: u32 = 27;
-    /// A No says that only tries of a replaced version were in the way.
-    pub const SUPERSEDED_HOLDS: u32 = 28;
     /// A module names the third JavaScript engine. [`hopwire_vm::protocol_needed`] answers this for one.
     pub const THIRD_ENGINE: u32 = 28;
     /// A replica that repairs a large table of contents asks for it in parts.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use hopwire_controller::{Halt, Replica};
-use hopwire_directory::since;
 use hopwire_gateway::prepare_ahead;
 use hopwire_lane::Reservation;
 use hopwire_model::{Call, Caller, ControllerId, NodeId, REPLICAS, ReceiptKey, Role, Store, Time};
@@ -23,8 +22,6 @@ const HOPS_BEFORE_READING_AHEAD: u16 = 8;
 const HOPS_WORTH_A_RUN: u16 = 16;
 /// A run that takes longer to reach its first stop is launched again, after a new date.
 const LAUNCH_LASTS: Duration = Duration::from_secs(8);
-/// A replica that is no further behind has every receipt that can have expired.
-const LAG_WITHIN_ANY_RETENTION: Duration = Duration::from_secs(1);
 
 /// What a program's first stop finds, before anything is run.
 enum Start {
@@ -186,7 +183,7 @@ fn receipt_keys(call: &Call, view: &View) -> impl Iterator<Item = ReceiptKey> + 
     [call.receipt_key()].into_iter().chain(is_restored.then(|| call.quoted_receipt_key()).flatten())
 }
 
-/// For a send: `Some` if its key has been used or may have been, so that it must not run.
+/// For a send: `Some` if its key has been used, so that it must not run.
 fn look_up_key(
     Run { invocation, journey, .. }: &mut Run,
     replica: &mut Replica<impl Store>,
@@ -199,31 +196,13 @@ fn look_up_key(
             return Ok(Some(Start::Settled(Box::new(receipt))));
         }
     }
-    let turn_away = |failure| Ok(Some(Start::End(Ending::TurnedAway(failure).into())));
-    let Journey { sent, transaction, is_undated, .. } = journey;
-    // The vote is what keeps an old send out. This spares it one, and leaves every send half of the
-    // grace, so that no client can fell a lane's batches by the date that it gives.
-    if replica.may_have_forgotten(*sent, 2 * transaction.began.since(sent.after), view) {
-        return turn_away(Failure::TooOld);
-    }
-    // A delivery needs no receipt, since it destroys its letter.
-    let may_reuse_its_key = !*is_undated && !view.catalog().may_use(since::EXPIRED_KEYS);
-    if may_reuse_its_key || invocation.call.is_delivery() {
-        return Ok(None);
-    }
-    for key in keys {
-        if replica.has_expired(key, *is_undated, out)? {
-            // A send that was made in time, and then held up at its gateway, is no new use of the key.
-            let age = replica.closed_timestamp().since(sent.after);
-            let is_late = !*is_undated && replica.may_have_forgotten(*sent, age, view);
-            return turn_away(if is_late { Failure::TooOld } else { Failure::KeyExpired });
-        }
-    }
-    // A replica that is far behind may lack a receipt that has come and gone since. The vote then answers
-    // for the rest, as for a resend in doubt.
-    if *is_undated || replica.closed_timestamp() + LAG_WITHIN_ANY_RETENTION < sent.after {
-        let time = replica.has_receipts_before();
-        sent.doubt_after = Some(sent.doubt_after.map_or(time, |it| it.min(time)));
+    // With no date it may be of any age, and a copy of a dated send whose receipt has expired.
+    for key in keys.filter(|_| journey.is_undated) {
+        let Some(time) = replica.unused_before(key, out)? else {
+            return Ok(Some(Start::End(Ending::TurnedAway(Failure::KeyExpired).into())));
+        };
+        // This replica may be far behind. The vote answers for the rest, as for a resend in doubt.
+        journey.sent.doubt_after = Some(journey.sent.doubt_after.map_or(time, |it| it.min(time)));
     }
     Ok(None)
 }
@@ -251,6 +230,14 @@ fn start(
     {
         return Ok(used);
     }
+    // The vote is what keeps an old send out. This spares it one, and leaves every send half of the
+    // grace, so that no client can fell a lane's batches by the date that it gives.
+    let Journey { sent, transaction, cut, .. } = run.journey;
+    if cut.is_none()
+        && replica.may_have_forgotten(sent, 2 * transaction.began.since(sent.after), view)
+    {
+        return Ok(Start::End(Ending::TurnedAway(Failure::TooOld).into()));
+    }
     if is_out_of_date(run, replica, view) {
         return Ok(Start::End(Ending::Stopped(Failure::OutOfDate).into()));
     }
@@ -263,7 +250,6 @@ fn start(
         }),
         Some(misfit) if replica.requires(run.journey.deployment) => {
             // It gets no vote, so its age is judged here, as a vote would.
-            let sent = run.journey.sent;
             let age = replica.closed_timestamp().since(sent.after);
             let is_old = replica.may_have_forgotten(sent, age, view);
             let failure = if is_old { Failure::TooOld } else { Failure::Misfit(misfit) };

@@ -1,7 +1,6 @@
 //! The task that keeps a node's leased versions, and the programs that wait for the next.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
 use hopwire_model::{ControllerId, Moment, NodeId, ObjectId, Time};
 use hopwire_protocol::{Counter, Job, Lease, LeaseNews, Message, Run, Standing, ToReplica};
@@ -16,9 +15,8 @@ pub struct LeaseKeeper {
     /// Whether they have changed in more than their ends since they were published.
     has_changed: bool,
     has_news: bool,
-    waiting: BTreeMap<ObjectId, Readers>,
-    /// How many programs those are.
-    count: usize,
+    /// By gateway's node and transaction, so that one which is launched again waits only once.
+    waiting: BTreeMap<(NodeId, Time, u64), Waiter>,
     look_at: Moment,
 }
 
@@ -30,13 +28,10 @@ struct Table {
     forget_at: Moment,
 }
 
-/// The programs that wait for the next lease on one object. They all go on together, so to look at them
-/// costs no more when a controller has stopped and they are thousands.
-struct Readers {
-    /// By gateway's node and transaction, so that one which is launched again waits only once. Never empty.
-    runs: BTreeMap<(NodeId, Time, u64), Box<Run>>,
+struct Waiter {
+    run: Box<Run>,
     until: Moment,
-    /// Of the lease, when the first began to wait.
+    /// Of the lease, when it began to wait.
     end: Option<Time>,
 }
 
@@ -69,28 +64,21 @@ impl LeaseKeeper {
 
     /// For a suspended program. One that has no room to wait goes to the object's owner instead.
     pub fn keep(&mut self, mut run: Box<Run>, view: &View, out: &mut Outputs) {
-        if self.count >= view.limits.waiters || !run.take_portion(view.pool()) {
+        if self.waiting.len() >= view.limits.waiters || !run.take_portion(view.pool()) {
             return resume(run, view, out);
         }
         out.count(Counter::ReaderAwaitedLease);
         let (transaction, timing) = (run.journey.transaction, view.timing.lease);
         let key = (run.home.node, transaction.began, transaction.serial);
-        let readers =
-            self.waiting.entry(run.next_object().clone()).or_insert_with_key(|object| Readers {
-                runs: BTreeMap::new(),
-                until: view.now + timing.margin + timing.reader_patience,
-                end: view.leases.load().get(object).map(HeldLease::end),
-            });
-        match readers.runs.entry(key) {
-            Entry::Vacant(place) => {
-                place.insert(run);
-                self.count += 1;
-            }
+        let end = view.leases.load().get(run.next_object()).map(HeldLease::end);
+        let until = view.now + timing.margin + timing.reader_patience;
+        let waiter = Waiter { run, until, end };
+        if let Some(earlier) = self.waiting.insert(key, waiter) {
             // The gateway takes either, unless it has given up on the older launch.
-            Entry::Occupied(mut other) if other.get().journey.launch <= run.journey.launch => {
-                other.insert(run);
+            let later = self.waiting.get_mut(&key).expect("it was just put there");
+            if earlier.run.journey.launch > later.run.journey.launch {
+                later.run = earlier.run;
             }
-            Entry::Occupied(_) => {}
         }
     }
 
@@ -115,8 +103,7 @@ impl LeaseKeeper {
 
     fn resume_whoever_can(&mut self, view: &View, out: &mut Outputs) {
         let leased = view.leases.load();
-        let can_go_on = |_: &_, Readers { runs, until, end }: &mut Readers| {
-            let run = runs.values().next().expect("one has begun to wait");
+        let can_go_on = |_: &_, Waiter { run, until, end, .. }: &mut Waiter| {
             let (need, _) = run.suspended.as_ref().expect("only a suspended program waits");
             let source = source(need, (&run.invocation, &run.journey), &leased, view);
             // If that renewal came too late to be of use, so will the next.
@@ -127,9 +114,8 @@ impl LeaseKeeper {
                 || leased.get(&need.object).is_some_and(is_renewed)
                 || !matches!(source, Source::NextLease)
         };
-        for (_, Readers { runs, .. }) in self.waiting.extract_if(.., can_go_on) {
-            self.count -= runs.len();
-            runs.into_values().for_each(|run| resume(run, view, out));
+        for (_, Waiter { run, .. }) in self.waiting.extract_if(.., can_go_on) {
+            resume(run, view, out);
         }
     }
 
@@ -153,7 +139,7 @@ impl LeaseKeeper {
 
     pub fn footprint(&self) -> Footprint {
         let versions = self.tables.values().map(|table| table.leases.len()).sum();
-        Footprint::from([("leased versions", versions), ("leases' readers", self.count)])
+        Footprint::from([("leased versions", versions), ("leases' readers", self.waiting.len())])
     }
 }
 

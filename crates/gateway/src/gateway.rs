@@ -123,7 +123,7 @@ impl Gateway {
         self.transactions.anticipate_messages(&inbox);
         inbox.retain(|message| {
             let ToGateway::Report(report) = message else { return true };
-            self.memory.reminders.note_report(report.from, report.attempt, view.now);
+            self.memory.reminders.note_report(report.from, report.attempt);
             self.memory.blame.note_report(report.from, report.attempt, view);
             !self.transactions.keep_report(report)
         });
@@ -150,7 +150,7 @@ impl Gateway {
             ToGateway::LaneReply(id, reply) => {
                 transactions.handle_lane_reply(id, reply, &mut Turn { memory, view, out })
             }
-            ToGateway::LaneNews(news) => memory.lanes.hear(*news, memory.index, view, out),
+            ToGateway::LaneNews(news) => memory.lanes.news.hear(*news, memory.index, view, out),
             ToGateway::Found { read, found, .. } => reads.handle_found(read, *found, view.now),
             ToGateway::Misrouted { read } => reads.handle_misrouted(read, view.now),
             ToGateway::HeldUp { read, by } => reads.handle_held_up(read, by),

@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use hopwire_directory::since;
-use hopwire_lane::{
-    Ask, HandOver, HandOverId, InLine, LaneId, News, ProgramId, Reservation, Reserve,
-};
+use hopwire_lane::{Ask, HandOver, HandOverId, InLine, LaneId, ProgramId, Reservation, Reserve};
 use hopwire_model::{ControllerId, Digest, Moment, NodeId, ObjectId, Subject};
 use hopwire_protocol::{Address, Counter, Failure, LeaderRequest, Message, ToLane};
 use hopwire_task::{Outputs, View};
@@ -53,17 +51,6 @@ impl LaneHints {
         }
         // A leader without a lane is only waiting for a program, or for the time.
         is_unable && leader != Some(node)
-    }
-
-    /// A lane that stood in for the main one stays busy for as long as any gateway uses its side lanes, and
-    /// would go on sending that gateway to lanes that no longer have the objects.
-    pub fn hear(&mut self, news: News, index: u8, view: &View, out: &mut Outputs) {
-        let LaneId { program, host, .. } = news.lane;
-        if self.find(program, &[], view).is_some_and(|main| main.host == host) {
-            self.news.hear(news, index, view, out);
-        } else {
-            self.news.forget_from(news.lane);
-        }
     }
 
     fn is_avoided(&self, host: ControllerId, view: &View) -> bool {

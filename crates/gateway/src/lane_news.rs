@@ -78,10 +78,6 @@ impl LaneNews {
         self.heard.get_mut(&program).into_iter().for_each(|heard| heard.is_stuck = true);
     }
 
-    pub fn forget_from(&mut self, lane: LaneId) {
-        self.heard.retain(|_, heard| heard.news.lane != lane);
-    }
-
     pub fn forget(&mut self, now: Moment) {
         self.heard.retain(|_, heard| now < heard.until);
         self.kept.retain(|_, until| now < *until);

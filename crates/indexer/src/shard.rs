@@ -85,11 +85,6 @@ impl Shard {
         self.through = through;
     }
 
-    /// Whether it has listed the objects of every index in `plan`.
-    pub fn has_built(&self, plan: &Plan) -> bool {
-        plan.indexes.iter().all(|index| self.tables.get(&index.id).is_some_and(Table::is_listed))
-    }
-
     /// An index that is being built, and the id after which to list its kind at [`Self::through`].
     pub fn begin_listing(&mut self) -> Option<(Arc<Definition>, Option<ObjectId>)> {
         // Each is told, since that lets it forget what has changed so far.

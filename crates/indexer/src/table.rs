@@ -157,10 +157,6 @@ impl Table {
         Some(listing.through.clone())
     }
 
-    pub fn is_listed(&self) -> bool {
-        self.listing.is_none()
-    }
-
     /// Takes the page that [`Self::begin_listing`] last asked for. It has applied all up to `now`.
     pub fn take_listed(
         &mut self,

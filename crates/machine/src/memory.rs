@@ -17,30 +17,10 @@ const FIXED_BYTES: u64 = 320 * MIB;
 /// Unless they are given a budget of their own, indexes get one part in this many, on top.
 pub const INDEX_DIVISOR: u64 = 4;
 
-/// What an open transaction takes on its gateway's node, with its pending votes at the replicas.
-const BYTES_PER_TRANSACTION: u64 = 12 << 10;
-/// Open transactions may take one part in this many of the limit.
-const TRANSACTIONS_DIVISOR: u64 = 8;
-
-/// What this process may take in all.
-pub fn own_limit() -> u64 {
-    limit(Path::new("/")).unwrap_or(u64::MAX)
-}
-
-/// What the kernel would count against that limit, and could not take back.
-pub fn anonymous() -> Option<u64> {
-    number_after("RssAnon:", &read(Path::new("/"), "proc/self/status")).map(|kib| kib << 10)
-}
-
-/// How many transactions a node has room for at once. While a leader is lost, all that come stay open.
-pub fn transactions_within(limit: u64) -> usize {
-    (limit / TRANSACTIONS_DIVISOR / BYTES_PER_TRANSACTION).try_into().unwrap_or(usize::MAX)
-}
-
 /// The bytes for a node's caches and logs: those that were `given`, or else what fits, up to 2 GiB.
 /// `for_indexes` is the indexes' budget, if one was given.
 pub fn budget(given: Option<u64>, for_indexes: Option<u64>) -> u64 {
-    let limit = own_limit();
+    let limit = limit(Path::new("/")).unwrap_or(u64::MAX);
     let budget = given.unwrap_or_else(|| default_within(limit, for_indexes));
     let [limit_mib, budget_mib, needed_mib] =
         [limit, budget, needed(budget, for_indexes)].map(|bytes| bytes / MIB);

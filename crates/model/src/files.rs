@@ -155,6 +155,6 @@ pub trait Archiving {
     /// The same, if reading some object at `cut` might need the archive. No object changes the answer.
     fn probe_past(&mut self, cut: crate::HistoryId, round: u64) -> StoreResult<()>;
 
-    /// Why the archive's copy does not read back, of a file that is due to leave this disk or has left it.
-    fn copy_failure(&self) -> Option<String>;
+    /// Why a file that is due to leave this disk stays: its copy does not read back.
+    fn drop_failure(&self) -> Option<String>;
 }

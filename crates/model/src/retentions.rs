@@ -18,11 +18,6 @@ impl Retentions {
         self.iter().find(|&(_, before)| time < before).map(|(retention, _)| retention)
     }
 
-    /// The one that was last in force, or the longest of those that may have been.
-    pub fn latest(&self) -> Option<Duration> {
-        self.iter().max_by_key(|&(retention, before)| (before, retention)).map(|it| it.0)
-    }
-
     pub fn iter(&self) -> impl Iterator<Item = (Duration, Time)> {
         self.0.iter().map(|(&retention, &before)| (retention, before))
     }

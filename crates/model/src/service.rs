@@ -32,19 +32,12 @@ pub enum Impairment {
     CatchingUp,
     /// It has lost touch with the rest of one of its groups.
     CutOff,
-    /// Its work goes on waiting, while most of its peers have room. Needs protocol 28.
-    Busy,
 }
 
 impl Service {
     pub const WHOLE_SHARE: u8 = 100;
     pub const FULL: Self =
         Self { state: ServiceState::Serving, share: Self::WHOLE_SHARE, cause: None };
-
-    /// Whether it has stepped aside for any cause but its own share of the work.
-    pub fn is_impaired(self) -> bool {
-        !self.is_full() && self.cause != Some(Impairment::Busy)
-    }
 
     pub fn is_full(self) -> bool {
         self == Self::FULL
@@ -77,7 +70,6 @@ impl Impairment {
             Self::Returning => "returning",
             Self::CatchingUp => "catching_up",
             Self::CutOff => "cut_off",
-            Self::Busy => "busy",
         }
     }
 }

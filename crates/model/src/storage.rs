@@ -143,13 +143,6 @@ pub trait HistoryStore {
     /// so it may err toward true, by one chance in 2^64 for each record. May be pending.
     fn has_ever_had_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool>;
 
-    /// The same for a key that has no receipt, as far back as the node has the memory to tell without
-    /// reading anything for a new key. May be pending.
-    fn recalls_expired_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool>;
-
-    /// A hint that [`Self::recalls_expired_receipt`] will soon be asked.
-    fn anticipate_expired_receipt(&self, _key: ReceiptKey) {}
-
     /// A command for the leader to log, if one is due. It is not offered again for a while.
     fn upkeep_due(&mut self, now: Moment) -> Option<Upkeep>;
 

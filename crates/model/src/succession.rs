@@ -7,7 +7,7 @@
 use compact_str::CompactString;
 
 use crate::Schema;
-use crate::schema::{Field, Kind, Message, Senders, Type};
+use crate::schema::{Field, Kind, Message, Type};
 
 /// A new version of a program that would misread what an earlier one left.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -162,20 +162,6 @@ impl Schema {
             Some(IncompatibleSchema::TallyUnknown { kind: old.name.clone(), field })
         });
         unknown_tally.filter(|_| !past_tallies).map_or(Ok(()), Err)
-    }
-
-    /// A message that some version posts, and that this one would run for a letter though it neither
-    /// posts it nor lets every member send it. Its handler may trust callers that a letter does not have.
-    pub fn first_unposted<'a>(
-        &'a self,
-        versions: impl IntoIterator<Item = &'a Schema>,
-    ) -> Option<(&'a Kind, &'a Message)> {
-        versions.into_iter().flat_map(|version| &version.kinds).find_map(|other| {
-            let kind = self.kind(&other.name)?;
-            let posted = other.messages.iter().filter(|it| it.posted);
-            let mut own = posted.filter_map(|it| kind.message(&it.name));
-            Some((kind, own.find(|it| !it.posted && it.senders != Senders::Members)?))
-        })
     }
 
     /// For a version whose SDK has no value for a missing field but the default that it declares.

@@ -9,10 +9,7 @@ use std::time::Duration;
 
 use hopwire_balancer::{Action, Balancer, DiskUse, Findings, ReplicaLoad, Report, Rules};
 use hopwire_directory::{Command, Switch};
-use hopwire_model::{
-    EntryKind, GroupId, LogEntry, LogWrite, Moment, NodeId, Placement, Reason, Standing, Step,
-    Store,
-};
+use hopwire_model::{EntryKind, GroupId, LogEntry, LogWrite, Moment, NodeId, Standing, Store};
 use hopwire_protocol::{Message, ToNode};
 use hopwire_task::{Outputs, View};
 use parking_lot::Mutex;
@@ -113,7 +110,7 @@ impl Balancing {
         let leads = node.slots.get(GroupId::Directory).is_some_and(|it| it.leads.load(Relaxed));
         let revoked = map.nodes().filter(|&node| view.catalog().is_revoked(node));
         revoked.for_each(|node| self.balancer.write_off(node));
-        let aside = map.nodes().filter(|&node| view.peers.service(node).is_impaired());
+        let aside = map.nodes().filter(|&node| !view.peers.service(node).is_full());
         aside.for_each(|node| self.balancer.note_aside(node));
         match directory.hosts(view.me) {
             true => self.balancer.observe(map, leads),
@@ -123,48 +120,15 @@ impl Balancing {
         if !leads || !may_plan || view.catalog().unconfirmed().is_some() {
             return Vec::new();
         }
-        self.note_leaders(node, map);
         self.balancer.keep_layout_for(view.catalog().drains_keeping_layout());
         let actions = self.balancer.plan(map, view.catalog().is_on(Switch::Balancer));
-        commands_for(actions, Placement::clone(map))
+        let command = |action| match action {
+            Action::Place(step) => Command::Place(step),
+            Action::Split(parent) => Command::Place(map.split_step(parent, None)),
+            Action::Retire(node) => Command::SetStanding { node, standing: Standing::Retired },
+        };
+        actions.into_iter().map(command).collect()
     }
-
-    /// A busy directory is not waited for, since leaders seldom change between two rounds.
-    fn note_leaders<S: Store>(&mut self, node: &Node<S>, map: &Placement) {
-        let tenant = node.slots.get(GroupId::Directory).and_then(|slot| slot.tenant.try_lock());
-        if let Some(directory) = tenant.as_ref().and_then(|it| it.running()?.directory()) {
-            let leaders = map.controllers().filter_map(|it| Some((it, directory.leader_of(it)?)));
-            leaders.for_each(|(controller, leader)| self.balancer.note_leader(controller, leader));
-        }
-    }
-}
-
-/// A child's leader is named in a command of its own. If that is lost or comes first, the child is led
-/// where its parent is.
-fn commands_for(actions: Vec<Action>, mut map: Placement) -> Vec<Command> {
-    let mut commands = Vec::new();
-    for action in actions {
-        match action {
-            Action::Place(step) => commands.push(Command::Place(step)),
-            Action::Split { parent, leader } => {
-                let split = map.split_step(parent, None);
-                let order = map.take(split.clone()).ok().and_then(|()| map.split_order(parent));
-                let prefer = order.map(|it| Step::Prefer { group: it.child.into(), leader });
-                commands.extend([split].into_iter().chain(prefer).map(Command::Place));
-            }
-            Action::Retire(node) => {
-                commands.push(Command::SetStanding { node, standing: Standing::Retired })
-            }
-        }
-    }
-    commands
-}
-
-/// Whether `group` is being moved for the sake of load, while one of its nodes lags.
-pub(crate) fn is_relief(group: GroupId, view: &View) -> bool {
-    let replicas = view.placement().replicas(group);
-    replicas.reason == Some(Reason::Load)
-        && replicas.nodes().any(|it| view.peers.lags(it, view.now))
 }
 
 /// A replica's work is the bytes that it logs, before compression.

@@ -196,7 +196,7 @@ impl Housekeeping {
     }
 
     fn follow_reboots<S: Store>(&mut self, node: &Node<S>, view: &View, out: &mut Outputs) {
-        let Steps { claims, command, seen } = self.reboots.advance(node, view, out);
+        let Steps { claims, command } = self.reboots.advance(node, view, out);
         claims.into_iter().for_each(|(of, claim)| self.subscriber.submit_for_group(of, claim));
         let Some(command) = command else { return };
         let petitioner = match command {
@@ -204,8 +204,7 @@ impl Housekeeping {
             _ => Petitioner::Closer,
         };
         if !self.is_petitioning(petitioner) {
-            let (own, seen) =
-                (self.enrol(petitioner, view), seen.unwrap_or(view.catalog().version()));
+            let (own, seen) = (self.enrol(petitioner, view), view.catalog().version());
             self.subscriber.submit(own, (command, Digest::default()), Some(seen), view.now);
         }
     }
@@ -264,9 +263,7 @@ impl Housekeeping {
                 self.liveness.handle_link_down(peer, &node.traffic, view)
             }
             Input::Remembered(landmark) => self.subscriber.handle_saved(landmark),
-            Input::Evidence(name, evidence, seen) => {
-                self.reboots.hear_evidence(name, evidence, seen)
-            }
+            Input::Evidence(name, evidence) => self.reboots.hear_evidence(name, evidence),
             Input::ReplicaStarted => self.liveness.repeat_doubts(view.now),
             Input::DiskNearlyFull => {
                 // Any node may be asked to change the directory.
@@ -500,12 +497,7 @@ impl Housekeeping {
                             node.is_directory_silent.store(result.is_err(), SeqCst);
                             node.slots.iter().for_each(|it| node.review_slot(it.group, view.now));
                         }
-                        Petitioner::Confirmer(name, it)
-                            if matches!(
-                                result,
-                                Ok(()) | Err(hopwire_directory::DirectoryError::Rejected(_))
-                            ) =>
-                        {
+                        Petitioner::Confirmer(name, it) if result.is_ok() => {
                             self.reboots.note_judged(name, it)
                         }
                         Petitioner::Leader(_)
@@ -573,7 +565,7 @@ impl Housekeeping {
         let serves = |group| map.has_group(group) && map.replicas(group).serves(view.me);
         let serving =
             || node.slots.iter().filter(|it| serves(it.group) && !it.is_catching_up.load(Relaxed));
-        let tasks = serving().map(|it| node.tasks.replica(it.group));
+        let tasks = node.tasks.gateways().chain(serving().map(|it| node.tasks.replica(it.group)));
         let put_off = serving().map(|it| Duration::from_nanos(it.request_wait_nanos.load(Relaxed)));
         let waits = tasks.map(|task| node.scheduler.wait(task, view.now)).chain(put_off);
         // Less work would not help a leader that has lost both its followers.
@@ -588,9 +580,8 @@ impl Housekeeping {
         // Under a light load a wait is a hiccup, and is over before anybody has heard of it.
         let peers = self.liveness.peers();
         self.lag.note_program_wait(program_wait * u32::from(node.is_loaded()), peers, view, out);
-        let gateway_waits = node.tasks.gateways().map(|task| node.scheduler.wait(task, view.now));
-        let gateway_wait = gateway_waits.fold(view.now.since(self.next_measurement), Duration::max);
-        let turn_wait = waits.fold(gateway_wait.max(arrears), Duration::max);
+        let others = [arrears, view.now.since(self.next_measurement)];
+        let turn_wait = waits.chain(others).max().unwrap_or_default();
         self.lag.note_own(turn_wait, program_wait, view.now);
         let notable = node.settings.tolerance.lag / 4;
         if let Some(lag) = self.lag.news(self.service.hearing(), notable) {
@@ -600,18 +591,12 @@ impl Housekeeping {
                 out.count(Counter::Lagged);
             }
         }
-        self.lag.note_laggards(
-            node.settings.tolerance.lag / 2,
-            gateway_wait.max(program_wait),
-            view,
-        );
+        self.lag.note_laggards(node.settings.tolerance.lag / 2, view);
         if node.is_loaded() && self.lag.worst() >= node.settings.tolerance.lag {
             view.peers.note_overload(view.now + OVERLOAD_LASTS);
         }
         let (threshold, is_busy) = node.admission.steer(&self.lag, view);
-        // In a large cluster some node always lags, and a copy can delay only those that it passes between.
-        let is_concerned = |it| it == view.me || self.liveness.shares_a_group(it);
-        node.pace.steer(self.lag.laggards(notable, view.me).any(is_concerned), view.now);
+        node.pace.steer(self.lag.worst() >= notable, view.now);
         let laggards = self.lag.laggards(node.settings.tolerance.lag, view.me);
         self.balancing.note_admission(threshold.is_some(), laggards, view.now);
         if std::mem::replace(&mut self.threshold, threshold) != threshold {

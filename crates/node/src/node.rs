@@ -169,8 +169,11 @@ impl<S: Store> Node<S> {
                     Hosted::start((group, id), placement, settings, saved, store, now)?;
                 hosted.group_mut().share_log_budget(&self.log_budget);
                 hosted.group_mut().keep_pace(&self.pace);
+                if slot.birth.lock().take_lead() {
+                    hosted.group_mut().lead_from_birth(now);
+                }
                 hosted.directory_mut().into_iter().for_each(|it| self.boot.before_start_of(it));
-                Tenant::Running(hosted.into())
+                Tenant::Running(hosted)
             }
             None => {
                 drop(store);
@@ -297,15 +300,8 @@ impl<S: Store> Node<S> {
     }
 
     /// The operator has shown when the cluster last served. That is judged once, and only for that closure.
-    /// It confirms nothing if other evidence has been refused after the version `seen`.
-    pub fn handle_evidence(
-        &self,
-        closure: ClosureName,
-        evidence: Evidence,
-        seen: hopwire_directory::CatalogVersion,
-        now: Moment,
-    ) {
-        self.scheduler.post(HOUSEKEEPING, Some(Input::Evidence(closure, evidence, seen)), now);
+    pub fn handle_evidence(&self, closure: ClosureName, evidence: Evidence, now: Moment) {
+        self.scheduler.post(HOUSEKEEPING, Some(Input::Evidence(closure, evidence)), now);
     }
 
     /// The store of `group` has finished something in the background.

@@ -56,8 +56,8 @@ pub struct Reboots {
     claims: BTreeMap<ControllerId, GroupRequest>,
     /// Of the first catalog that the directory vouched for. Any later one is from after the reboot.
     first_version: Option<CatalogVersion>,
-    /// The operator's, until it has been judged, and the version whose refusals it has been held against.
-    evidence: Option<(ClosureName, Evidence, CatalogVersion)>,
+    /// The operator's, until it has been judged.
+    evidence: Option<(ClosureName, Evidence)>,
 }
 
 /// By the directory's latest record of a controller.
@@ -81,8 +81,6 @@ struct Inquiry {
 pub struct Steps {
     pub claims: Vec<(ControllerId, GroupRequest)>,
     pub command: Option<Command>,
-    /// The version that the command is given against, unless that is this node's latest.
-    pub seen: Option<CatalogVersion>,
 }
 
 impl Boot {
@@ -139,18 +137,13 @@ impl<S: Store> Node<S> {
 }
 
 impl Reboots {
-    pub fn hear_evidence(
-        &mut self,
-        closure: ClosureName,
-        evidence: Evidence,
-        seen: CatalogVersion,
-    ) {
-        self.evidence = Some((closure, evidence, seen));
+    pub fn hear_evidence(&mut self, closure: ClosureName, evidence: Evidence) {
+        self.evidence = Some((closure, evidence));
     }
 
     /// Other evidence may have come meanwhile.
     pub fn note_judged(&mut self, closure: ClosureName, evidence: Evidence) {
-        self.evidence.take_if(|it| (it.0, it.1) == (closure, evidence));
+        self.evidence.take_if(|it| *it == (closure, evidence));
     }
 
     /// Returns the request, unless it is a claim that must wait.
@@ -201,12 +194,11 @@ impl Reboots {
             self.look_into_reboot(node, view, out, &mut steps);
         }
         // Once there is a time, the rebooted nodes have closed the cluster, or given its closure a new name.
-        if let Some((name, evidence, seen)) = self.evidence
+        if let Some((name, evidence)) = self.evidence
             && view.time_if_current().is_some()
             && view.catalog().unconfirmed().is_some_and(|it| it.name == name)
         {
             steps.command = Some(Command::ConfirmHistory(name, evidence));
-            steps.seen = Some(seen);
         }
         steps
     }

@@ -11,11 +11,11 @@ use hopwire_protocol::{Message, ReplicaStatus, ToNode, ToReplica};
 use hopwire_task::{Local, Outputs, View};
 
 use crate::liveness::PeerNews;
-use crate::ration::{Ration, Surplus};
+use crate::ration::Surplus;
 use crate::repair::Repairer;
 use crate::roll_call::RollCall;
 use crate::tasks::Input;
-use crate::{Saved, Settings, balancing, service};
+use crate::{Saved, Settings, service};
 
 pub struct Hosted<S> {
     id: GroupId,
@@ -96,16 +96,12 @@ impl<S: Store> Hosted<S> {
             let is_full = |node| view.peers.has_full_disk(node, view.now);
             let group = replica.store_and_group().1;
             group.set_hindered(view.fresh_time().is_none() || is_full(view.me), view.now);
+            group.set_willingness(service::willingness(self.id, view), view.now);
             group.note_full_disks(is_full);
-            group.set_relief(balancing::is_relief(self.id, view));
         }
         let aim: Aim = view.placement().replicas(self.id).into();
-        let (id, group) = (self.id, self.group_mut());
-        group.aim_at(aim);
-        group.set_willingness(service::willingness(id, view), view.now);
-        group.rank_peers(|peer| service::rank(id, peer, view), view.round_trip());
-        group.name_heir(service::heir(id, view));
-        self.surplus.ration(inputs, Ration::of(view));
+        self.group_mut().aim_at(aim);
+        self.surplus.ration(inputs, view.limits.requests_per_turn, view.now);
         let mut inputs = inputs.drain(..);
         while let count @ 1.. = self.anticipate(inputs.as_slice()) {
             let mut batch = inputs.by_ref().take(count);
@@ -232,9 +228,6 @@ impl<S: Store> Hosted<S> {
             }
             (ToReplica::Report(report), Duty::Controller(replica)) => {
                 replica.handle_report(report, view, out)
-            }
-            (ToReplica::Reports(bundle), Duty::Controller(replica)) => {
-                bundle.into_reports().try_for_each(|it| replica.handle_report(it, view, out))
             }
             (ToReplica::Read(read), Duty::Controller(replica)) => {
                 replica.handle_read(read, view, out)

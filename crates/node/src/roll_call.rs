@@ -12,9 +12,8 @@ use hopwire_model::{ControllerId, GroupId, LogPosition, Moment, NodeId, Store};
 use hopwire_protocol::{Message, ToNode, ToReplica};
 use hopwire_task::{Outputs, View};
 
-use crate::replica::Hosted;
-use crate::slots::{Slot, Tenant};
-use crate::{Found, Node};
+use crate::slots::Tenant;
+use crate::{Found, Node, inspection};
 
 const ASK_EVERY: Duration = Duration::from_millis(250);
 /// For a node that is alive, and cannot open its replicas.
@@ -83,8 +82,7 @@ impl RollCall {
 }
 
 impl<S: Store> Node<S> {
-    /// It says nothing while a replica that is about to be opened may know more. It waits for no
-    /// replica, since every replica of a restarted cluster asks four times a second.
+    /// It says nothing while a replica that is busy, or about to be opened, may know more.
     pub(crate) fn answer_roll_call(
         &self,
         to: NodeId,
@@ -92,102 +90,23 @@ impl<S: Store> Node<S> {
         view: &View,
         out: &mut Outputs,
     ) {
-        let mut known = vec![view.peers.reported.of(of)];
+        let (mut known, map) = (vec![view.peers.reported.of(of)], view.placement());
         for slot in self.slots.iter().filter(|it| it.group != GroupId::Directory) {
-            let Some(positions) = slot.witnessed(of, view) else { return };
-            known.extend(positions);
+            let Some(tenant) = slot.tenant.try_lock_for(inspection::PATIENCE) else { return };
+            match &*tenant {
+                Tenant::Running(hosted) => {
+                    known.extend(hosted.controller().into_iter().flat_map(|it| it.witnessed(of)))
+                }
+                Tenant::Awaited | Tenant::Closed(Some(Found::Log(_)))
+                    if map.has_group(slot.group) && map.replicas(slot.group).hosts(view.me) =>
+                {
+                    return;
+                }
+                Tenant::Awaited | Tenant::Closed(_) => {}
+            }
         }
         known.sort_by(|a, b| b.cmp(a));
         known.dedup_by_key(|it| it.term);
         out.send(to, Message::Replica(of.into(), ToReplica::Witnessed(known)));
-    }
-}
-
-impl<S: Store> Slot<S> {
-    /// After each turn, since a peer's checkpoint replaces the replica's state.
-    pub fn renew_witness(&self, hosted: &Hosted<S>) {
-        if let Some(replica) = hosted.controller()
-            && !self.witness.load().as_ref().is_some_and(|it| it.is_of(replica))
-        {
-            self.witness.store(Some(replica.shared_witness().into()));
-        }
-    }
-
-    /// `None` if it cannot say yet.
-    fn witnessed(&self, of: ControllerId, view: &View) -> Option<Vec<LogPosition>> {
-        if let Some(known) = self.witness.load().as_ref().and_then(|it| it.of(of)) {
-            return Some(known);
-        }
-        let (group, map) = (self.group, view.placement());
-        match &*self.tenant.try_lock()? {
-            Tenant::Running(hosted) => hosted.controller()?.shared_witness().of(of),
-            Tenant::Awaited | Tenant::Closed(Some(Found::Log(_)))
-                if map.has_group(group) && map.replicas(group).hosts(view.me) =>
-            {
-                None
-            }
-            Tenant::Awaited | Tenant::Closed(_) => Some(Vec::new()),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::path::Path;
-    use std::sync::Arc;
-
-    use hopwire_directory::Catalog;
-    use hopwire_model::{Layout, Placement, Time};
-    use hopwire_storage::{Options, Storage};
-
-    use super::*;
-    use crate::{Io, Output, Saved, Settings};
-
-    const OWN: GroupId = GroupId::Controller(ControllerId(0));
-
-    #[derive(Default)]
-    struct Machine {
-        answers: usize,
-    }
-
-    impl Io for Machine {
-        fn now(&self) -> Moment {
-            Moment(0)
-        }
-
-        fn wall(&self) -> Time {
-            Time(0)
-        }
-
-        fn obey(&mut self, output: Output) {
-            if let Output::Send { message: Message::Replica(_, ToReplica::Witnessed(_)), .. } =
-                output
-            {
-                self.answers += 1;
-            }
-        }
-    }
-
-    #[test]
-    fn a_node_answers_once_its_replicas_are_open_however_busy_they_are() {
-        let catalog = Catalog::new(Arc::new(Placement::even(3, 1, 1, Layout::Spread).unwrap()));
-        let settings = Settings::new(NodeId(0), &catalog, 0, 1);
-        let node = Node::start(settings, catalog, [(OWN, Found::Log(None))], Moment(0));
-        let answers_to_a_call = || {
-            let (mut io, mut worker) = (Machine::default(), node.worker());
-            let call = Message::Node(ToNode::AskWitnessed(ControllerId(0)));
-            node.handle_messages(NodeId(1), [call], &mut io);
-            while node.work(&mut worker, &mut io) {}
-            io.answers
-        };
-        assert_eq!(answers_to_a_call(), 0);
-
-        let storage = Storage::new(hopwire_disk::Disk::new().file_system(), Options::tiny());
-        let store = storage.open(Path::new("/data/controller-0"), || {}).unwrap().0;
-        node.start_replica(OWN, Saved::default(), store, Moment(0)).unwrap();
-        assert_eq!(answers_to_a_call(), 1);
-
-        let _in_its_turn = node.slots.get(OWN).unwrap().tenant.lock();
-        assert_eq!(answers_to_a_call(), 1);
     }
 }

@@ -18,7 +18,7 @@ use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwapOption;
 use hopwire_consensus::Tenure;
-use hopwire_controller::{SharedWitness, Window};
+use hopwire_controller::Window;
 use hopwire_gateway::Lanes;
 use hopwire_model::{CONTROLLERS_MAX, GroupId, NodeId, Placement, Store};
 use parking_lot::Mutex;
@@ -43,8 +43,6 @@ pub struct Slot<S> {
     pub is_in_turn: AtomicBool,
     /// What they can read meanwhile.
     pub window: ArcSwapOption<Window>,
-    /// What a roll call can read meanwhile.
-    pub witness: ArcSwapOption<SharedWitness>,
     /// The directory has none.
     pub lanes: Option<Mutex<Lanes>>,
     /// If it leads: how long its oldest entry had been waiting to commit, at its last turn.
@@ -70,7 +68,7 @@ pub struct Slot<S> {
 }
 
 pub enum Tenant<S> {
-    Running(Box<Hosted<S>>),
+    Running(Hosted<S>),
     /// The machine is to call [`crate::Node::start_replica`].
     Awaited,
     /// Whatever the disk has of it is not in use.
@@ -99,7 +97,6 @@ impl<S> Slots<S> {
                 tenant: Tenant::Closed(found).into(),
                 is_in_turn: false.into(),
                 window: ArcSwapOption::empty(),
-                witness: ArcSwapOption::empty(),
                 lanes: group.controller().map(|host| Lanes::new(host).into()),
                 commit_wait_nanos: 0.into(),
                 request_wait_nanos: 0.into(),

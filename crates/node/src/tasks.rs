@@ -29,11 +29,7 @@ pub enum Input {
 
     LinkDown(NodeId),
     Remembered(hopwire_directory::Landmark),
-    Evidence(
-        hopwire_directory::ClosureName,
-        hopwire_directory::Evidence,
-        hopwire_directory::CatalogVersion,
-    ),
+    Evidence(hopwire_directory::ClosureName, hopwire_directory::Evidence),
     DiskNearlyFull,
     DiskHasRoom(Vec<hopwire_protocol::Overdraft>),
     ReplicaStarted,

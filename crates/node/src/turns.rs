@@ -202,11 +202,6 @@ impl<S: Store> Node<S> {
         if slot.is_log_damaged.swap(false, SeqCst) {
             hosted.group_mut().rewrite_log();
         }
-        if let Some(child) = group.controller().filter(|&it| map.is_being_born(it))
-            && slot.birth.lock().take_claim(child, &view)
-        {
-            hosted.group_mut().lead_from_birth(view.now);
-        }
         hosted.directory_mut().into_iter().for_each(|it| self.boot.before_turn_of(it));
         let error = match hosted.turn(&mut worker.inputs, &view, &mut worker.out) {
             Ok(wakeup) => {
@@ -229,7 +224,6 @@ impl<S: Store> Node<S> {
                 {
                     slot.window.store(replica.window());
                 }
-                slot.renew_witness(hosted);
                 return wakeup;
             }
             Err(error) => error,

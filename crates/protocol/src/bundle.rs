@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Address, AttemptStatus, LeaderRequest, Positions, Report};
 
-/// From one gateway or replica to one leader, in the order in which they were made.
+/// From one gateway to one leader, in the order in which they were made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RequestBundle {
     pub sender: Address,
@@ -17,7 +17,7 @@ pub struct RequestBundle {
     pub requests: Vec<LeaderRequest>,
 }
 
-/// From one replica to one gateway, or to one replica that has inquired.
+/// From one replica to one gateway.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportBundle {
     pub from: ControllerId,

@@ -124,8 +124,6 @@ pub enum ToReplica {
     UnheardWitnesses(Vec<hopwire_model::NodeId>),
     /// Each is as a [`Self::ForLeader`]. Since protocol 27.
     Requests(RequestBundle),
-    /// Each is as a [`Self::Report`]. Since protocol 28.
-    Reports(ReportBundle),
 }
 
 /// Between the replicas of one group.
@@ -161,13 +159,13 @@ pub enum ArchiveCheck {
 }
 
 /// Of a task that launches programs, or asks about attempts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address {
     pub node: NodeId,
     pub task: Task,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Task {
     Gateway(u8),
     Lanes(ControllerId),
@@ -181,8 +179,7 @@ impl Message {
             Self::Gateway(_, ToGateway::Report(report))
             | Self::Lane(_, ToLane::Report(report))
             | Self::Replica(_, ToReplica::Report(report)) => Some((report.from, report.applied)),
-            Self::Gateway(_, ToGateway::Reports(bundle))
-            | Self::Replica(_, ToReplica::Reports(bundle)) => Some((bundle.from, bundle.applied)),
+            Self::Gateway(_, ToGateway::Reports(bundle)) => Some((bundle.from, bundle.applied)),
             _ => None,
         }
     }

@@ -36,24 +36,6 @@ pub enum LeaderRequest {
     Recall(Recall),
 }
 
-impl LeaderRequest {
-    /// The attempt that it is about, if any.
-    pub fn attempt(&self) -> Option<AttemptId> {
-        match self {
-            Self::Prepare(prepare) => Some(prepare.attempt),
-            Self::Outcome(attempt, ..)
-            | Self::CommitSnapshot(attempt, ..)
-            | Self::Seal(attempt, ..)
-            | Self::Withdraw(attempt)
-            | Self::Inquire(attempt) => Some(*attempt),
-            Self::Reserve(_)
-            | Self::Recall(_)
-            | Self::CloseTimestamp(_)
-            | Self::RequireDeployment(_) => None,
-        }
-    }
-}
-
 pub type Participants = SmallVec<[ControllerId; 8]>;
 
 /// How far other participants' logs were committed when they reported. Whoever acts on their reports
@@ -157,13 +139,6 @@ impl Prepare {
         self.origin.lane(self.coordinator.address)
     }
 
-    /// Whether a leader with a backlog puts it behind other requests, and may drop it. A sole participant's
-    /// Yes finishes its attempt, however late it comes. A lane's prepares keep their order, since a batch
-    /// falls if it overtakes the one ahead.
-    pub fn can_wait(&self) -> bool {
-        self.origin == Origin::Gateway && self.participants.len() > 1
-    }
-
     pub fn claims(&self) -> impl Iterator<Item = &Claim> {
         self.parts.iter().flat_map(|part| &part.claims)
     }
@@ -207,18 +182,13 @@ pub enum Reason {
     TooOld,
     /// This controller's disks are nearly full.
     DiskFull(ControllerId),
-    /// It would change an object before a try of a replaced version that holds it. Such tries only
-    /// become fewer, so this is no contention. Since protocol 28.
-    Superseded(ObjectId),
 }
 
 impl Objection {
     /// The object that was in the way, if any was.
     pub fn object(&self) -> Option<&ObjectId> {
         match &self.reason {
-            Reason::Conflict(object) | Reason::Leased(object, _) | Reason::Superseded(object) => {
-                Some(object)
-            }
+            Reason::Conflict(object) | Reason::Leased(object, _) => Some(object),
             Reason::Refused | Reason::TooOld | Reason::DiskFull(_) => None,
         }
     }

@@ -11,6 +11,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use hopwire_backup::{Expiry, Id, KeyRange, KeySpace};
 use hopwire_model::{Eras, Item, PublicId, Record, Retentions, Time};
@@ -186,9 +187,11 @@ impl<'a> Cut<'a> {
 
     /// All under which any receipt has expired. The earlier formats kept only the last, and their logs.
     pub(crate) fn retentions(&self) -> Retentions {
-        let (sources, mut all) = (self.sources, self.sources.copied_retentions());
+        let (sources, mut all) = (self.sources, Retentions::default());
         let disks = sources.shares.iter().filter_map(|share| share.disk.as_ref());
         all.extend(disks.flat_map(|disk| disk.retentions.iter()));
+        let copied = sources.backup().into_iter().flat_map(|backup| backup.retentions());
+        all.extend(copied.map(|(&span, &before)| (Duration::from_millis(span), Time(before))));
         if sources.format12_through() == Id::MAX {
             let copied = sources.copied(KeyRange::ALL).map(|range| range.expiry_at(Id::MAX));
             all.extend(copied.map(|it| (it.expired_under, Time(it.expired_before))));

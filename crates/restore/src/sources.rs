@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hopwire_backup::{Backup, Id, KeyRange, KeySpace, Place};
 use hopwire_format12::{Listed, item};
-use hopwire_model::{Layout, ObjectId, Retentions, Time};
+use hopwire_model::{Layout, ObjectId};
 
 use crate::disks::{Disks, Share};
 use crate::terms::pieces;
@@ -96,14 +96,6 @@ impl Sources {
         Ok(Self { is_of_one_past, ..sources })
     }
 
-    /// All that the controllers had logged when they were backed up.
-    pub(crate) fn copied_retentions(&self) -> Retentions {
-        let (copied, mut all) =
-            (self.backup().into_iter().flat_map(Backup::retentions), Retentions::default());
-        all.extend(copied.map(|(&span, &before)| (Duration::from_millis(span), Time(before))));
-        all
-    }
-
     pub fn settings(&self) -> Settings {
         let (kept, disks) = (self.backup().map(|it| &it.catalog().settings), self.disks.as_ref());
         let was_homed = kept.is_some_and(|it| it.placement == "homed");
@@ -112,9 +104,7 @@ impl Sources {
             controllers: self.shares.len().try_into().unwrap_or(u16::MAX),
             layout: disks.map_or(layout, |it| it.layout),
             receipt_retention: (disks.and_then(|it| it.receipt_retention))
-                .max(kept.map(|it| it.receipt_retention))
-                // A backup's setting is of the one node that it asked, which may have been out of date.
-                .max(self.copied_retentions().latest()),
+                .max(kept.map(|it| it.receipt_retention)),
             dated_id_window: (disks.and_then(|it| it.dated_id_window))
                 .or(kept.and_then(|it| it.dated_id_window)),
             is_migration: self.format12_through() == Id::MAX,

@@ -16,7 +16,6 @@ use crate::confirming::ClosureReport;
 use crate::disk_space::DiskSpace;
 use crate::handle::{NodeHandle, Touch};
 use crate::host::Host;
-use crate::indexing::Stage;
 use crate::metrics::Metrics;
 use crate::progress::Progress;
 use crate::replica_sizes::ReplicaSizes;
@@ -184,13 +183,7 @@ pub fn report_progress(host: &Host, directory: &DataDir) {
         }
         progress.report(&status, catalog.placement(), &host.metrics, clock::now());
         let pause = EVERY * (1 + status.replicas.len() / REPLICAS_PER_STATUS) as u32;
-        let stage = match (status.ready, has_a_time) {
-            (true, _) => Stage::Ready,
-            (false, true) => Stage::CatchingUp,
-            (false, false) => Stage::WithoutTime,
-        };
-        let has_its_indexes = host.first_build.is_over(stage, &catalog, clock::now());
-        host.readiness.note(status.ready && has_its_indexes, clock::now(), pause);
+        host.readiness.note(status.ready, clock::now() + pause);
         thread::sleep(pause);
     }
 }

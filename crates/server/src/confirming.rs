@@ -62,7 +62,6 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
         {
             continue;
         }
-        let seen = node.catalog().version();
         let Some(&closure) = node.catalog().unconfirmed() else {
             return info!("ignoring --closure {name}, since the cluster needs no confirmation");
         };
@@ -106,7 +105,7 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
         match confirmation.examine(&closure, backup, &node).await {
             Ok(_) if is_overruled() => {}
             Ok(evidence) => {
-                host.node.handle_evidence(name, evidence, seen, clock::now());
+                host.node.handle_evidence(name, evidence, clock::now());
                 return host.pool.announce(clock::now());
             }
             Err(answer) => {
@@ -119,7 +118,7 @@ pub async fn confirm(host: Arc<Host>, confirmation: Confirmation) {
 
 /// A word that is waiting must not open disks which the operator has since been told are refused.
 fn is_refused_since(earlier: &Unconfirmed, now: Option<&Unconfirmed>) -> bool {
-    let refusal = now.and_then(Unconfirmed::refusal);
+    let refusal = now.and_then(|it| it.refused).filter(|it| !matches!(it, Evidence::Unheard(_)));
     refusal.is_some() && refusal != earlier.refused
 }
 

@@ -13,7 +13,7 @@ use crate::answers::Answers;
 use crate::batching::Cadence;
 use crate::booting::BootNoteWriter;
 use crate::handle::Touch;
-use crate::indexing::{FirstBuild, IndexMail};
+use crate::indexing::IndexMail;
 use crate::log_thread::LogQueue;
 use crate::metrics::Metrics;
 use crate::observe::{Gatherings, Glance, Observer, Wanted};
@@ -40,7 +40,6 @@ pub struct Host {
     pub unsaved_landmark: Mutex<Option<Landmark>>,
     pub boot_note: Mutex<BootNoteWriter>,
     pub readiness: Readiness,
-    pub first_build: FirstBuild,
     pub observer: Observer,
     /// `None` without TLS.
     pub renewal: Option<Renewal>,

@@ -5,7 +5,6 @@
 
 mod answering;
 mod asking;
-mod first_build;
 mod following;
 mod keeper;
 mod replay;
@@ -24,7 +23,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 pub use self::asking::{Indexers, Uncovered};
-pub use self::first_build::{FirstBuild, Stage};
 pub use self::keeper::start;
 use crate::host::Host;
 use crate::peer::Outbox;

@@ -205,10 +205,7 @@ impl Running {
         let balancing =
             Rules { replace_after: config.replace_after, near_limit, ..usual.balancing };
         let lease = LeaseLimits::from_rate(config.lease_reads_per_second);
-        let room_at_a_gateway =
-            memory::transactions_within(memory::own_limit()) / usize::from(usual.gateways);
-        let transactions = usual.limits.transactions.min(room_at_a_gateway);
-        let limits = Limits { lease, transactions, ..usual.limits };
+        let limits = Limits { lease, ..usual.limits };
         let other = |name: &String| {
             let node = catalog.placement().node_named(name).filter(|&node| node != me);
             node.ok_or_else(|| NodeError::NotAnotherNode(name.clone()))
@@ -285,7 +282,6 @@ impl Running {
             unsaved_landmark: Default::default(),
             boot_note: boot_note.into(),
             readiness: Default::default(),
-            first_build: Default::default(),
             observer: Observer::start(me, config.clone(), &options.traces, metrics.clone()),
             renewal,
             gatherings: Default::default(),
@@ -314,7 +310,7 @@ impl Running {
         running.spawn("log-end", move |host| log_thread::sync_end_note(&note, host))?;
         running.spawn("log", move |host| log_thread::run(wal, host, scrub_rate))?;
         running.start_background(options, directory, notes)?;
-        running.spawn("replicas", move |_| replicas.run(logs, &ordered, cores))?;
+        running.spawn("replicas", move |_| replicas.run(logs, &ordered))?;
         indexing::start(host.clone(), index_questions, options.index_memory, memory_bytes)?;
 
         let http = HttpThreads::start(http_threads, &host)?;
@@ -512,7 +508,6 @@ fn open_storage(
         storage.bucket =
             Some(Arc::new(bucket.map_err(NodeError::Archive)?.escaping_while(may_have_old_nodes)));
         storage.drops_archived = archive.drop_local_copies;
-        storage.archive_scrub_bytes_per_second = storage.scrub_bytes_per_second;
         storage.seal_every = archive.seal_every;
         storage.close_index_every = archive.close_index_every;
     }

@@ -6,14 +6,12 @@
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Weak};
-use std::thread;
 use std::time::{Duration, Instant};
 
 use hopwire_directory::CatalogVersion;
 use hopwire_model::{Damage, GroupId, Part, Repairs, SavedLog, StoreError, StoreResult};
 use hopwire_node::Saved;
 use hopwire_storage::Storage;
-use parking_lot::Mutex;
 use tracing::{debug, error, info, warn};
 
 use crate::host::Host;
@@ -40,16 +38,10 @@ pub struct Stopped {
     pub has_forgotten_nothing: bool,
 }
 
-#[derive(Clone)]
-struct Opener {
+pub struct Replicas {
     host: Arc<Host>,
     directory: Arc<DataDir>,
     storage: Storage,
-}
-
-pub struct Replicas {
-    host: Arc<Host>,
-    opener: Opener,
     /// What the node started with, and so would find again.
     first_catalog: CatalogVersion,
     repairs: Vec<(GroupId, Part, Instant)>,
@@ -63,37 +55,14 @@ impl Replicas {
     pub fn new(host: Arc<Host>, directory: Arc<DataDir>, storage: Storage) -> Self {
         let first_catalog = host.node.catalog().version();
         let (repairs, given_up, deferred) = Default::default();
-        let opener = Opener { host: host.clone(), directory, storage };
-        Self { host, opener, first_catalog, repairs, given_up, deferred }
+        Self { host, directory, storage, first_catalog, repairs, given_up, deferred }
     }
 
     /// Runs until the pool stops, or a replica fails for another reason than damage.
-    ///
-    /// The replicas whose `logs` were found at the start are opened on so many `threads`. Each reads
-    /// its last segment again, and after a restart of the cluster every controller waits for them all.
     pub fn run(
-        self,
-        logs: BTreeMap<GroupId, SavedLog>,
-        orders: &mpsc::Receiver<Order>,
-        threads: usize,
-    ) -> StoreResult<()> {
-        let (opener, (to_open, found)) = (self.opener.clone(), mpsc::channel());
-        let (threads, found) = (threads.min(logs.len()), Mutex::new(found));
-        let open_found = || {
-            let next = || found.lock().recv().ok().filter(|_| !opener.host.pool.is_stopping());
-            std::iter::from_fn(next).for_each(|(group, log)| opener.start(group, log, false, None));
-        };
-        thread::scope(|scope| {
-            (0..threads).for_each(|_| drop(scope.spawn(open_found)));
-            self.obey(logs, orders, to_open)
-        })
-    }
-
-    fn obey(
         mut self,
         mut logs: BTreeMap<GroupId, SavedLog>,
         orders: &mpsc::Receiver<Order>,
-        to_open: mpsc::Sender<(GroupId, SavedLog)>,
     ) -> StoreResult<()> {
         while !self.host.pool.is_stopping() {
             let (mut due, has_waited) = (Vec::new(), !self.deferred.is_empty());
@@ -117,10 +86,7 @@ impl Replicas {
             }
             for order in due {
                 match order {
-                    Order::Open(group) => match logs.remove(&group) {
-                        Some(log) => drop(to_open.send((group, log))),
-                        None => self.open(group),
-                    },
+                    Order::Open(group) => self.open(group, logs.remove(&group)),
                     Order::Delete(group) => {
                         logs.remove(&group);
                         self.set_aside(group)?;
@@ -134,21 +100,22 @@ impl Replicas {
         Ok(())
     }
 
-    fn open(&self, group: GroupId) {
-        if let Some(log) = self.host.log.read(group) {
-            self.opener.start(group, log, false, None);
+    /// `found` is the log that was read at the start.
+    fn open(&self, group: GroupId, found: Option<SavedLog>) {
+        if let Some(log) = found.or_else(|| self.host.log.read(group)) {
+            self.start(group, log, false, None);
         }
     }
 
     /// See [`hopwire_node::Output::CatalogChanged`]. False if it had to, and could not.
     fn save_map(&self) -> bool {
         let catalog = self.host.node.catalog();
-        catalog.version() == self.first_catalog || self.opener.directory.cache_catalog(&catalog)
+        catalog.version() == self.first_catalog || self.directory.cache_catalog(&catalog)
     }
 
     fn set_aside(&self, group: GroupId) -> StoreResult<()> {
         let Some(log) = self.host.log.read(group) else { return Ok(()) };
-        let folder = self.opener.directory.set_aside(group, log, &self.opener.storage)?;
+        let folder = self.directory.set_aside(group, log, &self.storage)?;
         info!(%group, kept_in = %folder.display(), "its replica has moved to another node");
         self.host.log.remove(group);
         Ok(())
@@ -174,13 +141,11 @@ impl Replicas {
         if let Some(log) = self.host.log.read(group) {
             // This process has had the disk all along, so it need not wait for a peer that is down.
             let is_trusted = stopped.has_forgotten_nothing && log.has_its_end();
-            self.opener.start(group, log, is_trusted, Some(damage.clone()));
+            self.start(group, log, is_trusted, Some(damage.clone()));
         }
         Ok(())
     }
-}
 
-impl Opener {
     fn start(&self, group: GroupId, log: SavedLog, is_trusted: bool, damage: Option<Damage>) {
         let is_trusted = is_trusted && log.term_and_vote.is_some();
         if let Err(error) = self.try_start(group, log, is_trusted, damage) {

@@ -30,7 +30,6 @@
 //! | `files`, `format` | in both | checked reads, the manifest, and what the bytes mean |
 //! | `node` | for all stores | the memory budget, the block cache, the queue of jobs |
 
-mod archive_scrubber;
 mod corrected_frame;
 mod fault;
 mod files;

@@ -8,7 +8,6 @@ use std::sync::{Arc, Mutex, Weak};
 use hopwire_model::{Checkpoint, Moment, StoreResult};
 use serde::Serialize;
 
-use crate::archive_scrubber::ArchiveScrubber;
 use crate::fault::At;
 use crate::files::folder::Folder;
 use crate::files::leftovers::folder_beside;
@@ -35,7 +34,6 @@ struct Inner {
     node: Arc<Resources>,
     stores: Mutex<Vec<Opened>>,
     scrubber: Arc<Scrubber>,
-    archive_scrubber: Arc<ArchiveScrubber>,
 }
 
 /// Of all the node's stores. Counts are since it started.
@@ -66,7 +64,6 @@ impl Storage {
             cache: cache::new(budget.cache_bytes()),
             large_tables: Default::default(),
             residents: Default::default(),
-            key_filters: Default::default(),
             budget,
             jobs: Arc::default(),
             next_serial: AtomicU64::new(0),
@@ -74,8 +71,7 @@ impl Storage {
             opened: Mutex::default(),
             twins: Default::default(),
         });
-        let (stores, scrubber, archive_scrubber) = Default::default();
-        Self(Arc::new(Inner { node, stores, scrubber, archive_scrubber }))
+        Self(Arc::new(Inner { node, stores: Mutex::default(), scrubber: Arc::default() }))
     }
 
     /// Opens the store in `dir`, as it was at its last checkpoint. A missing directory is an empty
@@ -166,13 +162,13 @@ impl Storage {
                 shared.post(Task::Tick);
             }
         }
-        let stores = Vec::from_iter(stores.into_iter().map(|(shared, _)| shared));
-        // A scrub's job needs its store's maintainer, which may be waiting for room.
-        if let Some(rate) = options.archive_scrub_bytes_per_second.filter(|_| has_room) {
-            self.0.archive_scrubber.resume(&stores, rate.get(), now);
-        }
         if let Some(rate) = options.scrub_bytes_per_second.filter(|_| has_room) {
-            self.0.scrubber.resume(stores, rate.get(), options.seed, now);
+            self.0.scrubber.resume(
+                stores.into_iter().map(|(shared, _)| shared).collect(),
+                rate.get(),
+                options.seed,
+                now,
+            );
         }
     }
 

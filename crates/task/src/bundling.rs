@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_protocol::{
-    Address, LeaderRequest, Message, Report, ReportBundle, RequestBundle, ToGateway, ToReplica,
+    LeaderRequest, Message, Report, ReportBundle, RequestBundle, ToGateway, ToReplica,
 };
 
 use crate::Effect;
@@ -15,10 +15,11 @@ use crate::Effect;
 /// A bundle has no payer, so it must stay among the messages that are too small to be counted.
 const BUNDLE_BYTES_MAX: usize = 12 << 10;
 
+/// Only gateways have many attempts at once. Each is named by its node and its index there.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Way {
-    Requests { sender: Address, controller: ControllerId, to: NodeId, via: Option<NodeId> },
-    Reports { asker: Address, from: ControllerId },
+    Requests { gateway: (NodeId, u8), controller: ControllerId, to: NodeId, via: Option<NodeId> },
+    Reports { gateway: (NodeId, u8), from: ControllerId },
 }
 
 /// For each way, the place of its last message among the turn's effects, and about how large that is.
@@ -68,24 +69,12 @@ pub fn add_request(message: &mut Message, next: LeaderRequest) {
 }
 
 pub fn add_report(message: &mut Message, next: Report) {
-    let bundle_of = |first: &Report| {
+    let Message::Gateway(_, message) = message else { unreachable!("it is for a gateway") };
+    if let ToGateway::Report(first) = message {
         let mut bundle = ReportBundle::new(first.from);
         bundle.push(first.clone());
-        bundle
-    };
-    match message {
-        Message::Gateway(index, ToGateway::Report(first)) => {
-            *message = Message::Gateway(*index, ToGateway::Reports(bundle_of(first)))
-        }
-        Message::Replica(group, ToReplica::Report(first)) => {
-            *message = Message::Replica(*group, ToReplica::Reports(bundle_of(first)))
-        }
-        _ => {}
+        *message = ToGateway::Reports(bundle);
     }
-    let (Message::Gateway(_, ToGateway::Reports(bundle))
-    | Message::Replica(_, ToReplica::Reports(bundle))) = message
-    else {
-        unreachable!("it is for a gateway or a replica")
-    };
+    let ToGateway::Reports(bundle) = message else { unreachable!("it is for a gateway") };
     bundle.push(next);
 }

@@ -21,8 +21,6 @@ pub struct Limits {
     pub stranded_requests: usize,
     /// What one turn of a replica takes of the requests for its leader. They take it about 15 ms.
     pub requests_per_turn: usize,
-    /// The prepares that wait for a later turn, and as many other requests. Beyond that the oldest are dropped.
-    pub surplus_requests: usize,
     /// For all that waits on one node, and as much again for results, and for messages in transit. No
     /// payer has more of any than it leaves free.
     pub waiting_bytes: usize,
@@ -41,8 +39,8 @@ pub struct Limits {
     /// From this many, the letters of a line go together, and not each after the last has arrived. With
     /// zero, even a single one goes to its lane.
     pub long_line: usize,
-    /// The attempts in doubt that a leader usually asks about in one tick, and the most that it refers. To ask
-    /// about all that a new leader inherits at once would bury it in the answers.
+    /// A new leader of a busy controller inherits thousands of votes. Asking about all of them at
+    /// once would bury it in the answers.
     pub inquiries_per_tick: usize,
     /// About how many questions all of an attempt's participants ask each other in one round. If that is
     /// too few for each to ask each, they ask in turn, and a few of them ask the directory for the rest.
@@ -111,7 +109,6 @@ impl Default for Limits {
             waiters: 32_768,
             stranded_requests: 32_768,
             requests_per_turn: 1_024,
-            surplus_requests: 65_536,
             waiting_bytes: 256 << 20,
             backlog_bytes: 64 << 20,
             deliveries: 64,

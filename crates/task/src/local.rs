@@ -59,9 +59,8 @@ pub enum Local {
     /// From a split's parent: its child has a store here, and may be started.
     Born {
         child: ControllerId,
-        /// The child has never run.
-        is_new: bool,
-        leads_parent: bool,
+        /// The parent leads here, and the child has never run.
+        is_to_lead: bool,
     },
 
     /// From a replica, for the directory.
@@ -109,7 +108,7 @@ pub enum Obstacle {
     Pending(Subject, Time),
     /// A pending vote would overwrite this.
     Writer(ObjectId),
-    /// The replica has no leader, or the node lacks something. The latter is looked at again on every tick.
+    /// The replica has no leader, or the node lacks something. Looked at again on every tick.
     NotReady,
     /// The object has gone to the child of a split, which this node has yet to hear of.
     Child,

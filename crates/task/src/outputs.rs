@@ -75,33 +75,9 @@ impl Outputs {
     ) {
         let to = view.leader_or_alive(controller).unwrap_or(view.leader(controller));
         let via = follower.filter(|&via| via != view.me && via != to && !view.is_near(to));
-        self.send_request((to, via), controller, sender, request, view);
-    }
-
-    /// Passes another's request on to `leader`.
-    pub fn pass_on(
-        &mut self,
-        leader: NodeId,
-        controller: ControllerId,
-        sender: Address,
-        request: LeaderRequest,
-        view: &View,
-    ) {
-        self.send_request((leader, None), controller, sender, request, view);
-    }
-
-    /// A lane has few attempts at once, so its requests go singly.
-    fn send_request(
-        &mut self,
-        (to, via): (NodeId, Option<NodeId>),
-        controller: ControllerId,
-        sender: Address,
-        request: LeaderRequest,
-        view: &View,
-    ) {
-        if !matches!(sender.task, Task::Lanes(_))
+        if let Task::Gateway(gateway) = sender.task
             && view.catalog().may_use(since::BUNDLES)
-            && let way = (Way::Requests { sender, controller, to, via })
+            && let way = (Way::Requests { gateway: (sender.node, gateway), controller, to, via })
             && let Some(open) = self.bundles.find(way, request.bundled_bytes(), &mut self.effects)
         {
             return add_request(open, request);
@@ -111,13 +87,9 @@ impl Outputs {
     }
 
     pub fn report(&mut self, asker: Address, report: Report, view: &View) {
-        let may_bundle = match asker.task {
-            Task::Gateway(_) => view.catalog().may_use(since::BUNDLES),
-            Task::Replica(_) => view.catalog().may_use(since::BUNDLES_FOR_REPLICAS),
-            Task::Lanes(_) => false,
-        };
-        if may_bundle
-            && let way = (Way::Reports { asker, from: report.from })
+        if let Task::Gateway(gateway) = asker.task
+            && view.catalog().may_use(since::BUNDLES)
+            && let way = (Way::Reports { gateway: (asker.node, gateway), from: report.from })
             && let Some(open) = self.bundles.find(way, report.bundled_bytes(), &mut self.effects)
         {
             return add_report(open, report);

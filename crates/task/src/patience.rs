@@ -56,12 +56,6 @@ impl View<'_> {
         self.stretched(usual).min(usual * 5 / 3).max(self.short_vote())
     }
 
-    /// An attempt from before this time would probably be withdrawn before a leader with a backlog had its
-    /// vote back. Zero without the time.
-    pub fn doubtful_before(&self) -> Time {
-        self.passed_time().unwrap_or_default() - self.vote_patience() / 2
-    }
-
     /// How long a group that is short of a replica may take over a vote or a seal. That is three round
     /// trips, and one to spare: to its leader, to its follower and to the directory. It also needs four
     /// syncs in a row, and each may wait for one that is under way. Syncs vary, so those eight get half

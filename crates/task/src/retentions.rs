@@ -17,18 +17,12 @@ impl HeardRetentions {
         self.0.lock().insert(node, (retention, now));
     }
 
-    /// `None` unless one of them has just answered. The last word of a silent one still counts, and one that
-    /// has never answered counts as `unheard`.
-    pub fn longest_of(
-        &self,
-        nodes: impl Iterator<Item = NodeId>,
-        unheard: Duration,
-        now: Moment,
-    ) -> Option<Duration> {
+    /// `None` unless one of them has just answered. The last word of a silent one still counts.
+    pub fn longest_of(&self, nodes: impl Iterator<Item = NodeId>, now: Moment) -> Option<Duration> {
         let heard = self.0.lock();
-        let answers = Vec::from_iter(nodes.map(|node| heard.get(&node)));
-        let is_fresh = answers.iter().flatten().any(|&&(_, at)| now.since(at) <= FRESH_FOR);
-        answers.iter().map(|it| it.map_or(unheard, |it| it.0)).max().filter(|_| is_fresh)
+        let answers = Vec::from_iter(nodes.filter_map(|node| heard.get(&node)));
+        let is_fresh = answers.iter().any(|&&(_, at)| now.since(at) <= FRESH_FOR);
+        answers.iter().map(|&&(retention, _)| retention).max().filter(|_| is_fresh)
     }
 }
 
@@ -40,7 +34,7 @@ mod tests {
     fn old_answers_alone_give_no_retention_but_can_lengthen_a_new_one() {
         let (heard, later) = (HeardRetentions::default(), Moment(0) + 2 * FRESH_FOR);
         let [short, long] = [60, 600].map(Duration::from_secs);
-        let longest = |now| heard.longest_of([NodeId(1), NodeId(2)].into_iter(), short, now);
+        let longest = |now| heard.longest_of([NodeId(1), NodeId(2)].into_iter(), now);
         heard.note(NodeId(1), long, Moment(0));
         assert_eq!([longest(Moment(0)), longest(later)], [Some(long), None]);
         heard.note(NodeId(2), short, later);

@@ -16,9 +16,8 @@ const SETTLING: Duration = Duration::from_secs(1);
 
 /// A leader is trusted not to lie, so a replica whose log contradicts itself is right to stop. It
 /// must stop at one of these, which say what was wrong, and not at an index or an overflow.
-const CONTRADICTIONS: [&str; 10] = [
+const CONTRADICTIONS: [&str; 9] = [
     "only a Yes is sealed",
-    "a Yes is sealed or doubted, and never both",
     "only a Yes is committed",
     "an attempt gets one vote",
     "identifiers rise in a history",

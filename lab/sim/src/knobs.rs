@@ -112,7 +112,6 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
         waiters: random.pick(&[2, 8, usual.waiters]),
         stranded_requests: random.pick(&[1, 4, usual.stranded_requests]),
         requests_per_turn: usual.requests_per_turn,
-        surplus_requests: usual.surplus_requests,
         waiting_bytes: usual.waiting_bytes,
         backlog_bytes: random.pick(&[1, 4_000, usual.backlog_bytes]),
         deliveries,
@@ -139,12 +138,8 @@ fn draw_limits(controllers: usize, random: &mut impl Rng) -> Limits {
     // In one seed of six, two transactions crowd a lane, and six have it look for side lanes.
     let is_crowded = limits.inquiries_per_tick == 1 && limits.reads_between_turns == 0;
     let crowd = if is_crowded { 2 } else { usual.lane.crowd };
-    // Where few requests may wait for a leader, its turns take one each, so that the rest overtake each other.
-    let is_rationed = limits.stranded_requests == 4;
     // Where eight may wait at each replica, a payer has room for twelve on the whole node.
     Limits {
-        requests_per_turn: if is_rationed { 1 } else { usual.requests_per_turn },
-        surplus_requests: if is_rationed { 32 } else { usual.surplus_requests },
         waiting_bytes: if limits.waiters == 8 { 200_000 } else { usual.waiting_bytes },
         long_line: if limits.inquiries_per_tick == 1 { 0 } else { usual.long_line },
         unbroken_fuel: (limits.early_reports == 1).then_some(10_000),

@@ -359,18 +359,15 @@ fn draw_tuning(random: &mut impl Rng) -> Tuning {
     let checkpoint_every_bytes = random.pick(&[500, 5_000, 1 << 24]);
     let (retain_bytes, retain_more_bytes) =
         random.pick(&[(0, 1 << 26), (5_000, 0), (1 << 26, 1 << 26)]);
-    let append_bytes = random.pick(&[1, 2_000, 1 << 18, 1 << 18]);
-    let handover_after = ms(random.pick(&[300, 3_000]));
     Tuning {
         checkpoint_every_bytes,
         retain_bytes,
         retain_more_bytes,
-        append_bytes,
-        handover_after,
-        depose_after: handover_after / 25,
+        append_bytes: random.pick(&[1, 2_000, 1 << 18, 1 << 18]),
+        handover_after: ms(random.pick(&[300, 3_000])),
         snapshot_patience: ms(random.pick(&[150, 700, 2_000])),
         // The default would outlast the time that healing allows the preferred leader.
-        probation: ms(2_000),
+        disk_probation: ms(2_000),
         ..Tuning::default()
     }
 }

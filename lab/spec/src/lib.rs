@@ -19,8 +19,6 @@ pub mod batches;
 pub mod chains;
 pub mod commit;
 pub mod dating;
-pub mod deployments;
-pub mod expiry;
 pub mod explore;
 pub mod forgetting;
 pub mod granted;

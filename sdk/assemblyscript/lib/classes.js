@@ -1,8 +1,7 @@
 // Corrections to how the compiler treats a program's classes. See compiler.js.
 
 import { CommonFlags, Compiler, Constraints, ElementKind, LiteralKind, Node, NodeKind, ReportMode, Resolver, Token, Type, TypeRef } from "assemblyscript";
-import { Effects } from "./effects.js";
-import { complain, withoutParentheses } from "./expressions.js";
+import { STEPS, UPDATES, complain, withoutParentheses } from "./expressions.js";
 import { childrenOf, isProgram } from "./sources.js";
 
 export function correctClasses() {
@@ -199,7 +198,7 @@ function skipInitializersInLiterals() {
     const fields = lineOf(made).flatMap(ownFields);
     const given = fields.filter(({ name }) => node.names.some(({ text }) => text === name));
     if (given.length < fields.length) {
-      const acting = given.find(({ initializerNode }) => initializerNode && new Effects(this.program).areIn(initializerNode));
+      const acting = given.find(({ initializerNode }) => initializerNode && callsOrAssigns(initializerNode));
       if (acting) complain(this, node, `the initializer of \`${acting.name}\` would run too, since this literal leaves out another field; give every field`);
       return compileInstantiate.call(this, constructor, values, constraints, node);
     }
@@ -208,6 +207,10 @@ function skipInitializersInLiterals() {
     this.currentType = made.type;
     return module.flatten(steps, TypeRef.I32);
   };
+}
+
+function callsOrAssigns(node) {
+  return node.kind === NodeKind.Call || [Token.Equals, ...UPDATES, ...STEPS].includes(node.operator) || childrenOf(node).some(callsOrAssigns);
 }
 
 /** In a static method `this` was the class that declares it, even if it was called on a subclass. */

@@ -1,7 +1,6 @@
 // Corrections to the compiler's library, made in its text. See compiler.js.
 
 import asc from "assemblyscript/asc";
-import { TABLES } from "./case-tables.js";
 
 /** `MEMORY_BYTES_MAX` of crates/vm, in pages. */
 const PAGES_MAX = 128;
@@ -17,7 +16,6 @@ export function correctLibrary() {
   correctTypedArrays();
   trapAtHoles();
   correctStrings();
-  correctCases();
   correctNumbers();
   correctLastDigits();
   correctParsedFractions();
@@ -122,27 +120,6 @@ function trapAtHoles() {
   replace("array", "let outStart = out.dataStart;\n    for (", "let outStart = out.dataStart; memory.fill(outStart, 0, <usize>len << alignof<U>());\n    for (");
   const mapping = "; ++i) {\n      let result = fn(";
   replace("array", `min(len, this.length_)${mapping}`, `len${mapping.replace("{", "{ if (i >= this.length_) { allowHoles<U>(); break; }")}`);
-}
-
-/** The library's tables are of an older Unicode, in which some letters had no other case. */
-function correctCases() {
-  const lookUp = (name) => `lookUpLetter(memory.data<i32>([${TABLES[name]}]), ${TABLES[name].length / 4}, c)`;
-  rewrite("util/casemap", "export function casemap(c: u32, dir: i32): i32 {", `return c + (dir ? ${lookUp("UPPER")} : ${lookUp("LOWER")});`);
-  asc.libraryFiles["util/casemap"] += `
-    export function isCasedLetter(c: u32): bool { return ${lookUp("CASED")} != 0; }
-    export function hasNoBearingOnCase(c: u32): bool { return ${lookUp("IGNORABLE")} != 0; }
-    function lookUpLetter(table: usize, rows: usize, c: u32): i32 {
-      for (let low: usize = 0, high = rows; low < high; ) {
-        const middle = (low + high) >> 1, row = table + (middle << 4);
-        if (c < load<u32>(row)) high = middle;
-        else if (c > load<u32>(row, 4)) low = middle + 1;
-        else return (c - load<u32>(row)) % load<u32>(row, 8) ? 0 : load<i32>(row, 12);
-      }
-      return 0;
-    }`;
-  asc.libraryFiles["util/string"] += '\nimport { hasNoBearingOnCase, isCasedLetter } from "./casemap";';
-  rewrite("util/string", "export function isCased(c: u32): bool {", "return isCasedLetter(c);");
-  rewrite("util/string", "export function isCaseIgnorable(c: u32): bool {", "return hasNoBearingOnCase(c);");
 }
 
 function correctStrings() {

@@ -140,10 +140,8 @@ const REFUSED = [
     "const plan: Base = new Sub(); return plan.fee();", /another default for `p`/],
   ["a default that is worked out for `super`", `function usual(): i32 { return 1; } class Base { days(x: i32 = usual()): i32 { return 30 + x; } }
     class Sub extends Base { days(x: i32 = usual()): i32 { return x > 1 ? super.days() : 0; } }`, "return new Sub().days(n);", /through `super`/],
-  ...["next()", "++last", "1 + (last += 1)", "new Ticket().id", "new Stub().id", "book.next", "`${book}`.length"].map((initializer) => [`a literal that leaves out a field, and gives one that is otherwise \`${initializer}\``,
-    `let last = 0; function next(): i32 { return ++last; } class Ticket { id: i32; constructor() { this.id = ++last; } } class Stub extends Ticket {}
-    class Book { get next(): i32 { return ++last; } toString(): string { return (++last).toString(); } } const book = new Book();
-    class Line { id: i32 = ${initializer}; amount: i32 = 0; }`,
+  ...["next()", "++last", "1 + (last += 1)"].map((initializer) => [`a literal that leaves out a field, and gives one that is otherwise \`${initializer}\``,
+    `let last = 0; function next(): i32 { return ++last; } class Line { id: i32 = ${initializer}; amount: i32 = 0; }`,
     "const line: Line = { id: n }; return line.id;", /give every field/]),
   ["a setter in a literal", "class Order { id: i32; cents: i32; get price(): i32 { return this.cents; } set price(x: i32) { this.cents = x; } }",
     "const order: Order = { id: 77, price: 250 }; return order.price;", /is no field/],
@@ -275,14 +273,4 @@ test("text is read as the nearest fraction", async () => {
     for (const letter of text) program("add", letter.charCodeAt(0));
     assert.equal(program("read"), String(new BigUint64Array(new Float64Array([parseFloat(text)]).buffer)[0]), text);
   }
-});
-
-test("a literal may leave out a field, and give one whose initializer only makes objects", async () => {
-  const program = await asProgram(`class Point { x: i32; constructor(x: i32) { this.x = x; } get twice(): i32 { return 2 * this.x; } }
-    class Line { from: Point = new Point(1); width: i32 = new Point(2).twice; tags: Set<i32> = new Set<i32>(); depth: i32 = 5; }
-    export function run(): string {
-      const line: Line = { from: new Point(3), width: 1, tags: new Set<i32>() };
-      return (line.from.x + line.width + line.depth).toString();
-    }`);
-  assert.equal(program("run"), "9");
 });

@@ -9,7 +9,6 @@ import {
 import { engine } from "./engine.js";
 import { jobsOf } from "./jobs/declare.js";
 import { type Handlers, type Kind, type StoredWith, declareKind } from "./kinds.js";
-import { counting, countingOpening } from "./statements.js";
 import type { Frozen, Id, Ins } from "./types.js";
 
 type Kinds = Record<string, Kind>;
@@ -92,17 +91,6 @@ function withHolders(holders: ReadonlyMap<string, Collections>): typeof PLAIN {
   };
 }
 
-/** The same functions, for a schema in which some kinds have statements. */
-function withCounting(objects: typeof PLAIN): typeof PLAIN {
-  return {
-    ...objects,
-    get: (id) => counting(objects.get(id)),
-    find: (id) => counting(objects.find(id)),
-    getAll: (ids) => objects.getAll(ids).map(counting),
-    create: (id, fields) => countingOpening(objects.create(id, fields), fields),
-  };
-}
-
 /** Declares the program's kinds of object. Its name is that in `package.json`. */
 export function schema<S extends Kinds>(declared: S): Database<S> {
   const kinds: Record<string, object> = {};
@@ -112,7 +100,6 @@ export function schema<S extends Kinds>(declared: S): Database<S> {
     kinds[name] = { ...handlers, ...jobsOf(name, () => objects, schema) };
     if (collections.size > 0) holders.set(name, collections);
   }
-  const held = holders.size > 0 ? withHolders(holders) : PLAIN;
-  const objects = Object.values(declared).some((it) => it.statements) ? withCounting(held) : held;
+  const objects = holders.size > 0 ? withHolders(holders) : PLAIN;
   return { kinds, ...objects } as unknown as Database<S>;
 }

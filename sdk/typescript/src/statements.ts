@@ -19,22 +19,8 @@ export interface Posting {
   max?: bigint;
 }
 
-interface Line {
-  tally: number;
-  amount: bigint;
-  counterparty?: unknown;
-  ref?: unknown;
-}
-
 interface Memo {
-  postings: Line[];
-}
-
-/** The plain adds that this transaction has made to one tally since it last posted to it. */
-interface Unposted {
-  amount: bigint;
-  /** Once it has posted to the tally, this keeps their line in its memo up to date. */
-  record?: (amount: bigint) => void;
+  postings: object[];
 }
 
 type TallyIn<Object> = { [N in keyof Object]: Object[N] extends Tally ? N : never }[keyof Object];
@@ -43,9 +29,6 @@ type TallyIn<Object> = { [N in keyof Object]: Object[N] extends Tally ? N : neve
 const declared = new Map<string, { memoKind: string; tallies: string[] }>();
 /** For each object that this transaction has posted to, the id of its last memo. */
 const lastMemos = new Map<string, string>();
-const unposted = new Map<Tally, Unposted>();
-/** The engine's methods of a tally, once they have been replaced by ones that count. */
-let plain: Pick<Tally, "add" | "tryAdd"> | undefined;
 let message = "";
 
 /** @internal Answers the name and the fields of the kind that holds its memos. */
@@ -63,65 +46,7 @@ export function naming<Handler extends (...given: never[]) => unknown>(
   handler: Handler,
 ): Handler {
   if (declared.size === 0) return handler;
-  return ((self: never, args: never) => (
-    (message = name),
-    handler(counting(self), args)
-  )) as Handler;
-}
-
-function kindOf(id: string): { memoKind: string; tallies: string[] } | undefined {
-  return declared.get(id.slice(0, id.indexOf(":")));
-}
-
-function count(tally: Tally, delta: bigint): void {
-  const known = unposted.get(tally);
-  if (!known) return void unposted.set(tally, { amount: delta });
-  known.amount += delta;
-  known.record?.(known.amount);
-}
-
-/**
- * @internal Every stored object passes through here before a handler sees it. Tallies share their methods,
- * which can be reached only through one of them, so the first that has a statement is used to replace them.
- */
-export function counting<Stored>(object: Stored): Stored {
-  if (plain || typeof object !== "object" || object === null) return object;
-  const fields = object as Record<string, unknown>;
-  const first = kindOf(fields.id as string)?.tallies[0];
-  if (first === undefined) return object;
-  const methods = Object.getPrototypeOf(fields[first]) as Tally;
-  const { add, tryAdd } = (plain = { add: methods.add, tryAdd: methods.tryAdd });
-  methods.add = function (this: Tally, delta) {
-    add.call(this, delta);
-    count(this, delta);
-  };
-  methods.tryAdd = function (this: Tally, delta, bounds) {
-    return tryAdd.call(this, delta, bounds) && (count(this, delta), true);
-  };
-  return object;
-}
-
-/** @internal What a new object's tallies were given counts as their first plain add. */
-export function countingOpening(object: object, given: object): object {
-  const fields = counting(object) as Record<string, unknown>;
-  for (const name of kindOf(fields.id as string)?.tallies ?? []) {
-    const opening = (given as Record<string, bigint | undefined>)[name];
-    if (opening) count(fields[name] as Tally, opening);
-  }
-  return object;
-}
-
-/** Answers the line as its memo has it, in which it can still be changed. */
-function append(id: string, memoKind: string, line: Line): Line {
-  const memos = new Pages(memoKind, id);
-  const linesOf = (memo: string): Line[] => (memos.get(memo) as unknown as Memo).postings;
-  let last = lastMemos.get(id);
-  if (last !== undefined && linesOf(last).length < POSTINGS_MAX) linesOf(last).push(line);
-  else {
-    const memo = { of: id, message, postings: [line] };
-    lastMemos.set(id, (last = memos.idOf(memos.add(memo as unknown as Page))));
-  }
-  return linesOf(last).at(-1)!;
+  return ((self: never, args: never) => ((message = name), handler(self, args))) as Handler;
 }
 
 function checked(name: string, text: unknown = null): unknown {
@@ -142,28 +67,24 @@ export function post<Object extends { readonly id: Id }>(
   details: Posting = {},
 ): boolean {
   const { id } = object;
-  const kind = kindOf(id);
+  const kind = declared.get(id.slice(0, id.indexOf(":")));
   if (!kind) throw new TypeError(`post needs the kind of ${id} to have { statements: true }`);
   const place = kind.tallies.indexOf(tally as string);
   if (place < 0) throw new TypeError(`${id} has no tally ${String(tally)}`);
   const counterparty = checked("counterparty", details.counterparty);
   const posting = { tally: place, amount, counterparty, ref: checked("ref", details.ref) };
-  const sum = counting(object)[tally] as Tally;
+  const sum = object[tally] as Tally;
   // Even without bounds, `tryAdd` is forbidden on another firm's private tally.
-  if (details.min === undefined && details.max === undefined) plain!.add.call(sum, amount);
-  else if (!plain!.tryAdd.call(sum, amount, details)) return false;
+  if (details.min === undefined && details.max === undefined) sum.add(amount);
+  else if (!sum.tryAdd(amount, details)) return false;
 
-  // Plain adds get a line between the postings that they were made between, so that every balance is true.
-  const appendPlain = (total: bigint): Line =>
-    append(id, kind.memoKind, { tally: place, amount: total, counterparty: null, ref: null });
-  const before = unposted.get(sum);
-  if (before && !before.record && before.amount !== 0n) appendPlain(before.amount);
-  append(id, kind.memoKind, posting);
-  let after: Line | undefined;
-  const record = (total: bigint): void => {
-    if (after) after.amount = total;
-    else if (total !== 0n) after = appendPlain(total);
-  };
-  unposted.set(sum, { amount: 0n, record });
+  const memos = new Pages(kind.memoKind, id);
+  const last = lastMemos.get(id);
+  const postings = last === undefined ? undefined : (memos.get(last) as unknown as Memo).postings;
+  if (postings && postings.length < POSTINGS_MAX) postings.push(posting);
+  else {
+    const memo = { of: id, message, postings: [posting] };
+    lastMemos.set(id, memos.idOf(memos.add(memo as unknown as Page)));
+  }
   return true;
 }

@@ -82,8 +82,7 @@ class AsyncClient:
         Raises `Refused`, `Rejected`, `Aborted` or `Unknown` unless it is saved. To be able to ask
         again after a crash or a cancellation of your own, choose the `key` yourself and keep it.
         The cluster forgets a key after its retention, 24 hours by default, unless the client has
-        `keep_keys`. A later send with that key is rejected as `key_expired`, for as long as the
-        nodes have the memory to tell.
+        `keep_keys`. A send with a forgotten key runs as a new one.
         """
         key = secrets.token_hex(16) if key is None else header_text("key", key)
         headers = {"Idempotency-Key": key, "Content-Type": "application/json"}

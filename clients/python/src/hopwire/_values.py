@@ -2,14 +2,13 @@
 
 import dataclasses
 import json
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import date, datetime
 from decimal import Decimal
 from types import UnionType
 from typing import Any, Literal, Union, get_args, get_origin
 
 _INT64 = range(-(2**63), 2**63)
-Lacking = Callable[[str], Exception]
 
 
 def encode(value: object, *, quotes_wide_integers: bool = True) -> bytes:
@@ -45,18 +44,14 @@ def _plain(value: object, quotes: bool) -> object:
     return value
 
 
-def decode(annotation: Any, value: Any, lacking: Lacking | None = None) -> Any:
-    """Raises `ValueError` unless it fits. A later version's fields are passed over.
-
-    A member that is missing gets its default. With `lacking` it gets no value, and raises that
-    error when it is read.
-    """
+def decode(annotation: Any, value: Any) -> Any:
+    """Raises `ValueError` unless it fits. A later version's fields are passed over."""
     origin, inner = get_origin(annotation), get_args(annotation)
     match value:
         case _ if annotation is None:
             return None
         case _ if origin in (Union, UnionType):
-            return None if value is None else decode(inner[0], value, lacking)
+            return None if value is None else decode(inner[0], value)
         case _ if type(value) is annotation:
             return value
         case str() if origin is Literal:
@@ -68,45 +63,23 @@ def decode(annotation: Any, value: Any, lacking: Lacking | None = None) -> Any:
         case str() if annotation is datetime:
             return datetime.fromisoformat(value)
         case list() if origin is list:
-            return [decode(inner[0], element, lacking) for element in value]
+            return [decode(inner[0], element) for element in value]
         case dict() if origin is dict:
-            return {key: decode(inner[1], member, lacking) for key, member in value.items()}
+            return {key: decode(inner[1], member) for key, member in value.items()}
         case dict() if isinstance(annotation, type) and dataclasses.is_dataclass(annotation):
-            members = dict(_members(annotation, value, lacking))
-            if lacking and len(members) < len(dataclasses.fields(annotation)):
-                return _partial(annotation, members, lacking)
-            return annotation(**members)
+            return annotation(**dict(_members(annotation, value)))
     raise ValueError(f"{value!r:.80} is no {annotation}")
 
 
-def _members(
-    record: Any, value: dict[str, Any], lacking: Lacking | None
-) -> Iterator[tuple[str, Any]]:
+def _members(record: Any, value: dict[str, Any]) -> Iterator[tuple[str, Any]]:
     """An earlier version lacks later members. But beside an unknown one, it may be a renaming."""
     members = dataclasses.fields(record)
     has_unknown = not value.keys() <= set(map(_name, members))
     for member in members:
         if _name(member) in value:
-            yield member.name, decode(member.type, value[_name(member)], lacking)
+            yield member.name, decode(member.type, value[_name(member)])
         elif has_unknown or member.default is member.default_factory is dataclasses.MISSING:
             raise ValueError(f"{_name(member)} is missing")
-
-
-def _partial(record: type, members: dict[str, Any], lacking: Lacking) -> Any:
-    """A `record` that has only these members."""
-
-    def absent(member: dataclasses.Field[Any]) -> property:
-        def read(_: object) -> None:
-            raise lacking(f"{_name(member)} is missing")
-
-        return property(read)
-
-    shown = ", ".join(f"{name}={value!r}" for name, value in members.items())
-    others = {it.name: absent(it) for it in dataclasses.fields(record) if it.name not in members}
-    spell = {"__repr__": lambda _: f"{record.__name__}({shown}, ...)"}
-    partial: Any = object.__new__(type(record.__name__, (record,), others | spell))
-    vars(partial).update(members)
-    return partial
 
 
 def _name(member: dataclasses.Field[Any]) -> str:

@@ -8,12 +8,11 @@ from typing import Any, Generic, TypeVar
 from ._answers import Committed, Cut, Entry, Event, Object, Page, Queried
 from ._async_client import AsyncClient, Search
 from ._client import Client
-from ._values import Lacking, decode
+from ._values import decode
 
 State = TypeVar("State")
 Other = TypeVar("Other")
 Methods = TypeVar("Methods")
-Answered = TypeVar("Answered", Committed[Any], Queried[Any])
 Arguments = dict[str, object]
 
 
@@ -67,13 +66,13 @@ class Handle(Generic[State]):
         self, message: str, arguments: Arguments, result: object, key: str | None
     ) -> Committed[Any]:
         answer = self._client.send(self.id, message, _given(arguments), key=key)
-        return _with_result(answer, result)
+        return replace(answer, result=_decoded(result, answer.result, answer))
 
     def _query(
         self, query: str, arguments: Arguments, result: object, at: Cut | None
     ) -> Queried[Any]:
         answer = self._client.query(self.id, query, _given(arguments), at=at)
-        return _with_result(answer, result)
+        return replace(answer, result=_decoded(result, answer.result, answer))
 
 
 class Kind(Generic[State, Methods]):
@@ -144,13 +143,13 @@ class AsyncHandle(Generic[State]):
         self, message: str, arguments: Arguments, result: object, key: str | None
     ) -> Committed[Any]:
         answer = await self._client.send(self.id, message, _given(arguments), key=key)
-        return _with_result(answer, result)
+        return replace(answer, result=_decoded(result, answer.result, answer))
 
     async def _query(
         self, query: str, arguments: Arguments, result: object, at: Cut | None
     ) -> Queried[Any]:
         answer = await self._client.query(self.id, query, _given(arguments), at=at)
-        return _with_result(answer, result)
+        return replace(answer, result=_decoded(result, answer.result, answer))
 
 
 class AsyncKind(Generic[State, Methods]):
@@ -197,12 +196,6 @@ def _given(arguments: Arguments) -> Arguments:
     return {name: value for name, value in arguments.items() if value is not OMITTED}
 
 
-def _with_result(answer: Answered, annotation: object) -> Answered:
-    """Nothing shows whether a member that a result lacks is yet to come, or has been dropped."""
-    result = _decoded(annotation, answer.result, answer, lambda why: OutOfDate(why, answer))
-    return replace(answer, result=result)
-
-
 def _with_fields(answer: Any, state: type) -> Any:
     return replace(answer, fields=_decoded(state | None, answer.fields, answer))
 
@@ -212,10 +205,8 @@ def _with_entries(event: Event, states: Mapping[str, type]) -> Event[Any]:
     return replace(event, entries=tuple(entries))
 
 
-def _decoded(
-    annotation: object, value: object, answer: object, lacking: Lacking | None = None
-) -> Any:
+def _decoded(annotation: object, value: object, answer: object) -> Any:
     try:
-        return decode(annotation, value, lacking)
+        return decode(annotation, value)
     except ValueError as misfit:
         raise OutOfDate(str(misfit), answer) from None

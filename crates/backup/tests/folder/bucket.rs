@@ -94,10 +94,6 @@ impl Bucket for Memory {
     }
 }
 
-pub fn empty() -> Arc<dyn Bucket> {
-    Arc::new(Memory::default())
-}
-
 /// It is complete through 2.
 fn begin() -> (Arc<Memory>, Place, Writer) {
     let bucket = Arc::new(Memory::default());
@@ -118,7 +114,7 @@ fn commit_rows(writer: &mut Writer, through: u64) -> Result<()> {
     add_rows(writer, through).and_then(|()| writer.commit())
 }
 
-pub fn add_rows(writer: &mut Writer, through: u64) -> Result<()> {
+fn add_rows(writer: &mut Writer, through: u64) -> Result<()> {
     for (keys, first) in [(LOW, 1), (HIGH, 2)] {
         copy(writer, keys, &Vec::from_iter((first..=through).step_by(2)), through)?;
     }
@@ -126,7 +122,7 @@ pub fn add_rows(writer: &mut Writer, through: u64) -> Result<()> {
 }
 
 #[track_caller]
-pub fn assert_whole_through(place: &Place, through: u64) {
+fn assert_whole_through(place: &Place, through: u64) {
     let backup = Backup::open_at(place).unwrap();
     let times = Vec::from_iter(backup.rows(Id::default()).map(|row| row.unwrap().id.time()));
     assert_eq!(times, Vec::from_iter(1..=through));

@@ -10,7 +10,7 @@ use std::time::Instant;
 use anyhow::Result;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use hopwire_client::{Client, Outcome, Problem, Window};
+use hopwire_client::{Client, Outcome, Window};
 use hopwire_progress::Progress;
 use serde::Serialize;
 
@@ -167,22 +167,12 @@ async fn send_one(client: &Client, source: &Source, send: &Listed<'_>) -> Outcom
     let Listed { object, message, arguments, key, .. } = send;
     let outcome = client.send_with_key(object, message, arguments, key).await;
     let is_reused = |it: &Outcome| matches!(it, Outcome::Rejected(it) if it.code == "key_reused");
-    if !is_reused(&outcome) {
-        return outcome;
-    }
-    // `key_reused` would invite a new key, and so a second payment of a row that may be the same.
-    let spellings = match Box::pin(source.other_spellings(client, send)).await {
-        Ok(spellings) => spellings,
-        Err(error) => {
-            let message = format!("the program's earlier versions could not be read: {error:#}");
-            let code = "unreachable".into();
-            return Outcome::Aborted(Problem { code, message, ..Problem::default() });
-        }
-    };
-    for spelling in spellings {
-        match Box::pin(client.send_with_key(object, message, &spelling, key)).await {
-            Outcome::Rejected(_) => {}
-            other => return other,
+    if is_reused(&outcome) {
+        for spelling in source.other_spellings(send) {
+            match Box::pin(client.send_with_key(object, message, &spelling, key)).await {
+                Outcome::Rejected(_) => {}
+                other => return other,
+            }
         }
     }
     outcome

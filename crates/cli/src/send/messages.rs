@@ -23,12 +23,6 @@ impl Messages {
         Ok(serde_json::from_value(client.programs().await?)?)
     }
 
-    /// One for each version of each program that was ever deployed.
-    pub async fn of_each_version(client: &Client) -> Result<Vec<Self>> {
-        let Self { programs } = serde_json::from_value(client.all_versions().await?)?;
-        Ok(programs.into_iter().map(|program| Self { programs: vec![program] }).collect())
-    }
-
     pub fn find(&self, object: &str, message: &str) -> Result<&Message> {
         let object: ObjectId = object.parse().with_context(|| format!("{object:?}"))?;
         let (name, declared) = (object.kind(), self.programs.iter().flat_map(|it| &it.kinds));

@@ -1,4 +1,4 @@
-//! Whether another caller has sent a file, or one request, already.
+//! Whether another caller has sent a file already.
 //!
 //! Keys belong to their caller, so the same file would pay a second time under another name. Only an
 //! operator can act in another's place, as with the new token after a restore, and an operator may also
@@ -53,13 +53,6 @@ pub async fn find_earlier_send<'a>(
         }
     }
     None
-}
-
-/// The same for a single send.
-pub async fn find_earlier_sender(client: &Client, object: &str, key: &str) -> Option<String> {
-    let (object, message, key) = (object.into(), Default::default(), key.into());
-    let send = [Listed { line: 1, object, message, arguments: None, key }];
-    find_earlier_send(client, &send).await.map(|(_, sender)| sender)
 }
 
 /// Those of `members` that the object's id or one of its fields names, as its owner's does.

@@ -3,29 +3,27 @@
 //! A table's cells are read by the programs in force, but a node compares a resend by the version that
 //! first ran it. So after a deployment a row that has settled may not fit, or may be spelled otherwise.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use hopwire_client::Client;
 use serde_json::value::RawValue;
-use tokio::sync::OnceCell;
 
 use super::file::{self, Listed};
 use super::messages::Messages;
-use super::table::{self, Converted};
+use super::table::{self, Converted, Empty};
 
 const LOOKUPS_AT_ONCE: usize = 256;
-
-type Spellings = HashMap<usize, Vec<Box<RawValue>>>;
 
 #[derive(Default)]
 pub struct Source {
     pub json: String,
     misfits: BTreeMap<usize, anyhow::Error>,
-    table: Option<(String, u8)>,
+    table: Option<(String, u8, Messages)>,
     /// By line. They are worked out only once a key is said to have been used for other arguments.
-    spellings: OnceCell<Spellings>,
+    spellings: OnceCell<HashMap<usize, Vec<Box<RawValue>>>>,
 }
 
 impl Source {
@@ -35,8 +33,8 @@ impl Source {
             return Ok(Ok(Self { json: file::without_empty_fractions(text), ..Self::default() }));
         };
         let messages = Messages::of(client).await?;
-        let converted = table::convert(&text, delimiter, &messages);
-        let table = Some((text, delimiter));
+        let converted = table::convert(&text, delimiter, &messages, Empty::AsDeclared);
+        let table = Some((text, delimiter, messages));
         Ok(converted.map(|Converted { lines, misfits }| Self {
             json: lines,
             misfits,
@@ -65,31 +63,24 @@ impl Source {
         Ok(None)
     }
 
-    /// The other arguments that the versions of its program make of this send's row.
-    pub async fn other_spellings(
-        &self,
-        client: &Client,
-        send: &Listed<'_>,
-    ) -> Result<Vec<&RawValue>> {
-        let all = self.spellings.get_or_try_init(|| self.spell_for_each_version(client)).await?;
-        let spellings = all.get(&send.line).into_iter().flatten().map(Box::as_ref);
-        Ok(spellings.filter(|it| Some(it.get()) != send.arguments.map(RawValue::get)).collect())
-    }
-
-    async fn spell_for_each_version(&self, client: &Client) -> Result<Spellings> {
-        let mut all = Spellings::new();
-        let Some((text, delimiter)) = &self.table else { return Ok(all) };
-        for version in Messages::of_each_version(client).await? {
-            let Converted { lines, misfits } =
-                table::convert(text, *delimiter, &version).unwrap_or_default();
-            let sends = file::parse(&lines).unwrap_or_default();
-            for send in sends.iter().filter(|send| !misfits.contains_key(&send.line)) {
-                let known = all.entry(send.line).or_default();
-                let is_new = |new: &&RawValue| known.iter().all(|it| it.get() != new.get());
-                let new = send.arguments.filter(is_new);
-                known.extend(new.map(ToOwned::to_owned));
+    /// The other arguments that an earlier version may have made of the empty cells in this send's row.
+    pub fn other_spellings<'a>(&'a self, send: &'a Listed) -> impl Iterator<Item = &'a RawValue> {
+        let all = self.spellings.get_or_init(|| {
+            let mut all = HashMap::<_, Vec<_>>::new();
+            if let Some((text, delimiter, messages)) = &self.table {
+                for empty in [Empty::Text, Empty::Absent] {
+                    let other =
+                        table::convert(text, *delimiter, messages, empty).unwrap_or_default();
+                    for Listed { line, arguments, .. } in
+                        file::parse(&other.lines).unwrap_or_default()
+                    {
+                        all.entry(line).or_default().extend(arguments.map(ToOwned::to_owned));
+                    }
+                }
             }
-        }
-        Ok(all)
+            all
+        });
+        let spellings = all.get(&send.line).into_iter().flatten().map(Box::as_ref);
+        spellings.filter(|it| Some(it.get()) != send.arguments.map(RawValue::get))
     }
 }

@@ -25,6 +25,15 @@ pub fn delimiter_of(text: &str) -> Option<u8> {
     Some(heading.bytes().find(|byte| b",;\t".contains(byte)).unwrap_or(b','))
 }
 
+/// What an empty cell means for an argument that is a text.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Empty {
+    /// It leaves the argument out if that has a default.
+    AsDeclared,
+    Text,
+    Absent,
+}
+
 #[derive(Default)]
 pub struct Converted {
     /// The same sends as JSON, each on the line where its row begins.
@@ -34,7 +43,7 @@ pub struct Converted {
 }
 
 /// A cell has no type of its own, so `007` is a number or a text as its message says.
-pub fn convert(text: &str, delimiter: u8, messages: &Messages) -> Result<Converted> {
+pub fn convert(text: &str, delimiter: u8, messages: &Messages, empty: Empty) -> Result<Converted> {
     let mut rows = rows(text, delimiter);
     let heading = rows.next().context("it has only empty cells")??;
     let names = Vec::from_iter(heading.cells.iter().map(|name| name.trim()));
@@ -59,7 +68,7 @@ pub fn convert(text: &str, delimiter: u8, messages: &Messages) -> Result<Convert
         "line {}: a stray quote makes one name of several lines",
         heading.line
     );
-    let table = Table { names, needed: [object, message, key], delimiter, messages };
+    let table = Table { names, needed: [object, message, key], delimiter, messages, empty };
     let (Converted { mut lines, mut misfits }, mut line) = (Converted::default(), 1);
     for row in rows {
         let row = row?;
@@ -78,6 +87,7 @@ struct Table<'a> {
     needed: [usize; 3],
     delimiter: u8,
     messages: &'a Messages,
+    empty: Empty,
 }
 
 impl Table<'_> {
@@ -115,10 +125,7 @@ impl Table<'_> {
             let name = name.strip_prefix(ARGUMENT_PREFIX).unwrap_or(name);
             match parameters.iter().find(|parameter| parameter.name == name) {
                 Some(parameter) => {
-                    let value = value_of(cell, parameter, self.delimiter).unwrap_or_else(|why| {
-                        misfit.get_or_insert(why);
-                        Some(cell.as_str().into())
-                    });
+                    let value = value_of(cell, parameter, self.delimiter, self.empty)?;
                     arguments.extend(value.map(|it| (name.into(), it)));
                 }
                 // It may be the column of another row's message.
@@ -146,10 +153,12 @@ fn value_of(
     cell: &str,
     Field { name, r#type, default }: &Field,
     delimiter: u8,
+    empty: Empty,
 ) -> Result<Option<Value>> {
+    let keeps_empty = empty == Empty::Text || empty == Empty::AsDeclared && default.is_none();
     let (text, r#type) = (cell.trim(), if let Type::Optional(it) = r#type { it } else { r#type });
     Ok(Some(match r#type {
-        Type::String if !cell.is_empty() || default.is_none() => cell.into(),
+        Type::String if !cell.is_empty() || keeps_empty => cell.into(),
         _ if text.is_empty() => return Ok(None),
         Type::Bool => text.to_lowercase().parse().map_or(text.into(), Value::Bool),
         Type::I32 | Type::I64 | Type::I128 => {
@@ -195,7 +204,8 @@ mod tests {
         let kinds = json!([{"name": "account", "fields": [], "messages": messages}]);
         let messages = serde_json::from_value(json!({"programs": [{"kinds": kinds}]}))?;
         let delimiter = delimiter_of(text).context("no table")?;
-        let Converted { lines, mut misfits } = convert(text, delimiter, &messages)?;
+        let Converted { lines, mut misfits } =
+            convert(text, delimiter, &messages, Empty::AsDeclared)?;
         if let Some((line, why)) = misfits.pop_first() {
             return Err(why.context(format!("line {line}")));
         }

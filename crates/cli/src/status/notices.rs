@@ -114,7 +114,6 @@ fn describe_service(Node { name, service, .. }: &Node) -> Option<String> {
         "cores" => "gets far less processor time than its peers",
         "disk" => "has a far slower disk than its peers",
         "returning" => "is returning to service by degrees",
-        "busy" => "has more work than its peers",
         "catching_up" => "is catching up",
         "cut_off" => "has lost touch with the rest of a group",
         other => other,

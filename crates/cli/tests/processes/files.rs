@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use hopwire_client::Outcome;
 use serde_json::{Value, json};
 
 use crate::harness::{TestCluster, committed, run};
@@ -84,9 +83,6 @@ async fn a_file_or_a_chosen_key_that_is_sent_again_after_the_retention_pays_noth
 
     send_all();
     send_file(&payment("dated", 1)).expect_code(4).expect_text("this key was used before");
-    // A library's new call bears a date.
-    let again = cluster.client.send_with_key("account:a", "pay", &arguments, "dated").await;
-    assert!(matches!(&again, Outcome::Rejected(it) if it.code == "key_expired"), "{again}");
     assert_eq!(cluster.field("account:b", "balance").await, 58);
 }
 
@@ -127,8 +123,6 @@ async fn a_file_that_another_operator_has_sent_is_not_paid_again_and_steers_no_t
 
     let wages = String::from_iter((1..=3).map(|it| payment(format!("wage-{it}"), 10)));
     send(&wages).expect_code(2).expect_text("line 2: the operator \"olga\" has already sent");
-    let alone = ["send", "account:a", "pay", "to=account:b", "amount=10", "--key=wage-2"];
-    run(&mut cluster.hopwire(alone)).expect_code(2).expect_text("\"olga\" has already sent");
     assert_eq!(cluster.field("account:b", "balance").await, 10);
     cluster.commit("account:own", "open", json!({"balance": 10, "firm": "acme"})).await;
     let acme = cluster.client_as("member", "acme").await;
@@ -149,7 +143,7 @@ async fn a_table_that_is_sent_again_after_a_deployment_gets_its_receipts() {
         let source = format!(
             "import {{ kind, schema, t }} from 'hopwire';
              const db = schema({{ note: kind({{ n: t.i32 }}) }});
-             db.kinds.note.create('make', {{ from: 'members', args: {{ {arguments} }} }}, () => ({{ n: 1 }}));"
+             db.kinds.note.create('make', {{ args: {{ {arguments} }} }}, () => ({{ n: 1 }}));"
         );
         let module = built("notes", |dir| fs::write(dir.join("index.ts"), source).unwrap());
         cluster.client.deploy(module).await.unwrap();
@@ -168,24 +162,6 @@ async fn a_table_that_is_sent_again_after_a_deployment_gets_its_receipts() {
     deploy("memo: t.string, currency: t.string").await;
     send(rows).expect_code(0).expect_text("2 had committed before");
     send(&format!("{rows}note:c,make,k,\n")).expect_code(2).expect_text("line 4");
-
-    // A member's rows, whose arguments are then dropped, or get other types.
-    let token =
-        cluster.client.issue_tokens("member", &["acme"], None).await.unwrap().remove(0).token;
-    let rows =
-        "object,message,key,memo,fee,tag\nnote:d@acme,make,k,,5,\nnote:e@acme,make,k,rent,5.00,x\n";
-    let send = |rows: &str| {
-        fs::write(&file, rows).unwrap();
-        let mut command = cluster.hopwire(["send", "--patience=90s", "--file"]);
-        run(command.arg(file.path()).env("HOPWIRE_TOKEN", &token))
-    };
-    deploy("memo: t.string, fee: t.i64, tag: t.string.default('-')").await;
-    send(rows).expect_code(0);
-    for arguments in ["", "memo: t.array(t.i32), fee: t.string, tag: t.string"] {
-        deploy(arguments).await;
-        send(rows).expect_code(0).expect_text("2 had committed before");
-        send(&rows.replace("5.00", "6.00")).expect_text("key_reused");
-    }
 }
 
 #[tokio::test]

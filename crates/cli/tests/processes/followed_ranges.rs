@@ -6,9 +6,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::{StatusCode, Uri};
-use hopwire_backup::{
-    Backup, Catalog, Holder, Id, Identity, KeyRange, Landmark, Offer, Page, Writer,
-};
+use hopwire_backup::{Backup, Holder, Id, KeyRange, Landmark, Offer, Page, Writer};
 use hopwire_client::Method;
 use tempfile::TempDir;
 use tokio::net::TcpListener;
@@ -43,12 +41,6 @@ struct State {
     archived_before: Id,
     /// How many such pages have been asked for.
     refusals: usize,
-    /// How many pages have been asked for.
-    pages: usize,
-    /// Each offer is held until three more pages have been asked for.
-    holds_offers: bool,
-    /// How often the whole catalog has been asked for.
-    whole_catalogs: usize,
 }
 
 impl Relay {
@@ -66,14 +58,6 @@ impl Relay {
                 shared.send_modify(|state| state.refusals += 1);
                 let body = r#"{"outcome": "aborted", "code": "archive_unavailable"}"#;
                 return (StatusCode::SERVICE_UNAVAILABLE, body.into());
-            }
-            shared.send_modify(|state| {
-                state.pages += usize::from(after.is_some());
-                state.whole_catalogs += usize::from(path == "/v1/backup/catalog");
-            });
-            if uri.path() == "/v1/backup" && shared.borrow().holds_offers {
-                let before = shared.borrow().pages;
-                shared.subscribe().wait_for(|it| it.pages >= before + 3).await.unwrap();
             }
             let Ok(reply) = client.request(Method::GET, &path, None, "").await else {
                 return (StatusCode::BAD_GATEWAY, Vec::new());
@@ -301,39 +285,4 @@ async fn until_then_a_follower_reports_no_cut_that_it_could_not_compare() {
 
     relay.state.send_modify(|state| state.archived_before = Id::default());
     relay.assert_catches_up().await;
-}
-
-#[tokio::test]
-async fn a_follower_goes_on_fetching_while_it_awaits_an_offer() {
-    let relay = Relay::start().await;
-    let _follower = relay.follow();
-    relay.assert_catches_up().await;
-    relay.state.send_modify(|state| state.holds_offers = true);
-    for prefix in ["a", "b"] {
-        relay.open_accounts(prefix).await;
-        relay.assert_catches_up().await;
-    }
-}
-
-#[tokio::test]
-async fn a_follower_fetches_only_the_changes_of_the_catalog_and_has_all_of_it() {
-    let relay = Relay::start().await;
-    let _follower = relay.follow();
-    relay.assert_catches_up().await;
-    let (client, whole_catalogs) = (&relay.cluster.client, relay.state.borrow().whole_catalogs);
-    for (controller, name) in [(0, "acme"), (1, "zenith")] {
-        let issue = ["token", "issue", "member", name, "--json"];
-        let issued = run(&mut relay.cluster.hopwire(issue)).expect_code(0).json();
-        relay.split(controller).await;
-        relay.assert_catches_up().await;
-        let revoke = ["token", "revoke", issued["tokens"][0]["id"].as_str().unwrap()];
-        run(&mut relay.cluster.hopwire(revoke)).expect_code(0);
-    }
-    let has_all = async || {
-        let (_, whole): (Identity, Catalog) =
-            client.backup_part("/catalog").await.ok()?.json().ok()?;
-        (Backup::open(&relay.folder).unwrap().catalog() == &whole).then_some(())
-    };
-    eventually("the backup to have the cluster's catalog", has_all).await;
-    assert_eq!(relay.state.borrow().whole_catalogs, whole_catalogs);
 }

@@ -354,22 +354,11 @@ async fn a_restore_that_dev_has_run_still_asks_for_its_loss_and_no_loss_lets_it_
 
 #[tokio::test]
 async fn a_confirmation_waits_for_two_machines_of_every_controller_and_then_goes_on_by_itself() {
-    assert_a_confirmation_waits(&["c1-a", "c1-b"], None).await;
-}
-
-#[tokio::test]
-async fn nor_does_an_emptied_machine_count_as_one_of_the_two() {
-    assert_a_confirmation_waits(&["c1-a"], Some("c1-b")).await;
-}
-
-/// Until the first of those that are `down` is started.
-async fn assert_a_confirmation_waits(down: &[&str], emptied: Option<&str>) {
     let cluster = TestCluster::start_shaped(named_apart(3)).await;
     let machines = Machines { ledger: Ledger::open(&cluster, 3).await, cluster };
-    let cluster = &machines.cluster;
+    let (cluster, down) = (&machines.cluster, ["c1-a", "c1-b"]);
     let probed = cluster.client.now().await.unwrap();
     cluster.kill_all();
-    emptied.iter().for_each(|name| fs::remove_dir_all(cluster.folder().data_dir(name)).unwrap());
     let (up, client) = (cluster.names(), cluster.client_of("dir-a"));
     up.iter().filter(|it| !down.contains(&it.as_str())).for_each(|it| machines.start_node(it, &[]));
     let mut given = None;

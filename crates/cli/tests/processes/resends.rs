@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use hopwire_backup::Backup;
 use hopwire_client::{Client, Cursor, Method, Outcome, fresh_key};
-use hopwire_local::{ClusterFolder, Shape};
+use hopwire_local::Shape;
 use serde_json::{Value, json};
 
 use crate::audits::audit;
@@ -169,13 +169,9 @@ async fn a_key_is_the_same_in_either_http_and_in_a_path() {
 const RETENTION: Duration = Duration::from_secs(60);
 
 pub async fn shorten_the_retention(cluster: &TestCluster) {
-    restart_with_retention(cluster, RETENTION).await;
-}
-
-async fn restart_with_retention(cluster: &TestCluster, retention: Duration) {
     cluster.kill_all();
     let mut config = cluster.folder().config().unwrap().unwrap();
-    config.receipt_retention = retention;
+    config.receipt_retention = RETENTION;
     config.save(&cluster.folder().config_path()).unwrap();
     cluster.names().iter().for_each(|name| cluster.restart(name).unwrap());
     cluster.wait_ready().await.unwrap();
@@ -215,21 +211,10 @@ async fn the_resend_that_a_restore_asks_for_finds_its_receipt_however_old_the_cu
     assert!(open(&new.client).await.from_receipt);
 }
 
-/// A cluster like `model` at the last protocol that lets a dated send use any expired key.
-async fn start_where_keys_are_used_again(model: TestCluster) -> TestCluster {
-    model.kill_all();
-    let (dir, mut config) =
-        (tempfile::tempdir().unwrap(), model.folder().config().unwrap().unwrap());
-    config.founding_protocol = 27;
-    ClusterFolder::new(dir.path()).unwrap().found(&mut config, &model.manifest().token).unwrap();
-    model.start_another(dir).await
-}
-
 /// See journal/bugs/another-window-fails-the-audit.md.
 #[tokio::test]
 async fn a_keys_fair_reuse_passes_the_audit_after_a_restore_with_a_longer_retention() {
-    let cluster = start_where_keys_are_used_again(TestCluster::start_small().await).await;
-    let backup = tempfile::tempdir().unwrap();
+    let (cluster, backup) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());
     shorten_the_retention(&cluster).await;
     let (from, to) = (cluster.open_account(0, "a", 2).await, cluster.open_account(0, "b", 0).await);
     let payment = json!({"to": to, "amount": 1});
@@ -245,9 +230,6 @@ async fn a_keys_fair_reuse_passes_the_audit_after_a_restore_with_a_longer_retent
         assert_eq!(audit(&new, &[])["reused_keys"]["count"], 1);
         run(&mut new.hopwire(["audit", "--patience=90s", "--retention=1h"])).expect_code(6);
     }
-    // So it does once the cluster's own setting has been edited.
-    restart_with_retention(&cluster, 60 * RETENTION).await;
-    assert_eq!(audit(&cluster, &[])["reused_keys"]["count"], 1);
 }
 
 #[tokio::test]

@@ -3,9 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
-use hopwire_backup::Backup;
 use hopwire_client::Method;
-use hopwire_local::{ClusterFolder, Shape};
+use hopwire_local::Shape;
 use hopwire_machine::config::ClusterConfig;
 use hopwire_model::Digest;
 use serde_json::json;
@@ -136,38 +135,4 @@ async fn an_outdated_configuration_revives_no_founding_token_and_shortens_no_ret
         assert_eq!(status_with(&new, token).await, status, "{token}");
     }
     assert_eq!(new.folder().config().unwrap().unwrap().receipt_retention, edited.receipt_retention);
-}
-
-#[tokio::test]
-async fn a_backup_from_a_node_with_an_outdated_retention_does_not_shorten_it() {
-    let (cluster, backup) = (TestCluster::start_small().await, tempfile::tempdir().unwrap());
-    let back_up = || {
-        run(cluster.hopwire(["backup", "--patience=90s", "--to"]).arg(backup.path()))
-            .expect_code(0);
-        Backup::open(backup.path()).unwrap()
-    };
-    cluster.commit("account:acme", "open", json!({"balance": 1})).await;
-    eventually("a leader to log its retention", async || {
-        cluster.commit("account:acme", "freeze", json!({})).await;
-        (!back_up().retentions().is_empty()).then_some(())
-    })
-    .await;
-
-    // The one node that has the true setting is down when the backup asks.
-    let config = cluster.folder().config().unwrap().unwrap();
-    let outdated =
-        ClusterConfig { receipt_retention: config.receipt_retention / 8, ..config.clone() };
-    outdated.save(&cluster.folder().config_path()).unwrap();
-    let names = cluster.names();
-    for name in &names[1..] {
-        cluster.kill(name).unwrap();
-        cluster.restart(name).unwrap();
-        cluster.wait_ready().await.unwrap();
-    }
-    cluster.kill(&names[0]).unwrap();
-    assert_eq!(back_up().catalog().settings.receipt_retention, outdated.receipt_retention);
-
-    let restored = restore(&[], &["--from", backup.path().to_str().unwrap(), "--nodes=3"]);
-    let new = ClusterFolder::new(restored.dir.path()).unwrap().config().unwrap().unwrap();
-    assert_eq!(new.receipt_retention, config.receipt_retention);
 }

@@ -146,7 +146,7 @@ async fn a_member_sees_the_lines_of_its_own_time_and_no_earlier_balance() {
         let amounts = |lines: Vec<Line>| Vec::from_iter(lines.iter().map(|line| line.amount));
         json!(Vec::from_iter(entries.into_iter().map(|entry| entry.lines.map(amounts))))
     };
-    let expected = json!([null, [2], [2], [2], [2], [], null, [7, 1, 2]]);
+    let expected = json!([null, [2], [2], [2], [2], [], null, [1, 2, 7]]);
     assert_eq!(amounts(statement(&cork, PAYEE).await), expected);
     assert_eq!(lines_of(statement(&cluster.client, PAYEE).await).len(), 15);
     for (rival, object) in [(&bolt, PAYEE), (&acme, PAYEE), (&acme, "account:unused")] {
@@ -166,33 +166,24 @@ async fn a_member_sees_the_lines_of_its_own_time_and_no_earlier_balance() {
 }
 
 #[tokio::test]
-async fn every_line_shows_a_balance_that_the_tally_had_whatever_plain_adds_lie_between() {
-    let more = r#"account.message("move", { args: { id: t.id("account"), opening: t.optional(t.i64), steps: t.string }, issues: ["money"] }, (_, it) => {
+async fn an_opening_balance_comes_first_and_no_overdraft_is_shown_that_plain_adds_covered() {
+    let more = r#"account.message("move", { args: { id: t.id("account"), opening: t.optional(t.i64), posted: t.i64, added: t.i64 }, issues: ["money"] }, (_, it) => {
           const moved = it.opening === null ? db.get(it.id) : db.create(it.id, { firm: "", available: it.opening });
-          for (const [how, amount] of it.steps.split(",").map((step) => step.split(" ") as [string, string])) {
-            if (how === "add") moved.available.add(BigInt(amount));
-            else if (how === "try") moved.available.tryAdd(BigInt(amount), { min: 0n });
-            else post(moved, "available", BigInt(amount), {});
-          }
+          moved.available.add(it.added);
+          post(moved, "available", it.posted, {});
         });
         const payment ="#;
     let cluster = with_accounts(version(&[("const payment =", more)])).await;
-    for (id, opening, steps, balances) in [
-        ("account:a", Some(100), "post -30", &[100, 70][..]),
-        ("account:b", Some(100), "post 5", &[100, 105]),
-        ("account:c", Some(0), "post 100,add -30", &[100, 70]),
-        ("account:a", None, "add 50,post -90", &[120, 30]),
-        ("account:a", None, "post -10,add 50", &[20, 70]),
-        ("account:d", Some(20), "add 100,post -110,post 200,add -150", &[120, 10, 210, 60]),
-        (
-            "account:d",
-            None,
-            "add 100,post -160,post 161,try -900,try -60,add -40",
-            &[160, 0, 161, 61],
-        ),
+    for (id, opening, posted, added, balances) in [
+        ("account:a", Some(100), -30, 0, [100, 70]),
+        ("account:b", Some(100), 5, 0, [100, 105]),
+        ("account:c", Some(0), 100, -30, [100, 70]),
+        ("account:a", None, -90, 50, [120, 30]),
+        ("account:a", None, -10, 50, [20, 70]),
     ] {
-        cluster.commit(PAYER, "move", json!({"id": id, "opening": opening, "steps": steps})).await;
+        let moved = json!({"id": id, "opening": opening, "posted": posted, "added": added});
+        cluster.commit(PAYER, "move", moved.clone()).await;
         let lines = statement(&cluster.client, id).await.pop().unwrap().lines.unwrap();
-        assert_eq!(Vec::from_iter(lines.iter().map(|line| line.balance)), balances, "{steps}");
+        assert_eq!(Vec::from_iter(lines.iter().map(|line| line.balance)), balances, "{moved}");
     }
 }

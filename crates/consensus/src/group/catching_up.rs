@@ -18,8 +18,6 @@ use crate::{Event, Pace, SnapshotProgress, Tuning};
 const DOUBLINGS_MAX: u32 = 5;
 /// A group that is short of a copy sends its checkpoint at so many times the node's usual pace.
 const HASTE_IN_REPAIR: usize = 2;
-/// And one whose move is to end a lag at so many times. At the least pace that fills a transfer's window.
-const HASTE_IN_RELIEF: usize = 5;
 
 #[derive(Default)]
 pub(super) struct Snapshots {
@@ -27,7 +25,6 @@ pub(super) struct Snapshots {
     recipients: BTreeMap<ReplicaId, Recipient>,
     import: Option<Import>,
     pace: Option<Pace>,
-    is_relief: bool,
     /// When the pace lets a piece go that waits for it.
     paced_until: Option<Moment>,
     /// The first entry of this log beyond its commits, if the leader cannot show that it was committed.
@@ -125,11 +122,6 @@ impl Group {
     /// Without one, it sends its checkpoint as fast as that is taken.
     pub fn keep_pace(&mut self, pace: &Pace) {
         self.snapshots.pace = Some(pace.clone());
-    }
-
-    /// Says whether the group is moving off nodes that lag. Giving way to that lag would only make it last.
-    pub fn set_relief(&mut self, is_relief: bool) {
-        self.snapshots.is_relief = is_relief;
     }
 
     pub(super) fn advance_snapshots(&mut self, store: &mut impl Checkpoints) -> StoreResult<()> {
@@ -268,11 +260,7 @@ impl Group {
         // A group that can commit nothing without this very peer gives way to nobody.
         let can_commit = others()
             .any(|it| self.progress(it).state == ProgressState::Replicate && !self.is_doubted(it));
-        let haste = match others().any(|it| self.is_doubted(it)) {
-            true => HASTE_IN_REPAIR,
-            false if self.snapshots.is_relief => HASTE_IN_RELIEF,
-            false => 1,
-        };
+        let haste = if others().any(|it| self.is_doubted(it)) { HASTE_IN_REPAIR } else { 1 };
         let pace = self.snapshots.pace.clone().filter(|_| can_commit);
         while export.has_room() {
             if let Some(until) = pace.as_ref().and_then(|it| it.waits_until(self.now)) {

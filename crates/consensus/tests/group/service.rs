@@ -1,6 +1,6 @@
 //! What the group costs and how soon it serves, in simulated time over 30 ms links.
 
-use hopwire_consensus::{Pace, Role, Tuning};
+use hopwire_consensus::{Role, Tuning};
 use hopwire_model::NodeId;
 use rand::Rng;
 
@@ -175,24 +175,6 @@ fn a_short_absence_needs_no_snapshot() {
     world.start(2);
     world.run_until(1000, |world| world.status(2).ready).unwrap();
     assert_eq!(world.status(0).counters.snapshots_begun, 0);
-}
-
-#[test]
-fn a_snapshot_that_is_to_relieve_a_lag_goes_at_several_times_the_pace() {
-    let took_ms = |is_relief| {
-        let mut world = busy(1, small_log());
-        world.crash(2);
-        world.run(5000);
-        let leader = world.machine(0).process.as_mut().unwrap();
-        leader.store.chunk_bytes = 4 << 20;
-        leader.group.keep_pace(&Pace::default());
-        leader.group.set_relief(is_relief);
-        world.restart_with(2, Disk::default());
-        world.run_until(5000, |world| world.status(2).receiving.is_some()).unwrap();
-        world.run_until(5000, |world| world.status(2).counters.snapshots_installed == 1).unwrap()
-    };
-    let [usual, relief] = [false, true].map(took_ms);
-    assert!(3 * relief < usual, "{relief} and {usual} ms");
 }
 
 #[test]

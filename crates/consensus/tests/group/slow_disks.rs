@@ -58,7 +58,7 @@ fn the_lead_returns_to_a_disk_that_has_recovered_once_its_probation_is_over() {
     world.run_until(5000, |world| world.leader() != Some(0)).unwrap();
     world.machine(0).group_sync_ms = 0;
     let away_ms = world.run_until(20_000, |world| world.leader() == Some(0)).unwrap();
-    assert!(u128::from(away_ms) >= Tuning::default().probation.as_millis());
+    assert!(u128::from(away_ms) >= Tuning::default().disk_probation.as_millis());
 }
 
 #[test]

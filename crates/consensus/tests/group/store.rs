@@ -22,8 +22,6 @@ pub struct MemoryStore {
     pub spoiled: Option<LogPosition>,
     /// The next import finds at its end that some of it has been deleted.
     pub loses_import: bool,
-    /// What each chunk is filled up to.
-    pub chunk_bytes: usize,
     /// Stands in for the bulk of an archive.
     padding_chunks: usize,
     exports: BTreeMap<ReplicaId, Vec<Chunk>>,
@@ -59,9 +57,7 @@ impl Checkpoints for MemoryStore {
     }
 
     fn begin_export(&mut self, peer: ReplicaId) -> StoreResult<LogPosition> {
-        let mut data = postcard::to_stdvec(&self.durable).unwrap();
-        data.resize(data.len().max(self.chunk_bytes), 0);
-        let data = Bytes::from(data);
+        let data = Bytes::from(postcard::to_stdvec(&self.durable).unwrap());
         let last = self.padding_chunks;
         let chunk = |number| Chunk { data: data.clone(), is_last: number == last };
         self.exports.insert(peer, (0..=last).map(chunk).collect());

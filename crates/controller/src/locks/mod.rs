@@ -93,8 +93,8 @@ struct Held {
     append_rows: AppendRows,
     /// Of what it has read above the closed timestamp, in order.
     recent_rows: Box<[RowId]>,
-    /// A later deployment has been heard of since, and it has no seal.
-    bars_changes: bool,
+    /// A later deployment has been heard of since.
+    is_superseded: bool,
 }
 
 impl LockManager {
@@ -133,7 +133,14 @@ impl LockManager {
             let holds = locks.take_holds(uses, &append_rows, vote.origin);
             locks.note_if_batch(vote, None);
             let (vote, stance, recent_rows) = (vote.clone(), *stance, Box::default());
-            locks.keep(Held { vote, stance, holds, append_rows, recent_rows, bars_changes: false });
+            locks.keep(Held {
+                vote,
+                stance,
+                holds,
+                append_rows,
+                recent_rows,
+                is_superseded: false,
+            });
         }
         locks.mark_superseded();
         locks.close_inherited_cuts();
@@ -226,7 +233,7 @@ impl LockManager {
                 holds,
                 append_rows,
                 recent_rows,
-                bars_changes: false,
+                is_superseded: false,
             });
         }
         Ok(())
@@ -247,16 +254,10 @@ impl LockManager {
             return Ok(objections);
         }
         for used in uses.iter() {
-            let is_admitted = self.admits_use(used, prepare, committed, view)?;
-            let (object, row) = (self.table.object(used.row()), &self.table[used.row()]);
-            let reason = if !is_admitted {
-                Reason::Conflict(object.clone())
-            } else if row.superseded.bars_append_at(self.proposal(prepare)) && used.appends() {
-                deployments::reason(object.clone(), prepare, view)
-            } else {
-                continue;
-            };
-            objections.push(Objection { place: used.place(), reason });
+            if !self.admits_use(used, prepare, committed, view)? {
+                let reason = Reason::Conflict(self.table.object(used.row()).clone());
+                objections.push(Objection { place: used.place(), reason });
+            }
         }
         let mut keys = HashSet::default();
         for part in &prepare.parts {
@@ -298,15 +299,16 @@ impl LockManager {
             ahead.is_some() && has_room_with(Promised { to_object: 0, ..promised });
         let is_too_early = used.appends()
             && row.recent_readers.bar_append_at(self.proposal(prepare), used.writes());
+        let is_open = row.superseded == 0 && !is_too_early;
         let (holds, latest) = self.table.load(used.row(), committed)?;
         // What another lane has reserved is shared only with a batch that needs nothing of those ahead.
         if ahead.is_none() || reserved.is_some() {
-            let is_valid = !is_too_early && has_room && used.is_valid(latest);
+            let is_valid = is_open && has_room && used.is_valid(latest);
             return Ok(is_valid && holds.admit(&used.mode(), reserved.as_ref(), latest));
         }
         let Overlay { modes, version, .. } =
             self.chains.overlay(ahead, &self.pending, (used.row(), latest));
-        Ok(!is_too_early
+        Ok(is_open
             && (has_room || has_room_alone && modes.len() == holds.count())
             && used.is_valid(&version)
             && holds.admit_without(&modes, &used.mode(), &version))
@@ -406,11 +408,11 @@ impl LockManager {
         self.pending.insert(vote.attempt, held);
     }
 
-    fn release(&mut self, held: &mut Held) {
-        held.stop_barring_changes(&mut self.table);
+    fn release(&mut self, held: &Held) {
         self.release_recent_reads(&held.recent_rows);
         for (id, mode) in &held.holds {
             let row = &mut self.table[*id];
+            row.superseded -= u32::from(held.is_superseded);
             row.holds.release(mode);
             if std::mem::take(&mut row.is_awaited) {
                 self.freed.push(self.table.object(*id).clone());
@@ -446,7 +448,7 @@ impl LockManager {
         closing: Option<(Box<Record>, ReplyTo)>,
         committed: &mut Committed<impl HistoryStore>,
     ) -> StoreResult<()> {
-        let Some(mut held) = self.pending.remove(&attempt) else { return Ok(()) };
+        let Some(held) = self.pending.remove(&attempt) else { return Ok(()) };
         self.closed_timestamp = self.closed_timestamp.max(id.time);
         for (append, &row) in held.vote.appends().zip(&held.append_rows) {
             let claim = append.claim_on(self.table.object(row))?;
@@ -455,7 +457,7 @@ impl LockManager {
             self.table[row].commits.note(id.time);
         }
         self.leases.note_commit(&held.vote, id.time);
-        self.release(&mut held);
+        self.release(&held);
         self.deciding.insert(attempt, held.append_rows);
         self.commands.push(Command::Commit { attempt, id, closing });
         Ok(())
@@ -463,8 +465,8 @@ impl LockManager {
 
     fn abort(&mut self, attempt: AttemptId, asker: Option<ReplyTo>, objections: Vec<Objection>) {
         self.abort_followers(attempt);
-        if let Some(mut held) = self.pending.remove(&attempt) {
-            self.release(&mut held);
+        if let Some(held) = self.pending.remove(&attempt) {
+            self.release(&held);
             held.append_rows.iter().for_each(|&row| self.table.unpin_append(row));
             self.release_keys(&held.vote);
         }

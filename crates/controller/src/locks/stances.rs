@@ -7,7 +7,7 @@ use hopwire_model::{AttemptId, Time};
 use hopwire_protocol::{Counter, Origin, ReplyTo};
 use hopwire_task::Outputs;
 
-use super::{Held, LockManager};
+use super::LockManager;
 use crate::state::{Command, Stance};
 
 impl LockManager {
@@ -19,10 +19,10 @@ impl LockManager {
         asker: ReplyTo,
         out: &mut Outputs,
     ) {
-        if let Some(held @ Held { stance: Stance::Open, .. }) = self.pending.get_mut(&attempt) {
+        let stance = self.pending.get_mut(&attempt).map(|held| &mut held.stance);
+        if let Some(stance @ Stance::Open) = stance {
             out.count(Counter::Sealed);
-            held.stance = Stance::Sealed(time);
-            held.note_seal(&mut self.table);
+            *stance = Stance::Sealed(time);
             self.commands.push(Command::Seal { attempt, time, asker });
         }
     }

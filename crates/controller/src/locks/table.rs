@@ -7,7 +7,6 @@ use std::ops::{Index, IndexMut};
 
 use hopwire_model::{HistoryStore, ObjectId, StoreResult, Time, Version};
 
-use super::deployments::Superseded;
 use super::holds::Holds;
 use super::recent_reads::RecentReaders;
 use crate::state::{Committed, Promised, bytes_of_add};
@@ -29,7 +28,8 @@ pub struct Row {
     pub is_awaited: bool,
     /// The object as the whole log has it, committed or not, once that has been asked for.
     latest: Option<Version>,
-    pub superseded: Superseded,
+    /// How many superseded votes hold it.
+    pub superseded: u32,
     /// Those that have a Yes, and have neither been aborted nor reached the state machine.
     appends: u32,
     /// Of each of them, by the object's size at the last Yes.

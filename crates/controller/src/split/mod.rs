@@ -63,11 +63,7 @@ impl<S: Store> Replica<S> {
             if !birth.is_new {
                 out.count(Counter::ChildSpared);
             }
-            out.tell(Local::Born {
-                child,
-                is_new: birth.is_new,
-                leads_parent: self.leading.is_some(),
-            });
+            out.tell(Local::Born { child, is_to_lead: birth.is_new && self.leading.is_some() });
         }
         self.announce_birth(view, out);
         let (map, Some(Leading { locks, .. })) = (view.placement(), &mut self.leading) else {

@@ -29,7 +29,6 @@ use hopwire_model::{
     ReceiptKey, Record, StoreError, StoreResult, Subject, Time, Version, decode_stored,
 };
 use hopwire_protocol::{AttemptStatus, LeaseTable, Participants};
-use hopwire_slots::Published;
 use hopwire_slots::Table;
 use hopwire_task::Footprint;
 use serde::{Deserialize, Serialize};
@@ -72,7 +71,7 @@ pub struct StateMachine {
     written: BytesByMember,
     leases: LeaseTable,
     lineage: Lineage,
-    witnessed: Published<Witnessed>,
+    witnessed: Witnessed,
     /// What a split has just made, until the replica takes it.
     #[serde(skip)]
     child: Option<Box<Self>>,
@@ -156,7 +155,7 @@ impl StateMachine {
             }
             Command::Delivered(letter) => self.outbox.remove_adopted(letter),
             Command::Hot(_) => {}
-            Command::Witness(positions) => self.witnessed.change().raise(positions.iter().copied()),
+            Command::Witness(positions) => self.witnessed.raise(positions.iter().copied()),
             Command::Lease(command) => self.apply_to_leases(command, archive)?,
             Command::Upkeep(upkeep) => archive.upkeep(upkeep)?,
             Command::CloseTimestamp(time) => {
@@ -255,7 +254,7 @@ impl StateMachine {
             written: self.written.split_off_half(),
             leases: self.split_leases(keys),
             lineage: Lineage::of(Some(keys)),
-            witnessed: Published::default(),
+            witnessed: Witnessed::default(),
             child: None,
         }
     }
@@ -269,7 +268,7 @@ impl StateMachine {
         &self.lineage
     }
 
-    pub fn witnessed(&self) -> &Published<Witnessed> {
+    pub fn witnessed(&self) -> &Witnessed {
         &self.witnessed
     }
 

@@ -6,8 +6,7 @@
 //! note is old enough. This is all in the state machine, so replicas agree whatever their settings.
 //!
 //! Each node has a setting of its own, and one may be out of date. So a leader goes by the longest among
-//! the replicas, and lets nothing expire on its own word alone. For a replica that it has never heard,
-//! it goes by the retention that was last logged.
+//! the replicas, and lets nothing expire on its own word alone.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -91,9 +90,8 @@ impl Retention {
         let age = |(noted_at, _): &(Duration, Time)| self.uptime.saturating_sub(*noted_at);
         while let Some((_, time)) = self.notes.pop_front_if(|note| age(note) >= keep_for) {
             (self.expired_before, self.expired_under) = (time, retention);
+            self.used.extend([(retention, time)]);
         }
-        // Even if nothing has expired under it, so that a later leader knows of it.
-        self.used.extend([(retention, self.expired_before)]);
         let is_due = self.notes.back().is_none_or(|last| age(last) >= keep_for / PARTS);
         if is_due && complete_before > self.noted_before() {
             self.notes.push_back((self.uptime, complete_before));
@@ -121,7 +119,6 @@ impl Stopwatch {
         controller: ControllerId,
         closed: Time,
         is_withheld: bool,
-        logged: &Retention,
         view: &View,
         out: &mut Outputs,
     ) -> Option<Aging> {
@@ -136,7 +133,7 @@ impl Stopwatch {
         if self.counted < if self.is_idle { part } else { part.min(LOG_EVERY_MAX) } {
             return None;
         }
-        let retention = consult_replicas(controller, logged, view, out)?;
+        let retention = consult_replicas(controller, view, out)?;
         let keep_for = retention.saturating_add(view.timing.grace_under(retention));
         self.is_stopped = true;
         Some(Aging { elapsed: self.counted, keep_for, retention })
@@ -153,12 +150,7 @@ impl Stopwatch {
 
 /// The longest retention of the nodes that hold `controller`, or `None` unless another has just told its own.
 /// It asks them again, so that the next call knows of any edit.
-fn consult_replicas(
-    controller: ControllerId,
-    logged: &Retention,
-    view: &View,
-    out: &mut Outputs,
-) -> Option<Duration> {
+fn consult_replicas(controller: ControllerId, view: &View, out: &mut Outputs) -> Option<Duration> {
     let own = view.timing.receipt_retention;
     let hosts = &view.placement().replicas(controller).hosted;
     let others = || hosts.nodes().filter(|&node| node != view.me);
@@ -166,8 +158,7 @@ fn consult_replicas(
         return Some(own);
     }
     others().for_each(|node| out.send(node, Message::Node(ToNode::AskRetention)));
-    let unheard = logged.used.latest().unwrap_or_default();
-    Some(view.peers.retentions.longest_of(others(), unheard, view.now)?.max(own))
+    Some(view.peers.retentions.longest_of(others(), view.now)?.max(own))
 }
 
 /// A resend needs an open cluster, and a date from most witnesses. This node's clock runs on for

@@ -65,8 +65,7 @@ impl Pending {
     /// A stance is logged again for each asker that comes before it has been applied.
     pub fn take_stance(&mut self, stance: Stance, now: Moment) {
         if self.stance != stance {
-            let old = self.stance;
-            assert!(old == Stance::Open, "a Yes is sealed or doubted, and never both: {old:?}");
+            assert_eq!(self.stance, Stance::Open, "a Yes is sealed or doubted, and never both");
             (self.stance, self.stance_since) = (stance, now);
         }
     }

@@ -216,11 +216,6 @@ impl Unconfirmed {
         self.check(self.refused?).err()
     }
 
-    /// The last evidence, if that was held against the disks, and not only kept waiting.
-    pub fn refusal(&self) -> Option<Evidence> {
-        self.refused.filter(|it| !matches!(it, Evidence::Unheard(_)))
-    }
-
     /// A backup has shown history that these disks lack. No word can undo that.
     pub fn is_refuted(&self) -> bool {
         self.refused == Some(Evidence::LostLandmark)
@@ -326,15 +321,9 @@ impl Catalog {
         &mut self,
         name: ClosureName,
         evidence: Evidence,
-        seen: CatalogVersion,
     ) -> Result<(), Rejection> {
         let Some(&closure) = self.unconfirmed() else { return Ok(()) };
-        // A word that was on its way must not open disks which the operator has since been told are refused.
-        let is_overruled = self.may_use(since::CONFIRMED_RESTORES)
-            && closure.refusal().is_some()
-            && closure.check(evidence).is_ok()
-            && self.listing.closed.as_ref().is_some_and(|it| it.since > seen);
-        if closure.name != name || is_overruled {
+        if closure.name != name {
             return Err(Rejection::Overtaken("whether the cluster is open".into()));
         }
         if !closure.is_refuted() {
@@ -382,7 +371,7 @@ mod tests {
     }
 
     fn confirm(catalog: &mut Catalog, evidence: Evidence) -> Option<Mismatch> {
-        catalog.confirm_history(name_of(catalog), evidence, catalog.version()).unwrap();
+        catalog.confirm_history(name_of(catalog), evidence).unwrap();
         catalog.unconfirmed().and_then(Unconfirmed::mismatch)
     }
 
@@ -435,21 +424,8 @@ mod tests {
         confirm(&mut catalog, Evidence::LastServed(END));
         assert!(catalog.close_after_reboot(GroupId::Directory, REACH, CatalogVersion(0)).is_err());
         let mut catalog = rebooted(catalog);
-        let (word, seen) = (Evidence::LastServed(END), catalog.version());
-        assert!(catalog.confirm_history(first_closure, word, seen).is_err());
+        assert!(catalog.confirm_history(first_closure, Evidence::LastServed(END)).is_err());
         assert!(catalog.is_closed());
-    }
-
-    #[test]
-    fn a_word_confirms_nothing_if_a_refusal_has_overtaken_it() {
-        let mut catalog = rebooted(Catalog::example());
-        let (stale, seen) = (Evidence::LastServed(END), catalog.version());
-        confirm(&mut catalog, Evidence::LastServed(END + SECOND));
-        assert!(catalog.confirm_history(name_of(&catalog), stale, seen).is_err());
-        assert_eq!(
-            catalog.unconfirmed().unwrap().mismatch(),
-            Some(Mismatch::DisksEndEarlier(SECOND))
-        );
     }
 
     #[test]

@@ -75,7 +75,7 @@ impl Lanes {
                 }
             }
             ToLane::Report(report) if view.placement().has_controller(report.from) => {
-                self.reminders.note_report(report.from, report.attempt, view.now);
+                self.reminders.note_report(report.from, report.attempt);
                 self.hosted
                     .values_mut()
                     .for_each(|hosted| hosted.votes.handle_report(&report, view, out));

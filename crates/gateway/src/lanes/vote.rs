@@ -354,7 +354,7 @@ fn objected(objections: &[Objection], silent: &[ControllerId]) -> Setback {
         match objection.reason {
             Reason::TooOld => setback.too_old.push(place),
             Reason::DiskFull(controller) => setback.full.push((place, controller)),
-            Reason::Conflict(_) | Reason::Leased(..) | Reason::Refused | Reason::Superseded(_) => {}
+            Reason::Conflict(_) | Reason::Leased(..) | Reason::Refused => {}
         }
     }
     setback

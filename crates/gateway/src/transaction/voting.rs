@@ -124,13 +124,6 @@ impl Voting {
         if full.is_some() {
             return request.fail(Failure::DiskFull(full));
         }
-        // A lane could do no better than to wait for those tries, and would shed what had piled up.
-        if let Some(Objection { reason: Reason::Superseded(object), .. }) = objections.first()
-            && objections.iter().all(|no| matches!(no.reason, Reason::Superseded(_)))
-        {
-            request.patience.renew(turn.view.now, turn.view);
-            return request.rest(Failure::Contended(object.clone()), turn);
-        }
         if silent.is_some() {
             request.patience.excuse_slow_vote(turn.view);
         }

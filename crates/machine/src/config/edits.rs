@@ -106,28 +106,13 @@ impl Edits {
         catalog: &Catalog,
     ) -> bool {
         let former = self.saved.former.get(&node);
-        let logged = logged(node, catalog);
+        let uncached = self.uncached.iter().filter(|(it, _)| *it == node).map(|(_, it)| it);
+        let mut unlogged = uncached.chain(self.announced.get(&node));
         // A move from before the edit may reach the catalog only now, and take the edit's place.
         let is_moving = former.is_some() || self.is_edited(node, config);
         former.is_some_and(|it| it == address)
             || (is_moving && is_in_file(node, address, config))
-            || self.uncached_after(node, &logged).any(|it| it == address)
-            || self
-                .announced
-                .get(&node)
-                .is_some_and(|it| it.address == address && it.instead_of == logged)
-    }
-
-    /// Where the uncached moves have yet to take `node`, which the catalog may have followed part of the way.
-    fn uncached_after(&self, node: NodeId, logged: &Option<String>) -> std::vec::IntoIter<&str> {
-        let moves =
-            Vec::from_iter(self.uncached.iter().filter(|(it, _)| *it == node).map(|(_, it)| it));
-        let made = match moves.iter().position(|it| Some(&it.address) == logged.as_ref()) {
-            _ if moves.first().is_some_and(|it| it.instead_of == *logged) => 0,
-            Some(last) => last + 1,
-            None => moves.len(),
-        };
-        Vec::from_iter(moves[made..].iter().map(|it| it.address.as_str())).into_iter()
+            || unlogged.any(|it| it.address == address && it.instead_of == logged(node, catalog))
     }
 
     /// Once a node has arrived where the file says, whatever runs at its former address is a copy.
@@ -195,19 +180,5 @@ mod tests {
         }
         edits.note_heard(node, "new:1", &config, &catalog);
         assert!(!edits.expects(node, &former, &config, &catalog));
-    }
-
-    #[test]
-    fn the_second_of_two_uncached_moves_is_expected_once_the_catalog_has_the_first() {
-        let (config, node) = (example(), NodeId(1));
-        let catalog = Catalog::new(config.placement().into());
-        let mut edits = Edits::since(None, &config, &catalog);
-        for address in ["first:1", "second:1"] {
-            edits.note_uncached_move(node, address.into(), &catalog);
-        }
-        let ahead = |logged: &str| Vec::from_iter(edits.uncached_after(node, &Some(logged.into())));
-        assert_eq!(ahead("first:1"), ["second:1"]);
-        assert!(ahead("second:1").is_empty() && ahead("later:1").is_empty());
-        assert_eq!(edits.uncached_after(node, &logged(node, &catalog)).count(), 2);
     }
 }

@@ -6,7 +6,7 @@
 //! A dead node says nothing, and so causes no alarm. Nor does a node that
 //! can cure its lag by [stepping aside](crate::service).
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use hopwire_directory::since;
@@ -52,8 +52,6 @@ pub struct Lag {
     last_program_wait: Duration,
     /// The samples of the last [`HICCUP`] and one more, without the program queue.
     turn_waits: VecDeque<(Moment, Duration)>,
-    /// Until then this node's own requests wait, whichever controllers they need.
-    crowded_until: Moment,
     /// Whether the last that its peers were told is that it lags.
     has_told: bool,
     /// Each with when it was heard.
@@ -138,41 +136,24 @@ impl Lag {
             .filter_map(move |(node, lag)| (lag >= least).then_some(node))
     }
 
-    /// Every request that enters here has `entry_wait`, unlike one that waits for a single replica.
-    pub fn note_laggards(&mut self, from: Duration, entry_wait: Duration, view: &View) {
-        if self.own().min(entry_wait) >= from {
-            self.crowded_until = view.now + BLAMED_FOR;
-        }
+    pub fn note_laggards(&self, from: Duration, view: &View) {
         for node in self.laggards(from, view.me) {
             view.peers.note_lag(node, view.now + BLAMED_FOR);
         }
     }
 
     /// The controllers that a threshold should be for, if any node lags.
-    pub fn scope(&self, view: &View) -> Option<Scope> {
-        if view.now < self.crowded_until {
-            return Some(Scope::All);
-        }
-        Self::scope_in(view.placement(), |it| view.leader(it), |it| view.peers.lags(it, view.now))
+    pub fn scope(view: &View) -> Option<Scope> {
+        Self::scope_in(view.placement(), view.me, |node| view.peers.lags(node, view.now))
     }
 
-    /// A transaction cannot go round a leader, but it can go round a follower. So a node that leads holds
-    /// back only what it leads.
-    fn scope_in(
-        map: &Placement,
-        leader: impl Fn(ControllerId) -> NodeId,
-        lags: impl Fn(NodeId) -> bool,
-    ) -> Option<Scope> {
-        let laggards = |group: GroupId| map.replicas(group).nodes().filter(|&it| lags(it));
+    fn scope_in(map: &Placement, me: NodeId, lags: impl Fn(NodeId) -> bool) -> Option<Scope> {
+        let laggards = |group: GroupId| map.replicas(group).nodes().filter(|&it| lags(it)).count();
         // Every request is dated by the quicker two of the directory's nodes.
-        if laggards(GroupId::Directory).count() > 1 {
+        if lags(me) || laggards(GroupId::Directory) > 1 {
             return Some(Scope::All);
         }
-        let leaders = BTreeSet::from_iter(map.controllers().map(&leader).filter(|&it| lags(it)));
-        let is_hit = |&it: &ControllerId| {
-            lags(leader(it)) || laggards(it.into()).any(|node| !leaders.contains(&node))
-        };
-        let hit = Vec::from_iter(map.controllers().filter(is_hit));
+        let hit = Vec::from_iter(map.controllers().filter(|&it| laggards(it.into()) > 0));
         let all = map.controllers().count();
         let are_few = hit.len() < all && hit.len() <= (all / FEW_CONTROLLERS).max(1);
         (!hit.is_empty()).then_some(if are_few { Scope::Only(hit) } else { Scope::All })
@@ -253,20 +234,7 @@ mod tests {
         map.take(map.split_step(parent, None)).unwrap();
         map.take(Step::ForgoSplit { child: ControllerId(3) }).unwrap();
         let laggard = map.replicas(parent).preferred_leader;
-        let scope = Lag::scope_in(&map, |it| map.replicas(it).preferred_leader, |it| it == laggard);
+        let scope = Lag::scope_in(&map, NodeId(0), |node| node == laggard);
         assert_eq!(scope, Some(Scope::Only(vec![parent])));
-    }
-
-    #[test]
-    fn a_node_holds_back_what_it_follows_only_if_it_leads_nothing() {
-        let (map, led) = (Placement::even(36, 3, 36, Layout::Spread).unwrap(), ControllerId(20));
-        let laggard = map.replicas(led).preferred_leader;
-        let scope = Lag::scope_in(&map, |it| map.replicas(it).preferred_leader, |it| it == laggard);
-        assert_eq!(scope, Some(Scope::Only(vec![led])));
-
-        let heir = |it| map.replicas(it).other_than(laggard).next().unwrap();
-        let followed = Vec::from_iter(map.groups_on(laggard).filter_map(GroupId::controller));
-        assert!(followed.len() > 1);
-        assert_eq!(Lag::scope_in(&map, heir, |it| it == laggard), Some(Scope::Only(followed)));
     }
 }

@@ -62,7 +62,6 @@ fn the_turns_of_a_replica_whose_store_is_warming_are_not_counted_as_work() {
     let slot = node.slots.get(GROUP).unwrap();
     // Returns whether the store still warms, and whether the node's meter and the replica's have moved.
     let mut wake_replica = || {
-        storage.run_jobs();
         node.handle_store_news(GROUP, io.now());
         while node.work(&mut worker, &mut io) {}
         let tenant = slot.tenant.lock();

@@ -8,22 +8,20 @@
 //! without a load, and nothing is sent while all is well.
 
 mod gauges;
-mod leads;
 mod regulator;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use hopwire_consensus::Willingness;
 use hopwire_directory::since;
-use hopwire_model::{GroupId, Impairment, Moment, NodeId, Service, ServiceState, Store};
+use hopwire_model::{GroupId, Impairment, Moment, NodeId, Placement, Service, ServiceState, Store};
 use hopwire_protocol::{Message, ToNode, Vitals};
 use hopwire_task::{Outputs, View};
 
 pub use self::gauges::Gauges;
 use self::gauges::Readings;
-use self::leads::{claims, has_a_stand_in, is_led_by, preferred_leads};
-pub use self::leads::{heir, rank, willingness};
 use self::regulator::{Regulator, Signs, Weakness};
 use crate::Node;
 use crate::admission::{Hearing, Lag};
@@ -55,7 +53,6 @@ pub struct ServiceKeeper {
     last_round: Moment,
     /// Until then, unless it is ready first, it has yet to catch up from its start.
     starting_until: Moment,
-    has_had_work: bool,
     hearing: Hearing,
 }
 
@@ -69,7 +66,6 @@ impl ServiceKeeper {
             announce_at: now,
             last_round: now,
             starting_until: now + START_LASTS,
-            has_had_work: false,
             hearing: Hearing::All,
         }
     }
@@ -81,7 +77,6 @@ impl ServiceKeeper {
     pub fn hear(&mut self, from: NodeId, vitals: Vitals, view: &View, out: &mut Outputs) {
         view.peers
             .set_service(from, if vitals.is_troubled { vitals.service } else { Service::FULL });
-        view.peers.set_speed(from, vitals.speed);
         let before = self.heard.insert(from, (vitals, view.now));
         if vitals.is_troubled && before.is_none_or(|(it, _)| !it.is_troubled) {
             self.tell([from], view, out);
@@ -107,7 +102,6 @@ impl ServiceKeeper {
     ) {
         for (peer, _) in self.heard.extract_if(.., |_, (_, at)| view.now >= *at + BELIEVED_FOR) {
             view.peers.set_service(peer, Service::FULL);
-            view.peers.set_speed(peer, None);
         }
         let (before, leads_before) = (self.regulator.service(), self.regulator.leads());
         let signs = self.signs(node, peers, lag, view);
@@ -121,10 +115,9 @@ impl ServiceKeeper {
         };
 
         view.peers.set_service(view.me, service);
-        view.peers.set_speed(view.me, self.readings.worst_speed());
         view.peers.set_out(view.me, service.state == ServiceState::Out);
         view.peers.set_leads_allowed(self.regulator.leads());
-        if (self.regulator.leads(), service.cause) != (leads_before, before.cause) {
+        if self.regulator.leads() != leads_before {
             node.slots.iter().for_each(|slot| node.review_slot(slot.group, view.now));
         }
 
@@ -163,28 +156,18 @@ impl ServiceKeeper {
         if view.now < self.starting_until && node.serves_all(view) {
             self.starting_until = view.now;
         }
-        // It sees a load only once it logs, but work may wait here before that.
-        self.has_had_work |= is_loaded || lag.last_sample() >= tolerance.lag / 4;
-        let is_starting = self.has_had_work && view.now < self.starting_until;
+        let is_starting = is_loaded && view.now < self.starting_until;
         // Without the new messages, peers would go on sending it all their programs.
         let is_loaded = is_loaded && view.catalog().may_use(since::SERVICE);
-        let serves = |&&it: &&NodeId| {
-            !view.peers.is_suspect(it) && view.peers.service(it).state == ServiceState::Serving
-        };
-        let claims = claims(view.me, view).take_while(|_| is_loaded).zip(1..);
-        let held = claims.filter(|&(it, _)| is_led_by(it, view.me, view));
-        let (leading, claims_in_use) =
-            held.fold((0, 0), |(count, _), (_, place)| (count + 1, place));
+        let in_full_service =
+            |&&it: &&NodeId| !view.peers.is_suspect(it) && view.peers.service(it).is_full();
         Signs {
-            leading,
-            claims_in_use,
-            may_be_busy: view.catalog().may_use(since::BUSY_NODES),
             outage: (is_cut_off.then_some(Impairment::CutOff))
                 .or((is_far_behind || is_starting).then_some(Impairment::CatchingUp)),
             weakness: self.weakness(node.settings.tuning.slow_sync, view),
             was_paused,
             is_loaded,
-            has_cover: 2 * peers.iter().filter(serves).count() >= peers.len().max(1),
+            has_cover: 2 * peers.iter().filter(in_full_service).count() >= peers.len().max(1),
             have_peers_room: 4 * peers.iter().filter(|&&it| view.peers.lags(it, view.now)).count()
                 <= peers.len(),
             strain: lag.own_or_latest().div_duration_f32(tolerance.lag),
@@ -233,6 +216,32 @@ impl ServiceKeeper {
             out.send(to, Message::Node(ToNode::Vitals(vitals)));
         }
     }
+}
+
+/// Whether this node's replica of `group` should lead.
+pub fn willingness(group: GroupId, view: &View) -> Willingness {
+    let Some(allowed) = view.peers.leads_allowed() else { return Willingness::Willing };
+    let rank = preferred_leads(view.placement(), view.me).position(|it| it == group);
+    match view.peers.service(view.me).cause {
+        _ if rank.unwrap_or(0) < allowed.into() || !has_a_stand_in(group, view) => {
+            Willingness::Willing
+        }
+        Some(Impairment::Cores | Impairment::Disk) => Willingness::Yielding,
+        _ => Willingness::Reluctant,
+    }
+}
+
+fn preferred_leads(map: &Placement, node: NodeId) -> impl Iterator<Item = GroupId> {
+    let controllers = map.groups_on(node).filter(|&it| it != GroupId::Directory);
+    controllers.filter(move |&it| map.replicas(it).preferred_leader == node)
+}
+
+/// Whether `group` has another replica that serves, and is staying.
+fn has_a_stand_in(group: GroupId, view: &View) -> bool {
+    let replicas = view.placement().replicas(group);
+    replicas.wanted.nodes().filter(|&it| it != view.me && replicas.serves(it)).any(|it| {
+        !view.peers.is_suspect(it) && view.peers.service(it).state == ServiceState::Serving
+    })
 }
 
 /// Which of this node's queues some controller's transactions must pass through.

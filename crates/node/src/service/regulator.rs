@@ -1,8 +1,8 @@
 //! Moves a node's share so that it carries what it can, and says how many groups it may lead.
 //!
-//! A hiccup moves nothing: the node must have an impairment that its peers lack, or go on lagging while they
-//! have room. It then cuts its share quickly while work waits, and adds to it slowly while none does, as TCP
-//! does. Leads go last and one at a time, and return last, because moving one interrupts its group.
+//! Lag alone moves nothing: the node must also have an impairment that its peers lack. It then cuts
+//! its share quickly while work waits, and adds to it slowly while none does, as TCP does. Leads go
+//! last and return last, because moving one interrupts its group.
 
 #[cfg(test)]
 mod tests;
@@ -21,7 +21,7 @@ const DIRE_STRAIN: f32 = 3.0;
 const CUT_EVERY: Duration = Duration::from_millis(150);
 /// A smaller share is not worth the hops.
 const SHARE_MIN: f32 = 5.0;
-/// A node whose turns still wait with so small a share gives up a lead, and sooner if it has several.
+/// A node whose turns still wait with so small a share gives up its leads.
 const YIELD_LEADS_BELOW: f32 = 25.0;
 /// The points that a calm round adds to the share of a node that is well, and of one that is still weak.
 const GAIN: f32 = 3.0;
@@ -31,12 +31,6 @@ const RETURN_LASTS: Duration = Duration::from_secs(30);
 const LEAD_EVERY: Duration = Duration::from_millis(500);
 /// A node with many leads takes them back several at a time.
 const LEAD_STEPS_MAX: u16 = 8;
-/// A node gives up one lead in this time, so that it sees what each has gained.
-const SHED_EVERY: Duration = Duration::from_millis(1_500);
-/// A node that has lost a lead for lack of time takes none for this long. As a follower it seems well.
-const LEADS_LOST_FOR: Duration = Duration::from_secs(60);
-/// Lag alone counts once it has been usual over about so many rounds.
-const ROUNDS_OF_USUAL_STRAIN: f32 = 10.0;
 /// How long a node that is still weak must carry its whole share before it tries to lead again.
 const WEAK_LEADS_AFTER: Duration = Duration::from_secs(20);
 
@@ -48,7 +42,7 @@ pub struct Signs {
     pub weakness: Option<Weakness>,
     pub was_paused: bool,
     pub is_loaded: bool,
-    /// At least half of its peers are serving, and so can take what it passes on.
+    /// At least half of its peers are in full service, and so can take what it passes on.
     pub has_cover: bool,
     /// At most a quarter of its peers lag.
     pub have_peers_room: bool,
@@ -58,12 +52,6 @@ pub struct Signs {
     pub turn_strain: f32,
     /// How many controllers prefer it as their leader.
     pub preferred_leads: u16,
-    /// How many controllers it leads,
-    pub leading: u16,
-    /// and how many of its [claims](super::leads::claims) it takes to cover those.
-    pub claims_in_use: u16,
-    /// Its peers understand [`Impairment::Busy`].
-    pub may_be_busy: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -75,14 +63,8 @@ pub enum Weakness {
 
 pub struct Regulator {
     share: f32,
-    /// How many of its claims to leads it may keep. `None` is all of them.
+    /// How many of its preferred leads it may have. `None` is all of them.
     leads: Option<u16>,
-    led: u16,
-    shed_at: Moment,
-    leads_lost_until: Moment,
-    /// Its share was last cut for lag alone.
-    is_busy: bool,
-    usual_strain: f32,
     is_out: bool,
     cause: Option<Impairment>,
     /// Whether its lag is its own to cure.
@@ -99,11 +81,6 @@ impl Default for Regulator {
         Self {
             share: WHOLE,
             leads: None,
-            led: 0,
-            shed_at: Moment(0),
-            leads_lost_until: Moment(0),
-            is_busy: false,
-            usual_strain: 0.0,
             is_out: false,
             cause: None,
             is_excused: false,
@@ -119,47 +96,30 @@ impl Regulator {
     pub fn step(&mut self, signs: Signs, now: Moment) {
         if !signs.is_loaded {
             let (is_out, cause) = (signs.outage.is_some(), signs.outage);
-            *self = Self { is_out, cause, is_excused: is_out, ..Self::default() };
+            *self = Self { is_out, cause, ..Self::default() };
             return;
         }
         self.is_out = signs.outage.is_some();
-        let has_lost_a_lead = signs.leading < std::mem::replace(&mut self.led, signs.leading);
         if self.is_out || signs.was_paused {
             (self.share, self.leads, self.is_excused) = (0.0, Some(0), true);
             self.cause = signs.outage.or(Some(Impairment::Returning));
-            (self.returning_until, self.is_busy) = (now + RETURN_LASTS, false);
+            self.returning_until = now + RETURN_LASTS;
             return;
         }
         let weakness = signs.weakness.filter(|_| signs.has_cover);
         self.is_excused = weakness.is_some() || signs.has_cover && now < self.returning_until;
         self.are_turns_dire = signs.turn_strain >= DIRE_STRAIN;
-        self.usual_strain += (signs.strain.min(2.0) - self.usual_strain) / ROUNDS_OF_USUAL_STRAIN;
-        // A node that has been relieved no longer looks weak, but would lag again with its whole share.
-        let lags_alone = self.share < WHOLE || signs.may_be_busy && self.usual_strain >= 0.5;
-        let follows_its_lag =
-            self.is_excused || lags_alone && signs.has_cover && signs.have_peers_room;
-        let bearable = if signs.leading > 1 { 0.5 } else { 1.0 };
-        if self.is_excused && self.are_turns_dire {
+        let is_too_weak = self.share < YIELD_LEADS_BELOW && signs.turn_strain >= 1.0;
+        if self.is_excused && (is_too_weak || self.are_turns_dire) {
             self.leads = Some(0);
-        } else if follows_its_lag && self.share < YIELD_LEADS_BELOW && signs.turn_strain >= bearable
-        {
-            self.shed_a_lead(signs.claims_in_use, now);
         }
-        let lacks_time = matches!(self.cause, Some(Impairment::Cores | Impairment::Busy));
-        if has_lost_a_lead
-            && lacks_time
-            && (self.leads.is_some() || self.share < YIELD_LEADS_BELOW * 2.0)
-        {
-            self.leads = Some(self.leads.unwrap_or(u16::MAX).min(signs.claims_in_use));
-            self.leads_lost_until = now + LEADS_LOST_FOR;
-        }
+        // A node that has been relieved no longer looks weak, but would lag again with its whole share.
+        let follows_its_lag =
+            self.is_excused || self.share < WHOLE && signs.has_cover && signs.have_peers_room;
         match weakness {
             // Votes and reads wait for a slow disk however little else the node does.
             Some(Weakness::Disk) => (self.share, self.leads) = (0.0, Some(0)),
-            _ if follows_its_lag && signs.strain >= 0.5 => {
-                self.is_busy = signs.may_be_busy && !self.is_excused;
-                self.cut(weakness, signs.strain, now)
-            }
+            _ if follows_its_lag && signs.strain >= 0.5 => self.cut(weakness, signs.strain, now),
             _ if follows_its_lag && signs.strain >= 0.25 => {}
             _ => self.restore(weakness.is_some(), signs.preferred_leads, now),
         }
@@ -168,19 +128,10 @@ impl Regulator {
             _ if self.share == WHOLE && self.leads.is_none() => None,
             Some(Weakness::Cores(_)) => Some(Impairment::Cores),
             Some(Weakness::Disk) => Some(Impairment::Disk),
-            None if self.is_busy => Some(Impairment::Busy),
             None => Some(Impairment::Returning),
         };
         if self.cause.is_none() {
             self.returning_until = Moment(0);
-        }
-    }
-
-    /// If the last lead has found no heir, the next is offered too.
-    fn shed_a_lead(&mut self, claims_in_use: u16, now: Moment) {
-        if self.leads.is_none() || now >= self.shed_at + SHED_EVERY {
-            let kept = self.leads.unwrap_or(u16::MAX).min(claims_in_use);
-            (self.leads, self.shed_at) = (Some(kept.saturating_sub(1)), now);
         }
     }
 
@@ -205,9 +156,7 @@ impl Regulator {
             if self.share == WHOLE {
                 self.changed_at = now;
             }
-        } else if let Some(leads) =
-            self.leads.filter(|_| now >= self.leads_lost_until.max(self.changed_at + pause))
-        {
+        } else if let Some(leads) = self.leads.filter(|_| now >= self.changed_at + pause) {
             let more = leads + preferred_leads.div_ceil(LEAD_STEPS_MAX);
             (self.leads, self.changed_at) = (Some(more).filter(|&it| it < preferred_leads), now);
         }
@@ -222,7 +171,7 @@ impl Regulator {
         Service { state, share: share as u8, cause: self.cause }
     }
 
-    /// How many of its claims to leads it may keep. `None` is all of them.
+    /// How many of its preferred leads it may have. `None` is all of them.
     pub fn leads(&self) -> Option<u16> {
         self.leads
     }

@@ -44,7 +44,6 @@ pub enum Code {
     Erased,
     NoPersonalStore,
     KeyReused,
-    KeyExpired,
     Overtaken,
     SeenRequired,
     Unsafe,
@@ -160,7 +159,7 @@ impl Code {
             NotFound | UnknownRoute | UnknownKind | UnknownMessage | UnknownQuery | UnknownNode => {
                 StatusCode::NOT_FOUND
             }
-            KeyReused | KeyExpired | NoPersonalStore | Overtaken | Unsafe => StatusCode::CONFLICT,
+            KeyReused | NoPersonalStore | Overtaken | Unsafe => StatusCode::CONFLICT,
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             SeenRequired => StatusCode::PRECONDITION_REQUIRED,
             Contended | Overloaded | TooOld => StatusCode::TOO_MANY_REQUESTS,

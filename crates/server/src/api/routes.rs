@@ -80,7 +80,7 @@ pub fn table(rehearsal: bool) -> Vec<Route> {
         route(GET, "/v1/modules/{hash}", Auditors, MODULES, catalog::module),
         route(GET, "/v1/eras", Auditors, AUDIT, closing::eras),
         route(GET, "/v1/changes", Auditors, CHANGES, changes::page),
-        route(GET, "/v1/backup/history", Copiers, AUDIT, backup::history),
+        route(GET, "/v1/backup/history", Auditors, AUDIT, backup::history),
         route(GET, "/v1/backup", Witnesses, BACKUP, backup::offer),
         route(GET, "/v1/backup/catalog", Operators, BACKUP, backup::whole_catalog),
         route(PUT, "/v1/backup/cut", Operators, BACKUP, backup::note_cut),

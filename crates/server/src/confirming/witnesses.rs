@@ -38,12 +38,7 @@ pub async fn await_all(host: &Arc<Host>, name: ClosureName) {
                 (named, complain_at) = (Some(controller), Instant::now() + COMPLAIN_AFTER);
                 warn!("--last-served must wait: {}", Mismatch::Unheard(controller));
                 if catalog.may_use(since::AWAITED_WITNESSES) {
-                    host.node.handle_evidence(
-                        name,
-                        Evidence::Unheard(controller),
-                        catalog.version(),
-                        clock::now(),
-                    );
+                    host.node.handle_evidence(name, Evidence::Unheard(controller), clock::now());
                     host.pool.announce(clock::now());
                 }
             }
@@ -52,14 +47,11 @@ pub async fn await_all(host: &Arc<Host>, name: ClosureName) {
     }
 }
 
-/// Every commit is on two replicas, so one may be silent. A revoked machine will never answer, and an
-/// emptied one knows no more than a silent one.
+/// Every commit is on two replicas, so one may be silent. A revoked machine will never answer.
 fn first_unheard(statuses: &[Status], catalog: &Catalog) -> Option<ControllerId> {
     catalog.placement().controllers().find(|&controller| {
-        let has_log = |it: &Status| Some(it.replica(controller)?.consensus.last.index > 0);
-        let any_has_log = statuses.iter().any(|it| has_log(it) == Some(true));
         let is_heard = |node: NodeId| {
-            statuses.iter().any(|it| it.node == node && has_log(it) == Some(any_has_log))
+            statuses.iter().any(|it| it.node == node && it.replica(controller).is_some())
         };
         let replicas = catalog.placement().replicas(controller).serving.nodes();
         let silent = Vec::from_iter(replicas.filter(|&node| !is_heard(node)));

@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesOrdered;
 use hopwire_indexer::{ChangeLog, Plan, Shard};
-use hopwire_machine::clock;
 use hopwire_model::{HistoryId, Time};
 use hopwire_protocol::Failure;
 use tokio::sync::{Notify, Semaphore};
@@ -176,10 +175,7 @@ impl Follower {
             let listed = source.list((keys, &index.kind), after, self.through()).await;
             drop(turn);
             match listed {
-                Ok((living, end)) => {
-                    self.shard.borrow_mut().take_listed(index.id, &living, end);
-                    source.host.first_build.note_listed(clock::now());
-                }
+                Ok((living, end)) => self.shard.borrow_mut().take_listed(index.id, &living, end),
                 Err(_) => sleep(RETRY_AFTER).await,
             }
         }

@@ -139,9 +139,6 @@ impl Keeper {
             self.plan = plan.into();
             self.restart(&ranges);
         }
-        let is_built = self.running.len() == ranges.len()
-            && self.running.iter().all(|it| it.follower.shard.borrow().has_built(&self.plan));
-        self.source.host.first_build.note_built(is_built.then_some(self.declared.1));
     }
 
     /// Every shard is followed afresh from where it is, since reads that are under way may be for

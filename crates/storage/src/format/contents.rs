@@ -216,7 +216,7 @@ impl Description {
         Self { id, span, keys: 0, plain_bytes: 0, digest, lists: None, archived: None }
     }
 
-    /// For a sorted file. Used keys add up for ever, so only [some](crate::node::key_filters) get a filter, in memory.
+    /// For a sorted file. Used keys add up for ever, so nothing of theirs may stay in memory.
     pub fn has_filter(&self) -> bool {
         self.id.kind != FileKind::UsedKeys
     }

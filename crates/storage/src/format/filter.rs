@@ -17,12 +17,6 @@ struct Line([u64; 8]);
 #[derive(Default)]
 pub struct Filter(Vec<Line>);
 
-/// A filter whose keys come in the order of their probes. It touches its memory only as they reach it.
-pub struct RisingFilter {
-    filled: Vec<Line>,
-    lines: usize,
-}
-
 /// A key, hashed once for all filters.
 #[derive(Clone, Copy)]
 pub struct Probe(u64);
@@ -30,11 +24,6 @@ pub struct Probe(u64);
 impl Probe {
     pub fn of(key: &[u8]) -> Self {
         Self(xxh3_64(key))
-    }
-
-    /// For a key that is a hash already. Keys that rise have probes that rise.
-    pub fn of_hash(hash: &[u8]) -> Self {
-        Self(hash.first_chunk().copied().map_or(0, u64::from_be_bytes))
     }
 
     fn line(self, lines: usize) -> usize {
@@ -56,10 +45,6 @@ impl Filter {
             (0..8).for_each(|word| words[word] |= key.bit(word));
         }
         Self(lines)
-    }
-
-    pub fn bytes_for(keys: usize) -> usize {
-        keys.div_ceil(KEYS_PER_LINE) * LINE_BYTES
     }
 
     pub fn may_hold(&self, key: Probe) -> bool {
@@ -95,26 +80,6 @@ impl Filter {
 
     pub fn memory_bytes(&self) -> usize {
         self.0.len() * LINE_BYTES
-    }
-}
-
-impl RisingFilter {
-    pub fn for_keys(keys: usize) -> Self {
-        let lines = keys.div_ceil(KEYS_PER_LINE).max(1);
-        Self { filled: Vec::with_capacity(lines), lines }
-    }
-
-    pub fn add(&mut self, key: Probe) {
-        let line = key.line(self.lines);
-        if line >= self.filled.len() {
-            self.filled.resize(line + 1, Line([0; 8]));
-        }
-        (0..8).for_each(|word| self.filled[line].0[word] |= key.bit(word));
-    }
-
-    pub fn finish(mut self) -> Filter {
-        self.filled.resize(self.lines, Line([0; 8]));
-        Filter(self.filled)
     }
 }
 

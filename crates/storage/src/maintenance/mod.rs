@@ -119,10 +119,6 @@ impl Maintainer {
         }
     }
 
-    pub fn catalog(&self) -> &Catalog {
-        &self.catalog
-    }
-
     /// Does `task`, and a step of whatever is under way. True if there is more of that.
     fn step(&mut self, task: Option<Task>, shared: &Arc<Shared>) -> StoreResult<bool> {
         let is_news = !matches!(task, Some(Task::Write(..) | Task::Stage { .. } | Task::Share(..)));

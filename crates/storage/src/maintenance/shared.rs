@@ -9,7 +9,6 @@ use hopwire_model::{Birth, Damage, Health, Part, Piece, Repair, StoreError, Stor
 use tracing::{error, info, warn};
 
 use super::{Maintainer, Task};
-use crate::archive_scrubber::Pass;
 use crate::files::catalog::Catalog;
 use crate::files::folder::Folder;
 use crate::files::manifest::Snapshot;
@@ -29,7 +28,6 @@ pub struct Shared {
     pub wants_tick: AtomicBool,
     /// Why the last check before a drop failed.
     pub drop_failure: Mutex<Option<String>>,
-    pub archive_pass: Mutex<Pass>,
     wake: Box<dyn Fn() + Send + Sync>,
     inbox: Mutex<Inbox>,
     /// `None` once the store has failed or been dropped.
@@ -79,7 +77,6 @@ impl Shared {
             fetching: Mutex::default(),
             wants_tick: AtomicBool::new(false),
             drop_failure: Mutex::default(),
-            archive_pass: Mutex::default(),
             wake,
             inbox: Mutex::default(),
             maintainer: Mutex::new(Some(maintainer)),

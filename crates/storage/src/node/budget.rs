@@ -40,11 +40,6 @@ impl Budget {
         self.total / PARTS
     }
 
-    /// The most that the filters of expired keys may take.
-    pub fn key_filters_bytes(&self) -> usize {
-        self.total / PARTS
-    }
-
     pub fn used(&self, purpose: Use) -> usize {
         self.used[purpose as usize].load(Relaxed)
     }

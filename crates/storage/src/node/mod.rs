@@ -5,7 +5,6 @@ pub mod budget;
 pub mod cache;
 pub mod descriptors;
 pub mod jobs;
-pub mod key_filters;
 pub mod large_tables;
 pub mod options;
 
@@ -18,7 +17,6 @@ use self::budget::Budget;
 use self::cache::Cache;
 use self::descriptors::Descriptors;
 use self::jobs::Jobs;
-use self::key_filters::KeyFilters;
 use self::large_tables::LargeTables;
 use self::options::Options;
 use crate::files::residents::Residents;
@@ -32,7 +30,6 @@ pub struct Resources {
     pub cache: Cache,
     pub large_tables: LargeTables,
     pub residents: Residents,
-    pub key_filters: KeyFilters,
     pub descriptors: Descriptors,
     pub jobs: Arc<Jobs>,
     /// Names files and folders. Being the node's, it keeps a job that outlives its store from

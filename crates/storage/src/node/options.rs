@@ -28,7 +28,7 @@ pub struct Options {
     /// Whether old history leaves this disk once its copy in the archive has read back a second time.
     ///
     /// It keeps a disk to two periods of history, however old the cluster is. It is off because the archive
-    /// then holds the only copy, and nothing can repair that. Turn it on for an archive that keeps
+    /// then holds the only copy, and nothing scrubs or repairs that. Turn it on for an archive that keeps
     /// redundant copies of its own. See journal/repair-and-room.md.
     pub drops_archived: bool,
     /// About how long receipts are kept, which shapes their runs. The replica says when they expire.
@@ -59,8 +59,6 @@ pub struct Options {
     pub step_bytes: u64,
     /// How fast to read everything in the background, looking for damage, if at all.
     pub scrub_bytes_per_second: Option<NonZeroU64>,
-    /// The same for the files that only the archive has.
-    pub archive_scrub_bytes_per_second: Option<NonZeroU64>,
     /// A store whose index has so many rows reads its heads into memory before they are needed. Only
     /// a node sets it: a tool reads too few. See journal/thirty-six-machines.md.
     pub warm_from_rows: Option<u64>,
@@ -93,7 +91,6 @@ impl Default for Options {
             chunk_bytes: 1 << 20,
             step_bytes: 1 << 20,
             scrub_bytes_per_second: None,
-            archive_scrub_bytes_per_second: None,
             warm_from_rows: None,
             reads_block: false,
             is_scratch: false,

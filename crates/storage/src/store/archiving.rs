@@ -68,9 +68,8 @@ impl Archiving for FileStore {
         }
     }
 
-    fn copy_failure(&self) -> Option<String> {
-        let of_scrub = lock(&self.shared.archive_pass).failure();
-        of_scrub.or_else(|| lock(&self.shared.drop_failure).clone())
+    fn drop_failure(&self) -> Option<String> {
+        lock(&self.shared.drop_failure).clone()
     }
 }
 

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use hopwire_model::{
-    Archived, Entry, FileId, HistoryId, Key, Moment, ObjectId, Piece, ReceiptKey, Record, Seq,
-    StoreError, StoreResult, Time,
+    Archived, Entry, HistoryId, Key, Moment, ObjectId, Piece, ReceiptKey, Record, Seq, StoreError,
+    StoreResult, Time,
 };
 
 use super::past::Past;
@@ -52,7 +52,6 @@ pub enum Query {
     Record(ReceiptKey, Address),
     /// In the segments before this one.
     UsedKey(ReceiptKey, u32),
-    UsedKeyIn(ReceiptKey, FileId),
     Objects {
         keys: (Key, Key),
         after: String,

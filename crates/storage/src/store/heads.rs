@@ -186,24 +186,6 @@ impl Heads {
         SlotId(self.count)
     }
 
-    /// Adds those of these heads from the runs that have no slot. False if it ran out of room.
-    pub fn fill(&mut self, heads: Vec<(ObjectId, Entry)>) -> bool {
-        let mut heads = heads.into_iter();
-        while !heads.as_slice().is_empty() {
-            for (object, _) in heads.as_slice().iter().take(ANTICIPATED_AT_ONCE) {
-                self.slots.index.prefetch(Hash::of(object));
-            }
-            for (object, entry) in heads.by_ref().take(ANTICIPATED_AT_ONCE) {
-                if self.charge.budget().is_full(self.bytes) {
-                    return false;
-                } else if self.find(&object).is_none() {
-                    self.insert(object, entry, 0);
-                }
-            }
-        }
-        true
-    }
-
     pub fn replace(&mut self, id: SlotId, entry: Entry, append: u64) {
         self.bytes -= self.get(id).bytes();
         let mut slots = self.slots.change();

@@ -20,7 +20,7 @@ use crate::files::stored::{Reach, cached_block};
 use crate::files::table::find_in;
 use crate::format::contents::Span;
 use crate::format::filter::Probe;
-use crate::format::index::{Head, HeadRow, Receipt, Tombstone};
+use crate::format::index::{Head, HeadRow, Receipt, Tombstone, short_hash};
 use crate::format::row::{self, Address, Row};
 use crate::maintenance::Task;
 use crate::node::lock;
@@ -307,10 +307,6 @@ impl HistoryStore for FileStore {
         }
     }
 
-    fn anticipate_expired_receipt(&self, key: ReceiptKey) {
-        self.prefetch_key_filters(key);
-    }
-
     fn anticipate_records(&self, keys: &[ReceiptKey]) {
         keys.iter().for_each(|&key| self.recent.prefetch_receipt(key));
     }
@@ -403,13 +399,14 @@ impl HistoryStore for FileStore {
         if self.has_receipt(key)? || self.recent.receipt(key).is_some() {
             return Ok(true);
         }
-        self.is_in_any_run(key)
-    }
-
-    fn recalls_expired_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool> {
-        self.check_readable()?;
-        let has_expired = |receipt: Receipt| receipt.time < self.expired_before;
-        Ok(self.recent.receipt(key).is_some_and(has_expired) || self.is_in_a_filtered_run(key)?)
+        let mut runs = self.catalog.of(FileKind::UsedKeys).iter();
+        let last = runs.rfind(|run| run.description.span.lowest.time < self.expired_before);
+        let Some(end) = last.map(|run| run.id().end) else { return Ok(false) };
+        self.cold(Query::UsedKey(key, end), false, move |past| {
+            let mut runs = past.catalog.within(FileKind::UsedKeys, 0..end).iter();
+            let found = runs.find_map(|run| run.find(short_hash(&key), past.reach).transpose());
+            Ok(found.transpose()?.is_some())
+        })
     }
 
     fn upkeep_due(&mut self, now: Moment) -> Option<Upkeep> {
@@ -455,7 +452,6 @@ impl HistoryStore for FileStore {
 
     fn expire_receipts(&mut self, time: Time) {
         self.expired_before = time;
-        self.note_expired_keys();
     }
 
     fn begin_stretch(&mut self, gathering: Gathering) -> u64 {

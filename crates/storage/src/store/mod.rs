@@ -15,7 +15,6 @@ mod replay;
 mod sharing;
 mod transfer;
 mod upkeep;
-mod used_keys;
 mod warming;
 
 use std::collections::BTreeMap;
@@ -37,7 +36,6 @@ use self::heads::Heads;
 use self::import::Import;
 use self::recent::Recent;
 use self::upkeep::Schedule;
-use self::warming::Warming;
 use crate::files::catalog::Catalog;
 use crate::files::leftovers;
 use crate::files::manifest::{Manifest, Snapshot};
@@ -68,7 +66,6 @@ pub struct FileStore {
     /// The repairs that were under way at the last poll. `catalog` may still have their files.
     polled_repairs: Vec<Repair>,
     expired_before: Time,
-    expired: used_keys::Expired,
     schedule: Schedule,
     answers: Arc<Mutex<Answers>>,
     stretches: BTreeMap<u64, Arc<Mutex<Option<StoreResult<Stretch>>>>>,
@@ -79,8 +76,8 @@ pub struct FileStore {
     unread_receipts: BTreeMap<Address, (ReceiptKey, Time)>,
     exports: BTreeMap<ReplicaId, Export>,
     import: Option<Import>,
-    /// While heads are being read into memory.
-    warming: Option<Warming>,
+    /// While heads are being read into memory: the last key so far.
+    warmed_through: Option<Vec<u8>>,
     /// The body of the row that is being added.
     scratch: Vec<u8>,
 }
@@ -102,7 +99,6 @@ impl FileStore {
             replays_from: None,
             polled_repairs: shared.health().repairs,
             expired_before: Time::default(),
-            expired: Vec::new(),
             schedule: Schedule::default(),
             answers,
             stretches: BTreeMap::new(),
@@ -111,7 +107,7 @@ impl FileStore {
             unread_receipts: BTreeMap::new(),
             exports: BTreeMap::new(),
             import: None,
-            warming: None,
+            warmed_through: None,
             scratch: Vec::new(),
             shared,
         };
@@ -137,7 +133,6 @@ impl FileStore {
         }
         if let Some((catalog, durable)) = self.shared.take_news()? {
             (*self.catalog.change(), self.durable) = (catalog, durable);
-            self.note_expired_keys();
             if self.unreadable.is_none() {
                 self.forget_what_the_files_have();
             }
@@ -152,7 +147,6 @@ impl FileStore {
         });
         if let Some((catalog, durable)) = self.shared.take_news()? {
             (*self.catalog.change(), self.durable) = (catalog, durable);
-            self.note_expired_keys();
         }
         self.begin_replay();
         self.replay_a_step()?;
@@ -297,12 +291,11 @@ impl Repairs for FileStore {
         self.polled_repairs = health.repairs;
         self.take_news()?;
         self.warm_some();
-        self.build_key_filters();
         if is_repaired { self.replay() } else { Ok(()) }
     }
 
     fn is_warming(&self) -> bool {
-        self.warming.is_some()
+        self.warmed_through.is_some()
     }
 
     fn is_congested(&self) -> bool {

@@ -49,7 +49,7 @@ impl FileStore {
         self.heads = Heads::new(Charge::new(budget, Use::Heads, 0));
         self.recent = Recent::new(progress.indexed, Charge::new(budget, Use::Unsealed, 0));
         self.schedule = Schedule::new(progress.closed);
-        self.warming = None;
+        self.warmed_through = None;
     }
 
     /// Returns where to go on, if it has read so many bytes before the end.

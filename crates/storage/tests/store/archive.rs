@@ -87,11 +87,11 @@ fn nothing_is_dropped_until_its_copy_reads_back() {
         let mut replica = replica.restarted();
         rest(&mut replica);
         assert_eq!(still_here(&replica, &files), files);
-        assert!(replica.store.copy_failure().is_some());
+        assert!(replica.store.drop_failure().is_some());
 
         *fault.lock().unwrap() = false;
         rest(&mut replica);
-        assert_eq!((still_here(&replica, &files), replica.store.copy_failure()), (vec![], None));
+        assert_eq!((still_here(&replica, &files), replica.store.drop_failure()), (vec![], None));
         replica.restarted().check();
     }
 }
@@ -414,34 +414,4 @@ fn a_caller_that_takes_every_place_at_the_archive_neither_fails_nor_delays_anoth
     assert!(read("light", 1).is_err());
     jobs(Pool::Archive).take(3).for_each(|job| job.run());
     assert_eq!(read("light", 1).unwrap().len(), 1);
-}
-
-#[test]
-fn any_file_that_only_the_archive_has_is_reported_for_as_long_as_it_is_damaged() {
-    let bucket = Arc::<MemoryBucket>::default();
-    let (rate, close_index_every) = (std::num::NonZeroU64::new(u64::MAX), Default::default());
-    let options =
-        Options { archive_scrub_bytes_per_second: rate, close_index_every, ..bucket.options() };
-    let mut replica = aged(5, 60, options);
-    rest(&mut replica);
-    let sound = bucket.objects.lock().unwrap().clone();
-    let files = sound.keys().map(|name| name.trim_end_matches(char::is_numeric).to_owned());
-    let dropped = Vec::from_iter(files.filter(|it| replica.files_named(it).is_empty()));
-    assert!(dropped[0].starts_with("index") && dropped.len() > 6, "{dropped:?}");
-    let mut comes_to = |is_reported: bool| {
-        (0..1_000).any(|_| {
-            replica.settle().unwrap();
-            replica.store.copy_failure().is_some() == is_reported
-        })
-    };
-    assert!(!comes_to(true));
-    for file in dropped {
-        spoil(&bucket, std::slice::from_ref(&file), |bytes| {
-            bytes[9] ^= 1;
-            true
-        });
-        assert!(comes_to(true) && !comes_to(false), "{file}");
-        bucket.objects.lock().unwrap().clone_from(&sound);
-        assert!(comes_to(false), "{file}");
-    }
 }

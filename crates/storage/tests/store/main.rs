@@ -15,4 +15,3 @@ mod replica;
 mod room;
 mod sectors;
 mod splits;
-mod used_keys;

@@ -116,14 +116,10 @@ fn a_restarted_store_reads_its_heads_ahead_and_answers_rightly_meanwhile() {
     };
     let mut replica = restarted(BUDGET, 0);
     let cold = replica.storage.usage().heads_bytes;
-    // Only jobs read the disk for it.
-    (0..1_000).for_each(|_| replica.store.poll_repairs().unwrap());
-    assert!(replica.store.is_warming());
     while replica.store.is_warming() {
         let wakes = replica.wakes();
-        replica.storage.run_jobs();
-        assert!(replica.wakes() > wakes);
         replica.store.poll_repairs().unwrap();
+        assert!(replica.wakes() > wakes);
     }
     assert!(replica.storage.usage().heads_bytes > cold);
     replica.check();

@@ -8,7 +8,7 @@ use hopwire_storage::FileStore;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::replica::{Replica, is_damage, tiny};
+use crate::replica::{Replica, is_damage};
 
 const OBJECTS: u32 = 200;
 const KEYS: u64 = 300;
@@ -187,10 +187,6 @@ impl Replica {
             assert_eq!(self.wait(|store| store.receipt(key))?, reference.receipt(key));
             let is_used = self.wait(|store| store.has_ever_had_receipt(key))?;
             assert_eq!(is_used, reference.records.contains_key(&key));
-            if reference.receipt(key).is_none() && self.options.memory_bytes >= tiny().memory_bytes
-            {
-                assert_eq!(self.wait(|store| store.recalls_expired_receipt(key))?, is_used);
-            }
         }
         self.check_stretches(&reference)?;
         self.check_objects(&reference)

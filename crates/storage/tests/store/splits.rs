@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use hopwire_disk::Fault;
 use hopwire_model::*;
-use hopwire_storage::{FileStore, Options};
+use hopwire_storage::FileStore;
 
 use crate::reference::{close_index, id_at, object, put, seal};
 use crate::replica::*;
@@ -42,31 +42,6 @@ fn each_half_answers_for_its_own_past_and_goes_its_own_way() {
             half.check();
         }
     }
-}
-
-#[test]
-fn a_child_reads_its_heads_ahead_unless_nearly_all_the_rows_are_its_parents() {
-    let steps_of_warming = |at| {
-        let options = Options { warm_from_rows: Some(0), step_bytes: 512, ..tiny() };
-        let mut parent = Replica::with(options.clone(), 1, 1);
-        parent.fill(1_000);
-        parent.store.split(Split { at, ..SPLIT }, Some(checkpoint(1))).unwrap();
-        parent.wait(|store| store.take_birth().ok_or(StoreError::Pending)).unwrap();
-        let reference = parent.reference.within(KeyRange { first: at, ..KeyRange::ALL });
-        let disk = parent.disk.snapshot();
-        let mut child = Replica::open_in(CHILD_DIR, disk, options, reference, 7).unwrap();
-        let mut steps = 0;
-        while child.store.is_warming() {
-            child.storage.run_jobs();
-            child.store.poll_repairs().unwrap();
-            steps += 1;
-        }
-        child.check();
-        steps
-    };
-    // A step is taken again if the store has merged its runs meanwhile.
-    let [half, slice] = [SPLIT.at, Key(u64::MAX - (1 << 54))].map(steps_of_warming);
-    assert!(half > 10 && slice <= 3, "{half} and {slice}");
 }
 
 #[test]

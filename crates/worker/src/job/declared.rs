@@ -27,8 +27,6 @@ pub struct Declared {
     /// The hash of the program that is in force.
     pub(super) version: String,
     pub(super) schedule: Option<Schedule>,
-    /// Whether its module stores the zone's offset with a scheduled run. Those of `80eaa815` do not.
-    takes_offsets: bool,
     /// The kind that it visits, as a listing shows it. After a rollback, that is by a later version.
     listed: Kind,
     /// Stands for the job, to check arguments.
@@ -107,7 +105,6 @@ fn jobs_in(kinds: &[Kind], stored: &[Kind], version: &str) -> Vec<(JobName, Resu
                     name: name.clone(),
                     version: version.into(),
                     schedule,
-                    takes_offsets: parameter(start, "offset").is_some(),
                     listed: stored
                         .iter()
                         .find(|it| it.name == visited.name)
@@ -147,8 +144,7 @@ impl Declared {
     /// The instant of the first scheduled run that has not been started. It may have passed.
     pub fn next_run(&self, stored: &StoredJob) -> Option<Time> {
         let schedule = self.schedule.as_ref().filter(|it| it.text == stored.schedule)?;
-        schedule
-            .next_after(stored.scheduled_through.as_ref()?.parse().ok()?, stored.scheduled_offset)
+        schedule.next_after(stored.scheduled_through.as_ref()?.parse().ok()?)
     }
 
     /// Checks everything that an operator gives. `scheduled` is the instant of a scheduled run.
@@ -167,8 +163,6 @@ impl Declared {
             mark: fresh_key(),
             scheduled: scheduled.map(Rfc3339),
             schedule: self.schedule_text().into(),
-            offset: (self.schedule.as_ref().filter(|_| self.takes_offsets))
-                .and_then(|schedule| schedule.offset_at(scheduled?)),
         })
     }
 

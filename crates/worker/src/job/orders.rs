@@ -25,7 +25,6 @@ pub struct RunName {
 pub struct StoredJob {
     pub(super) schedule: String,
     pub(super) scheduled_through: Option<String>,
-    pub(super) scheduled_offset: Option<i32>,
     open: Vec<String>,
     recent: Vec<String>,
 }
@@ -82,9 +81,6 @@ pub struct Start {
     pub mark: String,
     pub(super) scheduled: Option<Rfc3339>,
     pub(super) schedule: String,
-    /// The zone's at `scheduled`, in seconds.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub(super) offset: Option<i32>,
 }
 
 impl JobName {

@@ -39,30 +39,15 @@ impl Schedule {
 
     /// `through` is when the last run was due, or else when the schedule began to count.
     ///
-    /// A build with other rules for the zone may have made that run, by an `offset` that is not theirs.
-    /// The schedule then goes on from where these rules put that run. If no offset was stored, a move is
-    /// seen only by its instant not being due.
-    pub fn next_after(&self, through: Timestamp, offset: Option<i32>) -> Option<Time> {
+    /// A build with other rules for the zone may have made that run, at an instant that is not due by
+    /// these. The schedule then goes on from where these rules put that run.
+    pub fn next_after(&self, through: Timestamp) -> Option<Time> {
         let is_due = |at: &Timestamp| self.first_after(*at - SECOND) == Some(*at);
-        let moved = match offset {
-            Some(then) => {
-                let now = self.zone.to_offset(through).seconds();
-                Some(through + SignedDuration::from_secs(i64::from(then) - i64::from(now)))
-            }
-            None => {
-                MOVES.into_iter().map(|it| through + SignedDuration::from_mins(it)).find(is_due)
-            }
-        };
-        let next = self.first_after(moved.unwrap_or(through))?;
+        let mut moved = MOVES.into_iter().map(|it| through + SignedDuration::from_mins(it));
+        let next = self.first_after(moved.find(is_due).unwrap_or(through))?;
         // No run can be cut before the last one.
         let next = if next > through { next } else { through + SECOND };
         Some(Time::from_millisecond(next.as_millisecond().try_into().ok()?))
-    }
-
-    /// How many seconds the zone's clocks are ahead of UTC then.
-    pub fn offset_at(&self, time: Time) -> Option<i32> {
-        let time = Timestamp::from_millisecond(time.millisecond().try_into().ok()?).ok()?;
-        Some(self.zone.to_offset(time).seconds())
     }
 
     fn first_after(&self, time: Timestamp) -> Option<Timestamp> {
@@ -99,8 +84,7 @@ mod tests {
     use super::*;
 
     fn all_runs(schedule: &Schedule, from: &str) -> impl Iterator<Item = Timestamp> {
-        let next =
-            |time: &Timestamp| Rfc3339(schedule.next_after(*time, None)?).to_string().parse().ok();
+        let next = |time: &Timestamp| Rfc3339(schedule.next_after(*time)?).to_string().parse().ok();
         successors(Some(from.parse().unwrap()), next).skip(1)
     }
 
@@ -189,19 +173,6 @@ mod tests {
         }
         // A schedule that only began to count then has made no run.
         assert_eq!(runs("0 22 * * *", "2027-02-01T21:00:00.250Z", 1), ["02-01T22:00"]);
-    }
-
-    #[test]
-    fn nor_do_rules_that_move_a_run_onto_another_of_its_times() {
-        let schedule = Schedule::new("0 22,23 * * *", "America/Vancouver").unwrap();
-        let next = |last: &str, hours: i32| {
-            let next = schedule.next_after(last.parse().unwrap(), Some(hours * 3600)).unwrap();
-            Rfc3339(next).to_string()[5..19].to_owned()
-        };
-        // By the old rules this was the run of 22:00, and by the new it is the time for that of 23:00.
-        assert_eq!(next("2027-02-01T06:00:00Z", -8), "02-01T06:00:01");
-        assert_eq!(next("2027-02-01T06:00:00Z", -7), "02-02T05:00:00");
-        assert_eq!(next("2027-02-01T05:00:00Z", -6), "02-02T05:00:00");
     }
 
     #[test]

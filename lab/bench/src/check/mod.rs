@@ -30,7 +30,7 @@ use ranges::Range;
 use replay::Replay;
 
 use crate::drive::close::Netting;
-use crate::drive::{Nodes, Reader, Run};
+use crate::drive::{Nodes, Run};
 use crate::job::Object;
 use crate::job::bourse::{Call, PROGRAM_NAME};
 
@@ -139,11 +139,11 @@ impl Check {
         range: Arc<Range>,
         nodes: &Nodes,
     ) -> Result<(Findings, Option<Replay>)> {
-        let mut readers = nodes.readers_of(range.controller)?;
+        let clients = nodes.patient_clients_of(&nodes.map().places_of(&range.replicas))?;
         let KeyRange { first, last } = range.keys;
         let keys = hopwire_client::KeyRange { first: first.to_string(), last: last.to_string() };
         let mut pages =
-            pages::pages(keys, &readers, (self.cut, self.eras.clone()), self.bourse.is_some());
+            pages::pages(keys, &clients, (self.cut, self.eras.clone()), self.bourse.is_some());
         let mut scan = Scan { histories: Histories::default(), replay: self.new_replay() };
         while let Some(pages) = pages.next().await? {
             let (this, range) = (self.clone(), range.clone());
@@ -155,7 +155,6 @@ impl Check {
         }
         let (this, Scan { histories, replay }) = (self.clone(), scan);
         let (mut findings, sample) = spawn_blocking(move || this.close(&range, histories)).await?;
-        let clients = Vec::from_iter(readers.iter_mut().map(Reader::client));
         let mut reads = stream::iter(sample.into_iter().zip(clients.iter().cycle()))
             .map(|((object, head), client)| self.read_again(client, object, head))
             .buffer_unordered(READS_AT_ONCE);

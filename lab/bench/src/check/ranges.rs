@@ -10,6 +10,7 @@ use crate::job::{Object, Population, RunName};
 pub struct Range {
     pub controller: u16,
     pub keys: KeyRange,
+    pub replicas: Vec<String>,
     /// The controller that had these keys when the cluster began.
     founder: u16,
 }
@@ -33,7 +34,7 @@ impl Range {
         let keys = KeyRange { first: keys.first.parse()?, last: keys.last.parse()? };
         let founder = (0..founders).find(|&it| KeyRange::part(it, founders).includes(keys));
         let founder = founder.context("a controller has the keys of two that were founded")?;
-        Ok(Self { controller, keys, founder })
+        Ok(Self { controller, keys, replicas: group.replicas.clone(), founder })
     }
 
     /// The objects that must exist here.

@@ -44,7 +44,7 @@ async fn open(client: &Client, opening: Opening) -> Result<u32> {
     match client.send_with_key(&object, message, &arguments, &key).await {
         Outcome::Committed(_) => Ok(objects),
         // An earlier load did it, so long ago that its receipt is gone.
-        outcome if matches!(outcome.code(), Some("key_expired" | "already_exists")) => Ok(objects),
+        Outcome::Refused(refusal) if refusal.code == "already_exists" => Ok(objects),
         other => bail!(
             "loading stopped: {message} to {object} was {other}. The cluster must be up, with \
              Tallyhall deployed; if it was loaded with other options, pass a new --population"

@@ -1,7 +1,5 @@
 //! The nodes, their regions and whose replicas they hold, as the cluster last listed them.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Context, Result};
 use hopwire_client::{ListedNode, NodeList};
 
@@ -12,8 +10,6 @@ pub struct Map {
     pub region_names: Vec<String>,
     /// Those that the cluster began with. Trades are drawn against them, whatever has split since.
     pub controllers: Vec<Controller>,
-    /// The nodes that serve each controller, whether it was founded or split off.
-    hosts: BTreeMap<u16, Vec<u16>>,
     version: u64,
 }
 
@@ -60,11 +56,9 @@ impl Map {
         let is_gone = |node: &&mut Node| list.nodes.iter().all(|it| it.name != node.name);
         self.nodes.iter_mut().filter(is_gone).for_each(|node| node.phase = Phase::Retired);
         self.controllers.iter_mut().for_each(|controller| controller.replicas.clear());
-        self.hosts.clear();
         for listed in &list.nodes {
             let place = self.place(listed);
             for id in &listed.controllers {
-                self.hosts.entry(*id).or_default().push(place);
                 let Some(controller) = self.controllers.get_mut(usize::from(*id)) else { continue };
                 controller.replicas.push(place);
                 if listed.leads.contains(id) {
@@ -102,9 +96,10 @@ impl Map {
         &self.nodes[usize::from(place)]
     }
 
-    /// A controller that has only just been split off may have none yet.
-    pub fn hosts_of(&self, controller: u16) -> &[u16] {
-        self.hosts.get(&controller).map_or(&[], Vec::as_slice)
+    /// A node that has only just joined may have none yet.
+    pub fn places_of(&self, names: &[String]) -> Vec<u16> {
+        let named = (0..).zip(&self.nodes).filter(|(_, node)| names.contains(&node.name));
+        named.map(|(place, _)| place).collect()
     }
 
     /// With their places.

@@ -19,6 +19,6 @@ mod target;
 pub use generator::{Arrival, Counts, Plan, Target, generate, generate_counting};
 pub use load::{LOAD_KEY_PREFIX, load};
 pub use map::Map;
-pub use nodes::{Nodes, Reader};
+pub use nodes::Nodes;
 pub use record::{Fate, Lane, Record, Run, fingerprint, verdict_fingerprint};
 pub use settle::Manners;

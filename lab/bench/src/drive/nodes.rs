@@ -9,7 +9,7 @@ use hopwire_client::{Client, Trust};
 use rand::seq::IteratorRandom;
 use tokio::sync::watch;
 
-use super::map::{Controller, Map, Node, Phase};
+use super::map::{Map, Node, Phase};
 
 /// Loading and checking are not measured, and must outlast a cluster that is working off a backlog.
 const CHORE_PATIENCE: Duration = Duration::from_secs(60);
@@ -64,62 +64,25 @@ impl Nodes {
         self.map().serving().map(|(_, node)| self.client(node)).collect()
     }
 
-    /// For loading: a client in each of this generator's regions, for each controller that the cluster
-    /// began with.
+    /// [`Self::patient_clients_of`] each controller that the cluster began with.
     pub fn patient_clients(&self) -> Result<Vec<Vec<Client>>> {
+        self.map().controllers.iter().map(|it| self.patient_clients_of(&it.replicas)).collect()
+    }
+
+    /// For loading and checking: clients that fail over among the nodes at these places in the map,
+    /// one that prefers each of this generator's regions.
+    pub fn patient_clients_of(&self, places: &[u16]) -> Result<Vec<Client>> {
         let map = self.map();
-        let clients_of = |controller: &Controller| {
-            let client = |&region: &u8| self.patient_client(&controller.replicas, region);
-            self.regions.iter().map(client).collect()
+        let client = |&region: &u8| {
+            let mut replicas = Vec::from_iter(places.iter().map(|&it| map.node(it)));
+            replicas.rotate_left(usize::from(region) % places.len().max(1));
+            replicas.sort_by_key(|node| (node.phase == Phase::Leaving, node.region != region));
+            // All its replicas may be moved, and their nodes retired, before the chore is done.
+            let spare = map.serving().map(|(_, node)| node).find(|it| !replicas.contains(it));
+            let client = self.operator.client(replicas.iter().copied().chain(spare))?;
+            Ok(client.with_patience(CHORE_PATIENCE))
         };
-        map.controllers.iter().map(clients_of).collect()
-    }
-
-    /// For checking: one in each of this generator's regions.
-    pub fn readers_of(&self, controller: u16) -> Result<Vec<Reader>> {
-        let hosts = self.map().hosts_of(controller).to_vec();
-        let reader = |&region: &u8| {
-            let client = self.patient_client(&hosts, region)?;
-            Ok(Reader { nodes: self.clone(), controller, region, hosts: hosts.clone(), client })
-        };
-        self.regions.iter().map(reader).collect()
-    }
-
-    /// It fails over among the nodes at these places in the map, and prefers those in `region`.
-    fn patient_client(&self, places: &[u16], region: u8) -> Result<Client> {
-        let map = self.map();
-        let mut replicas = Vec::from_iter(places.iter().map(|&it| map.node(it)));
-        replicas.rotate_left(usize::from(region) % places.len().max(1));
-        replicas.sort_by_key(|node| (node.phase == Phase::Leaving, node.region != region));
-        // All its replicas may be moved, and their nodes retired, before the chore is done.
-        let spare = map.serving().map(|(_, node)| node).find(|it| !replicas.contains(it));
-        let client = self.operator.client(replicas.iter().copied().chain(spare))?;
-        Ok(client.with_patience(CHORE_PATIENCE))
-    }
-}
-
-/// Follows one controller's replicas as they move. A node that has lost its replica would still answer,
-/// but it passes pages on many times slower than a replica reads them.
-#[derive(Clone)]
-pub struct Reader {
-    nodes: Nodes,
-    controller: u16,
-    region: u8,
-    /// Where the replicas were when `client` was made.
-    hosts: Vec<u16>,
-    client: Client,
-}
-
-impl Reader {
-    pub fn client(&mut self) -> &Client {
-        let map = self.nodes.map();
-        let hosts = map.hosts_of(self.controller);
-        if hosts != self.hosts
-            && let Ok(client) = self.nodes.patient_client(hosts, self.region)
-        {
-            (self.hosts, self.client) = (hosts.to_vec(), client);
-        }
-        &self.client
+        self.regions.iter().map(client).collect()
     }
 }
 
@@ -157,42 +120,5 @@ impl Operator {
         };
         join_all(map.nodes.iter_mut().filter(|it| it.phase == Phase::Arriving).map(welcome)).await;
         Ok(map)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use hopwire_client::{ListedNode, NodeList};
-    use tokio::net::TcpListener;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_reader_asks_the_node_that_a_replica_has_moved_to() {
-        let listen = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let listeners = [listen().await, listen().await];
-        // Controller 1 was split off, so it is not among those that the cluster began with.
-        let list = |host: usize| {
-            let listed = |(place, listener): (usize, &TcpListener)| ListedNode {
-                name: format!("east-{place}"),
-                region: "east".into(),
-                url: format!("http://{}", listener.local_addr().unwrap()),
-                leaving: false,
-                controllers: if place == host { vec![0, 1] } else { vec![0] },
-                leads: Vec::new(),
-            };
-            NodeList { version: 0, nodes: listeners.iter().enumerate().map(listed).collect() }
-        };
-        let (nodes, maps) = Nodes::of(Map::new(&list(0), 1));
-        let mut reader = nodes.readers_of(1).unwrap().remove(0);
-        for host in [0, 1] {
-            maps.send_modify(|map| Arc::make_mut(map).follow(&list(host)));
-            let asked = tokio::select! {
-                _ = listeners[0].accept() => 0,
-                _ = listeners[1].accept() => 1,
-                _ = reader.client().now() => panic!("nobody answers"),
-            };
-            assert_eq!(asked, host);
-        }
     }
 }

@@ -35,8 +35,6 @@ struct Expected {
     /// How much of the chronicle the store holds.
     length: usize,
     expired_before: Time,
-    /// Its node may lack the memory for the filters of expired keys.
-    may_forget_keys: bool,
     /// Of dated ids.
     window: Option<Duration>,
     /// The last checkpoint that was begun, found or imported.
@@ -61,7 +59,6 @@ impl CheckedStore {
             chronicle,
             length: 0,
             expired_before: Time::default(),
-            may_forget_keys: storage.options().memory_bytes < 1 << 20,
             window: storage.options().dated_id_window,
             checkpoint: LogPosition::default(),
             exports: BTreeSet::new(),
@@ -256,15 +253,6 @@ impl HistoryStore for CheckedStore {
     fn has_ever_had_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool> {
         self.check(self.real().has_ever_had_receipt(key), |chronicle, it| {
             chronicle.record(key, it.length).is_some()
-        })
-    }
-
-    /// A node that is short of memory may fail to recall a key, but no node makes one up.
-    fn recalls_expired_receipt(&mut self, key: ReceiptKey) -> StoreResult<bool> {
-        let answer = self.real().recalls_expired_receipt(key);
-        let may_forget = matches!(answer, Ok(false)) && self.expected.borrow().may_forget_keys;
-        self.check(answer, |chronicle, it| {
-            !may_forget && chronicle.record(key, it.length).is_some()
         })
     }
 
@@ -486,7 +474,7 @@ impl Archiving for CheckedStore {
         self.real().probe_past(cut, round)
     }
 
-    fn copy_failure(&self) -> Option<String> {
-        self.real().copy_failure()
+    fn drop_failure(&self) -> Option<String> {
+        self.real().drop_failure()
     }
 }

@@ -14,10 +14,6 @@ pub fn members(message: &Message) -> Option<Vec<Message>> {
             let reports = bundle.clone().into_reports();
             reports.map(|it| Message::Gateway(*index, ToGateway::Report(it))).collect()
         }
-        Message::Replica(group, ToReplica::Reports(bundle)) => {
-            let reports = bundle.clone().into_reports();
-            reports.map(|it| Message::Replica(*group, ToReplica::Report(it))).collect()
-        }
         Message::Forwarded(it) => {
             let wrap = |member| Forwarded::wrap(it.from, it.to, member, it.may_detour);
             members(&it.open()?)?.iter().map(|member| Message::Forwarded(wrap(member))).collect()

@@ -146,13 +146,7 @@ impl Process {
                     self.node.handle_synced(group, write, took, now);
                 }
                 Input::Remembered(landmark) => self.node.handle_remembered(landmark, now),
-                // This operator has seen every refusal, even one that the node has yet to hear of.
-                Input::Evidence(name, evidence) => self.node.handle_evidence(
-                    name,
-                    evidence,
-                    hopwire_directory::CatalogVersion(u64::MAX),
-                    now,
-                ),
+                Input::Evidence(name, evidence) => self.node.handle_evidence(name, evidence, now),
                 Input::StoreNews(group) => self.node.handle_store_news(group, now),
                 Input::LogDamaged(group) => self.node.handle_log_damaged(group, now),
                 Input::DiskNearlyFull => self.node.handle_disk_nearly_full(now),

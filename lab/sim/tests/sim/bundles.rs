@@ -3,9 +3,9 @@
 use hopwire_check::probe;
 use hopwire_controller::{Command, unpack};
 use hopwire_model::encoding::{decode, encode};
-use hopwire_model::{ControllerId, EntryKind, Time};
-use hopwire_protocol::{LeaderRequest, Message, RequestBundle, ToGateway, ToNode, ToReplica};
-use hopwire_sim::world::{Death, Sign, World};
+use hopwire_model::{ControllerId, EntryKind};
+use hopwire_protocol::{LeaderRequest, Message, RequestBundle, ToGateway, ToReplica};
+use hopwire_sim::world::World;
 use hopwire_sim::{Plan, await_drained};
 
 use crate::stage::*;
@@ -62,47 +62,6 @@ fn requests_and_reports_are_bundled_only_once_the_upgrade_has_finished() {
         assert_eq!([has_requests, has_reports], [founding_protocol == 27; 2]);
         assert_each_has_both(&mut world, &cells);
     }
-}
-
-#[test]
-fn inquiries_are_bundled_and_so_are_their_answers_once_the_upgrade_has_finished() {
-    for founding_protocol in [27, 28] {
-        let mut world = stage_planned(Plan { founding_protocol, ..Plan::ordinary(1, 3) });
-        let (cells, mut inquiries, mut has_reports) = (send_many_at_once(&mut world), 0, false);
-        run_until_shown(&mut world, Sign::Outcome, 1);
-        world.crash(GATEWAY, Death::PowerCut, FOR_GOOD);
-        world.drop_in_flight();
-        watch(&mut world, |message| {
-            has_reports |= matches!(message, Message::Replica(_, ToReplica::Reports(_)));
-            let Message::Replica(_, message) = message else { return None };
-            let is_inquiry = |it: &&LeaderRequest| matches!(it, LeaderRequest::Inquire(_));
-            inquiries = inquiries.max(message.requests().iter().filter(is_inquiry).count());
-            None::<()>
-        });
-        assert!(inquiries > 1, "each inquiry has had a message of its own");
-        assert_eq!(has_reports, founding_protocol == 28);
-        world.start_now(GATEWAY);
-        assert_each_has_both(&mut world, &cells);
-    }
-}
-
-#[test]
-fn a_follower_passes_a_bundle_on_whole_and_says_once_who_leads() {
-    let mut world = stage();
-    let sender = gateway_on(GATEWAY);
-    let requests = Vec::from_iter((1..=SENDS as u64).map(Time).map(LeaderRequest::CloseTimestamp));
-    let bundle = ToReplica::Requests(RequestBundle { requests, ..RequestBundle::new(sender) });
-    let follower = sibling(&world, leader(&world, FAR.0), 1);
-    world.forge(GATEWAY, follower, &encode(&Message::Replica(FAR.into(), bundle)));
-    let passed_on = watch(&mut world, |message| match message {
-        Message::Replica(_, it) if !it.requests().is_empty() => Some(it.requests().len()),
-        _ => None,
-    });
-    let is_news = |it: &Message| matches!(it, Message::Node(ToNode::LeaderIs(..)));
-    while !whole_messages(&world).any(|it| is_news(&it)) {
-        world.run_until(world.next_event());
-    }
-    assert_eq!((passed_on, whole_messages(&world).filter(is_news).count()), (Some(SENDS), 1));
 }
 
 #[test]

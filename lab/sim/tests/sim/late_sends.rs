@@ -110,15 +110,6 @@ fn a_send_with_no_date_does_not_run_after_the_receipt_of_a_dated_one_has_expired
 /// It only adds, so nothing that it reads there is stale.
 #[test]
 fn nor_if_it_starts_at_a_replica_that_has_never_heard_of_the_dated_one() {
-    pay_again_at_a_laggard(|payment, _| undated(payment));
-}
-
-#[test]
-fn nor_does_a_new_call_with_its_key_that_starts_there() {
-    pay_again_at_a_laggard(dated);
-}
-
-fn pay_again_at_a_laggard(remake: fn(Request, Time) -> Request) {
     let (mut world, [payer, payee, _]) = stage_with_short_retention();
     let payment = send(&payer, probe::RUN, &[format!("force {payer} {payee} 1")], "pay");
     let (replicas, wakes) = (world.replicas(ControllerId(0)), world.now() + 3 * RETENTION);
@@ -129,8 +120,7 @@ fn pay_again_at_a_laggard(remake: fn(Request, Time) -> Request) {
     settled(world.ask(OTHER_GATEWAY, payment.clone()));
     pass(&mut world, RETENTION + 2 * SLACK);
     world.run_for(wakes - world.now());
-    let now = world.cluster_time();
-    world.ask(laggard, remake(payment, now));
+    world.ask(laggard, undated(payment));
     assert_eq!(history(&mut world, &payer), ["open", "pay"]);
 }
 

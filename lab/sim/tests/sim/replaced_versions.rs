@@ -10,7 +10,6 @@ use hopwire_protocol::{Answer, Counter, Failure, Receipt, Ticket};
 use hopwire_sim::Plan;
 use hopwire_sim::world::{Cut, FOUNDER, Notice, Sign, World};
 
-use crate::deployments::answer_to;
 use crate::leases::{Play, eager, usual};
 use crate::stage::*;
 
@@ -34,27 +33,6 @@ fn await_receipt(world: &mut World, ticket: Ticket) -> Receipt {
         _ => None,
     });
     receipt(answer.expect("it was answered"))
-}
-
-#[track_caller]
-fn await_receipts<const N: usize>(world: &mut World, tickets: [Ticket; N]) -> [Receipt; N] {
-    let mut notices = world.run_for(ms(5_000));
-    tickets.map(|ticket| {
-        let is_its = |it: &mut Notice| matches!(it, Notice::Answered(to, _) if *to == ticket);
-        receipt(answer_to(ticket, notices.extract_if(.., is_its).collect()))
-    })
-}
-
-#[track_caller]
-fn assert_in_order_of_versions(notices: Vec<Notice>, sends: usize) {
-    let mut receipts = Vec::from_iter(notices.into_iter().filter_map(|notice| match notice {
-        Notice::Answered(_, Answer::Directory(_)) => None,
-        Notice::Answered(_, answer) => Some(receipt(answer)),
-        _ => None,
-    }));
-    receipts.sort_by_key(|receipt| receipt.history_id);
-    assert_eq!(receipts.len(), sends);
-    assert!(receipts.iter().map(is_new).is_sorted() && receipts.last().is_some_and(is_new));
 }
 
 /// So that only the commits of the new version can tell them of it.
@@ -181,88 +159,6 @@ fn an_add_of_the_new_version_is_not_ordered_before_a_pending_one_of_the_old() {
     }
     receipts.sort_by_key(|receipt| receipt.history_id);
     assert_eq!(Vec::from_iter(receipts.iter().map(is_new)), [false, true]);
-}
-
-/// Leaves an add of the old version to the second cell pending, with its gateway frozen at `sign`.
-fn stage_superseded_add(sign: Sign) -> (World, [String; 3]) {
-    let mut world = patient_stage();
-    let [payer, payee, other] = open_cells(&mut world);
-    let gateway = follower(&world, 2);
-    world.request(gateway, send(&payer, probe::RUN, &[format!("force {payer} {payee} 1")], "old"));
-    run_until_shown(&mut world, sign, 2);
-    world.freeze(gateway, 2 * HELD);
-    world.deploy(probe::NEXT_MODULE);
-    (world, [payer, payee, other])
-}
-
-#[test]
-fn the_new_version_reads_what_a_pending_try_of_the_old_holds() {
-    let (mut world, [_, payee, other]) = stage_superseded_add(Sign::Prepare);
-    let steps = [format!("read {payee}"), format!("append {other}")];
-    assert!(is_new(&receipt(world.ask(GATEWAY, send(&other, probe::RUN, &steps, "new")))));
-    assert_eq!((pending(&world, 0), world.coverage().times(Counter::VotedNo)), (1, 0));
-}
-
-#[test]
-fn and_adds_to_it_once_that_try_is_sealed() {
-    let (mut world, [_, payee, other]) = stage_superseded_add(Sign::Seal);
-    let steps = [format!("force {other} {payee} 1")];
-    assert!(is_new(&receipt(world.ask(GATEWAY, send(&other, probe::RUN, &steps, "new")))));
-    assert_eq!((pending(&world, 0), world.coverage().times(Counter::VotedNo)), (1, 0));
-}
-
-/// The old try gets a late proposal from the payer's controller. The new one's prepare is older than
-/// that, and reaches the payee's controller after the old one's seal.
-#[test]
-fn but_not_below_the_time_of_that_seal() {
-    let mut world = patient_stage();
-    let [payer, payee, other] = open_cells(&mut world);
-    let force = |from: &str, key| send(from, probe::RUN, &[format!("force {from} {payee} 1")], key);
-    let gateway = follower(&world, 2);
-    let old = world.request(gateway, force(&payer, "old")).unwrap();
-    run_until_dated_hop(&mut world, gateway, 3);
-    hold_up(&mut world, gateway);
-    let until = world.now() + HELD + ms(400);
-    run_until_shown(&mut world, Sign::Prepare, 2);
-    world.run_for(ms(40));
-    world.deploy(probe::NEXT_MODULE);
-    let new = world.request(OTHER_GATEWAY, force(&other, "new")).unwrap();
-    run_until_dated_hop(&mut world, OTHER_GATEWAY, 3);
-    let held = Cut { until, holds_messages: true };
-    world.sever(&[OTHER_GATEWAY], &world.replicas(ControllerId(1)), held);
-    world.run_for(ms(200));
-    world.request(leader(&world, 1), get(&payer));
-    run_until_shown(&mut world, Sign::Seal, 2);
-    world.freeze(gateway, HELD);
-    let [old, new] = await_receipts(&mut world, [old, new]);
-    assert!(!is_new(&old) && is_new(&new) && old.history_id < new.history_id);
-}
-
-/// Every payment adds to one cell, which pending tries of the old version therefore hold.
-#[test]
-fn a_deployment_sends_no_add_to_a_lane() {
-    for deploy_at in (100..160).step_by(20) {
-        let mut world = stage();
-        let [_, payee, _] = open_cells(&mut world);
-        let payers = Vec::from_iter(cells(&world, 0).skip(1).take(300));
-        for payer in &payers {
-            world.request(GATEWAY, send(payer, probe::OPEN, &[], "open"));
-        }
-        world.run_for(ms(2_000));
-        let (nodes, mut notices) = (world.others(&[]), Vec::new());
-        for (number, payer) in payers.iter().enumerate() {
-            if number == deploy_at {
-                let deploy = hopwire_sim::deployment_of(probe::NEXT_MODULE);
-                world.request(GATEWAY, Request::Command(deploy, FOUNDER));
-            }
-            let request = send(payer, probe::RUN, &[format!("force {payer} {payee} 1")], "pay");
-            world.request(nodes[number % nodes.len()], request);
-            notices.extend(world.run_for(ms(5)));
-        }
-        notices.extend(world.run_for(ms(5_000)));
-        assert_in_order_of_versions(notices, payers.len());
-        assert_eq!(world.coverage().times(Counter::HandedOver), 0, "deployed at {deploy_at}");
-    }
 }
 
 /// The lane's batches get requests of both versions, in whatever order they come.

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use hopwire_check::probe;
 use hopwire_consensus::Tuning;
-use hopwire_directory::since;
 use hopwire_model::{ControllerId, NodeId};
 use hopwire_node::{Request, Timing};
 use hopwire_protocol::{Answer, Failure};
@@ -18,14 +17,9 @@ pub const RETENTION: Duration = Duration::from_secs(20);
 pub const SLACK: Duration = Duration::from_secs(14);
 
 pub fn stage_with_short_retention() -> (World, [String; 3]) {
-    stage_with_short_retention_at(hopwire_protocol::VERSION)
-}
-
-fn stage_with_short_retention_at(founding_protocol: u32) -> (World, [String; 3]) {
     let tuning = Tuning { checkpoint_every: ms(1_000), ..Tuning::default() };
     let timing = Timing { receipt_retention: RETENTION, ..Timing::default() };
-    let mut world =
-        stage_planned(Plan { timing, tuning, founding_protocol, ..Plan::ordinary(1, 3) });
+    let mut world = stage_planned(Plan { timing, tuning, ..Plan::ordinary(1, 3) });
     let cells = open_cells(&mut world);
     (world, cells)
 }
@@ -34,14 +28,6 @@ fn stage_with_short_retention_at(founding_protocol: u32) -> (World, [String; 3])
 pub fn pay(world: &mut World, [first, second, _]: &[String; 3]) -> usize {
     assert!(is_committed(&world.ask(OTHER_GATEWAY, append(&[first, second], "pay"))));
     history(world, first).iter().filter(|key| *key == "pay").count()
-}
-
-/// Sends the payment again. Its receipt must have expired, and it must not be made a second time.
-#[track_caller]
-fn assert_expired(world: &mut World, [first, second, _]: &[String; 3]) {
-    let answer = world.ask(OTHER_GATEWAY, append(&[first, second], "pay"));
-    assert!(matches!(answer, Answer::Failed(Failure::KeyExpired)), "{answer:?}");
-    assert_eq!(history(world, first), ["open", "pay"]);
 }
 
 /// With other transactions all the while, since time is told by what commits.
@@ -81,26 +67,11 @@ fn a_retention_is_shortened_only_once_every_replica_has_the_shorter_one() {
     let others = Vec::from_iter(world.placement().replicas(ControllerId(0)).other_than(stale));
     others.into_iter().for_each(|node| edit_retention(&mut world, node, RETENTION));
     pass(&mut world, RETENTION + SLACK);
-    assert_expired(&mut world, &cells);
-}
-
-/// The one node with the longer setting dies, and the other two start again with the shorter.
-#[test]
-fn nor_is_it_shortened_by_a_leader_that_has_never_heard_the_third_replica() {
-    let timing = Timing { receipt_retention: 10 * RETENTION, ..Timing::default() };
-    let mut world = stage_planned(Plan { timing, ..Plan::ordinary(1, 3) });
-    let (cells, edited) = (open_cells(&mut world), leader(&world, 0));
-    pass(&mut world, RETENTION);
-    world.crash(edited, Death::Killed, FOR_GOOD);
-    let others = Vec::from_iter(world.placement().replicas(ControllerId(0)).other_than(edited));
-    others.into_iter().for_each(|node| edit_retention(&mut world, node, RETENTION));
-    assert_eq!(pay(&mut world, &cells), 1);
-    pass(&mut world, 2 * RETENTION + SLACK);
-    assert_eq!(pay(&mut world, &cells), 1);
+    assert_eq!(pay(&mut world, &cells), 2);
 }
 
 #[test]
-fn a_key_is_kept_for_its_retention_and_then_is_turned_away_on_every_replica() {
+fn a_key_is_kept_for_its_retention_and_then_is_free_on_every_replica() {
     let (mut world, cells) = stage_with_short_retention();
     assert_eq!(pay(&mut world, &cells), 1);
     world.crash(leader(&world, 0), Death::Killed, ms(2_000));
@@ -108,7 +79,7 @@ fn a_key_is_kept_for_its_retention_and_then_is_turned_away_on_every_replica() {
     assert_eq!(pay(&mut world, &cells), 1);
     world.run_for(SLACK);
     cut_power(&mut world, ms(10));
-    assert_expired(&mut world, &cells);
+    assert_eq!(pay(&mut world, &cells), 2);
 }
 
 #[test]
@@ -137,7 +108,7 @@ fn a_key_does_not_age_while_the_cluster_is_closed() {
     pass(&mut world, RETENTION - ms(2_000));
     assert_eq!(pay(&mut world, &cells), 1);
     pass(&mut world, SLACK);
-    assert_expired(&mut world, &cells);
+    assert_eq!(pay(&mut world, &cells), 2, "it never expires");
 }
 
 /// Each loss is too short for the controller to lose the time, and long enough to fail every send.
@@ -215,10 +186,9 @@ fn a_send_that_sleeps_through_the_retention_in_a_frozen_gateway_does_not_commit(
     }
 }
 
-/// Before that protocol a key can be used again at once, as it later can on a node that is short of memory.
 #[test]
 fn a_replica_that_lags_does_not_answer_from_the_receipt_of_a_keys_earlier_use() {
-    let (mut world, [cell, other, _]) = stage_with_short_retention_at(since::EXPIRED_KEYS - 1);
+    let (mut world, [cell, other, _]) = stage_with_short_retention();
     assert!(is_committed(&world.ask(OTHER_GATEWAY, append(&[&cell], "daily"))));
     world.run_for(ms(500));
     let (replicas, wakes) = (world.replicas(ControllerId(0)), world.now() + 3 * RETENTION);

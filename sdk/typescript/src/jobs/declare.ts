@@ -93,7 +93,6 @@ function declareJob(
     // The worker takes a whole second for the instant of a run.
     const time = now().getTime();
     [job.schedule, job.scheduledThrough] = [schedule, new Date(time % 1000 ? time : time + 1)];
-    job.scheduledOffset = null;
   });
 
   const start = {
@@ -103,7 +102,6 @@ function declareJob(
     mark: t.string,
     scheduled: t.optional(t.time),
     schedule: t.string.default(""),
-    offset: t.optional(t.i32),
   };
   runs.jobs.message(`${name}-start`, { args: start, returns: t.string }, (job, given) => {
     checkIsOwn(job);

@@ -32,8 +32,6 @@ function kindsOfRuns() {
       /** The names of the runs that have not ended. Only the first may take a step. */
       open: t.array(t.string).default([]),
       recent: t.array(t.string).default([]),
-      /** The seconds by which the zone's clocks were taken to be ahead of UTC at `scheduledThrough`. */
-      scheduledOffset: t.optional(t.i32),
     }),
     run: kind({
       cut: t.time,
@@ -97,7 +95,6 @@ interface Start {
   rate: number;
   mark: string;
   scheduled: Date | null;
-  offset: number | null;
 }
 
 function stale(why: string): never {
@@ -123,12 +120,12 @@ export class Runs {
   }
 
   /** Answers the new run's name. */
-  start(job: Job, args: string, { where, rate, mark, scheduled, offset }: Start): string {
+  start(job: Job, args: string, { where, rate, mark, scheduled }: Start): string {
     if (rate < 0) refuse("bad_rate", "the rate cannot be negative");
     if (scheduled) {
       if (!job.scheduledThrough || scheduled <= job.scheduledThrough || scheduled > now())
         stale("no run is due at that time");
-      [job.scheduledThrough, job.scheduledOffset] = [scheduled, offset];
+      job.scheduledThrough = scheduled;
     }
     const suffix = scheduled ? scheduled.toISOString().replace(/:|\.000/g, "") : ++job.started;
     const name = `${nameOf(job.id)}.${suffix}`;

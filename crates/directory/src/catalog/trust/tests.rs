@@ -126,9 +126,7 @@ fn closed(mut catalog: Catalog, dated_through: Option<Time>) -> Catalog {
 }
 
 fn judged(mut catalog: Catalog, evidence: Evidence) -> Catalog {
-    catalog
-        .confirm_history(catalog.unconfirmed().unwrap().name, evidence, catalog.version())
-        .unwrap();
+    catalog.confirm_history(catalog.unconfirmed().unwrap().name, evidence).unwrap();
     catalog
 }
 

@@ -13,9 +13,6 @@ const CALM: Signs = Signs {
     strain: 0.0,
     turn_strain: 0.0,
     preferred_leads: 3,
-    leading: 3,
-    claims_in_use: 3,
-    may_be_busy: true,
 };
 const WEAK: Signs = Signs { weakness: Some(Weakness::Cores(0.5)), ..CALM };
 
@@ -122,35 +119,4 @@ fn a_return_excuses_a_lag_for_a_while_only() {
     assert!(model.run(CALM, 1.5, 250).iter().all(|(service, _)| service.share < 80));
     model.run(CALM, 1.5, 150);
     assert!(model.regulator.service().is_full() && model.regulator.is_heard(false));
-}
-
-#[test]
-fn a_node_that_goes_on_lagging_alone_carries_what_it_can_but_a_hiccup_moves_nothing() {
-    let alone = Signs { have_peers_room: true, ..CALM };
-    let mut hiccup = Model { queue: 0.15, ..Model::default() };
-    assert!(hiccup.run(alone, 0.5, 20).iter().all(|(service, _)| service.is_full()));
-    assert!(stays_in_full_service(Signs { may_be_busy: false, ..alone }, 1.3));
-
-    let mut model = Model::default();
-    model.run(alone, 1.3, 30);
-    let is_relieved = |(service, queue): &(Service, f32)| {
-        (service.state, service.cause) == (ServiceState::Serving, Some(Impairment::Busy))
-            && *queue < 0.2
-    };
-    assert!(model.run(alone, 1.3, 100).iter().all(is_relieved));
-    assert!(model.regulator.is_heard(false));
-}
-
-#[test]
-fn a_node_gives_up_one_lead_at_a_time_and_takes_none_back_for_a_minute() {
-    let mut model = Model::default();
-    for _ in 0..15 {
-        model.now = model.now + ROUND;
-        model.regulator.step(Signs { strain: 1.0, turn_strain: 1.0, ..WEAK }, model.now);
-    }
-    assert_eq!(model.regulator.leads(), Some(2));
-    let relieved = Signs { leading: 2, claims_in_use: 2, ..CALM };
-    assert_eq!(model.run(relieved, 0.5, 590)[589].0.share, Service::WHOLE_SHARE);
-    assert_eq!(model.regulator.leads(), Some(2));
-    assert!(model.run(relieved, 0.5, 20)[19].0.is_full());
 }

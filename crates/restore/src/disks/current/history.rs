@@ -181,10 +181,6 @@ impl HistoryStore for Extended {
         serves_no_reads()
     }
 
-    fn recalls_expired_receipt(&mut self, _: ReceiptKey) -> StoreResult<bool> {
-        serves_no_reads()
-    }
-
     fn has_ever_had_receipt(&mut self, _: ReceiptKey) -> StoreResult<bool> {
         serves_no_reads()
     }

@@ -110,11 +110,6 @@ impl Applicant<'_> {
         self.wait(Duration::ZERO).await
     }
 
-    /// For work that is bounded in another way, and that an overload must not delay.
-    pub fn admit_first(&mut self) -> Admitted {
-        self.open(Priority::FIRST)
-    }
-
     pub fn open_request(&self) -> OpenRequest {
         self.open.clone().expect("it has been admitted")
     }

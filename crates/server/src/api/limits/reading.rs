@@ -196,20 +196,12 @@ impl Reading {
         Ok(passed)
     }
 
-    /// The same, by a read that finds next to nothing. Returns `at` or else a fresh cut, which a replica
-    /// has then reached.
-    pub async fn date_scan_by(
-        &mut self,
-        query: Query,
-        at: Option<HistoryId>,
-    ) -> Result<HistoryId, Problem> {
+    /// The same, by a read that finds next to nothing, and whose fresh cut a replica has then reached.
+    pub async fn date_scan_by(&mut self, query: Query) -> Result<HistoryId, Problem> {
         self.priority = Priority::FIRST;
-        if at.is_some() {
-            self.date_scan(at).await?;
-        }
-        let (reached, _) = self.peek(query, at).await?;
-        self.scan_date = self.scan_date.or(Some(reached));
-        Ok(reached)
+        let (passed, _) = self.peek(query, None).await?;
+        self.scan_date = Some(passed);
+        Ok(passed)
     }
 
     pub async fn wait_to_scan(&mut self) -> Result<(), Problem> {

@@ -122,7 +122,7 @@ pub struct Settled {
     responses(
         (status = 200, body = Committed, description = "Saved"),
         (status = 422, body = Refused, description = "Refused by the program"),
-        (status = 409, body = Problem, description = "The key was used with other arguments, or so long ago that its receipt has expired"),
+        (status = 409, body = Problem, description = "The key was used with other arguments"),
         (status = 429, body = Problem, description = "Aborted: contended, overloaded or too old. `limit` names a quota or a full disk"),
         (status = 503, body = Problem, description = "Aborted: unreachable"),
         (status = 504, body = Problem, description = "Unknown: send again with the same key"),
@@ -216,13 +216,6 @@ impl Sending {
                 let left = timeout.saturating_sub(clock::now().since(began));
                 learn_the_time(api, memory, left).await;
                 Err(Failure::TooOld.into())
-            }
-            // With no date it may be a late copy, and is `too_old`. This one was made after the expiry.
-            Answer::Failed(Failure::KeyExpired) if self.terms.sent.is_some() => {
-                Err(Code::KeyExpired.because(
-                    "this key was used before, and its receipt has expired; look in the object's \
-                     history for what came of it, and choose a new key only for a new request",
-                ))
             }
             Answer::Failed(failure) if caller.role == Role::Member => {
                 Err(privacy::discreet(&api.node.catalog(), failure))

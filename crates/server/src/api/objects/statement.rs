@@ -224,7 +224,7 @@ fn lines<'a>(
     lines
 }
 
-/// A module of `80eaa815` does not record when the `unposted` amount was added. It goes before what was `posted` in a new object,
+/// Nothing records when the `unposted` amount was added. It goes before what was `posted` in a new object,
 /// whose opening balance it is, and otherwise after. But no overdraft is shown that the other order avoids.
 fn goes_first(unposted: i128, opening: i128, posted: &[i128], is_new: bool) -> bool {
     let overdraws = |amounts: Vec<i128>| {
@@ -237,22 +237,4 @@ fn goes_first(unposted: i128, opening: i128, posted: &[i128], is_new: bool) -> b
     let if_first = overdraws([&[unposted], posted].concat());
     let if_last = overdraws([posted, &[unposted]].concat());
     if if_first == if_last { is_new } else { if_last }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_opening_balance_comes_first_and_no_overdraft_is_shown_that_the_other_order_avoids() {
-        for (unposted, opening, posted, is_new, expected) in [
-            (100, 0, -30, true, true),
-            (100, 0, 5, true, true),
-            (-30, 0, 100, true, false),
-            (50, 70, -90, false, true),
-            (50, 30, -10, false, false),
-        ] {
-            assert_eq!(goes_first(unposted, opening, &[posted], is_new), expected, "{posted}");
-        }
-    }
 }

@@ -2,22 +2,19 @@
 //!
 //! Identifiers here are the bare ones that are stored. Each answer names the cluster instead.
 
-use std::time::Duration;
-
 use axum::body::Body;
 use axum::extract::State;
 use axum::response::IntoResponse;
 use hopwire_backup::{
-    CatalogUpdate, ClusterId, Delivery, Era, Expiry, Hash, Holder, Id, Identity, KeyRange,
-    KeySpace, Offer, Page, Program, Quota, Report, Role, Settings, Token,
+    ClusterId, Delivery, Era, Expiry, Hash, Holder, Id, Identity, KeyRange, KeySpace, Offer, Page,
+    Program, Quota, Report, Role, Settings, Token,
 };
-use hopwire_directory::{Catalog, CatalogVersion, Credential, Landmark, QuotaSettings};
+use hopwire_directory::{Catalog, Credential, Landmark, QuotaSettings};
 use hopwire_model::{self as model, ControllerId, HistoryId, Key, Layout, Moment, Rfc3339, Time};
 use hopwire_protocol::{Found, Query, Scan};
 use http::header;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::{backup_landmark, catalog};
@@ -30,8 +27,6 @@ use hopwire_machine::clock;
 
 /// Entries and records have been encoded in the same way since this `FORMAT`.
 const ITEM_ENCODING: u32 = 17;
-/// A follower reports twice a second.
-const FOLLOWER_GONE_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -42,16 +37,6 @@ pub struct Kept {
     cluster: Option<ClusterId>,
     /// The `landmark` of an earlier answer. If the cluster no longer has it, this answer has `went_back`.
     landmark: Option<String>,
-}
-
-#[derive(Deserialize, IntoParams)]
-#[serde(deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct KeptCatalog {
-    /// The version that the backup has. The answer then has only the tokens that have changed since.
-    since: Option<u64>,
-    /// With `since`, the number of the backup's last entry in the log of changes.
-    change: Option<u64>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -73,20 +58,9 @@ pub struct PageWanted {
     at: Option<Id>,
 }
 
-/// What followers have told this process.
+/// The time of the latest cut that a follower has reported to this process, and when it first did.
 #[derive(Default)]
-pub struct Reported {
-    /// The time of the latest cut, and when it was first reported.
-    cut: Mutex<Option<(Time, Moment)>>,
-    /// When a follower of an earlier release last reported.
-    old_release_at: Mutex<Option<Instant>>,
-}
-
-impl Reported {
-    pub fn has_follower_of_old_release(&self) -> bool {
-        self.old_release_at.lock().is_some_and(|at| at.elapsed() < FOLLOWER_GONE_AFTER)
-    }
-}
+pub struct Reported(Mutex<Option<(Time, Moment)>>);
 
 /// How far the most advanced `hopwire backup --follow` has come.
 #[derive(Serialize, ToSchema)]
@@ -100,7 +74,7 @@ pub struct BackupView {
 
 impl BackupView {
     pub fn of(api: &Api) -> Option<Self> {
-        let (time, reported_at) = (*api.backup.cut.lock())?;
+        let (time, reported_at) = (*api.backup.0.lock())?;
         // The cluster's time stands still on a node that is cut off, and the lag must not.
         let lag = api.node.said_time().since(time).max(clock::now().since(reported_at));
         Some(Self { time: Rfc3339(time), lag_ms: lag.as_millis() as u64 })
@@ -155,10 +129,7 @@ pub async fn note_cut(State(api): Shared, body: Body) -> Reply {
     }
     // A cut in the future would hide a dead backup until then.
     let time = Time(report.cut.time()).min(api.node.said_time());
-    if report.format == 0 {
-        *api.backup.old_release_at.lock() = Some(Instant::now());
-    }
-    let mut latest = api.backup.cut.lock();
+    let mut latest = api.backup.0.lock();
     if time > latest.map_or(Time(0), |(time, _)| time) {
         *latest = Some((time, clock::now()));
     }
@@ -167,16 +138,13 @@ pub async fn note_cut(State(api): Shared, body: Body) -> Reply {
 
 /// The whole catalog but for its modules. It has the hash of every token.
 #[utoipa::path(
-    get, path = "/v1/backup/catalog", tag = "backup", params(KeptCatalog),
+    get, path = "/v1/backup/catalog", tag = "backup",
     responses((status = 200, body = Vec<Object>, description = "For `hopwire backup`")),
 )]
-pub async fn whole_catalog(State(api): Shared, InQuery(kept): InQuery<KeptCatalog>) -> Reply {
+pub async fn whole_catalog(State(api): Shared) -> Reply {
     let catalog = catalog::refreshed(&api).await?;
     // With a full table of tokens it is 40 MB.
-    let render = move || match kept.since {
-        None => ok(&(identity(&api), portable(&api, &catalog, catalog.credentials(), 0))),
-        Some(since) => ok(&[update(&api, &catalog, CatalogVersion(since), kept.change)]),
-    };
+    let render = move || ok(&(identity(&api), portable(&catalog, settings(&api, &catalog))));
     let rendered = tokio::task::spawn_blocking(render).await;
     rendered.map_err(|_| Code::NotReady.because("this node is stopping; ask another"))?
 }
@@ -195,9 +163,12 @@ pub async fn history(mut reading: Reading, InQuery(wanted): InQuery<PageWanted>)
     let keys = model::KeyRange { first: Key(first), last: Key(last) };
     let bytes = crate::api::objects::scan::largest_page(&reading, keys);
     let stretch_after = |after| Query::Scan(keys, Scan::Stretch { after, bytes });
-    // This empty read wakes a controller that sleeps, and waits until nothing can change up to the cut.
-    // The few permits must not be held meanwhile, or a controller that is down would stop the other ranges.
-    let at = reading.date_scan_by(stretch_after(stored(Id::MAX)), at.map(stored)).await?;
+    let at = match at {
+        Some(at) => reading.date_scan(Some(stored(at))).await.map(|_| stored(at))?,
+        // This empty read wakes a controller that sleeps, and waits until it has logged a time beyond the
+        // fresh cut. Every range does so at each beat, so the few permits must not be held meanwhile.
+        None => reading.date_scan_by(stretch_after(stored(Id::MAX))).await?,
+    };
     reading.wait_to_scan().await?;
     reading.reservation().make_room_for_answer(bytes as usize)?;
     let (cut, Found::Stretch { stretch, expired, .. }) =
@@ -246,32 +217,7 @@ fn settings(api: &Api, catalog: &Catalog) -> Settings {
     }
 }
 
-fn update(
-    api: &Api,
-    catalog: &Catalog,
-    since: CatalogVersion,
-    change: Option<u64>,
-) -> CatalogUpdate {
-    let changed = catalog.credentials_changed_after(since);
-    let tokens = [false, true].into_iter().flat_map(|has_attributes| {
-        let listed =
-            catalog.credentials().filter(move |it| it.attributes.is_some() == has_attributes);
-        listed.map(|it| (Hash(it.hash.0), it.expires.0, it.revoked))
-    });
-    CatalogUpdate {
-        identity: identity(api),
-        abridged: portable(api, catalog, changed, change.unwrap_or(0).saturating_sub(1)),
-        first_change: catalog.changes_after(0).next().map_or(0, |first| first.number),
-        tokens: hopwire_backup::Catalog::digest_of_tokens(tokens),
-    }
-}
-
-fn portable<'a>(
-    api: &Api,
-    catalog: &Catalog,
-    credentials: impl Iterator<Item = &'a Credential>,
-    after_change: u64,
-) -> hopwire_backup::Catalog {
+fn portable(catalog: &Catalog, settings: Settings) -> hopwire_backup::Catalog {
     let programs = catalog.versions().filter_map(|hash| catalog.program(hash)).map(|it| Program {
         name: it.schema.name.to_string(),
         hash: Hash(it.hash.0),
@@ -283,14 +229,14 @@ fn portable<'a>(
         kept_through: id(era.kept_through),
     });
     let (tokens, tokens_with_attributes) =
-        credentials.map(token).partition(|token| token.attributes.is_none());
+        catalog.credentials().map(token).partition(|token| token.attributes.is_none());
     hopwire_backup::Catalog {
         version: catalog.version().0,
-        settings: settings(api, catalog),
+        settings,
         programs: programs.collect(),
         tokens,
         tokens_with_attributes,
-        changes: catalog.changes_after(after_change).cloned().collect(),
+        changes: catalog.changes_after(0).cloned().collect(),
         quotas: catalog.quota_settings().map(quota).collect(),
         eras: eras.collect(),
         format12_through: id(catalog.format12_through()),

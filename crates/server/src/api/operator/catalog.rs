@@ -58,14 +58,6 @@ struct Modules {
 }
 
 #[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-pub struct Listed {
-    /// Every version that was ever deployed, by any of which a resend may be read.
-    #[serde(default)]
-    all: bool,
-}
-
-#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Rollback {
@@ -74,11 +66,6 @@ pub struct Rollback {
     /// Whether the earlier version may lack a tally that a later one gave to one of its kinds.
     #[serde(default)]
     past_tallies: bool,
-    // Gains a rollback of a release that began to post an existing message. Off because the earlier handler
-    // may trust its caller. Turn it on if that one is fit for letters. See journal/bugs/letter-runs-an-operators-message.md.
-    /// Whether the earlier version may run letters for a message that it does not mark `posted`.
-    #[serde(default)]
-    unposted_letters: bool,
     // Gains a way to retire a rule, or to go back to a version from before it. Off because that version can
     // make and destroy money. Turn it on only when that is meant. See journal/conserved-tallies.md.
     /// Whether it may conserve less than the version in force does.
@@ -115,20 +102,13 @@ impl<'a> ProgramView<'a> {
 
 /// The programs in force.
 #[utoipa::path(
-    get, path = "/v1/programs", tag = "programs", params(Listed, input::Timeout),
+    get, path = "/v1/programs", tag = "programs", params(input::Timeout),
     responses((status = 200, body = Programs, description = "Each with its kinds and messages")),
 )]
-pub async fn programs(reading: Reading, InQuery(Listed { all }): InQuery<Listed>) -> Reply {
+pub async fn programs(reading: Reading) -> Reply {
     let (catalog, memory) = (reading.refreshed().await?, reading.reservation());
     let work = move || {
-        let view = |program| ProgramView::of(program, &catalog);
-        let programs = match all {
-            true => {
-                let versions = catalog.versions().filter_map(|hash| catalog.program(hash));
-                versions.map(|it| ProgramView { stored: None, ..view(it) }).collect()
-            }
-            false => catalog.programs().map(view).collect(),
-        };
+        let programs = catalog.programs().map(|it| ProgramView::of(it, &catalog)).collect();
         ok_in(memory, &Programs { programs })
     };
     reading.render(usize::MAX, work).await
@@ -163,14 +143,7 @@ pub async fn deploy(
     if let Some((protocol, what)) = program.protocol_needed() {
         require_protocol(&api, protocol, what).await?;
     }
-    let catalog = at_least(&api, seen).await?;
-    // To deploy an earlier module again is to roll back.
-    if catalog.program(program.hash).is_some()
-        && catalog.programs().all(|it| it.hash != program.hash)
-    {
-        check_takes_letters(&catalog, &program).inspect_err(log_refusal)?;
-    }
-    let says_dropping = hand_over_rules(&catalog, Some(&program), drop_rules)?;
+    let says_dropping = hand_over_rules(&*at_least(&api, seen).await?, Some(&program), drop_rules)?;
     let deploy = |program| match (says_dropping, one_way) {
         (true, _) => Command::DeployDroppingRules { program, one_way },
         (false, true) => Command::DeployOneWay(program),
@@ -195,32 +168,16 @@ pub async fn roll_back(
     State(api): Shared,
     headers: HeaderMap,
     InPath(hash): InPath<String>,
-    InQuery(Rollback { past_tallies, unposted_letters, drop_rules }): InQuery<Rollback>,
+    InQuery(Rollback { past_tallies, drop_rules }): InQuery<Rollback>,
 ) -> Reply {
     let hash = hash.parse().map_err(|_| Code::NotFound.because("/v1/modules lists the hashes"))?;
     let seen = require_seen(&api, &headers).await?;
     let catalog = at_least(&api, seen).await?;
-    if let Some(earlier) = catalog.program(hash).filter(|_| !unposted_letters) {
-        check_takes_letters(&catalog, earlier).inspect_err(log_refusal)?;
-    }
     let command = match hand_over_rules(&catalog, catalog.program(hash), drop_rules)? {
         true => Command::RollBackDroppingRules { to: hash, past_tallies },
         false => Command::RollBack { to: hash, past_tallies },
     };
     put_in_force(&api, &headers, hash, command).await
-}
-
-/// No deployment can slip past this, since one that the sender had not seen overtakes the rollback.
-fn check_takes_letters(catalog: &Catalog, earlier: &Program) -> Result<(), Problem> {
-    let versions = catalog.versions_of(&earlier.schema.name).map(|it| &it.schema);
-    earlier.schema.first_unposted(versions).map_or(Ok(()), |(kind, message)| {
-        Err(Code::IncompatibleProgram.because(format_args!(
-            "another version sends {}.{} in letters, and this one would run them for callers who may \
-             not send it; if its handler is fit for that, or none is waiting, roll back with \
-             --unposted-letters",
-            kind.name, message.name
-        )))
-    })
 }
 
 /// A catalog with every change that the sender of a command had seen.

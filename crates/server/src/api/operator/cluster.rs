@@ -110,7 +110,7 @@ pub async fn health() -> &'static str {
     "alive\n"
 }
 
-/// Whether all its replicas have caught up, it can tell the time, and it has its indexes again after a restart.
+/// Whether all its replicas have caught up, and it can tell the time.
 #[utoipa::path(
     get, path = "/readyz", tag = "cluster", security(()),
     responses(

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use axum::body::Body;
 use axum::extract::State;
-use hopwire_directory::{Command, since};
+use hopwire_directory::Command;
 use hopwire_protocol::Build;
 use http::HeaderMap;
 use serde::{Deserialize, Serialize};
@@ -41,13 +41,6 @@ pub async fn finish(State(api): Shared, headers: HeaderMap, body: Body) -> Reply
     let ProtocolInForce { protocol } =
         input::parse_json(&input::body(body, input::JSON_BYTES_MAX, None).await?)?;
     let before = catalog::refreshed(&api).await?.protocol();
-    let brings_scopes = before.in_force < since::SCOPES && since::SCOPES <= protocol;
-    if brings_scopes && api.backup.has_follower_of_old_release() {
-        return Err(Code::Unsafe.because(
-            "a `hopwire backup` of an earlier release follows this cluster, and may leave out scoped \
-             tokens and the log of changes; restart it with this release, and finish 3 s later",
-        ));
-    }
     if protocol > before.required {
         if let Some(nodes) = laggards(&api, |build| build.speaks.contains(protocol)).await? {
             return Err(Code::Unsafe.because(format_args!(

@@ -334,19 +334,3 @@ async fn a_backups_ranges_wait_for_their_fresh_cuts_together() {
         unanswered.push(node.asked().await.expect("it waits for an earlier one"));
     }
 }
-
-/// Otherwise a follower would fall behind in every overload.
-#[tokio::test(start_paused = true)]
-async fn a_backups_reads_pass_a_threshold_that_stops_an_auditors() {
-    let mut node = super::holdings::Node::new();
-    let tokens = [("copier", Role::Operator, "backup"), ("auditor", Role::Auditor, "audit")];
-    *node.script.catalog.lock() =
-        catalog_with(tokens.map(|(token, role, may)| scoped(token, role, may)).into());
-    let priority = hopwire_node::Priority::threshold_at(0);
-    *node.script.threshold.lock() = Some(Threshold { priority, is_for_all: true, is_aside: false });
-    let line = format!("GET /v1/backup/history?first=0&last=1&after={}", "0".repeat(32));
-    for (token, passes) in [("copier", true), ("auditor", false)] {
-        let _call = node.call(token, &line);
-        assert_eq!(node.asked().await.is_some(), passes, "{token}");
-    }
-}

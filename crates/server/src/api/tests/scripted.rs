@@ -10,7 +10,6 @@ pub struct Script {
     pub requests: mpsc::UnboundedReceiver<(Asked, Pending)>,
     pub catalog: Arc<Mutex<Arc<Catalog>>>,
     pub said: Arc<Mutex<Time>>,
-    pub threshold: Arc<Mutex<Option<Threshold>>>,
 }
 
 /// A request that the node has yet to answer.
@@ -23,7 +22,6 @@ struct ScriptedNode {
     requests: mpsc::UnboundedSender<(Asked, Pending)>,
     catalog: Arc<Mutex<Arc<Catalog>>>,
     said: Arc<Mutex<Time>>,
-    threshold: Arc<Mutex<Option<Threshold>>>,
 }
 
 /// It is in touch with the directory, and ready.
@@ -31,14 +29,8 @@ pub fn start() -> (Arc<Api>, Script) {
     let (sender, requests) = mpsc::unbounded_channel();
     let catalog = Arc::<Mutex<_>>::new(catalog_with(Vec::new()).into());
     let said = Arc::<Mutex<Time>>::default();
-    let threshold = Arc::<Mutex<Option<Threshold>>>::default();
-    let node = ScriptedNode {
-        requests: sender,
-        catalog: catalog.clone(),
-        said: said.clone(),
-        threshold: threshold.clone(),
-    };
-    (api_on(node, false), Script { requests, catalog, said, threshold })
+    let node = ScriptedNode { requests: sender, catalog: catalog.clone(), said: said.clone() };
+    (api_on(node, false), Script { requests, catalog, said })
 }
 
 impl Pending {
@@ -69,7 +61,7 @@ impl Backend for ScriptedNode {
     }
 
     fn threshold(&self) -> Option<Threshold> {
-        *self.threshold.lock()
+        None
     }
 
     fn vouched(&self) -> Option<hopwire_directory::Vouched> {

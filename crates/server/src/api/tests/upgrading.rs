@@ -25,15 +25,7 @@ fn survey(requires: u32, last: Option<(u32, u32)>) -> Answer {
 
 /// Returns the status, the message, and the commands that were given. The last survey is repeated.
 async fn finish(surveys: &[Answer]) -> (u16, String, Vec<Command>) {
-    let (api, mut script) = scripted::start();
-    finish_on(api, &mut script, surveys).await
-}
-
-async fn finish_on(
-    api: Arc<Api>,
-    Script { requests, .. }: &mut Script,
-    surveys: &[Answer],
-) -> (u16, String, Vec<Command>) {
+    let (api, Script { mut requests, .. }) = scripted::start();
     let headers = HeaderMap::from_iter([(http::header::AUTHORIZATION, TOKEN.1.parse().unwrap())]);
     let body = Body::from(json!({ "protocol": NEXT }).to_string());
     let mut finishing = std::pin::pin!(crate::api::operator::upgrading::finish(
@@ -68,24 +60,6 @@ async fn an_upgrade_is_not_finished_while_a_node_is_old_or_silent() {
         let (status, message, commands) = finish(&[survey(PROTOCOL, last)]).await;
         assert_eq!((status, commands.len()), (409, 0));
         assert!(message.contains(&format!(": {name}, which {why}")), "{message}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn scopes_do_not_come_into_force_while_a_backup_follows_that_may_leave_them_out() {
-    for (in_force, format, expected) in [(26, None, 409), (26, Some(2), 200), (27, None, 200)] {
-        let (api, mut script) = scripted::start();
-        *script.catalog.lock() = Catalog::clone(&api.node.catalog()).founded_at(in_force).into();
-        let (cluster, cut) = (hopwire_backup::ClusterId(api.config.cluster_id.0), "0".repeat(32));
-        let mut report = json!({ "cluster": cluster, "cut": cut });
-        format.into_iter().for_each(|it| report["format"] = it.into());
-        let state = axum::extract::State(api.clone());
-        let noted = crate::api::operator::backup::note_cut(state, report.to_string().into()).await;
-        assert!(noted.is_ok());
-        let surveys = [survey(NEXT, Some((NEXT, NEXT)))];
-        assert_eq!(finish_on(api.clone(), &mut script, &surveys).await.0, expected);
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        assert_eq!(finish_on(api, &mut script, &surveys).await.0, 200);
     }
 }
 

@@ -133,7 +133,6 @@ fn the_balancer_splits_a_controller_whose_turns_are_nearly_full() {
         world.run_for(ms(10));
     }
     assert_eq!(world.placement().parent(CHILD), Some(PARENT));
-    assert_ne!(leader(&world, CHILD.0), leader(&world, PARENT.0));
 }
 
 #[test]
@@ -149,22 +148,4 @@ fn a_child_hosts_the_lane_if_no_founder_can() {
     }
     world.run_for(ms(3_000));
     assert_both_commit(&mut world, &[&cells.upper]);
-}
-
-#[test]
-fn a_child_is_led_from_its_birth_by_the_node_that_the_map_prefers_unless_that_is_dead() {
-    for is_dead in [false, true] {
-        let (mut world, Cells { upper, .. }) = stage_with_halves();
-        let [first, heir, _] = leader_first(&world, PARENT.0);
-        if is_dead {
-            world.crash(heir, Death::Killed, FOR_GOOD);
-            world.run_for(ms(2_000));
-        }
-        order_split(&mut world);
-        world.request(OTHER_GATEWAY, place(Step::Prefer { group: CHILD.into(), leader: heir }));
-        run_until(&mut world, is_confirmed);
-        assert_eq!(leader(&world, CHILD.0), if is_dead { first } else { heir });
-        assert_eq!(leader(&world, PARENT.0), first);
-        settled(world.ask(GATEWAY, append(&[&upper], "after")));
-    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use hopwire_model::{HistoryId, Time};
 
-const CUTS: usize = 64;
+const CUTS: usize = 32;
 /// Leaves room for the traffic to vary, since a page that ends early holds up those behind it.
 const FULLNESS_WANTED: f64 = 0.8;
 /// A page that is nearly empty says little of those that follow it.

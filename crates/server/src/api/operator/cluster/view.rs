@@ -121,7 +121,7 @@ struct ServiceView {
     state: &'static str,
     /// The percentage of its usual programs and clients that it takes.
     share: u8,
-    /// `cores`, `disk`, `busy`, `returning`, `catching_up` or `cut_off`. Null if the node has not said.
+    /// `cores`, `disk`, `returning`, `catching_up` or `cut_off`. Null if the node has not said.
     cause: Option<&'static str>,
 }
 

@@ -36,8 +36,7 @@ public final class Client implements AutoCloseable {
    * Runs a transaction at most once, resending it as needed. If this returns, it is saved.
    *
    * <p>The cluster forgets a key after its retention, 24 hours by default, unless the client has
-   * {@link Options#keepKeys}. A later send with that key is rejected as {@code key_expired}, for
-   * as long as the nodes have the memory to tell.
+   * {@link Options#keepKeys}. A send with a forgotten key runs as a new one.
    */
   public Committed send(String object, String message, Object arguments, String key)
       throws HopwireException {
